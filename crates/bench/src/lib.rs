@@ -1,0 +1,1 @@
+//! The load generator and answer checker.

@@ -1,0 +1,1 @@
+//! The broker: pins a version, plans, scatters and merges.

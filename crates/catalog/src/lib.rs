@@ -1,0 +1,1 @@
+//! The state machine that decides which rows a query counts.

@@ -1,0 +1,1 @@
+//! The coordinator: commits, assigns, places and schedules.

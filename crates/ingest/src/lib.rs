@@ -1,0 +1,1 @@
+//! The ingester: log to tail, checkpoints and seals.

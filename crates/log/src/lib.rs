@@ -1,0 +1,1 @@
+//! The replayable event log: Kafka, or the built-in stand-in.

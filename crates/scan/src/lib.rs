@@ -1,0 +1,1 @@
+//! Filters and partial aggregates over segments.

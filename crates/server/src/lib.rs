@@ -1,0 +1,1 @@
+//! The server: holds files, answers for them and runs jobs.

@@ -1,0 +1,30 @@
+//! Write-once files, named by paths with `/` in them.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum StoreError {
+    #[error("{0} does not exist")]
+    NotFound(String),
+    #[error("{0} already exists")]
+    Exists(String),
+    /// For a write the outcome is unknown: it may have happened, or may yet happen.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Deep storage, or a node's own disk. Any call may hang, so callers set their own deadlines.
+#[async_trait]
+pub trait Store: Send + Sync + 'static {
+    /// Writes a new file, whole or not at all. On `Ok` it survives a loss of power.
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError>;
+
+    /// The paths of the files directly in `folder`, sorted.
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
+
+    /// Succeeds if the file does not exist.
+    async fn delete(&self, path: &str) -> Result<(), StoreError>;
+}

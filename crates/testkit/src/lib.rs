@@ -1,0 +1,1 @@
+//! Real Kafka, etcd and S3 servers for tests.

@@ -1,0 +1,91 @@
+//! The clock, randomness and threads, passed in so that the simulation can replace them.
+//!
+//! Role code measures durations with `tokio::time`, starts tasks only through [`Env::spawn`], writes `biased;` in every
+//! `select!`, and never lets the order of a hash map decide anything.
+
+use crate::{FileId, Millis, Version};
+use futures::{FutureExt, future::BoxFuture};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub trait Env: Send + Sync + 'static {
+    /// The wall clock. It may be skewed or jump, so it never carries correctness.
+    fn now(&self) -> Millis;
+
+    fn random(&self) -> u64;
+
+    /// Starts a task that lives at most as long as this node.
+    fn spawn(&self, task: BoxFuture<'static, ()>);
+
+    /// Runs CPU-heavy work away from the threads that answer heartbeats. `background` work yields to all else.
+    fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>);
+}
+
+/// Conveniences over [`Env`].
+pub trait EnvExt: Env {
+    fn start(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn(task.boxed());
+    }
+
+    /// Work that somebody is waiting for, such as a checkpoint.
+    fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {
+        offload(self, false, work)
+    }
+
+    /// Work that may wait while queries need the cores, such as compaction.
+    fn background<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> BoxFuture<'static, T> {
+        offload(self, true, work)
+    }
+
+    fn new_file(&self, stamp: Version) -> FileId {
+        FileId { stamp, nonce: self.random() }
+    }
+}
+
+impl<E: Env + ?Sized> EnvExt for E {}
+
+fn offload<E: Env + ?Sized, T: Send + 'static>(
+    env: &E,
+    background: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> BoxFuture<'static, T> {
+    let (done, result) = tokio::sync::oneshot::channel();
+    env.spawn_compute(background, Box::new(move || drop(done.send(work()))));
+    result.map(|result| result.expect("offloaded work panicked")).boxed()
+}
+
+/// The real machine.
+pub struct SystemEnv;
+
+impl Env for SystemEnv {
+    fn now(&self) -> Millis {
+        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as Millis)
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        tokio::spawn(task);
+    }
+
+    fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>) {
+        if !background {
+            tokio::task::spawn_blocking(work);
+            return;
+        }
+        // A thread of its own, because a thread cannot take back the priority that it gave up.
+        std::thread::spawn(move || {
+            lower_priority(10);
+            work();
+        });
+    }
+}
+
+/// Makes the calling thread yield to the others on this machine, those of other processes included.
+pub fn lower_priority(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        // SAFETY: takes plain integers. On Linux it affects the calling thread alone.
+        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
+    }
+}

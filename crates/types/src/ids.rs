@@ -1,0 +1,83 @@
+//! Numbers that must not be confused with each other.
+
+use serde::{Deserialize, Serialize};
+use std::{fmt, ops::Range, str::FromStr};
+
+macro_rules! number {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+number! {
+    /// How many commits the catalog has applied. The first commit has position 1.
+    Version(u64);
+    /// A term of leadership, of the coordinator or over one partition.
+    Epoch(u64);
+    /// A position in a partition of the log. Not a count: Kafka leaves holes.
+    Offset(u64);
+    /// One partition of a table's log.
+    Partition(u32);
+    /// A table. Never reused, even if its name is.
+    TableId(u32);
+    /// A node that the catalog has registered. Never reused.
+    NodeId(u32);
+    /// A load of files, from its beginning to its commit. Drawn at random.
+    LoadId(u64);
+    /// A summary, by the hash of its definition.
+    SummaryId(u64);
+    /// A query, in the logs of every node that works for it. Drawn at random.
+    QueryId(u64);
+}
+
+/// A half-open range of offsets.
+pub type Offsets = Range<Offset>;
+
+impl Version {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+/// The name of an immutable file. Each attempt to write draws a new one, so a late write overwrites nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId {
+    /// A catalog version that the writer knew. The catalog refuses files stamped below its floor, and that is what
+    /// makes it safe to delete those that were never committed (rule 7).
+    pub stamp: Version,
+    pub nonce: u64,
+}
+
+impl FileId {
+    /// The folder of all such files, in deep storage and on a server's disk.
+    pub const FOLDER: &str = "segments";
+
+    pub fn path(self) -> String {
+        format!("{}/{self}", Self::FOLDER)
+    }
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:012}-{:016x}.seg", self.stamp.0, self.nonce)
+    }
+}
+
+impl FromStr for FileId {
+    type Err = ();
+
+    /// Takes a name or a path.
+    fn from_str(path: &str) -> Result<Self, ()> {
+        let name = path.rsplit('/').next().and_then(|name| name.strip_suffix(".seg"));
+        let (stamp, nonce) = name.and_then(|name| name.split_once('-')).ok_or(())?;
+        Ok(Self { stamp: Version(stamp.parse().map_err(drop)?), nonce: u64::from_str_radix(nonce, 16).map_err(drop)? })
+    }
+}

@@ -1,0 +1,25 @@
+//! The vocabulary that all other crates share: names, time, tables, files, and the scans that are pushed down to data.
+
+mod env;
+mod error;
+mod ids;
+mod part;
+pub mod scan;
+mod snapshot;
+mod table;
+pub mod time;
+mod value;
+
+pub use env::{Env, EnvExt, SystemEnv, lower_priority};
+pub use error::{Missing, QueryError};
+pub use ids::{Epoch, FileId, LoadId, NodeId, Offset, Offsets, Partition, QueryId, SummaryId, TableId, Version};
+pub use part::{Content, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
+pub use snapshot::{Snapshot, TableScan};
+pub use table::{Column, ColumnType, Measure, Source, Span, SpecError, Summary, TableSpec};
+pub use time::{Grain, Interval, Intervals, Level, Millis};
+pub use value::Value;
+
+/// The event-time column that every table has.
+pub const TIME: &str = "__time";
+/// The hidden column with a streamed row's log offset. Checkpoints and seals have it; compaction drops it.
+pub const OFFSET: &str = "__offset";

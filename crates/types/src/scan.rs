@@ -1,0 +1,219 @@
+//! The part of a query that runs where the data is.
+//!
+//! Whoever builds a scan has resolved its types: both sides of a comparison or of arithmetic have the same type, with
+//! timestamps counting as longs. A column that a file lacks reads as null.
+
+use crate::{Column, ColumnType, Grain, Value};
+use arrow_schema::{Field, Schema};
+use serde::{Deserialize, Serialize};
+use std::ops::Bound;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Scan {
+    pub filter: Filter,
+    pub output: Output,
+    /// Keeps only the first rows of the result, in order. Always exact.
+    pub top: Option<Top>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Output {
+    /// A row for each combination of keys that occurs; without keys, exactly one row. Keys come first.
+    Groups { keys: Vec<Expr>, aggregates: Vec<Aggregate> },
+    /// A row for each row.
+    Rows(Vec<Expr>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Top {
+    /// May be empty: then any rows will do.
+    pub order: Vec<Order>,
+    /// `None` only sorts.
+    pub limit: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Order {
+    /// Which column of the result.
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub function: Function,
+    pub filter: Filter,
+}
+
+/// All skip nulls. Over no values the counts give 0 and the others null.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Function {
+    Rows,
+    Count(Expr),
+    /// Longs are summed in 128 bits; a total outside 64 bits is an error.
+    Sum(Expr),
+    /// A double. Longs are summed exactly first, and never overflow.
+    Avg(Expr),
+    Min(Expr),
+    Max(Expr),
+    CountDistinct(Expr),
+    ApproxDistinct(Expr),
+    /// A double. The fraction is in millionths.
+    ApproxQuantile(Expr, u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Expr {
+    Column(Column),
+    Literal(Value, ColumnType),
+    /// The start of the bucket that holds the row's `__time`.
+    TimeFloor(Grain),
+    /// Of a long.
+    ToDouble(Box<Expr>),
+    /// On longs, overflow and division by zero are errors, but only in rows that the filters and cases select.
+    Arithmetic(Box<Expr>, Operator, Box<Expr>),
+    /// The value of the first branch whose filter holds, else the last expression.
+    Case(Vec<(Filter, Expr)>, Box<Expr>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Operator {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}
+
+/// Holds or does not: there is no third value. A comparison with null does not hold.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Filter {
+    All(Vec<Filter>),
+    Any(Vec<Filter>),
+    /// The complement, so it holds for nulls too. SQL's `NOT` needs a test for null beside it.
+    Not(Box<Filter>),
+    IsNull(Expr),
+    /// The values are sorted, distinct and not null.
+    In(Expr, Vec<Value>),
+    Range(Expr, Bound<Value>, Bound<Value>),
+    /// `%`, `_`, and `\` to escape.
+    Like {
+        value: Expr,
+        pattern: String,
+        ignore_case: bool,
+    },
+    Equal(Expr, Expr),
+    Less(Expr, Expr),
+}
+
+impl Filter {
+    pub const TRUE: Self = Self::All(Vec::new());
+
+    pub fn is_true(&self) -> bool {
+        matches!(self, Self::All(parts) if parts.is_empty())
+    }
+
+    /// The conditions that must all hold.
+    pub fn conjuncts(&self) -> Vec<&Self> {
+        match self {
+            Self::All(parts) => parts.iter().flat_map(Self::conjuncts).collect(),
+            other => vec![other],
+        }
+    }
+
+    /// The only values of `column` for which this can hold, if it lists them.
+    pub fn values_of(&self, column: &str) -> Option<&[Value]> {
+        match self {
+            Self::All(parts) => parts.iter().find_map(|part| part.values_of(column)),
+            Self::In(Expr::Column(it), values) if it.name == column => Some(values),
+            _ => None,
+        }
+    }
+
+    /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
+    pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().for_each(|part| part.for_each_input(visit)),
+            Self::Not(inner) => inner.for_each_input(visit),
+            Self::IsNull(value) | Self::In(value, _) | Self::Range(value, ..) | Self::Like { value, .. } => {
+                value.for_each_input(visit);
+            }
+            Self::Equal(left, right) | Self::Less(left, right) => {
+                left.for_each_input(visit);
+                right.for_each_input(visit);
+            }
+        }
+    }
+}
+
+impl Expr {
+    pub fn kind(&self) -> ColumnType {
+        match self {
+            Self::Column(column) => column.kind,
+            Self::Literal(_, kind) => *kind,
+            Self::TimeFloor(_) => ColumnType::Timestamp,
+            Self::ToDouble(_) => ColumnType::Double,
+            Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
+            Self::Arithmetic(..) => ColumnType::Long,
+            Self::Case(_, otherwise) => otherwise.kind(),
+        }
+    }
+
+    /// Calls `visit` with every [`Self::Column`] and [`Self::TimeFloor`] in it.
+    pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        match self {
+            Self::Column(_) | Self::TimeFloor(_) => visit(self),
+            Self::Literal(..) => {}
+            Self::ToDouble(inner) => inner.for_each_input(visit),
+            Self::Arithmetic(left, _, right) => {
+                left.for_each_input(visit);
+                right.for_each_input(visit);
+            }
+            Self::Case(branches, otherwise) => {
+                for (when, then) in branches {
+                    when.for_each_input(visit);
+                    then.for_each_input(visit);
+                }
+                otherwise.for_each_input(visit);
+            }
+        }
+    }
+}
+
+impl Function {
+    pub fn argument(&self) -> Option<&Expr> {
+        use Function::*;
+        match self {
+            Rows => None,
+            Count(it) | Sum(it) | Avg(it) | Min(it) | Max(it) | CountDistinct(it) | ApproxDistinct(it) => Some(it),
+            ApproxQuantile(it, _) => Some(it),
+        }
+    }
+
+    pub fn kind(&self) -> ColumnType {
+        match self {
+            Self::Rows | Self::Count(_) | Self::CountDistinct(_) | Self::ApproxDistinct(_) => ColumnType::Long,
+            Self::Avg(_) | Self::ApproxQuantile(..) => ColumnType::Double,
+            Self::Sum(value) | Self::Min(value) | Self::Max(value) => value.kind(),
+        }
+    }
+}
+
+impl Scan {
+    /// The types of the result's columns.
+    pub fn kinds(&self) -> Vec<ColumnType> {
+        match &self.output {
+            Output::Groups { keys, aggregates } => {
+                keys.iter().map(Expr::kind).chain(aggregates.iter().map(|it| it.function.kind())).collect()
+            }
+            Output::Rows(values) => values.iter().map(Expr::kind).collect(),
+        }
+    }
+
+    /// The result's columns are all nullable, and named `c0`, `c1` and so on.
+    pub fn schema(&self) -> Schema {
+        let field = |(i, kind): (usize, ColumnType)| Field::new(format!("c{i}"), kind.arrow(), true);
+        Schema::new(self.kinds().into_iter().enumerate().map(field).collect::<Vec<_>>())
+    }
+}

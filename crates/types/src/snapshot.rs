@@ -1,0 +1,37 @@
+//! Where SQL meets the cluster.
+
+use crate::{Intervals, Millis, QueryError, TableSpec, scan::Scan};
+use arrow_array::RecordBatch;
+use async_trait::async_trait;
+use std::sync::Arc;
+
+/// A scan over some of a table's time. The scan itself is the same however a window slides, so it can key caches.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableScan {
+    pub table: String,
+    pub intervals: Intervals,
+    pub scan: Arc<Scan>,
+}
+
+/// The tables as of one catalog version. Every scan of one query goes through the same snapshot.
+#[async_trait]
+pub trait Snapshot: Send + Sync {
+    /// What `NOW()` means in this query.
+    fn now(&self) -> Millis;
+
+    fn tables(&self) -> Vec<Arc<TableSpec>>;
+
+    /// The same `Arc` for as long as the table's definition is unchanged.
+    fn table(&self, name: &str) -> Option<Arc<TableSpec>>;
+
+    /// The scan's whole, final result, with the columns that [`Scan::schema`] names.
+    async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError>;
+
+    /// Lines that say how the scan would be answered or, if this snapshot has run it, how it was.
+    fn explain(&self, scan: &TableScan) -> Vec<String>;
+
+    /// The names of the tables in the schema `sys`.
+    fn system_tables(&self) -> Vec<(&'static str, arrow_schema::SchemaRef)>;
+
+    async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError>;
+}

@@ -1,0 +1,412 @@
+//! A table as its owner declares it.
+
+use crate::{
+    Millis, SummaryId, TIME,
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use arrow_schema::{DataType, Field, Schema, TimeUnit};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+/// The table file. It travels as JSON in the catalog and between nodes too, so new optional fields break nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self", deny_unknown_fields)]
+pub struct TableSpec {
+    pub name: String,
+    pub columns: Vec<Column>,
+    #[serde(default)]
+    pub source: Source,
+    /// The unit of replacement and of missing intervals, and the longest that a row waits to be sealed.
+    #[serde(default = "default_chunk")]
+    pub chunk: Span,
+    #[serde(default = "default_replicas")]
+    pub replicas: u8,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention: Option<Span>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sort_by: Vec<String>,
+    /// Columns whose values get a list of their rows, for selective filters that the sort key does not serve.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub indexes: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub summaries: Vec<Summary>,
+}
+
+fn default_chunk() -> Span {
+    Span(10 * MINUTE)
+}
+
+fn default_replicas() -> u8 {
+    2
+}
+
+impl Serialize for TableSpec {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        to.serialize_str(&serde_json::to_string(self).map_err(serde::ser::Error::custom)?)
+    }
+}
+
+impl<'de> Deserialize<'de> for TableSpec {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        serde_json::from_str(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
+}
+
+/// What is wrong with a table file, where, and what to do about it.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{0}")]
+pub struct SpecError(pub String);
+
+macro_rules! require {
+    ($holds:expr, $($message:tt)*) => {
+        if !$holds {
+            return Err(SpecError(format!($($message)*)));
+        }
+    };
+}
+
+impl TableSpec {
+    pub const MAX_COLUMNS: usize = 2_000;
+    pub const MAX_PARTITIONS: u32 = 4_096;
+    pub const MAX_SUMMARIES: usize = 64;
+
+    pub fn from_json(text: &str) -> Result<Self, SpecError> {
+        let spec: Self = serde_json::from_str(text).map_err(|error| SpecError(error.to_string()))?;
+        spec.validate()?;
+        Ok(spec)
+    }
+
+    pub fn column(&self, name: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| column.name == name)
+    }
+
+    pub fn summary(&self, id: SummaryId) -> Option<&Summary> {
+        self.summaries.iter().find(|summary| summary.id() == id)
+    }
+
+    pub fn arrow_schema(&self) -> Schema {
+        let field = |column: &Column| Field::new(&column.name, column.kind.arrow(), column.name != TIME);
+        Schema::new(self.columns.iter().map(field).collect::<Vec<_>>())
+    }
+
+    pub fn validate(&self) -> Result<(), SpecError> {
+        let plain = |c: char| c.is_ascii_alphanumeric() || c == '_' || c == '-';
+        require!(
+            (1..=128).contains(&self.name.len()) && self.name.chars().all(plain),
+            "name: {:?} will not do; use 1 to 128 letters, digits, '_' or '-'",
+            self.name
+        );
+        self.validate_columns()?;
+        require!(
+            self.chunk.0 >= SECOND && DAY % self.chunk.0 == 0,
+            "chunk: {} does not divide a day; use a length from 1s to 1d that does, such as 10m",
+            self.chunk
+        );
+        require!((1..=8).contains(&self.replicas), "replicas: use 1 to 8, not {}", self.replicas);
+        require!(
+            self.retention.is_none_or(|retention| retention.0 >= self.chunk.0),
+            "retention: must be at least one chunk ({})",
+            self.chunk
+        );
+        self.source.validate()?;
+        self.validate_dimensions("sort_by", &self.sort_by)?;
+        self.validate_dimensions("indexes", &self.indexes)?;
+        require!(self.summaries.len() <= Self::MAX_SUMMARIES, "summaries: keep at most {}", Self::MAX_SUMMARIES);
+        for (i, summary) in self.summaries.iter().enumerate() {
+            self.validate_dimensions(&format!("summaries[{i}].by"), &summary.by)?;
+            require!(
+                self.summaries[..i].iter().all(|earlier| earlier.id() != summary.id()),
+                "summaries[{i}]: repeats an earlier one; remove it"
+            );
+            for measure in &summary.aggregates {
+                let Some(name) = measure.column() else { continue };
+                let kind = self.known(&format!("summaries[{i}].aggregates"), name)?.kind;
+                require!(
+                    kind.is_number() || !measure.needs_number(),
+                    "summaries[{i}].aggregates: {measure} needs a long or double column"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    fn validate_columns(&self) -> Result<(), SpecError> {
+        require!(self.columns.len() <= Self::MAX_COLUMNS, "columns: keep at most {}", Self::MAX_COLUMNS);
+        require!(
+            self.column(TIME).is_some(),
+            r#"columns: add the event time, as {{"name": "__time", "type": "timestamp"}}"#
+        );
+        let mut seen = BTreeSet::new();
+        for (i, Column { name, kind }) in self.columns.iter().enumerate() {
+            require!(seen.insert(name), "columns[{i}]: {name:?} is there twice; remove or rename one");
+            require!(
+                (1..=128).contains(&name.len()) && !name.contains(['(', ')', '"']) && !name.contains(char::is_control),
+                "columns[{i}]: {name:?} will not do; use 1 to 128 bytes without brackets, quotes or control characters"
+            );
+            require!(name == TIME || !name.starts_with("__"), "columns[{i}]: names that start with __ are reserved");
+            require!(
+                (name == TIME) == (*kind == ColumnType::Timestamp),
+                "columns[{i}]: __time, and only __time, has the type timestamp; store other times as long"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_dimensions(&self, place: &str, names: &[String]) -> Result<(), SpecError> {
+        for (i, name) in names.iter().enumerate() {
+            self.known(place, name)?;
+            require!(name != TIME, "{place}: leave out __time, which is always included");
+            require!(!names[..i].contains(name), "{place}: {name:?} is there twice; remove one");
+        }
+        Ok(())
+    }
+
+    fn known(&self, place: &str, name: &str) -> Result<&Column, SpecError> {
+        self.column(name).ok_or_else(|| SpecError(format!("{place}: there is no column {name:?}; add it to columns")))
+    }
+
+    /// Refuses a change that would lose or reinterpret data.
+    pub fn validate_change(&self, next: &Self) -> Result<(), SpecError> {
+        next.validate()?;
+        for Column { name, kind } in &self.columns {
+            match next.column(name) {
+                None => require!(false, "columns: removing {name:?} would lose its data; keep it, or make a new table"),
+                Some(column) => require!(
+                    column.kind == *kind,
+                    "columns: changing {name:?} from {kind} to {} would reinterpret its data; add a new column",
+                    column.kind
+                ),
+            }
+        }
+        require!(
+            (self.source.kafka.is_some(), self.topic()) == (next.source.kafka.is_some(), next.topic()),
+            "source: the saved offsets would mean nothing in another log; make a new table"
+        );
+        require!(
+            next.source.builtin_partitions() >= self.source.builtin_partitions(),
+            "source.partitions: removing partitions would lose their events; they can only be added"
+        );
+        Ok(())
+    }
+
+    /// The Kafka topic, which defaults to the table's name.
+    pub fn topic(&self) -> &str {
+        self.source.topic.as_deref().unwrap_or(&self.name)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Column {
+    pub name: String,
+    #[serde(rename = "type")]
+    pub kind: ColumnType,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ColumnType {
+    Timestamp,
+    String,
+    Long,
+    Double,
+    Boolean,
+}
+
+impl ColumnType {
+    pub fn is_number(self) -> bool {
+        matches!(self, Self::Long | Self::Double)
+    }
+
+    pub fn arrow(self) -> DataType {
+        match self {
+            Self::Timestamp => DataType::Timestamp(TimeUnit::Millisecond, None),
+            Self::String => DataType::Utf8,
+            Self::Long => DataType::Int64,
+            Self::Double => DataType::Float64,
+            Self::Boolean => DataType::Boolean,
+        }
+    }
+}
+
+impl fmt::Display for ColumnType {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["timestamp", "string", "long", "double", "boolean"][*self as usize])
+    }
+}
+
+/// Where a table's events come from: a Kafka topic if `kafka` is set, else the built-in log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Source {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kafka: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topic: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partitions: Option<u32>,
+}
+
+impl Source {
+    /// `None` for Kafka, which says itself how many it has.
+    pub fn builtin_partitions(&self) -> Option<u32> {
+        self.kafka.is_none().then(|| self.partitions.unwrap_or(4))
+    }
+
+    fn validate(&self) -> Result<(), SpecError> {
+        require!(self.kafka.is_some() || self.topic.is_none(), r#"source: a topic needs "kafka": "HOST:PORT""#);
+        require!(self.kafka.is_none() || self.partitions.is_none(), "source: leave out partitions; Kafka knows them");
+        require!(
+            self.partitions.is_none_or(|count| (1..=TableSpec::MAX_PARTITIONS).contains(&count)),
+            "source.partitions: use 1 to {}",
+            TableSpec::MAX_PARTITIONS
+        );
+        Ok(())
+    }
+}
+
+/// Aggregates that are kept per time bucket and per combination of `by`. Sorted by `by[0]`, then time, then the rest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Summary {
+    #[serde(default)]
+    pub by: Vec<String>,
+    pub aggregates: Vec<Measure>,
+}
+
+impl Summary {
+    /// Stored in files: the way it is computed must never change.
+    pub fn id(&self) -> SummaryId {
+        let measures: BTreeSet<_> = self.aggregates.iter().map(Measure::to_string).collect();
+        let text = self.by.iter().chain(&measures).fold(String::new(), |text, name| text + name + "\n");
+        SummaryId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
+    }
+}
+
+/// One aggregate of a summary, written as in SQL.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Measure {
+    Rows,
+    Count(String),
+    Sum(String),
+    /// Kept as a sum and a count.
+    Avg(String),
+    Min(String),
+    Max(String),
+    ApproxDistinct(String),
+    /// A sketch that serves every fraction.
+    ApproxQuantile(String),
+}
+
+impl Measure {
+    pub fn column(&self) -> Option<&str> {
+        use Measure::*;
+        match self {
+            Rows => None,
+            Count(c) | Sum(c) | Avg(c) | Min(c) | Max(c) | ApproxDistinct(c) | ApproxQuantile(c) => Some(c),
+        }
+    }
+
+    fn needs_number(&self) -> bool {
+        matches!(self, Self::Sum(_) | Self::Avg(_) | Self::ApproxQuantile(_))
+    }
+
+    fn function(&self) -> &'static str {
+        match self {
+            Self::Rows | Self::Count(_) => "COUNT",
+            Self::Sum(_) => "SUM",
+            Self::Avg(_) => "AVG",
+            Self::Min(_) => "MIN",
+            Self::Max(_) => "MAX",
+            Self::ApproxDistinct(_) => "APPROX_COUNT_DISTINCT",
+            Self::ApproxQuantile(_) => "APPROX_QUANTILE",
+        }
+    }
+}
+
+impl fmt::Display for Measure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}({})", self.function(), self.column().unwrap_or("*"))
+    }
+}
+
+impl From<Measure> for String {
+    fn from(measure: Measure) -> Self {
+        measure.to_string()
+    }
+}
+
+impl TryFrom<String> for Measure {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let call = text.trim().strip_suffix(')').and_then(|call| call.split_once('('));
+        let (function, column) = call.map_or(("", ""), |(function, column)| (function.trim(), column.trim()));
+        if column == "*" && function.eq_ignore_ascii_case("COUNT") {
+            return Ok(Self::Rows);
+        }
+        [Self::Count, Self::Sum, Self::Avg, Self::Min, Self::Max, Self::ApproxDistinct, Self::ApproxQuantile]
+            .map(|measure| measure(column.trim_matches('"').to_owned()))
+            .into_iter()
+            .find(|measure| measure.function().eq_ignore_ascii_case(function))
+            .ok_or_else(|| {
+                format!(
+                    "{text:?} is not an aggregate that a summary can keep; use COUNT(*), or COUNT, SUM, AVG, MIN, MAX, \
+                     APPROX_COUNT_DISTINCT or APPROX_QUANTILE of one column"
+                )
+            })
+    }
+}
+
+/// A length of time, written like `30s`, `10m` or `540d`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Span(pub Millis);
+
+const UNITS: [(&str, Millis); 5] = [("d", DAY), ("h", HOUR), ("m", MINUTE), ("s", SECOND), ("ms", 1)];
+
+impl Span {
+    pub fn duration(self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.0.max(0) as u64)
+    }
+}
+
+impl FromStr for Span {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        UNITS
+            .iter()
+            .find_map(|(unit, length)| Millis::from(text.strip_suffix(unit)?.parse::<u32>().ok()?).checked_mul(*length))
+            .map(Self)
+            .ok_or_else(|| format!("{text:?} is not a duration; write it like 500ms, 30s, 10m, 6h or 540d"))
+    }
+}
+
+impl TryFrom<String> for Span {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (unit, length) = UNITS.iter().find(|(_, length)| self.0 % length == 0).expect("1 divides all");
+        write!(f, "{}{unit}", self.0 / length)
+    }
+}
+
+impl From<Span> for String {
+    fn from(span: Span) -> Self {
+        span.to_string()
+    }
+}

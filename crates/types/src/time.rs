@@ -1,0 +1,332 @@
+//! Event time: half-open intervals, sets of them, and the calendar.
+
+use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, Offset, SecondsFormat, TimeZone};
+use chrono_tz::Tz;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::fmt;
+
+/// Milliseconds since 1970, UTC.
+pub type Millis = i64;
+
+pub const SECOND: Millis = 1_000;
+pub const MINUTE: Millis = 60 * SECOND;
+pub const HOUR: Millis = 60 * MINUTE;
+pub const DAY: Millis = 24 * HOUR;
+
+/// As `2027-01-04T08:00:00.000Z`.
+pub fn format(time: Millis) -> String {
+    DateTime::from_timestamp_millis(time)
+        .map_or_else(|| time.to_string(), |time| time.to_rfc3339_opts(SecondsFormat::Millis, true))
+}
+
+/// Takes RFC 3339. A missing zone means UTC, and a missing time of day midnight.
+pub fn parse(text: &str) -> Option<Millis> {
+    [text.to_owned(), format!("{text}Z"), format!("{text}:00Z"), format!("{text}T00:00:00Z")]
+        .iter()
+        .find_map(|text| DateTime::parse_from_rfc3339(text).ok())
+        .map(|time| time.timestamp_millis())
+}
+
+/// `[from, to)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Interval {
+    pub from: Millis,
+    pub to: Millis,
+}
+
+impl Interval {
+    /// The years 1 to 9999. Events outside are rejected, so calendar arithmetic cannot overflow.
+    pub const ALL: Self = Self { from: -62_135_596_800_000, to: 253_402_300_800_000 };
+
+    pub fn new(from: Millis, to: Millis) -> Self {
+        Self { from, to }
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.from >= self.to
+    }
+
+    pub fn length(self) -> Millis {
+        self.to.saturating_sub(self.from).max(0)
+    }
+
+    pub fn contains(self, time: Millis) -> bool {
+        self.from <= time && time < self.to
+    }
+
+    pub fn covers(self, other: Self) -> bool {
+        self.from <= other.from && other.to <= self.to
+    }
+
+    pub fn intersect(self, other: Self) -> Self {
+        Self::new(self.from.max(other.from), self.to.min(other.to))
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        !self.intersect(other).is_empty()
+    }
+}
+
+impl fmt::Display for Interval {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", format(self.from), format(self.to))
+    }
+}
+
+/// A set of instants. Invariant: its intervals are sorted, not empty, within [`Interval::ALL`], and do not touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "SmallVec<[Interval; 1]>")]
+pub struct Intervals(SmallVec<[Interval; 1]>);
+
+impl Intervals {
+    pub fn all() -> Self {
+        Interval::ALL.into()
+    }
+
+    pub fn as_slice(&self) -> &[Interval] {
+        &self.0
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Interval> + '_ {
+        self.0.iter().copied()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The smallest interval around them all; an empty one for the empty set.
+    pub fn hull(&self) -> Interval {
+        match (self.0.first(), self.0.last()) {
+            (Some(first), Some(last)) => Interval::new(first.from, last.to),
+            _ => Interval::new(0, 0),
+        }
+    }
+
+    pub fn length(&self) -> Millis {
+        self.iter().map(Interval::length).sum()
+    }
+
+    fn ending_after(&self, time: Millis) -> &[Interval] {
+        &self.0[self.0.partition_point(|interval| interval.to <= time)..]
+    }
+
+    pub fn contains(&self, time: Millis) -> bool {
+        self.ending_after(time).first().is_some_and(|interval| interval.from <= time)
+    }
+
+    pub fn covers(&self, other: Interval) -> bool {
+        other.is_empty() || self.ending_after(other.from).first().is_some_and(|interval| interval.covers(other))
+    }
+
+    pub fn overlaps(&self, other: Interval) -> bool {
+        self.ending_after(other.from).first().is_some_and(|interval| interval.overlaps(other))
+    }
+
+    pub fn meets(&self, other: &Self) -> bool {
+        self.iter().any(|interval| other.overlaps(interval))
+    }
+
+    pub fn union(&self, other: &Self) -> Self {
+        self.iter().chain(other.iter()).collect()
+    }
+
+    pub fn intersect(&self, other: &Self) -> Self {
+        let mut common = SmallVec::new();
+        for mine in self.iter() {
+            let near = other.ending_after(mine.from).iter().take_while(|theirs| theirs.from < mine.to);
+            common.extend(near.map(|theirs| theirs.intersect(mine)));
+        }
+        Self(common)
+    }
+
+    pub fn subtract(&self, other: &Self) -> Self {
+        let mut rest = SmallVec::new();
+        for Interval { mut from, to } in self.iter() {
+            for hole in other.ending_after(from).iter().take_while(|hole| hole.from < to) {
+                if from < hole.from {
+                    rest.push(Interval::new(from, hole.from));
+                }
+                from = hole.to;
+            }
+            if from < to {
+                rest.push(Interval::new(from, to));
+            }
+        }
+        Self(rest)
+    }
+
+    /// The whole buckets that this set touches.
+    pub fn widen(&self, grain: &Grain) -> Self {
+        self.iter().map(|it| Interval::new(grain.bucket(it.from).from, grain.bucket(it.to - 1).to)).collect()
+    }
+
+    /// A superset with at most `most` intervals, made by closing the narrowest gaps.
+    pub fn coarsen(&self, most: usize) -> Self {
+        let mut gaps: Vec<_> = self.0.windows(2).map(|pair| Interval::new(pair[0].to, pair[1].from)).collect();
+        gaps.sort_by_key(|gap| gap.length());
+        gaps.truncate(self.0.len().saturating_sub(most));
+        self.iter().chain(gaps).collect()
+    }
+}
+
+impl From<Interval> for Intervals {
+    fn from(interval: Interval) -> Self {
+        std::iter::once(interval).collect()
+    }
+}
+
+impl From<SmallVec<[Interval; 1]>> for Intervals {
+    fn from(intervals: SmallVec<[Interval; 1]>) -> Self {
+        intervals.into_iter().collect()
+    }
+}
+
+impl FromIterator<Interval> for Intervals {
+    fn from_iter<I: IntoIterator<Item = Interval>>(intervals: I) -> Self {
+        let mut sorted: SmallVec<[Interval; 1]> =
+            intervals.into_iter().map(|it| it.intersect(Interval::ALL)).filter(|it| !it.is_empty()).collect();
+        sorted.sort_unstable();
+        sorted.dedup_by(|next, kept| {
+            let touches = next.from <= kept.to;
+            if touches {
+                kept.to = kept.to.max(next.to);
+            }
+            touches
+        });
+        Self(sorted)
+    }
+}
+
+impl fmt::Display for Intervals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.iter().map(|interval| interval.to_string()).collect::<Vec<_>>().join(", "))
+    }
+}
+
+/// The resolutions at which summaries are kept, in UTC. Each bucket is made of whole buckets of the level before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Level {
+    Minute,
+    Hour,
+    Day,
+    Month,
+}
+
+impl Level {
+    pub const FINE_TO_COARSE: [Self; 4] = [Self::Minute, Self::Hour, Self::Day, Self::Month];
+
+    pub fn grain(self) -> Grain {
+        match self {
+            Self::Minute => Grain::every(MINUTE),
+            Self::Hour => Grain::every(HOUR),
+            Self::Day => Grain::every(DAY),
+            Self::Month => Grain { period: Period::Months(1), zone: None },
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        ["minute", "hour", "day", "month"][self as usize]
+    }
+}
+
+/// A way to cut time into buckets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grain {
+    pub period: Period,
+    /// The clock on the wall that the period is counted on. `None` is UTC.
+    pub zone: Option<Tz>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Period {
+    /// Buckets start at `origin + n * length`. Invariant: `0 <= origin < length <= Interval::ALL.length()`.
+    Fixed { length: Millis, origin: Millis },
+    /// Counted from January of the year 0. Invariant: 1 to 12,000.
+    Months(u16),
+}
+
+impl Grain {
+    pub fn every(length: Millis) -> Self {
+        Self { period: Period::Fixed { length, origin: 0 }, zone: None }
+    }
+
+    /// The start of the bucket that holds `time`: what `DATE_TRUNC` gives.
+    pub fn floor(&self, time: Millis) -> Millis {
+        self.bucket(time).from
+    }
+
+    /// An interval that holds `time`, starts at the bucket's start, and has one [`Self::floor`] from `time` to its end.
+    /// In UTC that is the whole bucket.
+    pub fn bucket(&self, time: Millis) -> Interval {
+        let Some(zone) = self.zone else { return self.period.bucket(time) };
+        let shift = |at: Millis| {
+            let at = DateTime::from_timestamp_millis(at).unwrap_or_default().naive_utc();
+            Millis::from(zone.offset_from_utc_datetime(&at).fix().local_minus_utc()) * SECOND
+        };
+        let here = shift(time);
+        let wall = self.period.bucket(time + here);
+        // Keep this instant's offset if it also held at the bucket's start; else take the one that did.
+        let earlier = shift(wall.from - here);
+        let from = if shift(wall.from - earlier) == earlier {
+            wall.from - earlier
+        } else {
+            wall.from - earlier.min(shift(wall.from - earlier)) // the start fell into a gap that the clocks skipped
+        };
+        // Stop at the next change of offset. Changes are far enough apart that a day's step misses none.
+        let (mut same, mut to) = (time, wall.to - here);
+        while same + 1 < to {
+            let probe = (same + DAY).min(if shift(to - 1) == here { to - 1 } else { same + (to - same) / 2 });
+            if shift(probe) == here { same = probe } else { to = probe }
+        }
+        Interval::new(from.min(time), to)
+    }
+
+    /// Whether, within `window`, no bucket of `level` straddles two of these buckets.
+    pub fn is_made_of(&self, level: Level, window: Interval) -> bool {
+        let unit = match (level.grain().period, self.period) {
+            (Period::Months(_), period) => return matches!(period, Period::Months(_)) && self.zone.is_none(),
+            (Period::Fixed { length: unit, .. }, _) => unit,
+        };
+        let on_wall = match self.period {
+            Period::Fixed { length, origin } => length % unit == 0 && origin % unit == 0,
+            Period::Months(_) => true,
+        };
+        if !on_wall || self.zone.is_none() {
+            return on_wall;
+        }
+        // The zone's days, and its changes of offset, must fall on the level's boundaries too.
+        let days = Self { period: Period::Fixed { length: DAY, origin: 0 }, zone: self.zone };
+        let mut at = window.from;
+        while at < window.to {
+            let day = days.bucket(at);
+            if day.from % unit != 0 || day.to % unit != 0 {
+                return false;
+            }
+            at = day.to;
+        }
+        true
+    }
+}
+
+impl Period {
+    fn bucket(self, time: Millis) -> Interval {
+        match self {
+            Self::Fixed { length, origin } => {
+                let from = time - (time - origin).rem_euclid(length);
+                Interval::new(from, from + length)
+            }
+            Self::Months(count) => {
+                let date = DateTime::from_timestamp_millis(time).unwrap_or_default();
+                let month = date.year() * 12 + date.month0() as i32;
+                let first = month - month.rem_euclid(count.into());
+                let start = |month: i32| {
+                    let day = NaiveDate::from_ymd_opt(month.div_euclid(12), month.rem_euclid(12) as u32 + 1, 1);
+                    day.unwrap_or_default().and_time(NaiveTime::MIN).and_utc().timestamp_millis()
+                };
+                Interval::new(start(first), start(first + i32::from(count)))
+            }
+        }
+    }
+}
