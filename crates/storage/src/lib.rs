@@ -1,7 +1,9 @@
 //! Deep storage, local disks and the commit sequence: everything that outlives a process.
 
+mod location;
 mod sequence;
 mod store;
 
-pub use sequence::{Appended, Read, Sequence};
-pub use store::{Store, StoreError};
+pub use location::Location;
+pub use sequence::{Appended, Read, Sequence, files::FileSequence, memory::MemorySequence};
+pub use store::{Store, StoreError, dir::DirStore, memory::MemoryStore};

@@ -1,5 +1,8 @@
 //! Write-once files, named by paths with `/` in them.
 
+pub mod dir;
+pub mod memory;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 

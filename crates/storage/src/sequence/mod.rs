@@ -1,9 +1,16 @@
 //! One linearizable sequence of commits: the only consensus that Baton needs.
 
+mod checksum;
+pub mod files;
+pub mod memory;
+
 use crate::StoreError;
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
+
+/// One read returns at most this many commits.
+const READ_COMMITS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Appended {
@@ -32,4 +39,12 @@ pub trait Sequence: Send + Sync + 'static {
 
     /// Lets go of the commits up to and including `through`. The caller has stored a snapshot that covers them.
     async fn trim(&self, through: Version) -> Result<(), StoreError>;
+}
+
+/// The caller has read more than there is. To say "nothing new" would let it go on from a history that is gone.
+fn ends_before(from: Version) -> StoreError {
+    StoreError::Failed(format!(
+        "the catalog lacks commit {}, which this node has read: it was wiped or restored from a backup; restart every node",
+        from.0 - 1
+    ))
 }

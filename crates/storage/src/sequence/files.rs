@@ -1,0 +1,204 @@
+//! The sequence as create-if-absent files. There is no lock, so a paused process holds up nobody.
+//!
+//! ```text
+//! sequence/commits/N.claim    whoever creates this owns position N
+//! sequence/commits/N.commit   a second copy, made once the claim is durable and before the append is acknowledged
+//! sequence/floor/N            empty: the positions up to N are trimmed
+//! ```
+//!
+//! - Readers look for `.commit`, so they see only what is durable and never wait for a sync. A claim without it is an
+//!   append of unknown outcome, which the next writer or the next process to start completes.
+//! - A trim raises the floor *before* it deletes. Everybody looks at the floor *after* touching a position, and
+//!   disregards what they found or made at or below it. So a file that a paused writer re-creates there fools nobody,
+//!   and neither does the absence of one.
+
+use super::{READ_COMMITS, checksum};
+use crate::{Appended, DirStore, Read, Sequence, Store, StoreError, store::dir::Dir};
+use async_trait::async_trait;
+use baton_types::Version;
+use bytes::Bytes;
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+const COMMITS: &str = "sequence/commits";
+const FLOOR: &str = "sequence/floor";
+/// A listing that races with a trim may miss the marker that is being made, so the ones before it stay.
+const FLOORS_KEPT: usize = 8;
+
+pub struct FileSequence {
+    store: Arc<dyn Store>,
+    /// The same store, if it is a directory. It allows two short cuts.
+    dir: Option<DirStore>,
+    /// Every position up to this one has been claimed, so a file that is missing there is not the head.
+    claimed: AtomicU64,
+}
+
+impl FileSequence {
+    pub async fn in_dir(root: impl AsRef<Path>) -> Result<Self, StoreError> {
+        let dir = DirStore::shared(root)?;
+        Ok(Self { dir: Some(dir.clone()), ..Self::in_store(Arc::new(dir)).await? })
+    }
+
+    /// `store` must let exactly one of several racing `create`s succeed, and list what it has acknowledged.
+    pub async fn in_store(store: Arc<dyn Store>) -> Result<Self, StoreError> {
+        let claimed = highest(&store.list(COMMITS).await?).0.into();
+        Ok(Self { store, dir: None, claimed })
+    }
+
+    async fn floor(&self) -> Result<Version, StoreError> {
+        Ok(highest(&self.store.list(FLOOR).await?))
+    }
+
+    fn is_claimed(&self, position: Version) -> bool {
+        position.0 <= self.claimed.load(Ordering::Relaxed)
+    }
+
+    fn note_claimed(&self, position: Version) {
+        self.claimed.fetch_max(position.0, Ordering::Relaxed);
+    }
+
+    async fn file(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
+        match self.store.get(path).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            bytes => bytes.map(Some),
+        }
+    }
+
+    /// Shows a durable claim to readers. A directory need not sync this: every process that starts after a loss of
+    /// power finds the claim.
+    async fn publish(&self, position: Version, stored: Bytes) -> Result<(), StoreError> {
+        let (claim, commit) = (claim_path(position), commit_path(position));
+        created(match &self.dir {
+            Some(dir) => dir.writing(move |dir| dir.copy_unsynced(&claim, &commit, &stored)).await,
+            None => self.store.create(&commit, stored).await,
+        })
+        .map(drop)
+    }
+
+    /// The commit at `position`, or `None` at the head. Neither means anything at or below the floor.
+    async fn commit(&self, position: Version) -> Result<Option<Bytes>, StoreError> {
+        let published = self.file(&commit_path(position)).await?;
+        if let Some(commit) = published.as_ref().and_then(|stored| checksum::verify(position, stored)) {
+            return Ok(Some(commit));
+        }
+        if published.is_none()
+            && !self.is_claimed(position)
+            && self.file(&commit_path(position.next())).await?.is_none()
+        {
+            return Ok(None);
+        }
+        let stored = self.file(&claim_path(position)).await?.unwrap_or_default();
+        let commit = checksum::verify(position, &stored).ok_or_else(|| {
+            StoreError::Failed(format!(
+                "both copies of catalog commit {position} in {COMMITS} are damaged or missing; see docs/catalog.md"
+            ))
+        })?;
+        if published.is_some() {
+            // The damaged copy stays: without it, other readers would take this position for the head.
+            tracing::warn!("{} is damaged; using its second copy", commit_path(position));
+        } else {
+            // The claim's writer may have stopped before it synced the folder. Creating it again does that.
+            created(self.store.create(&claim_path(position), stored.clone()).await)?;
+            self.publish(position, stored).await?;
+        }
+        Ok(Some(commit))
+    }
+
+    /// Reads without regard to the floor.
+    async fn commits(&self, from: Version) -> Result<Read, StoreError> {
+        let mut commits = Vec::new();
+        for position in (from.0..).map(Version).take(READ_COMMITS) {
+            let Some(commit) = self.commit(position).await? else {
+                if commits.is_empty() && from.0 > 1 && !self.holds(Version(from.0 - 1)).await? {
+                    return Err(super::ends_before(from));
+                }
+                return Ok(Read::Commits { commits, head: true });
+            };
+            self.note_claimed(position);
+            commits.push(commit);
+        }
+        Ok(Read::Commits { commits, head: false })
+    }
+
+    async fn holds(&self, position: Version) -> Result<bool, StoreError> {
+        Ok(self.file(&commit_path(position)).await?.is_some() || self.file(&claim_path(position)).await?.is_some())
+    }
+}
+
+#[async_trait]
+impl Sequence for FileSequence {
+    async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
+        let stored = checksum::add(position, &commit);
+        // Asking first keeps a stale writer from filling the place of a claim that the disk has lost.
+        let free = !self.is_claimed(position) && self.file(&commit_path(position)).await?.is_none();
+        let ours = free && created(self.store.create(&claim_path(position), stored.clone()).await)?;
+        self.note_claimed(position);
+        // Whoever won, readers must see the commit before the caller hears that the position is filled.
+        let published = if ours { self.publish(position, stored).await } else { self.commit(position).await.map(drop) };
+        if position <= self.floor().await? {
+            return Ok(Appended::Taken);
+        }
+        published.map(|()| if ours { Appended::Yes } else { Appended::Taken })
+    }
+
+    async fn read(&self, from: Version) -> Result<Read, StoreError> {
+        if let Some(dir) = &self.dir
+            && !self.is_claimed(from)
+            && dir.reading(move |dir| is_head(dir, from)).await
+        {
+            return Ok(Read::Commits { commits: Vec::new(), head: true });
+        }
+        let read = self.commits(from).await;
+        if from <= self.floor().await? { Ok(Read::Trimmed) } else { read }
+    }
+
+    async fn trim(&self, through: Version) -> Result<(), StoreError> {
+        created(self.store.create(&format!("{FLOOR}/{:016}", through.0), Bytes::new()).await)?;
+        let floors = self.store.list(FLOOR).await?;
+        let commits = self.store.list(COMMITS).await?;
+        // `through` itself stays, so that a sequence that was ever used is never empty.
+        let trimmed = commits.iter().filter(|path| position_of(path).is_some_and(|position| position < through));
+        for path in trimmed.chain(&floors[..floors.len().saturating_sub(FLOORS_KEPT)]) {
+            self.store.delete(path).await?;
+        }
+        Ok(())
+    }
+}
+
+/// What [`FileSequence::read`] asks when nothing is new, in one visit to a blocking thread. `false` if in any doubt.
+fn is_head(dir: &Dir, from: Version) -> bool {
+    let exists = |position| dir.exists(&commit_path(Version(position)));
+    exists(from.0) == Some(false)
+        && exists(from.0 + 1) == Some(false)
+        && (from.0 <= 1 || exists(from.0 - 1) == Some(true))
+        && dir.list(FLOOR).is_ok_and(|floors| highest(&floors) < from)
+}
+
+/// Whether it was this call that made the file.
+fn created(result: Result<(), StoreError>) -> Result<bool, StoreError> {
+    match result {
+        Err(StoreError::Exists(_)) => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+fn claim_path(position: Version) -> String {
+    format!("{COMMITS}/{:016}.claim", position.0)
+}
+
+fn commit_path(position: Version) -> String {
+    format!("{COMMITS}/{:016}.commit", position.0)
+}
+
+fn position_of(path: &str) -> Option<Version> {
+    path.rsplit('/').next()?.split('.').next()?.parse().ok().map(Version)
+}
+
+fn highest(paths: &[String]) -> Version {
+    paths.iter().filter_map(|path| position_of(path)).max().unwrap_or_default()
+}

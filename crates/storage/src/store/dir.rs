@@ -1,0 +1,253 @@
+//! A store in a directory. A file is written under `.tmp/`, synced, given its name unless that is taken, and then its
+//! folder is synced.
+
+use crate::{Store, StoreError};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{self, ErrorKind, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Component, Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tempfile::NamedTempFile;
+use tokio::sync::Semaphore;
+
+const TEMP_FOLDER: &str = ".tmp";
+/// A temporary file this old is taken for a dead writer's. If the writer was only paused, its write fails.
+const TEMP_STALE: Duration = Duration::from_secs(600);
+/// Threads that a hung disk can hold, for reads and for writes each. Further calls wait without a thread.
+const THREADS: usize = 48;
+
+#[derive(Clone)]
+pub struct DirStore {
+    dir: Arc<Dir>,
+    readers: Arc<Semaphore>,
+    writers: Arc<Semaphore>,
+}
+
+/// The blocking half.
+pub(crate) struct Dir {
+    root: PathBuf,
+    /// No other process uses it, and it is only a cache.
+    own: bool,
+    /// Folders whose own entry, and those of their parents, this process has synced.
+    durable_folders: Mutex<BTreeSet<PathBuf>>,
+    swept: Mutex<Instant>,
+}
+
+impl DirStore {
+    /// Deep storage, which other processes write too. `get` reads the file into memory.
+    pub fn shared(root: impl AsRef<Path>) -> Result<Self, StoreError> {
+        Self::open(root.as_ref(), false)
+    }
+
+    /// A node's own disk. `get` maps the file, and the mapping outlives the file's deletion.
+    pub fn mapped(root: impl AsRef<Path>) -> Result<Self, StoreError> {
+        Self::open(root.as_ref(), true)
+    }
+
+    fn open(root: &Path, own: bool) -> Result<Self, StoreError> {
+        let failed = |error| StoreError::Failed(format!("cannot use the directory {}: {error}", root.display()));
+        let root = std::path::absolute(root).map_err(failed)?;
+        create_durable_dir(&root).map_err(failed)?;
+        let dir = Dir { root, own, durable_folders: Mutex::default(), swept: Mutex::new(Instant::now()) };
+        dir.sweep(if own { Duration::ZERO } else { TEMP_STALE });
+        let threads = || Arc::new(Semaphore::new(THREADS));
+        Ok(Self { dir: Arc::new(dir), readers: threads(), writers: threads() })
+    }
+
+    pub(crate) async fn reading<T: Send + 'static>(&self, work: impl FnOnce(&Dir) -> T + Send + 'static) -> T {
+        self.blocking(&self.readers, work).await
+    }
+
+    pub(crate) async fn writing<T: Send + 'static>(&self, work: impl FnOnce(&Dir) -> T + Send + 'static) -> T {
+        self.blocking(&self.writers, work).await
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        threads: &Arc<Semaphore>,
+        work: impl FnOnce(&Dir) -> T + Send + 'static,
+    ) -> T {
+        let (permit, dir) = (threads.clone().acquire_owned().await, self.dir.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let _held_until_the_disk_answers = permit;
+            work(&dir)
+        });
+        match task.await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and drops this task next.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+#[async_trait]
+impl Store for DirStore {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let path = inside(path)?;
+        self.writing(move |dir| dir.create(&path, &bytes).map_err(|error| dir.error("write", &path, error))).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        let path = inside(path)?;
+        self.reading(move |dir| dir.get(&path).map_err(|error| dir.error("read", &path, error))).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let folder = inside(folder)?;
+        self.reading(move |dir| dir.list(&folder).map_err(|error| dir.error("list", &folder, error))).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        let path = inside(path)?;
+        self.writing(move |dir| match fs::remove_file(dir.root.join(&path)) {
+            Err(error) if !dir.is_absence(&error) => Err(dir.error("delete", &path, error)),
+            _ => Ok(()),
+        })
+        .await
+    }
+}
+
+impl Dir {
+    /// The file is durable after `AlreadyExists` too: its writer may have died before it synced the folder.
+    fn create(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let target = self.root.join(path);
+        let folder = target.parent().unwrap_or(&self.root);
+        self.prepare_folder(folder)?;
+        let named = if target.try_exists()? {
+            Err(ErrorKind::AlreadyExists.into())
+        } else {
+            let temp = self.temp_with(bytes)?;
+            temp.as_file().sync_all()?;
+            temp.persist_noclobber(&target).map(drop).map_err(|failed| failed.error)
+        };
+        File::open(folder)?.sync_all()?;
+        named
+    }
+
+    /// Gives the file `original`, which holds `bytes`, a copy that a loss of power may take or tear. On a full disk
+    /// the copy is only a second name.
+    pub(crate) fn copy_unsynced(&self, original: &str, copy: &str, bytes: &[u8]) -> Result<(), StoreError> {
+        let target = self.root.join(copy);
+        let named = match self.temp_with(bytes) {
+            Ok(temp) => temp.persist_noclobber(&target).map(drop).map_err(|failed| failed.error),
+            Err(_) => fs::hard_link(self.root.join(original), &target),
+        };
+        named.map_err(|error| self.error("write", copy, error))
+    }
+
+    /// `None` if the disk does not say.
+    pub(crate) fn exists(&self, path: &str) -> Option<bool> {
+        self.root.join(path).try_exists().ok()
+    }
+
+    fn get(&self, path: &str) -> io::Result<Bytes> {
+        let path = self.root.join(path);
+        if !self.own {
+            return Ok(fs::read(path)?.into());
+        }
+        // SAFETY: files here are written once, before they get their name, and by no other process.
+        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&File::open(path)?) }?))
+    }
+
+    pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        let entries = match fs::read_dir(self.root.join(folder)) {
+            Err(error) if self.is_absence(&error) => return Ok(Vec::new()),
+            entries => entries?,
+        };
+        let mut paths = Vec::new();
+        for entry in entries {
+            let entry = entry?;
+            if !entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+                paths.extend(Path::new(folder).join(entry.file_name()).into_os_string().into_string());
+            }
+        }
+        paths.sort_unstable();
+        Ok(paths)
+    }
+
+    /// Removed again when it is dropped, so a failed write leaves nothing behind.
+    fn temp_with(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
+        if let Some(mut swept) = self.swept.try_lock().filter(|swept| swept.elapsed() > TEMP_STALE) {
+            *swept = Instant::now();
+            self.sweep(TEMP_STALE);
+        }
+        let folder = self.root.join(TEMP_FOLDER);
+        self.prepare_folder(&folder)?;
+        let mut builder = tempfile::Builder::new();
+        let mut temp = builder.rand_bytes(16).permissions(fs::Permissions::from_mode(0o666)).tempfile_in(folder)?;
+        temp.write_all(bytes)?;
+        Ok(temp)
+    }
+
+    fn prepare_folder(&self, folder: &Path) -> io::Result<()> {
+        if self.durable_folders.lock().contains(folder) && folder.is_dir() {
+            return Ok(());
+        }
+        if !self.own {
+            // Deep storage that is unmounted or moved away must fail, not start again empty.
+            fs::metadata(&self.root)?;
+        }
+        create_durable_dir(folder)?;
+        self.durable_folders.lock().insert(folder.into());
+        Ok(())
+    }
+
+    fn sweep(&self, older_than: Duration) {
+        for entry in fs::read_dir(self.root.join(TEMP_FOLDER)).into_iter().flatten().flatten() {
+            let modified = entry.metadata().and_then(|metadata| metadata.modified());
+            if modified.is_ok_and(|at| at.elapsed().unwrap_or_default() >= older_than) {
+                // Another process may have swept it first.
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+    }
+
+    /// Whether a file is missing, as opposed to all of deep storage.
+    fn is_absence(&self, error: &io::Error) -> bool {
+        error.kind() == ErrorKind::NotFound && (self.own || self.root.is_dir())
+    }
+
+    fn error(&self, verb: &str, path: &str, error: io::Error) -> StoreError {
+        match (verb, error.kind()) {
+            ("read", _) if self.is_absence(&error) => StoreError::NotFound(path.into()),
+            ("write", ErrorKind::AlreadyExists) if self.root.join(path).is_file() => StoreError::Exists(path.into()),
+            _ => StoreError::Failed(format!("cannot {verb} {}: {error}", self.root.join(path).display())),
+        }
+    }
+}
+
+/// Creates `dir` and syncs its parents, even if they exist: another process may have just made them.
+fn create_durable_dir(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    for parent in dir.ancestors().skip(1) {
+        match File::open(parent).and_then(|parent| parent.sync_all()) {
+            // A parent that we may not read, or that cannot be synced, is not one that we made.
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem
+                ) =>
+            {
+                break;
+            }
+            synced => synced?,
+        }
+    }
+    Ok(())
+}
+
+fn inside(path: &str) -> Result<String, StoreError> {
+    if Path::new(path).components().all(|part| matches!(part, Component::Normal(_))) {
+        Ok(path.into())
+    } else {
+        Err(StoreError::Failed(format!("the path {path} leaves the store")))
+    }
+}
