@@ -1,1 +1,25 @@
 //! The state machine that decides which rows a query counts.
+//!
+//! [`Op`]s change a [`Catalog`] (`commit`, `tail`, `history`); [`Table::plan`] turns one version of it into the pieces
+//! that a query must read (`plan`). All of that is pure. `replica` alone does I/O: it follows and extends the sequence.
+
+mod cluster;
+mod codec;
+mod commit;
+mod history;
+mod mask;
+mod plan;
+mod replica;
+mod table;
+mod tail;
+mod timeline;
+
+pub use cluster::{Catalog, Node, Role};
+pub use codec::{Damaged, decode, encode};
+pub use commit::{Commit, Draft, Op, Refusal, TableOp};
+pub use mask::{Cause, Mask};
+pub use plan::{FilePiece, Plan, PlannedPart, TailPiece};
+pub use replica::{CatalogError, Replica};
+pub use table::{Load, Table};
+pub use tail::{Checkpoint, LogIdentity, Skip, Stretch, Tail};
+pub use timeline::{Holders, Origin, Part, Timeline};

@@ -1,0 +1,70 @@
+//! The catalog as a whole: who leads, which nodes and tables there are, and which files are in use.
+
+use crate::Table;
+use baton_types::{Epoch, FileRef, Millis, NodeId, TableId, Version};
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+
+/// One version of the catalog. A clone shares its structure, so pinning a version is cheap.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    pub version: Version,
+    /// The leader's wall clock at the last commit. For people and for policies, never for correctness.
+    pub at: Millis,
+    pub epoch: Epoch,
+    /// The address of the coordinator that claimed `epoch`.
+    pub leader: Option<String>,
+    /// Files and requests stamped below this can no longer be committed (rule 7). It only rises.
+    pub floor: Version,
+    pub nodes: OrdMap<NodeId, Arc<Node>>,
+    /// Nodes that are to be given nothing, and relieved of what they have.
+    pub draining: OrdSet<NodeId>,
+    pub tables: OrdMap<TableId, Arc<Table>>,
+    /// The requests at or above the floor that have been carried out, by stamp and id.
+    pub(crate) requests: OrdSet<(Version, u64)>,
+    pub(crate) nodes_ever: u32,
+    pub(crate) tables_ever: u32,
+}
+
+impl Catalog {
+    pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
+        self.tables.values().find(|table| table.spec.name == name)
+    }
+
+    pub fn node(&self, name: &str) -> Option<(NodeId, &Arc<Node>)> {
+        self.nodes.iter().find(|(_, node)| node.name == name).map(|(id, node)| (*id, node))
+    }
+
+    /// Every file that this version refers to. One that is not among them and is stamped below the floor is garbage
+    /// for all later versions too.
+    pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
+        self.tables.values().flat_map(|table| table.files())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Node {
+    /// Unique in the cluster, and the same after a restart.
+    pub name: String,
+    pub role: Role,
+    /// Where other nodes reach it.
+    pub address: String,
+    pub zone: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Log,
+    Ingester,
+    Server,
+    Coordinator,
+    Broker,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["log", "ingester", "server", "coordinator", "broker"][*self as usize])
+    }
+}

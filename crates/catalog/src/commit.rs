@@ -1,0 +1,284 @@
+//! Everything that can happen to the catalog, and the checks that are not about one table.
+//!
+//! Ops are stored, so new variants go at the end of their enum.
+
+use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Table};
+use baton_types::{
+    Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId, TableSpec,
+    Version, scan::Filter,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    /// So that a commit found at another position is not applied there.
+    pub version: Version,
+    /// Tells a writer's commit from a rival's that says the same.
+    pub nonce: u64,
+    pub at: Millis,
+    pub ops: Vec<Op>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Starts the next epoch. It fences the last leader, whose next append finds its position taken.
+    Lead {
+        address: String,
+    },
+    /// Adds a node, or updates the one of that name.
+    Register(Node),
+    Drain {
+        node: NodeId,
+        draining: bool,
+    },
+    /// Its places among holders and owners count as empty from here on.
+    Forget(NodeId),
+    RaiseFloor(Version),
+    /// Goes before the ops of a client's request, so that they are refused if it arrives again or very late.
+    Once {
+        stamp: Version,
+        id: u64,
+    },
+    CreateTable(Arc<TableSpec>),
+    DropTable(TableId),
+    Table(TableId, TableOp),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum TableOp {
+    Update(Arc<TableSpec>),
+    /// The log now has this many partitions.
+    Partitions(u32),
+    /// A new leader gets a new epoch.
+    Assign {
+        partition: Partition,
+        leader: Option<NodeId>,
+        follower: Option<NodeId>,
+    },
+    Checkpoint(Checkpoint),
+    Seal {
+        partition: Partition,
+        epoch: Epoch,
+        offsets: Offsets,
+        files: Vec<PartFile>,
+    },
+    /// Moves `cut` to the end of a seal.
+    Handoff {
+        partition: Partition,
+        to: Offset,
+    },
+    /// Gives up what the log has lost, if `saved` is still as stated, and reads on from the log's `resume`.
+    Skip {
+        partition: Partition,
+        saved: Offset,
+        resume: Offset,
+        log: LogIdentity,
+    },
+    /// Names the servers that have loaded a part. This changes where rows are read, never which.
+    Place {
+        part: FileId,
+        holders: Holders,
+    },
+    /// A replacement takes its fence here.
+    BeginLoad {
+        load: LoadId,
+        replace: Option<Interval>,
+    },
+    Stage {
+        load: LoadId,
+        files: Vec<PartFile>,
+    },
+    /// Refused unless exactly `files` files were staged.
+    FinishLoad {
+        load: LoadId,
+        files: u64,
+    },
+    AbortLoad(LoadId),
+    /// Hides the rows that are saved by now, lie in `interval` and match `filter`.
+    Delete {
+        interval: Interval,
+        filter: Filter,
+    },
+    /// Undoes the replacement that was committed at this version.
+    Rollback(Version),
+    /// Ends the time in which that replacement can be undone.
+    Finalise(Version),
+    /// Hides all rows before this time, for good.
+    Expire(Millis),
+    /// Removes the parts that are wholly hidden and the masks that hide nothing.
+    Tidy,
+    /// Swaps raw parts for files with the rows that were visible in them at version `read_at`.
+    Compact {
+        read_at: Version,
+        inputs: Vec<FileId>,
+        outputs: Vec<PartFile>,
+    },
+    /// Puts a summary of sibling parts, as of `read_at`, above them. It takes the place of those in `absorbs`.
+    Summarise {
+        read_at: Version,
+        definitions: u64,
+        covers: Vec<FileId>,
+        absorbs: Vec<FileId>,
+        file: PartFile,
+    },
+    /// Removes a summary. What it covered stays.
+    Dissolve(FileId),
+}
+
+/// Why an op changed nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The sender no longer owns the partition and must stop writing to it.
+    #[error("another ingester leads this partition now")]
+    Fenced,
+    /// The catalog has moved on since the op was made. Look at it again.
+    #[error("{0}")]
+    Stale(String),
+    /// It cannot share a commit with an op that is already in the draft.
+    #[error("it must wait for the next commit")]
+    NextCommit,
+    /// This request was carried out before.
+    #[error("already done")]
+    Repeated,
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// Returns the refusal unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $kind:ident, $($message:tt)*) => {
+        if !$holds {
+            return Err($crate::Refusal::$kind(format!($($message)*)));
+        }
+    };
+}
+pub(crate) use require;
+
+/// What an op may know about the commit that it is in, and where it leaves the files that it lets go.
+pub(crate) struct Step<'a> {
+    pub version: Version,
+    pub at: Millis,
+    pub floor: Version,
+    pub retired: &'a mut Vec<FileRef>,
+}
+
+impl Step<'_> {
+    /// Rule 7: a file below the floor may already have been deleted as garbage.
+    pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a PartFile>) -> Result<(), Refusal> {
+        for PartFile { file, spans, .. } in files {
+            require!(file.id.stamp >= self.floor, Stale, "{} took too long to be committed; write it again", file.id);
+            require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
+        }
+        Ok(())
+    }
+}
+
+impl Catalog {
+    /// The next version. Its writer has checked the commit, so a refusal means damage or a bug.
+    pub fn apply(&self, commit: Commit) -> Result<Self, Refusal> {
+        require!(commit.version == self.version.next(), Invalid, "it is meant for position {}", commit.version);
+        let mut next = Self { version: commit.version, at: commit.at, ..self.clone() };
+        commit.ops.into_iter().try_for_each(|op| next.perform(op, &mut Vec::new()))?;
+        Ok(next)
+    }
+
+    /// May leave `self` half changed when it refuses.
+    fn perform(&mut self, op: Op, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
+        let no_table = || Refusal::NotFound("the table has been dropped".into());
+        match op {
+            Op::Lead { address } => (self.epoch, self.leader) = (Epoch(self.epoch.0 + 1), Some(address)),
+            Op::Register(node) => {
+                let id = self.node(&node.name).map(|(id, _)| id).unwrap_or_else(|| {
+                    self.nodes_ever += 1;
+                    NodeId(self.nodes_ever)
+                });
+                self.nodes.insert(id, Arc::new(node));
+            }
+            Op::Drain { node, draining } => {
+                require!(self.nodes.contains_key(&node), NotFound, "there is no such node");
+                if draining {
+                    self.draining.insert(node)
+                } else {
+                    self.draining.remove(&node)
+                };
+            }
+            Op::Forget(node) => {
+                self.nodes.remove(&node);
+                self.draining.remove(&node);
+            }
+            Op::RaiseFloor(floor) => {
+                require!(self.floor <= floor && floor <= self.version, Stale, "the floor is at {}", self.floor);
+                self.floor = floor;
+                self.requests = self.requests.range((floor, 0)..).copied().collect();
+            }
+            Op::Once { stamp, id } => {
+                require!(stamp >= self.floor, Stale, "the request is too old to tell whether it was carried out");
+                if self.requests.insert((stamp, id)).is_some() {
+                    return Err(Refusal::Repeated);
+                }
+            }
+            Op::CreateTable(spec) => {
+                spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
+                let name = &spec.name;
+                require!(
+                    self.table(name).is_none(),
+                    Invalid,
+                    "table {name} exists; change it with `baton table update`"
+                );
+                self.tables_ever += 1;
+                let id = TableId(self.tables_ever);
+                self.tables.insert(id, Arc::new(Table::new(id, spec)));
+            }
+            Op::DropTable(id) => retired.extend(self.tables.remove(&id).ok_or_else(no_table)?.files()),
+            Op::Table(id, op) => {
+                let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
+                Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?).perform(op, &mut step)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The next commit, while its writer gathers it. It holds only ops that were accepted.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    pub(crate) next: Catalog,
+    pub(crate) commit: Commit,
+    retired: Vec<FileRef>,
+}
+
+impl Draft {
+    pub fn new(base: &Catalog, at: Millis, nonce: u64) -> Self {
+        let version = base.version.next();
+        let commit = Commit { version, nonce, at, ops: Vec::new() };
+        Self { next: Catalog { version, at, ..base.clone() }, commit, retired: Vec::new() }
+    }
+
+    /// Adds all of `ops` or none.
+    pub fn add(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<(), Refusal> {
+        let (mut next, mut retired) = (self.next.clone(), Vec::new());
+        let ops: Vec<_> = ops.into_iter().collect();
+        ops.iter().try_for_each(|op| next.perform(op.clone(), &mut retired))?;
+        self.next = next;
+        self.commit.ops.extend(ops);
+        self.retired.extend(retired);
+        Ok(())
+    }
+
+    /// The catalog as it will be if this commits.
+    pub fn catalog(&self) -> &Catalog {
+        &self.next
+    }
+
+    pub fn ops(&self) -> &[Op] {
+        &self.commit.ops
+    }
+
+    /// The files that no later version will refer to. Queries on earlier versions may still read them.
+    pub fn retired(&self) -> &[FileRef] {
+        &self.retired
+    }
+}

@@ -1,0 +1,268 @@
+//! Changes to the timeline other than handoff: loads, replacements, deletion, expiry, compaction and summaries.
+
+use crate::{
+    Cause, Load, Mask, Origin, Part, Refusal, Table,
+    commit::{Step, require},
+    mask::fence_of,
+};
+use baton_types::{Content, FileId, Interval, Intervals, LoadId, Millis, Offset, PartFile, Version, scan::Filter};
+use std::{collections::BTreeSet, sync::Arc};
+
+fn no_load() -> Refusal {
+    Refusal::NotFound("the load was abandoned, or an overlapping replacement finished first; run it again".into())
+}
+
+impl Table {
+    fn fence(&self) -> Vec<Offset> {
+        self.tails.iter().map(|tail| tail.saved).collect()
+    }
+
+    fn retire(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
+        step.retired.push(self.timeline.remove(id)?.file.file);
+        Ok(())
+    }
+
+    fn add_mask(&mut self, mask: Mask) {
+        self.changes.rewritten(mask.version, mask.interval.into());
+        self.masks.push(Arc::new(mask));
+    }
+
+    /// Parts compare their `as_of` with a mask's version, which is ambiguous if one commit both loads and masks.
+    fn require_own_version(&self, step: &Step) -> Result<(), Refusal> {
+        let earlier = self.changes.after(Version(step.version.0 - 1));
+        let alone = earlier.is_some_and(|mut changes| changes.all(|change| change.appended.is_some()));
+        if alone { Ok(()) } else { Err(Refusal::NextCommit) }
+    }
+
+    pub(crate) fn begin_load(&mut self, id: LoadId, replace: Option<Interval>, step: &Step) -> Result<(), Refusal> {
+        require!(!self.loads.contains_key(&id), Invalid, "the load has begun already");
+        if let Some(interval) = replace {
+            let chunk = self.spec.chunk;
+            require!(!interval.is_empty() && Interval::ALL.covers(interval), Invalid, "{interval} is not an interval");
+            require!(
+                interval.from % chunk.0 == 0 && interval.to % chunk.0 == 0,
+                Invalid,
+                "a replacement covers whole chunks; put both ends of {interval} on multiples of {chunk}"
+            );
+        }
+        self.loads.insert(id, Load { replace, fence: self.fence(), files: Default::default(), at: step.at });
+        Ok(())
+    }
+
+    pub(crate) fn stage(&mut self, id: LoadId, files: Vec<PartFile>, step: &Step) -> Result<(), Refusal> {
+        let load = self.loads.get_mut(&id).ok_or_else(no_load)?;
+        step.admit(&files)?;
+        load.at = step.at;
+        for file in files {
+            require!(matches!(file.content, Content::Rows { .. }), Invalid, "only raw rows can be loaded");
+            let (allowed, rows) = (load.replace.unwrap_or(Interval::ALL), file.spans.hull());
+            require!(allowed.covers(rows), Invalid, "rows in {rows} reach outside the replaced interval {allowed}");
+            load.files.insert(file.file.id, file);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn finish_load(&mut self, id: LoadId, expected: u64, step: &mut Step) -> Result<(), Refusal> {
+        self.require_own_version(step)?;
+        let Load { replace, fence, files, .. } = self.loads.remove(&id).ok_or_else(no_load)?;
+        require!(files.len() as u64 == expected, Invalid, "{} files were staged, not {expected}", files.len());
+        match replace {
+            None => self.changes.rewritten(step.version, files.values().flat_map(|file| file.spans.iter()).collect()),
+            Some(interval) => {
+                // Of overlapping replacements the first to finish wins whole.
+                let overlaps = |load: &Load| load.replace.is_some_and(|other| other.overlaps(interval));
+                let rivals: Vec<_> = self.loads.iter().filter(|(_, load)| overlaps(load)).map(|(id, _)| *id).collect();
+                rivals.into_iter().try_for_each(|rival| self.abort_load(rival, step))?;
+                let cause = Cause::Restorable { added: files.keys().copied().collect() };
+                self.add_mask(Mask {
+                    version: step.version,
+                    at: step.at,
+                    interval,
+                    filter: Filter::TRUE,
+                    fence,
+                    cause,
+                });
+            }
+        }
+        files.into_iter().try_for_each(|(_, file)| self.timeline.insert(Part::new(file, Origin::Load, step.version)))
+    }
+
+    pub(crate) fn abort_load(&mut self, id: LoadId, step: &mut Step) -> Result<(), Refusal> {
+        step.retired.extend(self.loads.remove(&id).ok_or_else(no_load)?.files.values().map(|file| file.file));
+        Ok(())
+    }
+
+    pub(crate) fn delete(&mut self, interval: Interval, filter: Filter, step: &Step) -> Result<(), Refusal> {
+        self.require_own_version(step)?;
+        let interval = interval.intersect(Interval::ALL);
+        require!(!interval.is_empty(), Invalid, "the interval is empty");
+        let (version, at, fence) = (step.version, step.at, self.fence());
+        self.add_mask(Mask { version, at, interval, filter, fence, cause: Cause::Deleted });
+        Ok(())
+    }
+
+    fn restorable(&self, version: Version) -> Result<usize, Refusal> {
+        let found = self.masks.iter().position(|mask| mask.version == version && mask.is_restorable());
+        found.ok_or_else(|| Refusal::NotFound(format!("version {version} is no replacement that can still be undone")))
+    }
+
+    pub(crate) fn finalise(&mut self, version: Version) -> Result<(), Refusal> {
+        let index = self.restorable(version)?;
+        Arc::make_mut(&mut self.masks[index]).cause = Cause::Replaced;
+        Ok(())
+    }
+
+    pub(crate) fn rollback(&mut self, version: Version, step: &mut Step) -> Result<(), Refusal> {
+        let mask = self.masks.remove(self.restorable(version)?);
+        let Cause::Restorable { added } = &mask.cause else { unreachable!("it is restorable") };
+        // Summaries made since then have the replacement in them. Older ones are right again.
+        let tainted = self.timeline.descendants(None, mask.interval).into_iter();
+        let tainted = tainted.filter(|part| part.is_summary() && part.as_of >= version).map(|part| part.id());
+        let unexpired = added.iter().copied().filter(|id| self.timeline.get(*id).is_some());
+        let gone: Vec<_> = tainted.chain(unexpired).collect();
+        gone.into_iter().try_for_each(|id| self.retire(id, step))?;
+        self.rolled_back_at = step.version;
+        self.changes.rewritten(step.version, mask.interval.into());
+        Ok(())
+    }
+
+    /// Not among the `changes`: every query leaves out the expired time before it looks at a cache.
+    pub(crate) fn expire(&mut self, before: Millis, step: &mut Step) -> Result<(), Refusal> {
+        require!(before > self.expired_before, Stale, "those rows have expired already");
+        self.expired_before = before.min(Interval::ALL.to);
+        self.tidy(step)
+    }
+
+    /// Whether [`crate::TableOp::Tidy`] would change anything.
+    pub fn is_untidy(&self) -> bool {
+        !self.dead_parts().is_empty() || self.masks.iter().any(|mask| self.is_spent(mask))
+    }
+
+    pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
+        self.dead_parts().into_iter().try_for_each(|id| self.retire(id, step))?;
+        self.masks = self.masks.iter().filter(|mask| !self.is_spent(mask)).cloned().collect();
+        Ok(())
+    }
+
+    /// The parts with no row that any later version can see.
+    fn dead_parts(&self) -> BTreeSet<FileId> {
+        let expired = Interval::new(Interval::ALL.from, self.expired_before);
+        let total: Vec<_> = self.masks.iter().filter(|mask| !mask.is_restorable() && mask.filter.is_true()).collect();
+        let is_dead = |part: &Part| {
+            // A hidden summary lives on until its children have gone.
+            let masks = total.iter().filter(|_| !part.is_summary()).filter_map(|mask| mask.over(part));
+            let hidden = masks.filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval);
+            let childless =
+                part.is_summary() && self.timeline.children(Some(part.id()), Interval::ALL).next().is_none();
+            childless || part.file.spans.subtract(&hidden.chain([expired]).collect()).is_empty()
+        };
+        let windows: Intervals = total.iter().map(|mask| mask.interval).chain([expired]).collect();
+        let near = windows.iter().flat_map(|window| self.timeline.descendants(None, window));
+        near.filter(|part| is_dead(part)).map(|part| part.id()).collect()
+    }
+
+    fn is_spent(&self, mask: &Mask) -> bool {
+        !mask.is_restorable()
+            && self.partitions().all(|(partition, tail)| tail.cut >= fence_of(&mask.fence, partition))
+            && self.timeline.descendants(None, mask.interval).iter().all(|part| mask.over(part).is_none())
+    }
+
+    /// Whether a raw part must keep its rows apart from those of others, if it was read at `read_at`.
+    pub fn is_frozen(&self, part: &Part, read_at: Version) -> bool {
+        // Compaction forgets offsets, so it must not take in rows above a fence that it has not applied.
+        let crosses = |interval: Interval, fence: &[Offset]| match &part.origin {
+            Origin::Stream { partition, offsets } => {
+                part.file.spans.overlaps(interval) && offsets.end > fence_of(fence, *partition)
+            }
+            _ => false,
+        };
+        let by_mask = |mask: &Arc<Mask>| match &mask.cause {
+            _ if mask.version > read_at => crosses(mask.interval, &mask.fence),
+            Cause::Restorable { added } => mask.over(part).is_some() || added.binary_search(&part.id()).is_ok(),
+            Cause::Replaced | Cause::Deleted => false,
+        };
+        self.masks.iter().any(by_mask)
+            || self.loads.values().any(|load| load.replace.is_some_and(|interval| crosses(interval, &load.fence)))
+    }
+
+    /// The parts that a job read, if they are distinct, current, and were in the table as the job saw it.
+    fn job_inputs(&self, read_at: Version, ids: &[FileId], step: &Step) -> Result<Vec<Arc<Part>>, Refusal> {
+        require!(self.rolled_back_at <= read_at && read_at < step.version, Stale, "a rollback came in between");
+        require!(!ids.is_empty() && BTreeSet::from_iter(ids).len() == ids.len(), Invalid, "inputs must be distinct");
+        ids.iter().map(|id| self.timeline.current(*id)).collect()
+    }
+
+    /// Rule 6: swaps exactly the inputs, and only if all are current. Whatever was appended meanwhile stays.
+    pub(crate) fn compact(
+        &mut self,
+        read_at: Version,
+        inputs: &[FileId],
+        outputs: Vec<PartFile>,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let inputs = self.job_inputs(read_at, inputs, step)?;
+        step.admit(&outputs)?;
+        require!(inputs.iter().all(|part| !self.is_frozen(part, read_at)), Stale, "a replacement is in the way");
+        let files = || inputs.iter().map(|part| &part.file).chain(&outputs);
+        require!(files().all(|file| matches!(file.content, Content::Rows { .. })), Invalid, "only rows are compacted");
+        let had: u64 = inputs.iter().map(|part| part.file.rows()).sum();
+        let has: u64 = outputs.iter().map(PartFile::rows).sum();
+        let whole = |part: &Arc<Part>| {
+            self.retained().covers(part.file.spans.hull()) && self.masks.iter().all(|mask| mask.over(part).is_none())
+        };
+        require!(has == had || has < had && !inputs.iter().all(whole), Invalid, "{had} rows went in, {has} came out");
+
+        // A summary above all inputs still stands for the same rows. One above only some of them cannot.
+        let above = |part: &Arc<Part>| self.timeline.ancestors(part).map(|it| it.id()).collect::<Vec<_>>();
+        let chains: Vec<_> = inputs.iter().map(above).collect();
+        let is_common = |id: &FileId| chains.iter().all(|chain| chain.contains(id));
+        let parent = chains[0].iter().copied().find(is_common);
+        let split: BTreeSet<_> = chains.iter().flatten().copied().filter(|id| !is_common(id)).collect();
+        inputs.iter().map(|part| part.id()).chain(split).try_for_each(|id| self.retire(id, step))?;
+
+        let rewrites = inputs.iter().map(|part| part.rewrites()).max().unwrap_or(0).saturating_add(1);
+        let part = |file| Part { parent, ..Part::new(file, Origin::Compacted { rewrites }, read_at) };
+        outputs.into_iter().try_for_each(|file| self.timeline.insert(part(file)))?;
+        // Each summary's spans must go on holding its children's, or a search by time could miss a child.
+        let mut below = parent;
+        while let Some(id) = below {
+            let children = self.timeline.children(Some(id), Interval::ALL).flat_map(|child| child.file.spans.iter());
+            let (spans, node) = (children.collect::<Intervals>(), self.timeline.current(id)?);
+            if spans.subtract(&node.file.spans).is_empty() {
+                break;
+            }
+            let spans = spans.union(&node.file.spans).coarsen(PartFile::MAX_SPANS);
+            self.timeline.change(id, |node| node.file.spans = spans)?;
+            below = node.parent;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn summarise(
+        &mut self,
+        read_at: Version,
+        definitions: u64,
+        covers: &[FileId],
+        absorbs: &[FileId],
+        mut file: PartFile,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let children = self.job_inputs(read_at, covers, step)?;
+        let parent = children[0].parent;
+        require!(children.iter().all(|child| child.parent == parent), Stale, "the parts are no longer siblings");
+        require!(matches!(file.content, Content::Summaries(_)), Invalid, "{} holds no summaries", file.file.id);
+        require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
+        let spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
+        file.spans = spans.coarsen(PartFile::MAX_SPANS);
+        step.admit([&file])?;
+        let id = file.file.id;
+        self.timeline.insert(Part { parent, ..Part::new(file, Origin::Summarised { definitions }, read_at) })?;
+        covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
+        absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
+    }
+
+    pub(crate) fn dissolve(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
+        require!(self.timeline.current(id)?.is_summary(), Invalid, "{id} holds rows that nothing else has");
+        self.retire(id, step)
+    }
+}

@@ -1,0 +1,59 @@
+//! Rows that have left the table but not yet its files.
+//!
+//! A replacement, a dropped interval and an erasure are each one mask, added in one commit. A query applies all the
+//! masks of its version, so it cannot see a chunk half replaced (promise 2).
+
+use crate::{Origin, Part};
+use baton_types::{FileId, Hidden, Interval, Millis, Offset, Offsets, Partition, Version, scan::Filter};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mask {
+    pub version: Version,
+    pub at: Millis,
+    pub interval: Interval,
+    pub filter: Filter,
+    /// For each partition, the first offset that the mask spares.
+    pub fence: Vec<Offset>,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// A replacement that can still be undone. Until then, neither what it hides nor what it `added` is compacted.
+    Restorable {
+        added: Vec<FileId>,
+    },
+    Replaced,
+    Deleted,
+}
+
+/// Partitions that were added after the fence was taken lie wholly above it.
+pub(crate) fn fence_of(fence: &[Offset], partition: Partition) -> Offset {
+    fence.get(partition.0 as usize).copied().unwrap_or_default()
+}
+
+impl Mask {
+    pub fn is_restorable(&self) -> bool {
+        matches!(self.cause, Cause::Restorable { .. })
+    }
+
+    /// What it hides among these offsets of the stream.
+    pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets) -> Option<Hidden> {
+        let fence = fence_of(&self.fence, partition);
+        (offsets.start < fence).then(|| self.hidden((fence < offsets.end).then_some(fence)))
+    }
+
+    /// What it hides in a part. For a summary that is where the summary is out of date.
+    pub fn over(&self, part: &Part) -> Option<Hidden> {
+        match &part.origin {
+            _ if !part.file.spans.overlaps(self.interval) => None,
+            Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets),
+            _ => (part.as_of < self.version).then(|| self.hidden(None)),
+        }
+    }
+
+    fn hidden(&self, below: Option<Offset>) -> Hidden {
+        Hidden { interval: self.interval, below, filter: self.filter.clone() }
+    }
+}

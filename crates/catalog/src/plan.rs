@@ -1,0 +1,234 @@
+//! From one version of a table to the pieces that hold each of its rows exactly once (promises 1 and 2).
+
+use crate::{Part, Table, mask::Mask};
+use baton_types::{
+    Content, FileId, FileRef, Hidden, Interval, Intervals, Level, Offsets, Partition, Summary, SummaryId,
+    SummarySection, TableId, Version,
+    scan::{Expr, Filter, Output, Scan},
+};
+use serde::{Deserialize, Serialize};
+use std::{cell::LazyCell, sync::Arc};
+
+/// The rows of one section of a file that lie in `intervals` and `offsets` and are not hidden.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FilePiece {
+    pub file: FileRef,
+    pub section: u16,
+    pub intervals: Intervals,
+    pub offsets: Option<Offsets>,
+    pub hidden: Vec<Hidden>,
+}
+
+/// The rows of exactly these saved offsets (rule 3) that lie in `intervals` and are not hidden.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TailPiece {
+    pub table: TableId,
+    pub partition: Partition,
+    pub offsets: Offsets,
+    pub intervals: Intervals,
+    pub hidden: Vec<Hidden>,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedPart<'a> {
+    pub part: &'a Part,
+    pub piece: FilePiece,
+}
+
+impl PlannedPart<'_> {
+    /// The summary that it reads, if it reads one.
+    pub fn summary(&self) -> Option<&SummarySection> {
+        match &self.part.file.content {
+            Content::Summaries(sections) => sections.get(self.piece.section as usize),
+            Content::Rows { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Plan<'a> {
+    pub parts: Vec<PlannedPart<'a>>,
+    pub tails: Vec<TailPiece>,
+}
+
+impl Plan<'_> {
+    pub fn len(&self) -> usize {
+        self.parts.len() + self.tails.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+}
+
+/// The summaries that can answer a scan, and the levels that its time buckets allow.
+struct Usable {
+    /// With whether the filter picks values of the column that it is sorted by.
+    summaries: Vec<(SummaryId, bool)>,
+    levels: Vec<Level>,
+}
+
+/// A guess at how much less is read of a summary whose sort key the filter picks.
+const SEEK_GAIN: u64 = 100;
+
+impl Table {
+    /// The pieces for a scan over `intervals`. It uses the summaries for which `answers` holds.
+    pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Plan<'_> {
+        let wanted = intervals.intersect(&self.retained().into());
+        let roots = self.timeline.children(None, wanted.hull());
+        let mut plan = Plan { parts: self.plan_parts(roots, scan, &wanted, answers), tails: Vec::new() };
+        for (partition, tail) in self.partitions() {
+            let mut touching = tail.stretches.iter().filter(|stretch| stretch.touches(&wanted));
+            if let Some(first) = touching.next() {
+                let end = touching.next_back().unwrap_or(first).offsets.end;
+                plan.tails.push(self.tail_piece(partition, first.offsets.start..end, &wanted));
+            }
+        }
+        plan
+    }
+
+    /// The pieces for the rows in and below `tops`, none of which may be below another.
+    pub fn plan_parts<'a>(
+        &'a self,
+        tops: impl Iterator<Item = &'a Arc<Part>>,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+    ) -> Vec<PlannedPart<'a>> {
+        let usable = LazyCell::new(|| self.usable(scan, intervals, answers));
+        let mut planned = Vec::new();
+        let mut open: Vec<(FileId, Intervals)> = Vec::new();
+        let mut visit = |part: &'a Part, wanted: &Intervals, open: &mut Vec<_>| match &part.file.content {
+            _ if !part.file.spans.meets(wanted) => {}
+            Content::Rows { key, .. } => {
+                let picked = key.as_ref().and_then(|key| Some((key, scan.filter.values_of(&key.column)?)));
+                if picked.is_none_or(|(key, values)| values.iter().any(|it| (&key.min..=&key.max).contains(&it))) {
+                    planned.extend(self.rows_of(part, wanted).map(|piece| PlannedPart { part, piece }));
+                }
+            }
+            Content::Summaries(sections) => {
+                let rest = self.take_summaries(part, sections, &usable, wanted, &mut planned);
+                open.push((part.id(), rest));
+            }
+        };
+        let wanted = intervals.intersect(&self.retained().into());
+        tops.for_each(|part| visit(part, &wanted, &mut open));
+        while let Some((parent, rest)) = open.pop() {
+            self.timeline.children(Some(parent), rest.hull()).for_each(|child| visit(child, &rest, &mut open));
+        }
+        planned
+    }
+
+    /// The visible rows of a raw part within `wanted`, unless there are surely none.
+    pub fn rows_of(&self, part: &Part, wanted: &Intervals) -> Option<FilePiece> {
+        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over(part));
+        let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden };
+        part.file.spans.meets(&piece.intervals).then_some(piece)
+    }
+
+    /// Masks that hide all of an interval shorten `wanted`. The others must be applied row by row.
+    fn unmasked(&self, wanted: &Intervals, over: impl Fn(&Mask) -> Option<Hidden>) -> (Intervals, Vec<Hidden>) {
+        let (mut intervals, mut by_row) = (wanted.clone(), Vec::new());
+        for hidden in self.masks.iter().filter(|mask| wanted.overlaps(mask.interval)).filter_map(|mask| over(mask)) {
+            if hidden.below.is_none() && hidden.filter.is_true() {
+                intervals = intervals.subtract(&hidden.interval.into());
+            } else {
+                by_row.push(hidden);
+            }
+        }
+        (intervals, by_row)
+    }
+
+    fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
+        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_stream(partition, &offsets));
+        TailPiece { table: self.id, partition, offsets, intervals, hidden }
+    }
+
+    /// Takes whole buckets from a summary part, coarsest first, and returns the time that its children must supply.
+    fn take_summaries<'a>(
+        &self,
+        part: &'a Part,
+        sections: &[SummarySection],
+        usable: &Usable,
+        wanted: &Intervals,
+        planned: &mut Vec<PlannedPart<'a>>,
+    ) -> Intervals {
+        let spans = &part.file.spans;
+        let stale: Intervals = self.masks.iter().filter_map(|mask| Some(mask.over(part)?.interval)).collect();
+        let mut rest = spans.intersect(wanted);
+        for &level in usable.levels.iter().rev() {
+            let cost = |section: &SummarySection| {
+                let (_, seeks) = usable.summaries.iter().find(|(id, _)| *id == section.summary)?;
+                Some(section.rows * if *seeks { 1 } else { SEEK_GAIN })
+            };
+            let at_level = (0..).zip(sections).filter(|(_, section)| section.level == level);
+            let Some((_, section)) = at_level.filter_map(|(i, it)| Some((cost(it)?, i))).min() else { continue };
+            // A bucket will do if all that the part has in it is still wanted, and up to date.
+            let grain = level.grain();
+            let spoiled = spans.subtract(&rest.subtract(&stale)).widen(&grain);
+            let intervals = rest.widen(&grain).subtract(&spoiled);
+            if !intervals.is_empty() {
+                rest = rest.subtract(&intervals);
+                let piece = FilePiece { file: part.file.file, section, intervals, offsets: None, hidden: Vec::new() };
+                planned.push(PlannedPart { part, piece });
+            }
+        }
+        rest
+    }
+
+    fn usable(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Usable {
+        let Output::Groups { keys, aggregates } = &scan.output else {
+            return Usable { summaries: Vec::new(), levels: Vec::new() };
+        };
+        let seeks = |summary: &Summary| summary.by.first().is_some_and(|key| scan.filter.values_of(key).is_some());
+        let declared = self.spec.summaries.iter().zip(self.summary_ids.iter());
+        let summaries = declared.filter(|(it, _)| answers(it)).map(|(it, id)| (*id, seeks(it))).collect::<Vec<_>>();
+        let mut levels = if summaries.is_empty() { Vec::new() } else { Level::FINE_TO_COARSE.to_vec() };
+        let mut narrow = |input: &Expr| {
+            if let Expr::TimeFloor(grain) = input {
+                // Checking a time zone walks the window day by day, so keep to the time that has summaries.
+                let window = if grain.zone.is_some() { self.summarised(intervals.hull()) } else { intervals.hull() };
+                levels.retain(|level| grain.is_made_of(*level, window));
+            }
+        };
+        let arguments = aggregates.iter().filter_map(|aggregate| aggregate.function.argument());
+        keys.iter().chain(arguments).for_each(|value| value.for_each_input(&mut narrow));
+        let filters = aggregates.iter().map(|aggregate| &aggregate.filter).chain([&scan.filter]);
+        filters.for_each(|filter: &Filter| filter.for_each_input(&mut narrow));
+        Usable { summaries, levels }
+    }
+
+    /// An interval around all summary buckets, up to a day long, that `window` touches.
+    fn summarised(&self, window: Interval) -> Interval {
+        let roots = self.timeline.children(None, window).filter(|part| part.is_summary());
+        let spans: Intervals = roots.map(|part| part.file.spans.hull().intersect(window)).collect();
+        spans.widen(&Level::Day.grain()).hull()
+    }
+
+    /// The same rows as a piece of the tail has, from its files in deep storage, each with the time that it holds.
+    pub fn tail_files<'a>(&'a self, piece: &'a TailPiece) -> impl Iterator<Item = (FilePiece, &'a Intervals)> {
+        let stretches = self.tails[piece.partition.0 as usize].stretches_in(&piece.offsets);
+        let files = stretches.iter().flat_map(|stretch| &stretch.files);
+        files.filter(|file| file.spans.meets(&piece.intervals)).map(|file| {
+            let TailPiece { intervals, offsets, hidden, .. } = piece.clone();
+            (FilePiece { file: file.file, section: 0, intervals, offsets: Some(offsets), hidden }, &file.spans)
+        })
+    }
+
+    /// The rows in `intervals` that this version has and the older version `since` had not. `None` unless the only
+    /// difference is events that are still in the tail. Expiry aside: the caller leaves out what has expired.
+    pub fn plan_appended(&self, since: Version, intervals: &Intervals) -> Option<Vec<TailPiece>> {
+        let mut appended: Vec<(Partition, Offsets)> = Vec::new();
+        for change in self.changes.after(since)?.filter(|change| change.spans.meets(intervals)) {
+            let (partition, offsets) = change.appended.clone()?;
+            if offsets.start < self.tails[partition.0 as usize].cut {
+                return None;
+            }
+            match appended.iter_mut().find(|(known, _)| *known == partition) {
+                Some((_, later)) => later.start = offsets.start,
+                None => appended.push((partition, offsets)),
+            }
+        }
+        Some(appended.into_iter().map(|(partition, offsets)| self.tail_piece(partition, offsets, intervals)).collect())
+    }
+}

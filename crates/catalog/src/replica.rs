@@ -1,0 +1,193 @@
+//! A node's copy of the catalog: it follows the sequence (rule 2) and, on the leader, extends it.
+
+use crate::{Catalog, Draft, codec};
+use baton_storage::{Appended, Read, Sequence, Store, StoreError};
+use baton_types::{Env, EnvExt, Version};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::{sleep, timeout},
+};
+
+const SNAPSHOTS: &str = "catalog/snapshots";
+/// The sequence is trimmed only up to the oldest of these, so a damaged snapshot can be rebuilt from the one before.
+const SNAPSHOTS_KEPT: usize = 2;
+/// A call to the sequence that takes longer is given up and made again.
+const PATIENCE: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+/// How often an idle replica reads, so that it is never far behind.
+const IDLE_READ: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CatalogError {
+    #[error("the catalog cannot be reached: {0}")]
+    Unreachable(String),
+    #[error("the catalog is damaged: {0}; see docs/catalog.md")]
+    Damaged(String),
+    /// Another coordinator has written. Whether our own commit went in before it is unknown.
+    #[error("another coordinator leads now")]
+    Superseded,
+}
+
+impl From<StoreError> for CatalogError {
+    fn from(error: StoreError) -> Self {
+        Self::Unreachable(error.to_string())
+    }
+}
+
+type Head = Result<Arc<Catalog>, CatalogError>;
+
+pub struct Replica {
+    env: Arc<dyn Env>,
+    sequence: Arc<dyn Sequence>,
+    store: Arc<dyn Store>,
+    newest: watch::Sender<Arc<Catalog>>,
+    /// Bounded by the requests in flight on this node.
+    askers: mpsc::UnboundedSender<oneshot::Sender<Head>>,
+}
+
+impl Replica {
+    pub fn start(env: Arc<dyn Env>, sequence: Arc<dyn Sequence>, store: Arc<dyn Store>) -> Arc<Self> {
+        let (askers, asked) = mpsc::unbounded_channel();
+        let replica = Arc::new(Self { env, sequence, store, newest: watch::Sender::default(), askers });
+        replica.env.start(replica.clone().follow(asked));
+        replica
+    }
+
+    /// A version no older than the head was when this was called. Calls that wait together share one read.
+    pub async fn head(&self) -> Head {
+        let (answer, answered) = oneshot::channel();
+        _ = self.askers.send(answer);
+        answered.await.unwrap_or_else(|_| Err(CatalogError::Unreachable("this node is stopping".into())))
+    }
+
+    /// The newest version seen so far. It may be behind the head, so no query may be answered from it.
+    pub fn newest(&self) -> Arc<Catalog> {
+        self.newest.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.newest.subscribe()
+    }
+
+    async fn follow(self: Arc<Self>, mut asked: mpsc::UnboundedReceiver<oneshot::Sender<Head>>) {
+        let mut waiting = Vec::new();
+        loop {
+            // Those who ask from here on wait for the next read: this one may have been sent before they arrived.
+            let head = self.catch_up().await;
+            if let Err(error) = &head {
+                tracing::warn!(%error, "cannot read the catalog");
+            }
+            waiting.drain(..).for_each(|asker: oneshot::Sender<Head>| drop(asker.send(head.clone())));
+            if head.is_err() {
+                sleep(RETRY_PAUSE).await;
+            }
+            _ = timeout(IDLE_READ, asked.recv_many(&mut waiting, usize::MAX)).await;
+        }
+    }
+
+    async fn catch_up(&self) -> Head {
+        let mut catalog = self.newest();
+        if catalog.version == Version::default() {
+            catalog = self.restore(catalog.version).await?.unwrap_or(catalog);
+        }
+        loop {
+            let Read::Commits { commits, head } = patiently(self.sequence.read(catalog.version.next())).await? else {
+                let lost = || CatalogError::Damaged(format!("no snapshot after version {} is intact", catalog.version));
+                catalog = self.restore(catalog.version).await?.ok_or_else(lost)?;
+                continue;
+            };
+            for bytes in commits {
+                let position = catalog.version.next();
+                let damaged = |why: String| CatalogError::Damaged(format!("commit {position}: {why}"));
+                let commit = codec::decode(&bytes).map_err(|error| damaged(error.to_string()))?;
+                catalog = Arc::new(catalog.apply(commit).map_err(|error| damaged(error.to_string()))?);
+            }
+            self.publish(&catalog);
+            if head {
+                return Ok(catalog);
+            }
+        }
+    }
+
+    fn publish(&self, catalog: &Arc<Catalog>) {
+        self.newest.send_if_modified(|newest| {
+            let newer = catalog.version > newest.version;
+            if newer {
+                *newest = catalog.clone();
+            }
+            newer
+        });
+    }
+
+    /// Makes a draft the next version. After a failure it sends the same bytes again, and when the position is taken it
+    /// looks at whose they are (rule 1), so it returns only when the outcome is known or no longer ours to act on.
+    pub async fn commit(&self, draft: Draft) -> Head {
+        let (position, bytes) = (draft.commit.version, codec::encode(&draft.commit));
+        loop {
+            let found = match patiently(self.sequence.append(position, bytes.clone())).await {
+                Ok(Appended::Yes) => break,
+                Ok(Appended::Taken) => patiently(self.sequence.read(position)).await,
+                Err(error) => Err(error),
+            };
+            match found {
+                Ok(Read::Commits { commits, .. }) if commits.first() == Some(&bytes) => break,
+                Ok(Read::Commits { commits, .. }) if commits.is_empty() => {}
+                Ok(_) => return Err(CatalogError::Superseded),
+                Err(error) => tracing::warn!(%position, %error, "a commit's outcome is unknown; trying again"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        let catalog = Arc::new(draft.next);
+        self.publish(&catalog);
+        Ok(catalog)
+    }
+
+    /// Stores a snapshot of a committed version, and trims what older snapshots cover. Returns its size.
+    pub async fn snapshot(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
+        let path = snapshot_path(catalog.version);
+        let bytes = self.env.compute(move || codec::encode(&*catalog)).await;
+        let size = bytes.len();
+        match self.store.create(&path, bytes).await {
+            Ok(()) | Err(StoreError::Exists(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let versions = self.snapshots().await?;
+        if let Some(oldest_kept) = versions.len().checked_sub(SNAPSHOTS_KEPT) {
+            patiently(self.sequence.trim(versions[oldest_kept])).await?;
+            for version in &versions[..oldest_kept] {
+                self.store.delete(&snapshot_path(*version)).await?;
+            }
+        }
+        Ok(size)
+    }
+
+    /// Oldest first.
+    async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
+        let paths = patiently(self.store.list(SNAPSHOTS)).await?;
+        Ok(paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok().map(Version)).collect())
+    }
+
+    /// The newest intact snapshot after `known`.
+    async fn restore(&self, known: Version) -> Result<Option<Arc<Catalog>>, CatalogError> {
+        for version in self.snapshots().await?.into_iter().rev().take_while(|version| *version > known) {
+            let path = snapshot_path(version);
+            let bytes = timeout(30 * PATIENCE, self.store.get(&path)).await;
+            let bytes = bytes.map_err(|_| CatalogError::Unreachable(format!("{path} could not be read in time")))??;
+            match self.env.compute(move || codec::decode::<Catalog>(&bytes)).await {
+                Ok(catalog) if catalog.version == version => return Ok(Some(Arc::new(catalog))),
+                Ok(_) => tracing::error!(path, "a snapshot holds another version; trying the one before"),
+                Err(error) => tracing::error!(path, %error, "a snapshot is damaged; trying the one before"),
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn snapshot_path(version: Version) -> String {
+    format!("{SNAPSHOTS}/{:020}", version.0)
+}
+
+async fn patiently<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {
+    Ok(timeout(PATIENCE, call).await.map_err(|_| CatalogError::Unreachable("it does not answer".into()))??)
+}

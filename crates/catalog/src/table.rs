@@ -1,0 +1,173 @@
+//! One table's state, and the record of what changed in it lately.
+
+use crate::{
+    Mask, Refusal, TableOp, Tail, Timeline,
+    commit::{Step, require},
+};
+use baton_types::{
+    FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, SummaryId, TableId,
+    TableSpec, Version,
+};
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub spec: Arc<TableSpec>,
+    /// Of `spec.summaries`, in order.
+    pub summary_ids: Arc<[SummaryId]>,
+    /// By partition.
+    pub tails: Vec<Arc<Tail>>,
+    pub timeline: Timeline,
+    /// Oldest first.
+    pub masks: Vec<Arc<Mask>>,
+    pub loads: OrdMap<LoadId, Load>,
+    /// Rows before this have expired, wherever they are. It only rises.
+    pub expired_before: Millis,
+    pub rejected: u64,
+    /// The newest of the `rejected`.
+    pub rejects: Vector<Reject>,
+    /// Work that read the table before this version saw rows that a rollback has since changed.
+    pub(crate) rolled_back_at: Version,
+    pub(crate) changes: Changes,
+}
+
+/// A load whose files are still arriving. Queries do not see it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Load {
+    pub replace: Option<Interval>,
+    pub fence: Vec<Offset>,
+    pub files: OrdMap<baton_types::FileId, PartFile>,
+    /// When it was last heard of.
+    pub at: Millis,
+}
+
+impl Table {
+    pub(crate) fn new(id: TableId, spec: Arc<TableSpec>) -> Self {
+        let mut table = Self {
+            id,
+            spec: spec.clone(),
+            summary_ids: Arc::default(),
+            tails: Vec::new(),
+            timeline: Timeline::default(),
+            masks: Vec::new(),
+            loads: OrdMap::new(),
+            expired_before: Interval::ALL.from,
+            rejected: 0,
+            rejects: Vector::new(),
+            rolled_back_at: Version::default(),
+            changes: Changes::default(),
+        };
+        table.define(spec);
+        table
+    }
+
+    fn define(&mut self, spec: Arc<TableSpec>) {
+        self.summary_ids = spec.summaries.iter().map(|summary| summary.id()).collect();
+        self.grow(spec.source.builtin_partitions().unwrap_or(0));
+        self.spec = spec;
+    }
+
+    fn grow(&mut self, partitions: u32) {
+        self.tails.resize_with(self.tails.len().max(partitions as usize), Arc::default);
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = (Partition, &Arc<Tail>)> {
+        (0..).map(Partition).zip(&self.tails)
+    }
+
+    /// Names the set of summaries that the table declares.
+    pub fn definitions(&self) -> u64 {
+        self.summary_ids.iter().fold(0, |all, id| all ^ id.0)
+    }
+
+    /// The time that has not expired.
+    pub fn retained(&self) -> Interval {
+        Interval::new(self.expired_before, Interval::ALL.to)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
+        let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
+        let staged = self.loads.values().flat_map(|load| load.files.values());
+        self.timeline.iter().map(|part| &part.file).chain(tails).chain(staged).map(|file| file.file)
+    }
+
+    pub(crate) fn perform(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
+        match op {
+            TableOp::Update(spec) => {
+                require!(spec.name == self.spec.name, Invalid, "name: a table cannot be renamed");
+                self.spec.validate_change(&spec).map_err(|error| Refusal::Invalid(error.0))?;
+                self.define(spec);
+                Ok(())
+            }
+            TableOp::Partitions(count) => {
+                require!(count <= TableSpec::MAX_PARTITIONS, Invalid, "{count} partitions are too many");
+                self.grow(count);
+                Ok(())
+            }
+            TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
+            TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
+            TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
+            TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
+            TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
+            TableOp::Place { part, holders } => self.timeline.change(part, |part| part.holders = holders),
+            TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, step),
+            TableOp::Stage { load, files } => self.stage(load, files, step),
+            TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
+            TableOp::AbortLoad(load) => self.abort_load(load, step),
+            TableOp::Delete { interval, filter } => self.delete(interval, filter, step),
+            TableOp::Rollback(version) => self.rollback(version, step),
+            TableOp::Finalise(version) => self.finalise(version),
+            TableOp::Expire(before) => self.expire(before, step),
+            TableOp::Tidy => self.tidy(step),
+            TableOp::Compact { read_at, inputs, outputs } => self.compact(read_at, &inputs, outputs, step),
+            TableOp::Summarise { read_at, definitions, covers, absorbs, file } => {
+                self.summarise(read_at, definitions, &covers, &absorbs, file, step)
+            }
+            TableOp::Dissolve(id) => self.dissolve(id, step),
+        }
+    }
+}
+
+/// The recent commits that changed which rows the table has, so that a cached partial can be brought up to date.
+/// Seals, handoffs, compaction and summaries change no rows, and are not here.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    /// Oldest first. Invariant: every change after `complete_after` is here.
+    recent: Vector<Change>,
+    complete_after: Version,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Change {
+    version: Version,
+    pub spans: Intervals,
+    /// `None` if it did more than append events from the stream.
+    pub appended: Option<(Partition, Offsets)>,
+}
+
+const CHANGES_KEPT: usize = 8_192;
+
+impl Changes {
+    pub fn appended(&mut self, version: Version, spans: Intervals, partition: Partition, offsets: Offsets) {
+        self.push(Change { version, spans, appended: Some((partition, offsets)) });
+    }
+
+    pub fn rewritten(&mut self, version: Version, spans: Intervals) {
+        self.push(Change { version, spans, appended: None });
+    }
+
+    fn push(&mut self, change: Change) {
+        self.recent.push_back(change);
+        if self.recent.len() > CHANGES_KEPT {
+            self.complete_after = self.recent.pop_front().expect("not empty").version;
+        }
+    }
+
+    /// Newest first; `None` if some have been forgotten.
+    pub fn after(&self, version: Version) -> Option<impl Iterator<Item = &Change>> {
+        (version >= self.complete_after).then(|| self.recent.iter().rev().take_while(move |it| it.version > version))
+    }
+}

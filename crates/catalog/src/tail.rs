@@ -1,0 +1,222 @@
+//! One partition's progress from the log to the servers (rule 1).
+//!
+//! ```text
+//! 0 ── parts on servers ── cut ── seals ── sealed ── checkpoints ── saved ── only in the log
+//! ```
+
+use crate::{
+    Origin, Part, Refusal, Table,
+    commit::{Step, require},
+};
+use baton_types::{Content, Epoch, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, Reject};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Invariant: `cut <= sealed <= saved`; `stretches` tile `[cut, saved)` in order, and `sealed` is one of their edges.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tail {
+    pub epoch: Epoch,
+    pub leader: Option<NodeId>,
+    pub follower: Option<NodeId>,
+    pub cut: Offset,
+    pub sealed: Offset,
+    pub saved: Offset,
+    pub stretches: Vec<Arc<Stretch>>,
+    /// The log that `saved` points into, once something has been read.
+    pub log: Option<LogIdentity>,
+    /// Our offsets less the log's. Zero until a skip follows a log that started over: ours never go back.
+    pub shift: i64,
+    /// The last few.
+    pub skips: Vec<Skip>,
+}
+
+/// Changes when a log loses its contents and starts over. Zero if the log cannot tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogIdentity(pub u64);
+
+/// A checkpoint or a seal: all the valid events of some offsets. Without files, there were none.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    pub offsets: Offsets,
+    pub files: Vec<PartFile>,
+    /// When it was committed.
+    pub at: Millis,
+}
+
+impl Stretch {
+    pub fn touches(&self, intervals: &Intervals) -> bool {
+        self.files.iter().any(|file| file.spans.meets(intervals))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub partition: Partition,
+    pub epoch: Epoch,
+    pub offsets: Offsets,
+    pub file: Option<PartFile>,
+    pub log: LogIdentity,
+    /// How many columns the table had when the events were parsed.
+    pub columns: u32,
+    pub rejected: u64,
+    /// The first [`Self::MAX_REJECTS`] of the `rejected`.
+    pub rejects: Vec<Reject>,
+}
+
+impl Checkpoint {
+    pub const MAX_REJECTS: usize = 100;
+}
+
+/// A gap that was accepted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Skip {
+    pub at: Millis,
+    /// Where reading stopped and where it went on, in the log's own offsets.
+    pub from: Offset,
+    pub to: Offset,
+}
+
+const SKIPS_KEPT: usize = 32;
+const REJECTS_KEPT: usize = 1_000;
+
+impl Tail {
+    /// The log's own name for one of our offsets.
+    pub fn log_offset(&self, ours: Offset) -> Offset {
+        Offset(ours.0.saturating_add_signed(-self.shift))
+    }
+
+    pub fn our_offset(&self, logs: Offset) -> Offset {
+        Offset(logs.0.saturating_add_signed(self.shift))
+    }
+
+    /// The stretches that hold any of `offsets`.
+    pub fn stretches_in(&self, offsets: &Offsets) -> &[Arc<Stretch>] {
+        let rest = &self.stretches[self.stretches.partition_point(|it| it.offsets.end <= offsets.start)..];
+        &rest[..rest.partition_point(|it| it.offsets.start < offsets.end)]
+    }
+
+    fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
+        let found = self.stretches.binary_search_by_key(&offset, |stretch| stretch.offsets.end);
+        found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
+    }
+
+    fn extend(&mut self, to: Offset, file: Option<PartFile>, at: Millis) {
+        self.stretches.push(Arc::new(Stretch { offsets: self.saved..to, files: Vec::from_iter(file), at }));
+        self.saved = to;
+    }
+}
+
+fn raw_rows<'a>(files: impl IntoIterator<Item = &'a PartFile>) -> Result<u64, Refusal> {
+    let rows = |file: &PartFile| match file.content {
+        Content::Rows { rows, .. } => Ok(rows),
+        Content::Summaries(_) => Err(Refusal::Invalid(format!("{} does not hold raw rows", file.file.id))),
+    };
+    files.into_iter().map(rows).sum()
+}
+
+impl Table {
+    fn tail_mut(&mut self, partition: Partition) -> Result<&mut Tail, Refusal> {
+        let tail = self.tails.get_mut(partition.0 as usize);
+        tail.map(Arc::make_mut).ok_or_else(|| Refusal::NotFound(format!("there is no partition {partition}")))
+    }
+
+    fn owned_tail(&mut self, partition: Partition, epoch: Epoch) -> Result<&mut Tail, Refusal> {
+        Some(self.tail_mut(partition)?).filter(|tail| tail.epoch == epoch).ok_or(Refusal::Fenced)
+    }
+
+    pub(crate) fn assign(
+        &mut self,
+        partition: Partition,
+        leader: Option<NodeId>,
+        follower: Option<NodeId>,
+    ) -> Result<(), Refusal> {
+        let tail = self.tail_mut(partition)?;
+        tail.epoch.0 += u64::from(tail.leader != leader);
+        (tail.leader, tail.follower) = (leader, follower);
+        Ok(())
+    }
+
+    pub(crate) fn checkpoint(&mut self, checkpoint: Checkpoint, step: &mut Step) -> Result<(), Refusal> {
+        let Checkpoint { partition, epoch, offsets, file, log, columns, rejected, rejects } = checkpoint;
+        let current_columns = self.spec.columns.len();
+        let tail = self.owned_tail(partition, epoch)?;
+        // An overlap would count events twice, and a gap would lose them.
+        require!(offsets.start == tail.saved, Stale, "a checkpoint must start at offset {}", tail.saved);
+        require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
+        require!(*tail.log.get_or_insert(log) == log, Stale, "the events come from another log");
+        require!(columns as usize == current_columns, Stale, "the table has new columns; parse the events again");
+        step.admit(&file)?;
+        raw_rows(&file)?;
+        let spans = file.as_ref().map(|file| file.spans.clone());
+        tail.extend(offsets.end, file, step.at);
+        if let Some(spans) = spans {
+            self.changes.appended(step.version, spans, partition, offsets);
+        }
+        self.rejected += rejected;
+        self.rejects.extend(rejects.into_iter().take(Checkpoint::MAX_REJECTS));
+        while self.rejects.len() > REJECTS_KEPT {
+            self.rejects.pop_front();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn seal(
+        &mut self,
+        partition: Partition,
+        epoch: Epoch,
+        offsets: Offsets,
+        files: Vec<PartFile>,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let tail = self.owned_tail(partition, epoch)?;
+        require!(offsets.start == tail.sealed, Stale, "a seal must start at offset {}", tail.sealed);
+        require!(offsets.start < offsets.end, Invalid, "a seal must advance");
+        step.admit(&files)?;
+        let first = tail.stretches.partition_point(|stretch| stretch.offsets.end <= offsets.start);
+        let replaced = first..=tail.ending_at(offsets.end)?;
+        let old: Vec<_> = tail.stretches[replaced.clone()].iter().flat_map(|stretch| &stretch.files).collect();
+        let (had, has) = (raw_rows(old.iter().copied())?, raw_rows(&files)?);
+        require!(had == has, Invalid, "the seal has {has} rows, but its checkpoints have {had}");
+        step.retired.extend(old.iter().map(|old| old.file));
+        tail.sealed = offsets.end;
+        tail.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at: step.at })]);
+        Ok(())
+    }
+
+    pub(crate) fn handoff(&mut self, partition: Partition, to: Offset, step: &mut Step) -> Result<(), Refusal> {
+        let tail = self.tail_mut(partition)?;
+        require!(to <= tail.sealed, Stale, "only offsets up to {} are sealed", tail.sealed);
+        let handed: Vec<_> = tail.stretches.drain(..=tail.ending_at(to)?).collect();
+        tail.cut = to;
+        for stretch in handed {
+            for file in &stretch.files {
+                let origin = Origin::Stream { partition, offsets: stretch.offsets.clone() };
+                self.timeline.insert(Part::new(file.clone(), origin, step.version))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn skip(
+        &mut self,
+        partition: Partition,
+        saved: Offset,
+        resume: Offset,
+        log: LogIdentity,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let tail = self.tail_mut(partition)?;
+        require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
+        let from = tail.log_offset(saved);
+        if from < resume {
+            tail.extend(tail.our_offset(resume), None, step.at);
+        } else {
+            tail.shift = saved.0 as i64 - resume.0 as i64;
+        }
+        tail.log = Some(log);
+        tail.epoch.0 += 1; // what was read before the skip must not be committed after it
+        tail.skips.push(Skip { at: step.at, from, to: resume });
+        tail.skips.drain(..tail.skips.len().saturating_sub(SKIPS_KEPT));
+        Ok(())
+    }
+}

@@ -1,0 +1,210 @@
+//! A table's parts below `cut`, as a forest: raw files are the leaves, and each summary is the parent of what it covers.
+
+use crate::{Refusal, commit::require};
+use baton_types::{Content, FileId, Interval, Millis, NodeId, Offsets, PartFile, Partition, Version};
+use imbl::{OrdMap, ordmap::DiffItem};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+pub type Holders = SmallVec<[NodeId; 4]>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Part {
+    pub file: PartFile,
+    pub origin: Origin,
+    /// The masks up to this version have been applied to the file's contents, unless it comes from the stream.
+    pub as_of: Version,
+    /// The summary that covers it. Invariant: a summary stands for exactly the rows of its children, as of `as_of`.
+    pub parent: Option<FileId>,
+    /// The servers that have loaded it. A hint: any server can read it from deep storage.
+    pub holders: Holders,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    /// Its rows carry their offsets, so a fence can cut through it.
+    Stream {
+        partition: Partition,
+        offsets: Offsets,
+    },
+    Load,
+    /// How often its most travelled row has been rewritten by compaction.
+    Compacted {
+        rewrites: u8,
+    },
+    /// `definitions` is [`crate::Table::definitions`] at the time: those without a section did not pay.
+    Summarised {
+        definitions: u64,
+    },
+}
+
+impl Part {
+    pub(crate) fn new(file: PartFile, origin: Origin, as_of: Version) -> Self {
+        Self { file, origin, as_of, parent: None, holders: Holders::new() }
+    }
+
+    pub fn id(&self) -> FileId {
+        self.file.file.id
+    }
+
+    pub fn is_summary(&self) -> bool {
+        matches!(self.file.content, Content::Summaries(_))
+    }
+
+    pub fn rewrites(&self) -> u8 {
+        if let Origin::Compacted { rewrites } = self.origin { rewrites } else { 0 }
+    }
+
+    fn place(&self) -> Place {
+        let hull = self.file.spans.hull();
+        let size = (hull.length().max(1).ilog2() / 2 + 1) as u8;
+        Place { parent: self.parent, size, from: hull.from, id: self.id() }
+    }
+}
+
+/// Siblings are ordered by size and then by start, so those that overlap a window are one short range for each size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    parent: Option<FileId>,
+    /// The part is shorter than `4^size` milliseconds.
+    size: u8,
+    from: Millis,
+    id: FileId,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Timeline {
+    by_id: OrdMap<FileId, Arc<Part>>,
+    by_place: OrdMap<Place, Arc<Part>>,
+    rows: u64,
+    bytes: u64,
+}
+
+impl Timeline {
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.by_id.is_empty()
+    }
+
+    /// In the raw files, hidden ones included.
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    /// Of one copy of every part.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn get(&self, id: FileId) -> Option<&Arc<Part>> {
+        self.by_id.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Part>> {
+        self.by_id.values()
+    }
+
+    /// The children of `parent`, or the roots, that touch `window`.
+    pub fn children(&self, parent: Option<FileId>, window: Interval) -> impl Iterator<Item = &Arc<Part>> {
+        let place = move |size, from| Place { parent, size, from, id: FileId::default() };
+        let size_from = move |size| {
+            let next = self.by_place.get_next(&place(size, Millis::MIN));
+            next.filter(|(it, _)| it.parent == parent && !window.is_empty()).map(|(it, _)| it.size)
+        };
+        std::iter::successors(size_from(0), move |size| size_from(size + 1))
+            .flat_map(move |size| {
+                let earliest = window.from.saturating_sub(1 << (2 * size));
+                self.by_place.range(place(size, earliest)..place(size, window.to))
+            })
+            .map(|(_, part)| part)
+            .filter(move |part| part.file.spans.overlaps(window))
+    }
+
+    /// The parts below `parent`, or all parts, that touch `window`; parents first.
+    pub fn descendants(&self, parent: Option<FileId>, window: Interval) -> Vec<&Arc<Part>> {
+        let mut found: Vec<_> = self.children(parent, window).collect();
+        let mut next = 0;
+        while let Some(&part) = found.get(next) {
+            if part.is_summary() {
+                found.extend(self.children(Some(part.id()), window));
+            }
+            next += 1;
+        }
+        found
+    }
+
+    /// The summaries above `part`, nearest first.
+    pub fn ancestors(&self, part: &Part) -> impl Iterator<Item = &Arc<Part>> {
+        let parent = |part: &Part| part.parent.and_then(|id| self.get(id));
+        std::iter::successors(parent(part), move |part| parent(part))
+    }
+
+    /// Each part that differs in `newer`, before and after. The time it takes follows the size of the difference.
+    pub fn diff<'a>(&'a self, newer: &'a Self) -> impl Iterator<Item = (Option<&'a Arc<Part>>, Option<&'a Arc<Part>>)> {
+        self.by_id.diff(&newer.by_id).map(|change| match change {
+            DiffItem::Add(_, after) => (None, Some(after)),
+            DiffItem::Update { old: (_, before), new: (_, after) } => (Some(before), Some(after)),
+            DiffItem::Remove(_, before) => (Some(before), None),
+        })
+    }
+
+    pub(crate) fn current(&self, id: FileId) -> Result<Arc<Part>, Refusal> {
+        self.get(id).cloned().ok_or_else(|| Refusal::Stale(format!("{id} is no longer part of the table")))
+    }
+
+    pub(crate) fn insert(&mut self, part: Part) -> Result<(), Refusal> {
+        require!(!self.by_id.contains_key(&part.id()), Invalid, "{} is part of the table already", part.id());
+        self.rows += part.file.rows();
+        self.bytes += part.file.file.bytes;
+        let part = Arc::new(part);
+        self.by_place.insert(part.place(), part.clone());
+        self.by_id.insert(part.id(), part);
+        Ok(())
+    }
+
+    fn take(&mut self, id: FileId) -> Result<Arc<Part>, Refusal> {
+        let part = self.current(id)?;
+        self.by_id.remove(&id);
+        self.by_place.remove(&part.place());
+        self.rows -= part.file.rows();
+        self.bytes -= part.file.file.bytes;
+        Ok(part)
+    }
+
+    pub(crate) fn change(&mut self, id: FileId, change: impl FnOnce(&mut Part)) -> Result<(), Refusal> {
+        let mut part = Arc::unwrap_or_clone(self.take(id)?);
+        change(&mut part);
+        self.insert(part)
+    }
+
+    /// A summary's children move up to its parent.
+    pub(crate) fn remove(&mut self, id: FileId) -> Result<Arc<Part>, Refusal> {
+        let part = self.take(id)?;
+        let orphans: Vec<_> = self.children(Some(id), Interval::ALL).map(|child| child.id()).collect();
+        orphans.into_iter().try_for_each(|child| self.change(child, |child| child.parent = part.parent))?;
+        Ok(part)
+    }
+}
+
+impl Serialize for Timeline {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(self.iter().collect::<Vec<_>>())
+    }
+}
+
+impl<'de> Deserialize<'de> for Timeline {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut timeline = Self::default();
+        for part in Vec::<Part>::deserialize(from)? {
+            if part.file.spans.is_empty() {
+                return Err(serde::de::Error::custom("a part covers no time"));
+            }
+            timeline.insert(part).map_err(serde::de::Error::custom)?;
+        }
+        Ok(timeline)
+    }
+}
