@@ -1,1 +1,77 @@
 //! The replayable event log: Kafka, or the built-in stand-in.
+
+use async_trait::async_trait;
+use baton_catalog::LogIdentity;
+use baton_types::{Offset, Offsets, Partition, TableId, TableSpec};
+use bytes::Bytes;
+
+/// A table's events. The built-in log goes by the table's id, so a new table of an old name starts empty.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stream {
+    Builtin(TableId),
+    Kafka { servers: String, topic: String },
+}
+
+impl Stream {
+    pub fn of(id: TableId, spec: &TableSpec) -> Self {
+        match &spec.source.kafka {
+            Some(servers) => Self::Kafka { servers: servers.clone(), topic: spec.topic().to_owned() },
+            None => Self::Builtin(id),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum LogError {
+    /// The offset asked for is not in the log, and never will be again. `resume` is the first that is.
+    #[error("{reason}")]
+    Lost { reason: String, resume: Offset, log: LogIdentity },
+    /// Try again. For an append the outcome is unknown.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// All the committed records in `offsets`, which start where the last fetch ended and may be empty.
+#[derive(Clone, Debug)]
+pub struct Fetched {
+    pub log: LogIdentity,
+    pub offsets: Offsets,
+    pub records: Vec<(Offset, Bytes)>,
+    /// How far the partition reaches, as far as the reader knows.
+    pub end: Offset,
+}
+
+#[async_trait]
+pub trait Log: Send + Sync + 'static {
+    /// How many partitions a Kafka topic has now.
+    async fn partitions(&self, stream: &Stream) -> Result<u32, LogError>;
+
+    /// Reads from `from` on. If `expected` is given and the log is another one, what was there counts as lost.
+    fn reader(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        from: Offset,
+        expected: Option<LogIdentity>,
+    ) -> Box<dyn Reader>;
+
+    /// Durably appends to the built-in log. A repeated producer and sequence appends nothing and gives the same offsets.
+    async fn append(
+        &self,
+        table: TableId,
+        partition: Partition,
+        once: Option<(String, u64)>,
+        records: Vec<Bytes>,
+    ) -> Result<Offsets, LogError>;
+
+    /// Tells the built-in log that the records before `offset` are not needed any more. Kafka is left alone.
+    async fn release(&self, stream: &Stream, partition: Partition, offset: Offset) -> Result<(), LogError>;
+}
+
+#[async_trait]
+pub trait Reader: Send {
+    /// Waits up to about 100 ms for records. After an error, or if dropped unfinished, it has consumed nothing.
+    async fn fetch(&mut self) -> Result<Fetched, LogError>;
+}

@@ -1,1 +1,11 @@
 //! What nodes say to each other, and how it travels.
+//!
+//! Every exchange is one request and one reply. Any request may be lost, repeated or arrive very late.
+
+mod call;
+mod leader;
+mod messages;
+
+pub use call::{Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
+pub use leader::{HEARTBEAT, Leader};
+pub use messages::*;

@@ -1,0 +1,87 @@
+//! Typed calls over a transport that carries bytes.
+
+use crate::Request;
+use async_trait::async_trait;
+use baton_catalog::Refusal;
+use baton_types::QueryError;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum CallError {
+    /// No reply came. The request may have been carried out, or may yet be.
+    #[error("{0}")]
+    Unreachable(String),
+    /// Ask another coordinator.
+    #[error("this coordinator does not lead")]
+    NotLeader,
+    /// The catalog refused the change, and nothing happened.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The query is at fault or over a limit; another node would say the same, unless it is `Overloaded`.
+    #[error(transparent)]
+    Query(#[from] QueryError),
+    /// The node could not do it. Trying again, there or elsewhere, may help.
+    #[error("{0}")]
+    Failed(String),
+}
+
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// Delivers a reply whole or not at all. May wait for ever; dropping the call cancels the work on the other side.
+    async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError>;
+}
+
+/// The listening side of a node. Its future may be dropped at any await, when the caller leaves.
+#[async_trait]
+pub trait Handler: Send + Sync + 'static {
+    /// Gives what [`answer`] made. An `Err` reaches the caller as it is.
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError>;
+}
+
+impl dyn Handler {
+    /// What a transport does with a request that has arrived.
+    pub async fn respond(&self, request: &[u8]) -> Bytes {
+        let reply = match decode_request(request) {
+            Ok(request) => self.handle(request).await,
+            Err(error) => Err(error),
+        };
+        reply.unwrap_or_else(|error| encode(&Err::<(), _>(error)))
+    }
+}
+
+/// A request, and the type of its reply.
+pub trait Call: Into<Request> + Send {
+    type Reply: Serialize + DeserializeOwned + Send;
+}
+
+pub fn answer<C: Call>(reply: C::Reply) -> Result<Bytes, CallError> {
+    Ok(encode(&Ok::<_, CallError>(reply)))
+}
+
+pub fn decode_request(bytes: &[u8]) -> Result<Request, CallError> {
+    postcard::from_bytes(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))
+}
+
+fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("messages are serialisable").into()
+}
+
+pub trait TransportExt: Transport {
+    fn call<C: Call>(
+        &self,
+        address: &str,
+        call: C,
+        patience: Duration,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + Send {
+        async move {
+            let reply = tokio::time::timeout(patience, self.exchange(address, encode(&call.into()))).await;
+            let reply = reply.map_err(|_| CallError::Unreachable(format!("{address} did not answer in time")))??;
+            postcard::from_bytes(&reply)
+                .map_err(|error| CallError::Unreachable(format!("{address} gave an unreadable reply: {error}")))?
+        }
+    }
+}
+
+impl<T: Transport + ?Sized> TransportExt for T {}

@@ -1,0 +1,84 @@
+//! Finding the coordinator that leads, and telling it that this node is alive.
+
+use crate::{Call, CallError, Heartbeat, Report, Transport, TransportExt, Welcome};
+use baton_catalog::Node;
+use baton_types::{Env, EnvExt};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+
+pub const HEARTBEAT: Duration = Duration::from_millis(200);
+const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(600);
+
+pub struct Leader {
+    transport: Arc<dyn Transport>,
+    /// The address of the coordinator with the highest epoch that has welcomed this node, and its last welcome.
+    found: watch::Sender<Option<(String, Welcome)>>,
+}
+
+impl Leader {
+    /// Sends heartbeats with what `report` says, for as long as the node lives.
+    pub fn start(
+        env: &Arc<dyn Env>,
+        transport: Arc<dyn Transport>,
+        coordinators: Vec<String>,
+        node: Node,
+        report: impl Fn() -> Report + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let leader = Arc::new(Self { transport, found: watch::Sender::default() });
+        let (this, incarnation) = (leader.clone(), env.random());
+        let heartbeat = move || Heartbeat { node: node.clone(), incarnation, report: report() };
+        env.start(async move {
+            // Standbys hear from every node too, so that one which takes over knows at once who is alive.
+            let mut beats: FuturesUnordered<_> = coordinators.iter().map(|to| this.beat(to, &heartbeat)).collect();
+            beats.next().await;
+        });
+        leader
+    }
+
+    async fn beat(&self, address: &str, heartbeat: &(impl Fn() -> Heartbeat + Sync)) {
+        loop {
+            let next = Instant::now() + HEARTBEAT;
+            if let Ok(welcome) = self.transport.call(address, heartbeat(), HEARTBEAT_PATIENCE).await {
+                self.found.send_modify(|found| {
+                    if found.as_ref().is_none_or(|(_, last)| last.epoch <= welcome.epoch) {
+                        *found = Some((address.to_owned(), welcome));
+                    }
+                });
+            }
+            sleep_until(next).await;
+        }
+    }
+
+    /// What the leader last said to this node.
+    pub fn welcome(&self) -> Option<Welcome> {
+        self.found.borrow().as_ref().map(|(_, welcome)| welcome.clone())
+    }
+
+    /// Asks whoever leads, again and again until one answers or `patience` ends, so the call must be safe to repeat.
+    pub async fn call<C: Call + Clone>(&self, call: C, patience: Duration) -> Result<C::Reply, CallError> {
+        let mut found = self.found.subscribe();
+        let attempts = async move {
+            loop {
+                let known = found.wait_for(Option::is_some).await.ok().and_then(|found| found.clone());
+                let (address, Welcome { epoch, .. }) = known.expect("the sender is ours, and it has a value");
+                let replaced =
+                    async { drop(found.wait_for(|it| it.as_ref().is_some_and(|it| it.1.epoch > epoch)).await) };
+                tokio::select! {
+                    biased;
+                    reply = self.transport.call(&address, call.clone(), patience) => match reply {
+                        Err(CallError::NotLeader | CallError::Unreachable(_)) => sleep(HEARTBEAT / 4).await,
+                        reply => return reply,
+                    },
+                    () = replaced => {}
+                }
+            }
+        };
+        timeout(patience, attempts)
+            .await
+            .map_err(|_| CallError::Unreachable("no leading coordinator answered".into()))?
+    }
+}

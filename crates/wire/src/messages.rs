@@ -1,0 +1,309 @@
+//! Every request that one node can send to another.
+
+use crate::{Call, CallError};
+use baton_catalog::{FilePiece, LogIdentity, Node, Op, TableOp, Tail, TailPiece};
+use baton_types::{
+    Epoch, FileId, FileRef, Interval, Level, Millis, NodeId, Offset, PartFile, Partition, QueryId, SummaryId, TableId,
+    TableSpec, Version, scan::Scan,
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+macro_rules! requests {
+    ($($name:ident -> $reply:ty;)*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        pub enum Request {
+            $($name($name),)*
+        }
+
+        impl Request {
+            pub fn name(&self) -> &'static str {
+                match self {
+                    $(Self::$name(_) => stringify!($name),)*
+                }
+            }
+        }
+
+        $(
+            impl From<$name> for Request {
+                fn from(call: $name) -> Self {
+                    Self::$name(call)
+                }
+            }
+
+            impl Call for $name {
+                type Reply = $reply;
+            }
+        )*
+    };
+}
+
+requests! {
+    // To the coordinator
+    Heartbeat -> Welcome;
+    WatchTails -> Assignments;
+    Save -> Arc<Tail>;
+    Propose -> Version;
+    GetStatus -> Status;
+    // To servers and ingesters
+    Ping -> ();
+    RunScan -> Scanned;
+    // To servers
+    Hold -> ();
+    Release -> ();
+    Inventory -> Vec<FileId>;
+    RunJob -> Vec<PartFile>;
+}
+
+impl Request {
+    /// The reply of a node that has another role.
+    pub fn misdirected(&self) -> CallError {
+        CallError::Failed(format!("this node does not take {} requests; check the addresses", self.name()))
+    }
+}
+
+/// Every node sends this to every coordinator. A standby takes note and says `NotLeader`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: Node,
+    /// Differs after each start.
+    pub incarnation: u64,
+    pub report: Report,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// From ingesters, for the partitions that they lead or follow.
+    pub partitions: Vec<PartitionReport>,
+    /// Something that an operator should know, such as a failing disk.
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PartitionReport {
+    pub table: TableId,
+    pub partition: Partition,
+    /// The node can answer for its tail up to here.
+    pub held: Offset,
+    /// How many offsets the log has beyond `saved`. Only a leader knows.
+    pub lag: u64,
+    pub state: Ingestion,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ingestion {
+    Following,
+    Reading,
+    /// It goes on by itself when the cause has passed.
+    Slowed(String),
+    /// The log has lost what comes next. An operator can skip to `resume`, in the log's own offsets.
+    Stopped {
+        reason: String,
+        resume: Offset,
+        log: LogIdentity,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Welcome {
+    pub epoch: Epoch,
+    /// A recent version, to stamp new files with.
+    pub version: Version,
+    /// The node holds all that the catalog says it does.
+    pub caught_up: bool,
+}
+
+/// Answered when the catalog is past `after`, or in about a second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchTails {
+    pub node: String,
+    pub after: Version,
+}
+
+/// All that one ingester leads or follows, as of a committed version. It ignores any that is older than the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignments {
+    pub version: Version,
+    pub tables: Vec<AssignedTable>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AssignedTable {
+    pub id: TableId,
+    pub spec: Arc<TableSpec>,
+    pub partitions: Vec<AssignedPartition>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AssignedPartition {
+    pub partition: Partition,
+    pub leads: bool,
+    pub tail: Arc<Tail>,
+}
+
+/// Commits an ingester's checkpoint, seal or first skip, and gives the partition's tail as it then is. A repeat is
+/// refused as stale, so the sender learns its outcome by looking for its file in the tail.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Save {
+    pub table: TableId,
+    pub partition: Partition,
+    pub op: TableOp,
+}
+
+/// Commits a client's change, at most once, and gives a version that has it. The files of a load are placed first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Propose {
+    pub stamp: Version,
+    pub id: u64,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStatus;
+
+/// What only the leading coordinator knows. The rest is in the catalog.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub version: Version,
+    pub nodes: Vec<NodeStatus>,
+    pub tables: Vec<TableStatus>,
+    /// Those that run, and the last few that ended.
+    pub jobs: Vec<JobStatus>,
+    /// No load, handoff, compaction, summary or repair work is due or running.
+    pub settled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub node: Node,
+    pub state: NodeState,
+    pub parts: u64,
+    pub bytes: u64,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    CatchingUp,
+    /// Silent, and routed around. Its data stays where it is for the grace period.
+    Away,
+    /// Silent for longer than that. Its data is being copied elsewhere.
+    Lost,
+    Draining,
+    /// It holds nothing, and can be stopped.
+    Drained,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub id: TableId,
+    /// Parts with fewer copies on live servers than the table asks for.
+    pub under_replicated: u64,
+    pub jobs_due: u64,
+    /// From their leaders.
+    pub partitions: Vec<PartitionReport>,
+    pub problem: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub table: TableId,
+    pub kind: String,
+    pub interval: Interval,
+    pub node: String,
+    pub inputs: u64,
+    pub rows: u64,
+    pub started: Millis,
+    pub ended: Option<Millis>,
+    pub error: Option<String>,
+}
+
+/// Answered at once, whatever else the node is doing: it tells a silent node from a busy one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping;
+
+/// Folds pieces into one partial. Servers take files and ingesters tails.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunScan {
+    pub query: QueryId,
+    pub scan: Arc<Scan>,
+    pub pieces: Vec<Piece>,
+    /// Fetch from deep storage the files that the server does not hold. Otherwise it declines them.
+    pub read_through: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Piece {
+    File(FilePiece),
+    Tail(TailPiece),
+}
+
+/// Invariant: `partial` has all the rows of every piece that was asked for, except none of those `declined`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Scanned {
+    pub partial: Bytes,
+    /// How many pieces it has. With the declined, they must add up to those asked for.
+    pub covered: u32,
+    /// Which pieces, by position, and why.
+    pub declined: Vec<(u32, String)>,
+    pub read: RowsRead,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RowsRead {
+    pub raw: u64,
+    pub summarised: u64,
+    /// Of the raw rows, those that an index led to.
+    pub indexed: u64,
+}
+
+/// Copies files from deep storage to the server's disk. Answered when all are there and verified.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hold {
+    pub epoch: Epoch,
+    pub files: Vec<FileRef>,
+}
+
+/// Deletes the server's copies, unless it has heard from a later epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Release {
+    pub epoch: Epoch,
+    pub files: Vec<FileId>,
+}
+
+/// The files on the server's disk, less those that it has found damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub epoch: Epoch,
+}
+
+/// Writes new files to deep storage and describes them. Only the coordinator's commit makes them count.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunJob {
+    /// The version that it was planned from, and the stamp of its files.
+    pub read_at: Version,
+    pub spec: Arc<TableSpec>,
+    pub job: Job,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Job {
+    /// Rewrites the visible rows of `inputs`. No output reaches across a bucket of `apart`.
+    Compact { inputs: Vec<FilePiece>, apart: Option<Level> },
+    /// Writes one file, with the sections that pay.
+    Summarise { sections: Vec<SectionSource> },
+}
+
+/// Where the rows for one summary at one level come from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SectionSource {
+    pub summary: SummaryId,
+    pub level: Level,
+    pub inputs: Vec<FilePiece>,
+    /// How many rows `inputs` have: what a query reads if this section is not kept.
+    pub rows: u64,
+}
