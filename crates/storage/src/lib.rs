@@ -5,5 +5,5 @@ mod sequence;
 mod store;
 
 pub use location::Location;
-pub use sequence::{Appended, Read, Sequence, files::FileSequence, memory::MemorySequence};
-pub use store::{Store, StoreError, dir::DirStore, memory::MemoryStore};
+pub use sequence::{Appended, Read, Sequence, etcd::EtcdSequence, files::FileSequence, memory::MemorySequence};
+pub use store::{Store, StoreError, dir::DirStore, memory::MemoryStore, probe::require_atomic_create, s3::S3Store};

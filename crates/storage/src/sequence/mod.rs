@@ -1,6 +1,7 @@
 //! One linearizable sequence of commits: the only consensus that Baton needs.
 
 mod checksum;
+pub mod etcd;
 pub mod files;
 pub mod memory;
 

@@ -2,6 +2,8 @@
 
 pub mod dir;
 pub mod memory;
+pub mod probe;
+pub mod s3;
 
 use async_trait::async_trait;
 use bytes::Bytes;

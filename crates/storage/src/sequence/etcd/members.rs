@@ -1,0 +1,128 @@
+//! Gets an answer from whichever member of etcd can give one.
+//!
+//! A paused member says nothing, and a follower sits for seconds on a request that it forwarded to a dead leader. So a
+//! request that is not answered promptly goes to the next member as well, and the first answer wins. Every request
+//! that we make is safe to repeat.
+
+use super::proto::{Call, Header};
+use crate::StoreError;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, sleep_until};
+use tonic::{
+    Code, Request, Status,
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    transport::{Channel, Endpoint},
+};
+use tonic_prost::ProstCodec;
+
+/// The wait before a request goes to another member. It doubles, up to the second figure.
+pub const QUICK: [Duration; 2] = [Duration::from_millis(30), Duration::from_millis(120)];
+/// The same for requests that write to etcd's disks or carry much data.
+pub const HEAVY: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(300)];
+/// The wait after a member's refusal.
+const PAUSE: Duration = Duration::from_millis(5);
+const GIVE_UP: Duration = Duration::from_secs(3);
+const RESPONSE_BYTES: usize = 64 << 20;
+
+pub struct Members {
+    endpoints: Vec<Endpoint>,
+    channels: Mutex<Vec<Channel>>,
+    /// The member that answered last.
+    preferred: AtomicUsize,
+    /// From the first answer. A member that was wiped and founded a cluster of its own has another.
+    cluster: OnceLock<u64>,
+}
+
+impl Members {
+    pub fn new(addresses: &[String]) -> Result<Self, StoreError> {
+        let endpoints = addresses.iter().map(|address| endpoint(address)).collect::<Result<Vec<_>, _>>()?;
+        if endpoints.is_empty() {
+            return Err(StoreError::Failed("no etcd member was named".into()));
+        }
+        let preferred = rand::random_range(0..endpoints.len()).into();
+        let members = Self { endpoints, channels: Mutex::default(), preferred, cluster: OnceLock::new() };
+        members.reconnect();
+        Ok(members)
+    }
+
+    pub async fn call<C: Call>(
+        &self,
+        request: C,
+        [mut wait, longest]: [Duration; 2],
+    ) -> Result<C::Response, StoreError> {
+        let start = Instant::now();
+        let (mut member, mut next_at) = (self.preferred.load(Ordering::Relaxed), start + wait);
+        let mut attempts = FuturesUnordered::from_iter([self.attempt(member, request.clone())]);
+        let mut why = "no member answers".to_string();
+        loop {
+            tokio::select! {
+                biased;
+                Some((answered, outcome)) = attempts.next() => match outcome {
+                    Ok(response) => {
+                        self.preferred.store(answered, Ordering::Relaxed);
+                        return Ok(response);
+                    }
+                    Err(status) => {
+                        why = format!("{} says: {}", self.endpoints[answered].uri(), status.message());
+                        if matches!(status.code(), Code::InvalidArgument | Code::OutOfRange | Code::ResourceExhausted) {
+                            return Err(StoreError::Failed(format!("etcd refused a request: {why}")));
+                        }
+                        if attempts.is_empty() || answered == member {
+                            next_at = next_at.min(Instant::now() + PAUSE + start.elapsed() / 16);
+                        }
+                    }
+                },
+                () = sleep_until(next_at) => {
+                    if start.elapsed() > GIVE_UP {
+                        self.reconnect();
+                        return Err(StoreError::Failed(format!("etcd is unavailable: {why}")));
+                    }
+                    wait = longest.min(wait * 2);
+                    (member, next_at) = ((member + 1) % self.endpoints.len(), Instant::now() + wait);
+                    attempts.push(self.attempt(member, request.clone()));
+                }
+            }
+        }
+    }
+
+    async fn attempt<C: Call>(&self, member: usize, request: C) -> (usize, Result<C::Response, Status>) {
+        let mut grpc = Grpc::new(self.channels.lock()[member].clone()).max_decoding_message_size(RESPONSE_BYTES);
+        let outcome = async {
+            grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+            let path = PathAndQuery::from_static(C::PATH);
+            let response = grpc.unary(Request::new(request), path, ProstCodec::default()).await?.into_inner();
+            match C::header(&response) {
+                Some(Header { cluster_id, .. }) if cluster_id == *self.cluster.get_or_init(|| cluster_id) => {
+                    Ok(response)
+                }
+                _ => Err(Status::unavailable("it belongs to another etcd cluster than the one this node started with")),
+            }
+        };
+        (member, outcome.await)
+    }
+
+    /// After a long cut, TCP may take many more seconds to try an old connection again. A new one works at once.
+    fn reconnect(&self) {
+        *self.channels.lock() = self.endpoints.iter().map(Endpoint::connect_lazy).collect();
+    }
+}
+
+fn endpoint(address: &str) -> Result<Endpoint, StoreError> {
+    let url = if address.contains("://") { address.into() } else { format!("http://{address}") };
+    let endpoint = Endpoint::from_shared(url)
+        .map_err(|_| StoreError::Failed(format!("an etcd member must be HOST:PORT, not `{address}`")))?;
+    // etcd hangs up on clients that ping more often than every 5 s.
+    Ok(endpoint
+        .connect_timeout(Duration::from_secs(1))
+        .http2_keep_alive_interval(Duration::from_secs(10))
+        .keep_alive_timeout(Duration::from_secs(2)))
+}

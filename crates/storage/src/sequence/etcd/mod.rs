@@ -1,0 +1,162 @@
+//! The sequence in etcd.
+//!
+//! ```text
+//! PREFIX/head               the newest position. An append is a compare-and-swap on it, so no trim can fool a writer
+//! PREFIX/commits/N          a `Stored`, which holds the start of commit N
+//! PREFIX/parts/N/NONCE/I    the rest of a commit that is too large for one request, put before the swap
+//! ```
+
+mod members;
+mod proto;
+
+use super::checksum;
+use crate::{Appended, Read, Sequence, StoreError};
+use async_trait::async_trait;
+use baton_types::Version;
+use bytes::Bytes;
+use members::{HEAVY, Members, QUICK};
+use prost::Message;
+use proto::{Compact, DeleteRange, Equals, Operation, Put, Range, Txn};
+
+/// Well below etcd's default limit of 1.5 MiB for a request.
+const PART_BYTES: usize = 256 << 10;
+/// So a response has at most 8 MiB.
+const READ_COMMITS: u64 = 32;
+
+pub struct EtcdSequence {
+    members: Members,
+    prefix: String,
+}
+
+#[derive(Message)]
+struct Stored {
+    /// Tells this append from any other, when a repeated request finds the position taken.
+    #[prost(fixed64, tag = 1)]
+    nonce: u64,
+    #[prost(bytes = "bytes", tag = 2)]
+    start: Bytes,
+    #[prost(uint32, tag = 3)]
+    further_parts: u32,
+}
+
+impl EtcdSequence {
+    /// `endpoints` are `HOST:PORT`. Clusters that share an etcd differ in `prefix`. Fails unless a quorum answers.
+    pub async fn connect(endpoints: &[String], prefix: &str) -> Result<Self, StoreError> {
+        let sequence = Self { members: Members::new(endpoints)?, prefix: prefix.trim_end_matches('/').into() };
+        sequence.head().await?;
+        Ok(sequence)
+    }
+
+    fn head_key(&self) -> String {
+        format!("{}/head", self.prefix)
+    }
+
+    fn key(&self, folder: &str, position: u64) -> String {
+        format!("{}/{folder}/{position:016}", self.prefix)
+    }
+
+    fn part_key(&self, position: Version, nonce: u64, part: u32) -> String {
+        format!("{}/{nonce:016x}/{part}", self.key("parts", position.0))
+    }
+
+    async fn head(&self) -> Result<u64, StoreError> {
+        let response = self.members.call(Range { key: self.head_key(), end: String::new() }, QUICK).await?;
+        let Some(entry) = response.entries.first() else { return Ok(0) };
+        let head = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
+        head.ok_or_else(|| damaged(&entry.key))
+    }
+
+    async fn value(&self, key: String) -> Result<Option<Bytes>, StoreError> {
+        let mut response = self.members.call(Range { key, end: String::new() }, HEAVY).await?;
+        Ok(response.entries.pop().map(|entry| entry.value))
+    }
+
+    /// `None` if a part is missing or anything is damaged.
+    async fn assemble(&self, position: Version, value: Bytes) -> Result<Option<Bytes>, StoreError> {
+        let Ok(Stored { nonce, start, further_parts }) = Stored::decode(value) else { return Ok(None) };
+        let mut whole = Vec::from(start);
+        for part in 0..further_parts {
+            let Some(bytes) = self.value(self.part_key(position, nonce, part)).await? else { return Ok(None) };
+            whole.extend_from_slice(&bytes);
+        }
+        Ok(checksum::verify(position, &whole.into()))
+    }
+
+    /// Explains why the commit at `position`, which is at or below the head, could not be read.
+    async fn trimmed_or_damaged(&self, position: Version) -> Result<Read, StoreError> {
+        let (before, key) = (self.key("commits", position.0 - 1), self.key("commits", position.0));
+        // A trim deletes from the start, all at once.
+        let left = self.members.call(Range { key: before, end: self.key("commits", position.0 + 1) }, HEAVY).await?;
+        if left.entries.is_empty() { Ok(Read::Trimmed) } else { Err(damaged(&key)) }
+    }
+}
+
+#[async_trait]
+impl Sequence for EtcdSequence {
+    async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
+        let whole = checksum::add(position, &commit);
+        let mut parts = whole.chunks(PART_BYTES).map(|part| whole.slice_ref(part));
+        let mut stored = Stored { nonce: rand::random(), start: parts.next().unwrap_or_default(), further_parts: 0 };
+        for value in parts {
+            let key = self.part_key(position, stored.nonce, stored.further_parts);
+            self.members.call(Put { key, value }, HEAVY).await?;
+            stored.further_parts += 1;
+        }
+
+        let (key, value) = (self.key("commits", position.0), Bytes::from(stored.encode_to_vec()));
+        let condition = match position.0 - 1 {
+            0 => Equals::absent(self.head_key()),
+            before => Equals::value(self.head_key(), before.to_string().into()),
+        };
+        let puts = [(self.head_key(), position.to_string().into()), (key.clone(), value.clone())];
+        let then = puts.map(|(key, value)| Operation { put: Some(Put { key, value }) }).into();
+        if self.members.call(Txn { condition: Some(condition), then }, HEAVY).await?.succeeded {
+            return Ok(Appended::Yes);
+        }
+        match self.value(key).await? {
+            Some(found) if found == value => Ok(Appended::Yes),
+            None if self.head().await? < position.0 => Err(super::ends_before(position)),
+            _ => Ok(Appended::Taken),
+        }
+    }
+
+    async fn read(&self, from: Version) -> Result<Read, StoreError> {
+        let after_head = self.head().await? + 1;
+        if from.0 > after_head {
+            return Err(super::ends_before(from));
+        }
+        let (end, mut commits) = (after_head.min(from.0 + READ_COMMITS), Vec::new());
+        if from.0 < end {
+            let range = Range { key: self.key("commits", from.0), end: self.key("commits", end) };
+            let mut entries =
+                self.members.call(range, if end - from.0 > 2 { HEAVY } else { QUICK }).await?.entries.into_iter();
+            for position in (from.0..end).map(Version) {
+                let commit = match entries.next().filter(|entry| entry.key == self.key("commits", position.0)) {
+                    Some(entry) => self.assemble(position, entry.value).await?,
+                    None => None,
+                };
+                let Some(commit) = commit else { return self.trimmed_or_damaged(position).await };
+                commits.push(commit);
+            }
+        }
+        Ok(Read::Commits { commits, head: end == after_head })
+    }
+
+    async fn trim(&self, through: Version) -> Result<(), StoreError> {
+        let mut revision = 0;
+        // Commits go first, so that one that is still there has all its parts.
+        for folder in ["commits", "parts"] {
+            let range = DeleteRange { key: self.key(folder, 0), end: self.key(folder, through.0 + 1) };
+            revision = self.members.call(range, HEAVY).await?.header.unwrap_or_default().revision;
+        }
+        // etcd keeps what was deleted, and every old head, until its own history is compacted.
+        match self.members.call(Compact { revision }, HEAVY).await {
+            Err(error) if !error.to_string().contains("has been compacted") => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn damaged(key: &str) -> StoreError {
+    StoreError::Failed(format!("the catalog's key {key} in etcd is damaged or missing; see docs/catalog.md"))
+}

@@ -1,0 +1,95 @@
+//! A three-member etcd, from the `etcd` on the path.
+
+use crate::process::{Process, free_port, wait_for};
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    process::Command,
+    time::Duration,
+};
+use tempfile::TempDir;
+
+const MEMBERS: usize = 3;
+
+pub struct Etcd {
+    members: Vec<Member>,
+    dir: TempDir,
+}
+
+struct Member {
+    client_port: u16,
+    peer_port: u16,
+    process: Option<Process>,
+}
+
+impl Etcd {
+    pub fn start() -> Self {
+        let members = (0..MEMBERS).map(|_| Member { client_port: free_port(), peer_port: free_port(), process: None });
+        let mut etcd = Self { members: members.collect(), dir: TempDir::with_prefix("baton-etcd-").unwrap() };
+        (0..MEMBERS).for_each(|member| etcd.restart(member));
+        for member in &mut etcd.members {
+            member.process.as_mut().unwrap().wait_until(|| is_leader(member.client_port).is_some());
+        }
+        etcd.leader();
+        etcd
+    }
+
+    /// `HOST:PORT` of each member.
+    pub fn endpoints(&self) -> Vec<String> {
+        self.members.iter().map(|member| format!("127.0.0.1:{}", member.client_port)).collect()
+    }
+
+    /// Waits until a member says that it leads.
+    pub fn leader(&self) -> usize {
+        wait_for("etcd's leader", || self.members.iter().position(|member| is_leader(member.client_port) == Some(true)))
+    }
+
+    pub fn pid(&self, member: usize) -> u32 {
+        self.process(member).pid()
+    }
+
+    pub fn kill(&mut self, member: usize) {
+        self.members[member].process = None;
+    }
+
+    pub fn pause(&self, member: usize) {
+        self.process(member).signal(libc::SIGSTOP);
+    }
+
+    pub fn resume(&self, member: usize) {
+        self.process(member).signal(libc::SIGCONT);
+    }
+
+    /// Kills the member if it runs, and starts it on its old disk. Does not wait for it to catch up.
+    pub fn restart(&mut self, member: usize) {
+        self.kill(member);
+        let url = |port| format!("http://127.0.0.1:{port}");
+        let (client, peer) = (url(self.members[member].client_port), url(self.members[member].peer_port));
+        let all: Vec<_> = self.members.iter().enumerate().map(|(i, m)| format!("m{i}={}", url(m.peer_port))).collect();
+        let name = format!("m{member}");
+        let mut command = Command::new("etcd");
+        command
+            .current_dir(&self.dir)
+            .env("ETCD_UNSUPPORTED_ARCH", "arm64")
+            .args(["--name", &name, "--data-dir", &name, "--initial-cluster", &all.join(",")])
+            .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
+            .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
+            // The timers that docs/catalog.md advises for a LAN.
+            .args(["--heartbeat-interval=30", "--election-timeout=300", "--pre-vote"]);
+        self.members[member].process = Some(Process::start(command, &self.dir.path().join(name + ".log")));
+    }
+
+    fn process(&self, member: usize) -> &Process {
+        self.members[member].process.as_ref().expect("the member was killed")
+    }
+}
+
+/// `None` if the member does not answer.
+fn is_leader(port: u16) -> Option<bool> {
+    let mut stream = TcpStream::connect(("127.0.0.1", port)).ok()?;
+    stream.set_read_timeout(Some(Duration::from_secs(1))).ok()?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").ok()?;
+    let mut metrics = String::new();
+    stream.read_to_string(&mut metrics).ok()?;
+    Some(metrics.lines().find_map(|line| line.strip_prefix("etcd_server_is_leader "))? == "1")
+}

@@ -1,0 +1,63 @@
+//! Runs one of the test servers in the foreground, for scripts.
+
+use baton_testkit::{ConditionalPuts, Etcd, Kafka, S3};
+use clap::Parser;
+use serde_json::{Map, Value, json};
+use std::{net::SocketAddr, path::PathBuf};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Starts a server, prints one line of JSON that says how to reach it, and stops it on Ctrl-C or SIGTERM.
+#[derive(Parser)]
+enum Server {
+    /// One Kafka broker.
+    Kafka {
+        /// A topic to create. May be repeated.
+        #[arg(long)]
+        topic: Vec<String>,
+        #[arg(long, default_value_t = 4)]
+        partitions: u32,
+    },
+    /// Three etcd members.
+    Etcd,
+    /// S3 with the bucket `baton`.
+    S3 {
+        /// Where the objects are kept.
+        dir: PathBuf,
+        #[arg(long, default_value = "127.0.0.1:0")]
+        listen: SocketAddr,
+        /// Let racing conditional puts all succeed, and sync nothing.
+        #[arg(long)]
+        racy: bool,
+    },
+}
+
+fn main() {
+    match Server::parse() {
+        Server::Kafka { topic, partitions } => {
+            let kafka = Kafka::start();
+            topic.iter().for_each(|topic| kafka.create_topic(topic, partitions));
+            announce_and_wait(json!({"kafka": kafka.address(), "pid": kafka.pid()}));
+        }
+        Server::Etcd => {
+            let etcd = Etcd::start();
+            let pids: Vec<_> = (0..etcd.endpoints().len()).map(|member| etcd.pid(member)).collect();
+            announce_and_wait(json!({"etcd": etcd.endpoints().join(","), "pids": pids}));
+        }
+        Server::S3 { dir, listen, racy } => {
+            let s3 = S3::start_at(&dir, listen, if racy { ConditionalPuts::Racy } else { ConditionalPuts::Atomic });
+            let variables: Map<_, _> = s3.variables().into_iter().map(|(name, value)| (name, value.into())).collect();
+            announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}));
+        }
+    }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn announce_and_wait(how_to_reach: Value) {
+    let [mut interrupt, mut terminate] =
+        [SignalKind::interrupt(), SignalKind::terminate()].map(|kind| signal(kind).unwrap());
+    println!("{how_to_reach}");
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+}

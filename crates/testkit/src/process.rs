@@ -1,0 +1,99 @@
+//! Child processes that cannot outlive the test, and the waiting that goes with them.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    net::TcpListener,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::{Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+/// Generous, because tests share their machine.
+pub const PATIENCE: Duration = Duration::from_secs(180);
+
+/// A loopback port that is free now. It lies below the kernel's ephemeral range, so no outgoing connection takes it
+/// while its server restarts.
+pub fn free_port() -> u16 {
+    static GIVEN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
+    std::iter::repeat_with(|| rand::random_range(12_000..32_000))
+        .find(|&port| GIVEN.lock().unwrap().insert(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
+        .unwrap()
+}
+
+pub struct Process {
+    child: Child,
+    log: PathBuf,
+    _keeps_parent_thread: mpsc::Sender<()>,
+}
+
+impl Process {
+    pub fn start(mut command: Command, log: &Path) -> Self {
+        let output = File::options().create(true).append(true).open(log).unwrap();
+        command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output);
+        #[cfg(target_os = "linux")]
+        // SAFETY: `prctl` takes plain integers and is safe between fork and exec.
+        unsafe {
+            command.pre_exec(|| {
+                libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL);
+                Ok(())
+            });
+        }
+        // Linux sends that signal when the parent *thread* ends, so the child gets a thread that lasts as long as `Self`.
+        let program = command.get_program().to_owned();
+        let ((started, child), (keep, dropped)) = (mpsc::channel(), mpsc::channel());
+        thread::spawn(move || {
+            started.send(command.spawn()).unwrap();
+            dropped.recv()
+        });
+        let child = child.recv().unwrap();
+        let child = child.unwrap_or_else(|error| panic!("cannot run {program:?} (scripts/test installs it): {error}"));
+        Self { child, log: log.into(), _keeps_parent_thread: keep }
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn signal(&self, signal: i32) {
+        // SAFETY: takes plain integers. The child has not been reaped, so the id is still its own.
+        unsafe { libc::kill(self.pid() as i32, signal) };
+    }
+
+    pub fn run_to_end(mut self) {
+        assert!(self.child.wait().unwrap().success(), "a command failed:\n{}", self.log_tail());
+    }
+
+    pub fn wait_until(&mut self, mut ready: impl FnMut() -> bool) {
+        wait_for("a server to start", || {
+            assert!(self.child.try_wait().unwrap().is_none(), "a server stopped:\n{}", self.log_tail());
+            ready().then_some(())
+        });
+    }
+
+    fn log_tail(&self) -> String {
+        let log = fs::read(&self.log).unwrap_or_default();
+        String::from_utf8_lossy(&log[log.len().saturating_sub(4000)..]).into()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = attempt() {
+            return value;
+        }
+        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        thread::sleep(Duration::from_millis(50));
+    }
+}

@@ -1,0 +1,127 @@
+//! S3 over HTTP: `s3s-fs`, on threads of this process.
+
+use hyper::{
+    Method, Request,
+    body::Incoming,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+};
+use s3s::{HttpError, HttpResponse, auth::SimpleAuth, service::S3Service, service::S3ServiceBuilder};
+use std::{
+    fs::{self, File},
+    hash::{BuildHasher, RandomState},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use tempfile::TempDir;
+use tokio::{net::TcpListener, runtime::Runtime, sync::RwLock};
+
+const KEY: &str = "baton-test";
+const SECRET: &str = "not-a-secret";
+const LOCKS: usize = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ConditionalPuts {
+    /// As in Amazon's S3: of racing writers one wins, and an object is synced before it is acknowledged or read.
+    Atomic,
+    /// As `s3s-fs` comes: it checks first and writes later, so racing writers can all win.
+    Racy,
+}
+
+pub struct S3 {
+    runtime: Option<Runtime>,
+    address: SocketAddr,
+    _dir: Option<TempDir>,
+}
+
+impl S3 {
+    /// The bucket that exists from the start.
+    pub const BUCKET: &str = "baton";
+
+    pub fn start(puts: ConditionalPuts) -> Self {
+        let dir = TempDir::with_prefix("baton-s3-").unwrap();
+        let mut s3 = Self::start_at(dir.path(), ([127, 0, 0, 1], 0).into(), puts);
+        s3._dir = Some(dir);
+        s3
+    }
+
+    pub fn start_at(dir: &Path, address: SocketAddr, puts: ConditionalPuts) -> Self {
+        fs::create_dir_all(dir.join(Self::BUCKET)).unwrap();
+        let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(dir).unwrap());
+        builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
+        let locks = (0..LOCKS).map(|_| RwLock::default()).collect();
+        let server = Arc::new(Server { s3: builder.build(), dir: dir.into(), puts, locks, hasher: RandomState::new() });
+        let listener = std::net::TcpListener::bind(address).unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let (address, runtime) = (listener.local_addr().unwrap(), Runtime::new().unwrap());
+        runtime.spawn(async move { server.serve(TcpListener::from_std(listener).unwrap()).await });
+        Self { runtime: Some(runtime), address, _dir: None }
+    }
+
+    /// The environment variables that lead a client here.
+    pub fn variables(&self) -> Vec<(String, String)> {
+        let endpoint = format!("http://{}", self.address);
+        [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET)]
+            .map(|(name, value)| (name.into(), value.into()))
+            .into()
+    }
+}
+
+impl Drop for S3 {
+    fn drop(&mut self) {
+        self.runtime.take().unwrap().shutdown_background();
+    }
+}
+
+struct Server {
+    s3: S3Service,
+    dir: PathBuf,
+    puts: ConditionalPuts,
+    /// By the hash of the object's name.
+    locks: Vec<RwLock<()>>,
+    hasher: RandomState,
+}
+
+impl Server {
+    async fn serve(self: Arc<Self>, listener: TcpListener) {
+        loop {
+            let Ok((socket, _)) = listener.accept().await else { continue };
+            let _ = socket.set_nodelay(true);
+            let server = self.clone();
+            // A task for each request, so that a client that hangs up cannot release a lock in the middle of a write.
+            let service = service_fn(move |request| {
+                let answer = tokio::spawn(server.clone().answer(request));
+                async { answer.await.unwrap_or_else(|error| Err(HttpError::new(error.into()))) }
+            });
+            tokio::spawn(async move {
+                auto::Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(socket), service).await
+            });
+        }
+    }
+
+    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
+        if self.puts == ConditionalPuts::Racy {
+            return Service::call(&self.s3, request).await;
+        }
+        let object = self.dir.join(request.uri().path().trim_start_matches('/'));
+        let lock = &self.locks[self.hasher.hash_one(&object) as usize % LOCKS];
+        if matches!(*request.method(), Method::GET | Method::HEAD) {
+            let _shared = lock.read().await;
+            return Service::call(&self.s3, request).await;
+        }
+        let _alone = lock.write().await;
+        let response = Service::call(&self.s3, request).await?;
+        if response.status().is_success() {
+            tokio::task::block_in_place(|| {
+                let written = object.ancestors().take_while(|path| path.starts_with(&self.dir));
+                written.flat_map(File::open).try_for_each(|file| file.sync_all())
+            })
+            .map_err(|error| HttpError::new(error.into()))?;
+        }
+        Ok(response)
+    }
+}
