@@ -1,1 +1,44 @@
-//! The immutable columnar file.
+//! The immutable columnar file: checkpoints, seals, loads, compacted files and summaries alike.
+//!
+//! Events, Arrow batches and older files are gathered in [`Rows`], which are sorted and written as files.
+//! A [`Segment`] reads one in place: it has [`Section`]s of [`Column`]s of [`Block`]s.
+//!
+//! Every value is read as an `i64` **key** that orders as the value does: a long is itself, a boolean 0 or 1, a string
+//! its code in a sorted [`Dictionary`], and a double is mapped by [`Column::double`]. So all filters are ranges of keys.
+//! docs/segment-format.md has the byte layout.
+
+mod double;
+mod format;
+mod mask;
+mod pack;
+mod read;
+mod rows;
+mod write;
+
+pub use format::{BLOCK, Kind, MAX_SECTION_ROWS};
+pub use mask::Mask;
+pub use read::{Block, Column, Dictionary, Index, Section, Segment};
+pub use rows::{Field, MAX_RECORD_BYTES, Rows};
+pub use write::{Split, SummaryWriter};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The file is damaged, or is not the one that was expected: fetch another copy.
+    #[error("corrupt segment: {0}")]
+    Corrupt(String),
+    /// The rows do not fit the table. Trying again will not help.
+    #[error("{0}")]
+    Input(String),
+}
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Returns [`Error::Corrupt`] unless the condition holds.
+macro_rules! check {
+    ($holds:expr, $($message:tt)*) => {
+        if !$holds {
+            return Err($crate::Error::Corrupt(format!($($message)*)));
+        }
+    };
+}
+pub(crate) use check;

@@ -1,0 +1,42 @@
+//! Doubles as keys: by their bits, or as scaled integers where a whole column allows it.
+
+pub const MAX_DECIMALS: u8 = 9;
+/// Scaled keys stay within this, so that different keys give different doubles.
+pub const MAX_SCALED: i64 = 1 << 50;
+
+const POWERS: [f64; MAX_DECIMALS as usize + 1] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
+const NAN_BITS: i64 = 0x7ff8 << 48;
+
+/// Its own inverse. Makes the bits of doubles order as [`f64::total_cmp`] does.
+#[inline]
+fn flip(bits: i64) -> i64 {
+    bits ^ ((bits >> 63) as u64 >> 1) as i64
+}
+
+/// The unscaled key. Negative zero becomes zero, and all NaNs one that is above every number.
+#[inline]
+pub fn key(value: f64) -> i64 {
+    if value.is_nan() { NAN_BITS } else { flip((value + 0.0).to_bits() as i64) }
+}
+
+#[inline]
+pub fn value(key: i64, decimals: Option<u8>) -> f64 {
+    match decimals {
+        None => f64::from_bits(flip(key) as u64),
+        Some(decimals) => key as f64 / POWERS[usize::from(decimals)],
+    }
+}
+
+fn scaled(key: i64, decimals: u8) -> Option<i64> {
+    let exact = value(key, None);
+    let scaled = (exact * POWERS[usize::from(decimals)] + 0.5f64.copysign(exact)) as i64;
+    (scaled.unsigned_abs() <= MAX_SCALED as u64 && value(scaled, Some(decimals)) == exact).then_some(scaled)
+}
+
+/// Turns unscaled keys into scaled ones, if some number of decimals gives every value back exactly.
+pub fn scale(keys: &mut Vec<i64>) -> Option<u8> {
+    let fewest = |from, &key| (from..=MAX_DECIMALS).find(|&decimals| scaled(key, decimals).is_some());
+    let decimals = keys.iter().try_fold(0, fewest)?;
+    *keys = keys.iter().map(|&key| scaled(key, decimals)).collect::<Option<_>>()?;
+    Some(decimals)
+}

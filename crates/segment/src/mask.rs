@@ -1,0 +1,103 @@
+//! A set of the rows of one block.
+
+use crate::format::{BLOCK, MASK_BYTES};
+use std::ops::{BitAndAssign, BitOrAssign};
+
+/// Row `r` is bit `r % 64` of word `r / 64`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mask(pub [u64; BLOCK / 64]);
+
+impl Mask {
+    pub const NONE: Self = Self([0; BLOCK / 64]);
+
+    /// The rows below `rows`.
+    #[inline]
+    pub fn first(rows: usize) -> Self {
+        if rows >= BLOCK {
+            return Self([!0; BLOCK / 64]);
+        }
+        let mut mask = Self::NONE;
+        mask.0[..rows / 64].fill(!0);
+        mask.0[rows / 64] = (1 << (rows % 64)) - 1;
+        mask
+    }
+
+    /// The rows whose item passes `test`.
+    #[inline]
+    pub fn of<T: Copy>(items: &[T], test: impl Fn(T) -> bool) -> Self {
+        let mut mask = Self::NONE;
+        for (word, items) in mask.0.iter_mut().zip(items.chunks(64)) {
+            let mut flags = [0; 64];
+            flags.iter_mut().zip(items).for_each(|(flag, &item)| *flag = u8::from(test(item)));
+            // The product gathers the low bits of eight bytes in its top byte.
+            let gather = |flags: &[u8; 8]| u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+            *word = flags.as_chunks().0.iter().rev().fold(0, |word, flags| word << 8 | gather(flags));
+        }
+        mask
+    }
+
+    #[inline]
+    pub(crate) fn read(bytes: &[u8; MASK_BYTES]) -> Self {
+        Self(std::array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i])))
+    }
+
+    pub(crate) fn write(&self, to: &mut Vec<u8>) {
+        to.extend_from_slice(self.0.map(u64::to_le_bytes).as_flattened());
+    }
+
+    #[inline]
+    pub fn contains(&self, row: usize) -> bool {
+        self.0[row / 64] >> (row % 64) & 1 == 1
+    }
+
+    #[inline]
+    pub fn insert(&mut self, row: usize) {
+        self.0[row / 64] |= 1 << (row % 64);
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().fold(0, |any, word| any | word) == 0
+    }
+
+    #[inline]
+    pub fn count(&self) -> usize {
+        crate::pack::count(self)
+    }
+
+    #[inline]
+    pub fn without(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|i| self.0[i] & !other.0[i]))
+    }
+
+    /// Lists its rows, in order, at the start of `to`.
+    #[inline]
+    pub fn list<'a>(&self, to: &'a mut [u16; BLOCK]) -> &'a [u16] {
+        let count = crate::pack::list(self, to);
+        &to[..count]
+    }
+
+    #[inline]
+    pub fn for_each(&self, mut visit: impl FnMut(usize)) {
+        for (i, mut word) in self.0.into_iter().enumerate() {
+            while word != 0 {
+                visit(i * 64 + word.trailing_zeros() as usize);
+                word &= word - 1;
+            }
+        }
+    }
+}
+
+impl BitAndAssign<&Self> for Mask {
+    #[inline]
+    fn bitand_assign(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(mine, theirs)| *mine &= theirs);
+    }
+}
+
+impl BitOrAssign<&Self> for Mask {
+    #[inline]
+    fn bitor_assign(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(mine, theirs)| *mine |= theirs);
+    }
+}

@@ -1,0 +1,195 @@
+//! Up to 1,024 keys of one column, and the kernels that work on them while they are packed.
+
+use crate::{
+    Mask,
+    format::{BLOCK, BlockEntry, MASK_BYTES},
+    pack::{Lane, Packed},
+};
+use std::ops::RangeInclusive;
+
+/// Nulls: in a coded column they have the key 0 like any other code. In other columns they have no key, match nothing,
+/// and unpack as [`Self::min`]; see [`Self::valid`]. Masks never hold rows beyond [`Self::rows`].
+#[derive(Clone, Copy)]
+pub struct Block<'a> {
+    min: i64,
+    max: i64,
+    rows: usize,
+    coded: bool,
+    valid: Option<&'a [u8; MASK_BYTES]>,
+    /// If set, only these rows are packed, and the others have the key `min`.
+    present: Option<&'a [u8; MASK_BYTES]>,
+    /// Keys less `min`.
+    packed: Packed<'a>,
+}
+
+impl<'a> Block<'a> {
+    #[inline]
+    pub(super) fn new(entry: BlockEntry, column: &'a [u8], rows: usize, coded: bool) -> Option<Self> {
+        let mut rest = column.get(entry.at as usize..)?;
+        let mut mask = |flag: u8| {
+            if entry.flags & flag == 0 {
+                return Some(None);
+            }
+            let mask;
+            (mask, rest) = rest.split_first_chunk()?;
+            Some(Some(mask))
+        };
+        let (valid, present) = (mask(BlockEntry::NULLS)?, mask(BlockEntry::SPARSE)?);
+        let packed = Packed::new(rest, entry.packed.into(), entry.width)?;
+        Some(Self { min: entry.min, max: entry.max, rows, coded, valid, present, packed })
+    }
+
+    pub(super) fn is_sound(&self) -> bool {
+        if self.min > self.max {
+            return !self.coded && (self.min, self.max, self.packed.len()) == (i64::MAX, i64::MIN, 0);
+        }
+        let (all, range) = (Mask::first(self.rows), self.max.abs_diff(self.min));
+        let valid = self.valid.map_or(all, Mask::read);
+        let present = self.present.map(Mask::read);
+        !(self.coded && self.valid.is_some())
+            && valid.without(&all).is_empty()
+            && present.is_none_or(|present| present.without(&valid).is_empty())
+            && self.packed.len() == present.map_or(self.rows, |present| present.count())
+            && self.packed.width() == crate::pack::width_for(range)
+            && (range == 0 || self.packed.between(0, range) == Mask::first(self.packed.len()))
+    }
+
+    #[inline]
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// The least key. Greater than [`Self::max`] if no row has one.
+    #[inline]
+    pub fn min(&self) -> i64 {
+        self.min
+    }
+
+    #[inline]
+    pub fn max(&self) -> i64 {
+        self.max
+    }
+
+    #[inline]
+    pub fn has_nulls(&self) -> bool {
+        self.valid.is_some() || self.min > self.max || self.coded && self.min == 0
+    }
+
+    /// The rows that are not null, in a column of any kind.
+    #[inline]
+    pub fn valid(&self) -> Mask {
+        self.between(&(if self.coded { 1 } else { i64::MIN }..=i64::MAX))
+    }
+
+    /// One row's key, or `None` for null.
+    #[inline]
+    pub fn get(&self, row: usize) -> Option<i64> {
+        assert!(row < self.rows);
+        if self.min > self.max || self.valid.is_some_and(|valid| valid[row / 8] >> (row % 8) & 1 == 0) {
+            return None;
+        }
+        let mut key = [0];
+        self.gather(&[row as u16], &mut key);
+        Some(key[0]).filter(|&key| !self.coded || key != 0)
+    }
+
+    /// Writes every row's key. What lies beyond [`Self::rows`] in `to` is undefined.
+    #[inline]
+    pub fn unpack(&self, to: &mut [i64; BLOCK]) {
+        self.unpack_onto(self.min, to);
+    }
+
+    /// Writes every row's `key - base`, modulo 2^32. For codes, pass 0. Needs `max - min < 2^32`.
+    #[inline]
+    pub fn unpack_u32(&self, base: i64, to: &mut [u32; BLOCK]) {
+        self.unpack_onto(self.min.wrapping_sub(base) as u32, to);
+    }
+
+    /// Writes the key of `rows[i]` to `to[i]`. Rows may come in any order.
+    #[inline]
+    pub fn gather(&self, rows: &[u16], to: &mut [i64]) {
+        self.gather_onto(self.min, rows, to);
+    }
+
+    /// As [`Self::unpack_u32`], for some rows.
+    #[inline]
+    pub fn gather_u32(&self, base: i64, rows: &[u16], to: &mut [u32]) {
+        self.gather_onto(self.min.wrapping_sub(base) as u32, rows, to);
+    }
+
+    fn unpack_onto<T: Lane>(&self, base: T, to: &mut [T; BLOCK]) {
+        if self.min >= self.max {
+            return to.fill(base);
+        }
+        let Some(present) = self.present else { return self.packed.unpack(base, to) };
+        to.fill(base);
+        let mut i = 0;
+        Mask::read(present).for_each(|row| {
+            to[row] = base.plus(self.packed.get(i));
+            i += 1;
+        });
+    }
+
+    fn gather_onto<T: Lane>(&self, base: T, rows: &[u16], to: &mut [T]) {
+        let to = &mut to[..rows.len()];
+        if self.min >= self.max {
+            return to.fill(base);
+        }
+        if self.present.is_none() {
+            return self.packed.gather(base, rows, to);
+        }
+        let mut all = [base; BLOCK];
+        self.unpack_onto(base, &mut all);
+        to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row)]);
+    }
+
+    /// The rows whose key is in `keys`. It costs nothing if the bounds decide.
+    pub fn between(&self, keys: &RangeInclusive<i64>) -> Mask {
+        let (low, high) = (self.min.max(*keys.start()), self.max.min(*keys.end()));
+        if low > high {
+            return Mask::NONE;
+        }
+        if (low, high) == (self.min, self.max) {
+            return self.keyed();
+        }
+        self.spread(self.packed.between(low.abs_diff(self.min), high.abs_diff(self.min)), low == self.min)
+    }
+
+    /// The rows whose key is one of `keys`, which are sorted. Best for a few; it skips those outside the bounds.
+    pub fn any_of(&self, keys: &[i64]) -> Mask {
+        let keys = &keys[keys.partition_point(|&key| key < self.min)..];
+        let mut mask = Mask::NONE;
+        keys.iter().take_while(|&&key| key <= self.max).for_each(|&key| mask |= &self.between(&(key..=key)));
+        mask
+    }
+
+    /// The exact sum of the keys of the rows in `rows`, nulls aside.
+    pub fn sum(&self, rows: &Mask) -> i128 {
+        let (mut rows, mut keys, mut sum) = (*rows, [0; BLOCK], 0);
+        rows &= &self.keyed();
+        self.unpack(&mut keys);
+        rows.for_each(|row| sum += i128::from(keys[row]));
+        sum
+    }
+
+    /// The rows that have a key.
+    #[inline]
+    fn keyed(&self) -> Mask {
+        if self.min > self.max { Mask::NONE } else { self.valid.map_or_else(|| Mask::first(self.rows), Mask::read) }
+    }
+
+    /// Turns matches among the packed values into rows.
+    fn spread(&self, mut matches: Mask, min_matches: bool) -> Mask {
+        if let Some(present) = self.present.map(Mask::read) {
+            let (packed, mut i) = (matches, 0);
+            matches = if min_matches { self.keyed().without(&present) } else { Mask::NONE };
+            present.for_each(|row| {
+                matches.0[row / 64] |= u64::from(packed.contains(i)) << (row % 64);
+                i += 1;
+            });
+        } else if let Some(valid) = self.valid {
+            matches &= &Mask::read(valid);
+        }
+        matches
+    }
+}

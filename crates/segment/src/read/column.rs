@@ -1,0 +1,226 @@
+//! A checked column: its blocks, how to skip them, and what its keys mean.
+
+use super::{Block, Dictionary, Index, fetch};
+use crate::{
+    Result, check, double,
+    format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind},
+};
+use baton_types::Value;
+use bytes::Bytes;
+use std::{
+    ops::{Bound, Range, RangeInclusive},
+    sync::OnceLock,
+};
+
+/// Blocks are pruned this many at a time first.
+const ZONE: usize = 32;
+
+/// Invariant, even in a hostile file: every key lies within its block's bounds, and codes within the dictionary.
+pub struct Column {
+    kind: Kind,
+    decimals: Option<u8>,
+    rows: usize,
+    constant: Option<i64>,
+    bytes: Bytes,
+    /// The least and greatest key of each [`ZONE`].
+    zones: Vec<(i64, i64)>,
+    min: i64,
+    max: i64,
+    has_nulls: bool,
+    dictionary: Dictionary,
+    index: Option<(Bytes, Extent, OnceLock<Result<Index>>)>,
+}
+
+impl Column {
+    pub(super) fn open(body: &Bytes, entry: &ColumnEntry, rows: usize) -> Result<Self> {
+        let ColumnEntry { kind, decimals, constant, .. } = *entry;
+        check!(kind.is_coded() == entry.dictionary.is_some(), "a dictionary is missing or out of place");
+        check!(decimals.is_none_or(|it| kind == Kind::Double && it <= double::MAX_DECIMALS), "bad decimals");
+        let dictionary = entry.dictionary.map(|extent| Dictionary::open(fetch(body, extent)?, kind)).transpose()?;
+        let mut column = Self {
+            kind,
+            decimals,
+            rows,
+            constant,
+            bytes: fetch(body, entry.blocks)?,
+            zones: vec![(i64::MAX, i64::MIN); rows.div_ceil(BLOCK * ZONE)],
+            min: i64::MAX,
+            max: i64::MIN,
+            has_nulls: false,
+            dictionary: dictionary.unwrap_or_default(),
+            index: entry.index.map(|extent| (body.clone(), extent, OnceLock::new())),
+        };
+        let directory = if constant.is_some() { 0 } else { column.blocks() * BlockEntry::BYTES };
+        check!(directory as u64 <= entry.blocks.bytes, "its directory is cut off");
+        for i in 0..column.blocks() {
+            let block = column.try_block(i).filter(Block::is_sound);
+            let block = block.ok_or_else(|| crate::Error::Corrupt(format!("block {i} is malformed")))?;
+            let (min, max, has_nulls) = (block.min(), block.max(), block.has_nulls());
+            let zone = &mut column.zones[i / ZONE];
+            *zone = (zone.0.min(min), zone.1.max(max));
+            (column.min, column.max) = (column.min.min(min), column.max.max(max));
+            column.has_nulls |= has_nulls;
+        }
+        let (least, most) = column.possible_keys().into_inner();
+        let least = if kind.is_coded() { 0 } else { least };
+        check!(least <= column.min && column.min <= column.max && column.max <= most, "keys are out of range");
+        Ok(column)
+    }
+
+    #[inline]
+    pub fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    #[inline]
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    #[inline]
+    pub fn blocks(&self) -> usize {
+        self.rows.div_ceil(BLOCK)
+    }
+
+    /// The least key. In a coded column with nulls, that is 0.
+    #[inline]
+    pub fn min(&self) -> i64 {
+        self.min
+    }
+
+    #[inline]
+    pub fn max(&self) -> i64 {
+        self.max
+    }
+
+    #[inline]
+    pub fn has_nulls(&self) -> bool {
+        self.has_nulls
+    }
+
+    /// Empty unless the column is coded.
+    #[inline]
+    pub fn dictionary(&self) -> &Dictionary {
+        &self.dictionary
+    }
+
+    /// Its row lists, if it has any. They are checked when first asked for.
+    pub fn index(&self) -> Result<Option<&Index>> {
+        let Some((body, extent, checked)) = &self.index else { return Ok(None) };
+        checked.get_or_init(|| Index::open(fetch(body, *extent)?, self.rows)).as_ref().map(Some).map_err(Clone::clone)
+    }
+
+    #[inline]
+    fn entry(&self, i: usize) -> BlockEntry {
+        match self.constant {
+            Some(key) => BlockEntry { min: key, max: key, packed: self.rows_of(i) as u16, ..BlockEntry::default() },
+            None => BlockEntry::read(&self.bytes.as_chunks().0[i]),
+        }
+    }
+
+    #[inline]
+    fn rows_of(&self, block: usize) -> usize {
+        (self.rows - block * BLOCK).min(BLOCK)
+    }
+
+    #[inline]
+    fn try_block(&self, i: usize) -> Option<Block<'_>> {
+        Block::new(self.entry(i), &self.bytes, self.rows_of(i), self.kind.is_coded())
+    }
+
+    /// Holds the rows from `i * BLOCK`. This reads only the directory.
+    #[inline]
+    pub fn block(&self, i: usize) -> Block<'_> {
+        assert!(i < self.blocks());
+        self.try_block(i).expect("checked when opened")
+    }
+
+    /// Visits, in order, those of `blocks` whose bounds meet `keys`.
+    #[inline]
+    pub fn prune(&self, keys: &RangeInclusive<i64>, blocks: Range<usize>, mut visit: impl FnMut(usize)) {
+        let meets = |min: i64, max: i64| min.max(*keys.start()) <= max.min(*keys.end());
+        let end = blocks.end.min(self.blocks());
+        for (zone, &(min, max)) in self.zones[..end.div_ceil(ZONE)].iter().enumerate().skip(blocks.start / ZONE) {
+            if meets(min, max) {
+                let near = blocks.start.max(zone * ZONE)..end.min((zone + 1) * ZONE);
+                near.filter(|&i| meets(self.entry(i).min, self.entry(i).max)).for_each(&mut visit);
+            }
+        }
+    }
+
+    /// One row's key, or `None` for null. For many rows, use [`Self::block`].
+    #[inline]
+    pub fn get(&self, row: usize) -> Option<i64> {
+        self.block(row / BLOCK).get(row % BLOCK)
+    }
+
+    /// What a key of a column of doubles stands for. Keys of different files cannot be compared.
+    #[inline]
+    pub fn double(&self, key: i64) -> f64 {
+        double::value(key, self.decimals)
+    }
+
+    /// What one of its keys stands for. Binary values have no such form, and give null.
+    pub fn value(&self, key: i64) -> Value {
+        match self.kind {
+            Kind::Long => Value::Long(key),
+            Kind::Double => Value::Double(self.double(key)),
+            Kind::Boolean => Value::Boolean(key != 0),
+            Kind::String if key != 0 => Value::String(self.dictionary.text(key as u32).to_owned()),
+            Kind::String | Kind::Binary => Value::Null,
+        }
+    }
+
+    /// The key that stands for `value`, if one does. No row need have it.
+    pub fn key_of(&self, value: &Value) -> Option<i64> {
+        if let Value::String(text) = value {
+            return self.dictionary.code(text.as_bytes()).map(i64::from);
+        }
+        self.keys_between(Bound::Included(value), Bound::Included(value)).next()
+    }
+
+    /// The keys of the values within the bounds; never that of null. Empty if a bound is of another kind.
+    pub fn keys_between(&self, low: Bound<&Value>, high: Bound<&Value>) -> RangeInclusive<i64> {
+        let (least, most) = self.possible_keys().into_inner();
+        let edge = |bound: Bound<&Value>, upper: bool, open: i128| match bound {
+            Bound::Included(value) => self.first_key_from(value, upper),
+            Bound::Excluded(value) => self.first_key_from(value, !upper),
+            Bound::Unbounded => Some(open),
+        };
+        match (edge(low, false, least.into()), edge(high, true, i128::from(most) + 1)) {
+            (Some(from), Some(to)) if from < to => from as i64..=(to - 1) as i64,
+            _ => RangeInclusive::new(1, 0),
+        }
+    }
+
+    fn possible_keys(&self) -> RangeInclusive<i64> {
+        match self.kind {
+            Kind::String | Kind::Binary => 1..=self.dictionary.len() as i64,
+            Kind::Boolean => 0..=1,
+            Kind::Double if self.decimals.is_some() => -double::MAX_SCALED..=double::MAX_SCALED,
+            Kind::Long | Kind::Double => i64::MIN..=i64::MAX,
+        }
+    }
+
+    /// The first key whose value is at least `value`, or greater if `strictly`.
+    fn first_key_from(&self, value: &Value, strictly: bool) -> Option<i128> {
+        let before = |order: std::cmp::Ordering| order.is_lt() || strictly && order.is_eq();
+        Some(match (self.kind, value) {
+            (Kind::Long, Value::Long(value)) => i128::from(*value) + i128::from(strictly),
+            (Kind::Boolean, Value::Boolean(value)) => i128::from(*value) + i128::from(strictly),
+            (Kind::String, Value::String(text)) => {
+                self.dictionary.partition_point(|it| before(it.cmp(text.as_bytes()))).into()
+            }
+            (Kind::Double, Value::Double(value)) => {
+                let (wanted, keys) = (double::value(double::key(*value), None), self.possible_keys());
+                let (mut from, mut to) = (i128::from(*keys.start()), i128::from(*keys.end()) + 1);
+                while from < to {
+                    let middle = (from + to) >> 1;
+                    if before(self.double(middle as i64).total_cmp(&wanted)) { from = middle + 1 } else { to = middle }
+                }
+                from
+            }
+            _ => return None,
+        })
+    }
+}

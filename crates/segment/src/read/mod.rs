@@ -1,0 +1,152 @@
+//! Opens a file in place. Opening checks the footer; each column is checked in full when it is first asked for.
+
+mod block;
+mod column;
+mod describe;
+mod dictionary;
+mod index;
+
+pub use block::Block;
+pub use column::Column;
+pub use dictionary::Dictionary;
+pub use index::Index;
+
+use crate::{
+    Error, Result, check,
+    format::{self, BLOCK, ColumnEntry, Extent, Footer, Holds, Kind, MAX_SECTION_ROWS, SectionEntry},
+    pack::SLACK,
+};
+use baton_types::{FileId, FileRef, Level, SummaryId};
+use bytes::Bytes;
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
+
+/// An open file. Clones are cheap, and share what has been checked.
+#[derive(Clone)]
+pub struct Segment(Arc<Opened>);
+
+struct Opened {
+    bytes: Bytes,
+    checksum: u64,
+    holds: Holds,
+    sections: Vec<Section>,
+}
+
+impl Segment {
+    /// Opens `bytes` if they are the file that `file` names.
+    pub fn open(bytes: Bytes, file: &FileRef) -> Result<Self> {
+        check!(bytes.len() as u64 == file.bytes, "{} has {} bytes, not {}", file.id, bytes.len(), file.bytes);
+        let segment = Self::from_bytes(bytes)?;
+        check!(segment.0.checksum == file.checksum, "{} holds another file", file.id);
+        Ok(segment)
+    }
+
+    /// Opens a file that the catalog does not know yet.
+    pub fn from_bytes(bytes: Bytes) -> Result<Self> {
+        check!(bytes.len() >= format::TRAILER_BYTES && bytes.ends_with(&format::MAGIC), "cut off, or not a segment");
+        let end = bytes.len() - format::TRAILER_BYTES;
+        let (length, checksum) = (format::word(&bytes, end) as u32 as usize, format::word(&bytes, end + 4));
+        let version = format::word(&bytes, end + 12) as u32;
+        check!(version == format::VERSION, "its format version is {version}; this build reads {}", format::VERSION);
+        check!(length <= format::MAX_FOOTER_BYTES && length + SLACK <= end, "the footer is too long");
+        let footer = &bytes[end - length..end];
+        check!(format::checksum(footer) == checksum, "the footer fails its checksum");
+        let Footer { holds, sections } =
+            postcard::from_bytes(footer).map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
+        let raw = matches!(holds, Holds::Rows { .. });
+        check!(!raw || sections.len() == 1, "raw rows come in one section");
+        check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");
+        let body = bytes.slice(..end - length);
+        let sections = sections.into_iter().map(|entry| Section::new(entry, body.clone())).collect::<Result<_>>()?;
+        Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections })))
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.0.bytes
+    }
+
+    pub fn file_ref(&self, id: FileId) -> FileRef {
+        FileRef { id, bytes: self.0.bytes.len() as u64, checksum: self.0.checksum }
+    }
+
+    /// A file of raw rows has exactly one.
+    pub fn sections(&self) -> &[Section] {
+        &self.0.sections
+    }
+
+    /// Checks all that has not been checked yet.
+    pub fn verify(&self) -> Result<()> {
+        for section in self.sections() {
+            for (name, _) in section.columns() {
+                let column = section.column(name)?.expect("it is listed");
+                column.index()?.map(|index| index.verify(column)).transpose()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Segment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Segment({} bytes, {:016x})", self.0.bytes.len(), self.0.checksum)
+    }
+}
+
+/// A sorted table of at least one row: the raw rows, or one summary at one level.
+pub struct Section {
+    /// The file up to its footer.
+    body: Bytes,
+    entry: SectionEntry,
+    checked: Box<[OnceLock<Result<Box<Column>>>]>,
+}
+
+impl Section {
+    fn new(entry: SectionEntry, body: Bytes) -> Result<Self> {
+        check!((1..=MAX_SECTION_ROWS).contains(&(entry.rows as usize)), "a section of {} rows", entry.rows);
+        check!(entry.columns.is_sorted_by(|a, b| a.name < b.name), "columns are out of order");
+        Ok(Self { body, checked: entry.columns.iter().map(|_| OnceLock::new()).collect(), entry })
+    }
+
+    #[inline]
+    pub fn rows(&self) -> usize {
+        self.entry.rows as usize
+    }
+
+    #[inline]
+    pub fn blocks(&self) -> usize {
+        self.rows().div_ceil(BLOCK)
+    }
+
+    pub fn summary(&self) -> Option<(SummaryId, Level)> {
+        self.entry.summary.map(|(id, level)| (SummaryId(id), level))
+    }
+
+    /// Those that are not all null.
+    pub fn columns(&self) -> impl Iterator<Item = (&str, Kind)> {
+        self.entry.columns.iter().map(|it| (it.name.as_str(), it.kind))
+    }
+
+    /// `None` if it is absent or all null. The caller must check that its kind is the one expected.
+    pub fn column(&self, name: &str) -> Result<Option<&Column>> {
+        let Ok(i) = self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name)) else { return Ok(None) };
+        let checked = self.checked[i].get_or_init(|| self.check(&self.entry.columns[i]));
+        checked.as_deref().map(Some).map_err(Clone::clone)
+    }
+
+    fn check(&self, entry: &ColumnEntry) -> Result<Box<Column>> {
+        Column::open(&self.body, entry, self.rows()).map(Box::new).map_err(|error| match error {
+            Error::Corrupt(what) => Error::Corrupt(format!("column {:?}: {what}", entry.name)),
+            other => other,
+        })
+    }
+}
+
+/// The bytes of an extent, if its checksum holds, and [`SLACK`] more.
+fn fetch(body: &Bytes, extent: Extent) -> Result<Bytes> {
+    let end = extent.at.saturating_add(extent.bytes);
+    check!(end <= (body.len() - SLACK) as u64, "it lies outside the file");
+    check!(format::checksum(&body[extent.at as usize..end as usize]) == extent.checksum, "it fails its checksum");
+    Ok(body.slice(extent.at as usize..end as usize + SLACK))
+}

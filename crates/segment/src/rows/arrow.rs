@@ -1,0 +1,85 @@
+//! Rows from Arrow batches.
+
+use super::{Cells, Field, Rows};
+use crate::{Error, Kind, Result, double};
+use arrow_array::{
+    Array, RecordBatch,
+    cast::AsArray,
+    types::{Float64Type, Int64Type, TimestampMillisecondType},
+};
+use arrow_schema::{DataType, Schema, TimeUnit};
+use baton_types::{Interval, TIME};
+
+fn kind_of(arrow: &DataType) -> Option<Kind> {
+    Some(match arrow {
+        DataType::Int64 | DataType::Timestamp(TimeUnit::Millisecond, _) => Kind::Long,
+        DataType::Float64 => Kind::Double,
+        DataType::Boolean => Kind::Boolean,
+        DataType::Utf8 | DataType::Utf8View => Kind::String,
+        DataType::Binary | DataType::LargeBinary => Kind::Binary,
+        _ => return None,
+    })
+}
+
+fn longs(array: &dyn Array) -> &[i64] {
+    match array.as_primitive_opt::<Int64Type>() {
+        Some(longs) => longs.values(),
+        None => array.as_primitive::<TimestampMillisecondType>().values(),
+    }
+}
+
+impl Rows {
+    /// For a summary's rows, with the columns of `schema`.
+    pub fn with_schema(schema: &Schema) -> Result<Self> {
+        let field = |field: &arrow_schema::FieldRef| match kind_of(field.data_type()) {
+            Some(kind) => Ok(Field { name: field.name().clone(), kind }),
+            None => Err(Error::Input(format!("{}: {} cannot be stored", field.name(), field.data_type()))),
+        };
+        Ok(Self::with_fields(schema.fields().iter().map(field).collect::<Result<_>>()?))
+    }
+
+    /// Adds a batch's rows. Columns are matched by name.
+    pub fn push_batch(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.make_room(batch.num_rows())?;
+        let arrays: Vec<_> = self.fields.iter().map(|field| batch.column_by_name(&field.name)).collect();
+        for (Field { name, kind }, array) in self.fields.iter().zip(&arrays) {
+            if let Some(found) = array.map(|it| it.data_type()).filter(|found| kind_of(found) != Some(*kind)) {
+                return Err(Error::Input(format!("{name}: found {found} where {kind:?} is expected")));
+            }
+        }
+        let times = arrays[self.position(TIME)?].filter(|it| kind_of(it.data_type()) == Some(Kind::Long));
+        if !times.is_some_and(|it| it.null_count() == 0 && longs(it).iter().all(|&it| Interval::ALL.contains(it))) {
+            return Err(Error::Input(super::bad_time()));
+        }
+        for (cells, array) in self.cells.iter_mut().zip(arrays) {
+            if let Some(array) = array {
+                cells.seek(self.own_rows);
+                cells.extend(array);
+            }
+        }
+        self.own_rows += batch.num_rows();
+        Ok(())
+    }
+}
+
+impl Cells {
+    fn extend(&mut self, array: &dyn Array) {
+        match array.data_type() {
+            DataType::Utf8 => array.as_string::<i32>().iter().for_each(|it| self.push_bytes(it.map(str::as_bytes))),
+            DataType::Utf8View => array.as_string_view().iter().for_each(|it| self.push_bytes(it.map(str::as_bytes))),
+            DataType::Binary => array.as_binary::<i32>().iter().for_each(|it| self.push_bytes(it)),
+            DataType::LargeBinary => array.as_binary::<i64>().iter().for_each(|it| self.push_bytes(it)),
+            DataType::Boolean => array.as_boolean().iter().for_each(|it| self.push_number(it.map(i64::from))),
+            DataType::Float64 => {
+                array.as_primitive::<Float64Type>().iter().for_each(|it| self.push_number(it.map(double::key)));
+            }
+            _ => match (array.nulls(), &mut *self) {
+                (None, Self::Numbers { keys, valid }) => {
+                    keys.extend_from_slice(longs(array));
+                    valid.resize(keys.len(), true);
+                }
+                _ => (0..).zip(longs(array)).for_each(|(i, &it)| self.push_number(array.is_valid(i).then_some(it))),
+            },
+        }
+    }
+}

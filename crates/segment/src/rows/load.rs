@@ -1,0 +1,144 @@
+//! Brings one column of all the rows into memory, with one sorted dictionary.
+
+use super::{Borrowed, Cells, Rows, Words};
+use crate::{BLOCK, Block, Column, Error, Kind, Result, double};
+use baton_types::{Interval, TIME};
+use std::borrow::Cow;
+
+/// A value for each row: those of other files first, then the others.
+pub(crate) struct Loaded<'a> {
+    pub keys: Keys,
+    words: Cow<'a, Words>,
+    /// For each code from 1, its number in `words`.
+    sorted: Vec<u32>,
+}
+
+pub(crate) enum Keys {
+    /// `valid` is absent if all are. Doubles are unscaled.
+    Numbers { keys: Vec<i64>, valid: Option<Vec<bool>> },
+    /// They order as their values do. Some codes may be unused.
+    Codes(Vec<u32>),
+}
+
+impl Loaded<'_> {
+    pub fn distinct(&self) -> usize {
+        self.sorted.len()
+    }
+
+    pub fn word(&self, code: u32) -> &[u8] {
+        self.words.get(self.sorted[code as usize - 1])
+    }
+}
+
+impl Rows {
+    pub(crate) fn load(&self, field: usize) -> Result<Loaded<'_>> {
+        match &self.cells[field] {
+            Cells::Numbers { keys, valid } => {
+                let keys = self.load_numbers(field, keys, valid)?;
+                Ok(Loaded { keys, words: Cow::Owned(Words::default()), sorted: Vec::new() })
+            }
+            Cells::Coded { codes, words } => self.load_codes(field, codes, words),
+        }
+    }
+
+    pub(crate) fn load_times(&self) -> Result<Vec<i64>> {
+        match self.load(self.position(TIME)?)?.keys {
+            Keys::Numbers { keys, valid: None } if keys.iter().all(|&time| Interval::ALL.contains(time)) => Ok(keys),
+            _ => Err(Error::Input(super::bad_time())),
+        }
+    }
+
+    fn load_numbers(&self, field: usize, own_keys: &[i64], own_valid: &[bool]) -> Result<Keys> {
+        let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
+        let mut buffer = [0; BLOCK];
+        for part in &self.borrowed {
+            let (start, end) = (keys.len(), keys.len() + part.rows());
+            if let Some(column) = self.source(part, field)? {
+                part.for_each_block(column, |block, rows| {
+                    block.unpack(&mut buffer);
+                    extend(&mut keys, &buffer[..block.rows()], rows);
+                    if block.has_nulls() {
+                        let mask = block.valid();
+                        extend(&mut valid, &std::array::from_fn::<_, BLOCK, _>(|row| mask.contains(row)), rows);
+                    }
+                    valid.resize(keys.len(), true);
+                });
+                if column.kind() == Kind::Double {
+                    keys[start..].iter_mut().for_each(|key| *key = double::key(column.double(*key)));
+                }
+            }
+            keys.resize(end, 0);
+            valid.resize(end, false);
+        }
+        keys.extend_from_slice(own_keys);
+        valid.extend_from_slice(own_valid);
+        keys.resize(self.len(), 0);
+        valid.resize(self.len(), false);
+        Ok(Keys::Numbers { keys, valid: (!valid.iter().fold(true, |all, it| all & it)).then_some(valid) })
+    }
+
+    fn load_codes<'a>(&self, field: usize, own_codes: &[u32], own_words: &'a Words) -> Result<Loaded<'a>> {
+        let (mut codes, mut words) = (Vec::with_capacity(self.len()), Cow::Borrowed(own_words));
+        let (mut buffer, mut numbers) = ([0; BLOCK], Vec::new());
+        for part in &self.borrowed {
+            let start = codes.len();
+            if let Some(column) = self.source(part, field)? {
+                part.for_each_block(column, |block, rows| {
+                    block.unpack_u32(0, &mut buffer);
+                    extend(&mut codes, &buffer[..block.rows()], rows);
+                });
+                let (dictionary, words) = (column.dictionary(), words.to_mut());
+                numbers.clear();
+                numbers.resize(dictionary.len() + 1, u32::from(part.selection.is_none()));
+                if part.selection.is_some() {
+                    codes[start..].iter().for_each(|&code| numbers[code as usize] = 1);
+                }
+                numbers[0] = 0;
+                for (code, number) in numbers.iter_mut().enumerate().filter(|(_, used)| **used != 0) {
+                    *number = words.intern(dictionary.bytes(code as u32));
+                }
+                codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
+            }
+            codes.resize(start + part.rows(), 0);
+        }
+        codes.extend_from_slice(own_codes);
+        codes.resize(self.len(), 0);
+        let (sorted, mut ranks) = (words.sorted(), vec![0; words.len() + 1]);
+        sorted.iter().zip(1..).for_each(|(&number, rank)| ranks[number as usize] = rank);
+        codes.iter_mut().for_each(|code| *code = ranks[*code as usize]);
+        Ok(Loaded { keys: Keys::Codes(codes), words, sorted })
+    }
+
+    fn source<'a>(&self, part: &'a Borrowed, field: usize) -> Result<Option<&'a Column>> {
+        let super::Field { name, kind } = &self.fields[field];
+        match part.segment.sections()[part.section].column(name)? {
+            Some(column) if column.kind() != *kind => {
+                Err(Error::Input(format!("{name}: a file has {:?} where {kind:?} is expected", column.kind())))
+            }
+            column => Ok(column),
+        }
+    }
+}
+
+impl Borrowed {
+    fn rows(&self) -> usize {
+        self.selection.as_ref().map_or(self.segment.sections()[self.section].rows(), Vec::len)
+    }
+
+    /// Visits each block that has selected rows, with those rows unless all are.
+    fn for_each_block(&self, column: &Column, mut visit: impl FnMut(Block<'_>, Option<&[u32]>)) {
+        match &self.selection {
+            None => (0..column.blocks()).for_each(|i| visit(column.block(i), None)),
+            Some(rows) => rows
+                .chunk_by(|&a, &b| a as usize / BLOCK == b as usize / BLOCK)
+                .for_each(|rows| visit(column.block(rows[0] as usize / BLOCK), Some(rows))),
+        }
+    }
+}
+
+fn extend<T: Copy>(to: &mut Vec<T>, block: &[T], rows: Option<&[u32]>) {
+    match rows {
+        None => to.extend_from_slice(block),
+        Some(rows) => to.extend(rows.iter().map(|&row| block[row as usize % BLOCK])),
+    }
+}

@@ -1,0 +1,189 @@
+//! Rows on their way into a file: unsorted, and gathered from events, Arrow batches and older files.
+
+mod arrow;
+mod json;
+mod load;
+mod words;
+
+pub use json::MAX_RECORD_BYTES;
+pub(crate) use load::{Keys, Loaded};
+
+use crate::{Error, Kind, Result, Segment};
+use baton_types::{OFFSET, TIME, TableSpec};
+use words::Words;
+
+/// Row numbers are 32 bits wide.
+const MAX_ROWS: usize = 1 << 31;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Field {
+    pub name: String,
+    pub kind: Kind,
+}
+
+/// Rows with a fixed set of columns. Whatever is pushed, columns that it lacks are null and others are ignored.
+/// A push that fails changes nothing.
+pub struct Rows {
+    fields: Vec<Field>,
+    pub(crate) sort_by: Vec<String>,
+    pub(crate) indexes: Vec<String>,
+    /// The rows that were pushed as events or batches, by field.
+    cells: Vec<Cells>,
+    own_rows: usize,
+    /// The rows of other files, which are read only when they are written, a column at a time.
+    borrowed: Vec<Borrowed>,
+    borrowed_rows: usize,
+    parser: json::Parser,
+}
+
+struct Borrowed {
+    segment: Segment,
+    section: usize,
+    selection: Option<Vec<u32>>,
+}
+
+/// One column's values. It may be shorter than the others: the rest is null.
+enum Cells {
+    /// Doubles are unscaled keys. Nulls are 0.
+    Numbers {
+        keys: Vec<i64>,
+        valid: Vec<bool>,
+    },
+    Coded {
+        codes: Vec<u32>,
+        words: Words,
+    },
+}
+
+impl Rows {
+    /// For a table's raw rows, without `__offset`.
+    pub fn new(spec: &TableSpec) -> Self {
+        Self::of_table(spec, None)
+    }
+
+    /// For a table's raw rows, with `__offset`.
+    pub fn with_offsets(spec: &TableSpec) -> Self {
+        Self::of_table(spec, Some(Field { name: OFFSET.to_owned(), kind: Kind::Long }))
+    }
+
+    fn of_table(spec: &TableSpec, hidden: Option<Field>) -> Self {
+        let fields = spec.columns.iter().map(|it| Field { name: it.name.clone(), kind: it.kind.into() });
+        let rows = Self::with_fields(fields.chain(hidden).collect());
+        Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), ..rows }
+    }
+
+    /// For a summary's rows. The names must differ, and `__time` be among them.
+    pub fn with_fields(fields: Vec<Field>) -> Self {
+        let cells = |field: &Field| match field.kind.is_coded() {
+            true => Cells::Coded { codes: Vec::new(), words: Words::default() },
+            false => Cells::Numbers { keys: Vec::new(), valid: Vec::new() },
+        };
+        Self {
+            cells: fields.iter().map(cells).collect(),
+            parser: json::Parser::new(&fields),
+            fields,
+            sort_by: Vec::new(),
+            indexes: Vec::new(),
+            own_rows: 0,
+            borrowed: Vec::new(),
+            borrowed_rows: 0,
+        }
+    }
+
+    pub fn fields(&self) -> &[Field] {
+        &self.fields
+    }
+
+    pub fn len(&self) -> usize {
+        self.own_rows + self.borrowed_rows
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The bytes in use for rows pushed as events or batches.
+    pub fn memory(&self) -> usize {
+        let bytes = |cells: &Cells| match cells {
+            Cells::Numbers { keys, valid } => size_of_val(&keys[..]) + valid.len(),
+            Cells::Coded { codes, words } => size_of_val(&codes[..]) + words.memory(),
+        };
+        self.cells.iter().map(bytes).sum()
+    }
+
+    /// Drops the rows but keeps their buffers, which makes filling it again faster.
+    pub fn clear(&mut self) {
+        for cells in &mut self.cells {
+            match cells {
+                Cells::Numbers { keys, valid } => {
+                    keys.clear();
+                    valid.clear();
+                }
+                Cells::Coded { codes, words } => {
+                    codes.clear();
+                    words.clear();
+                }
+            }
+        }
+        self.borrowed.clear();
+        (self.own_rows, self.borrowed_rows) = (0, 0);
+    }
+
+    /// Adds a section's rows: all, or those in `selection`, which must ascend. Its columns are checked on writing.
+    pub fn push_section(&mut self, segment: &Segment, section: usize, selection: Option<Vec<u32>>) -> Result<()> {
+        let rows = segment.sections().get(section).ok_or_else(|| Error::Input(format!("no section {section}")))?.rows();
+        let ascends = |it: &Vec<u32>| it.is_sorted_by(|a, b| a < b) && it.last().is_none_or(|&it| (it as usize) < rows);
+        if !selection.as_ref().is_none_or(ascends) {
+            return Err(Error::Input("selected rows must ascend within the section".into()));
+        }
+        let rows = selection.as_ref().map_or(rows, Vec::len);
+        self.make_room(rows)?;
+        self.borrowed_rows += rows;
+        self.borrowed.push(Borrowed { segment: segment.clone(), section, selection });
+        Ok(())
+    }
+
+    fn make_room(&self, rows: usize) -> Result<()> {
+        if self.len() + rows > MAX_ROWS {
+            return Err(Error::Input(format!("more than {MAX_ROWS} rows at once")));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn position(&self, name: &str) -> Result<usize> {
+        let position = self.fields.iter().position(|field| field.name == name);
+        position.ok_or_else(|| Error::Input(format!("there is no column {name:?}")))
+    }
+}
+
+impl Cells {
+    /// Makes `row` the next, padding with nulls or dropping what is there.
+    #[inline]
+    fn seek(&mut self, row: usize) {
+        match self {
+            Self::Numbers { keys, valid } if keys.len() != row => {
+                keys.resize(row, 0);
+                valid.resize(row, false);
+            }
+            Self::Coded { codes, .. } if codes.len() != row => codes.resize(row, 0),
+            _ => {}
+        }
+    }
+
+    #[inline]
+    fn push_number(&mut self, key: Option<i64>) {
+        let Self::Numbers { keys, valid } = self else { unreachable!("its kind was checked") };
+        keys.push(key.unwrap_or(0));
+        valid.push(key.is_some());
+    }
+
+    #[inline]
+    fn push_bytes(&mut self, value: Option<&[u8]>) {
+        let Self::Coded { codes, words } = self else { unreachable!("its kind was checked") };
+        codes.push(value.map_or(0, |value| words.intern(value)));
+    }
+}
+
+fn bad_time() -> String {
+    format!("{TIME}: every row needs a time in the years 1 to 9999")
+}

@@ -1,0 +1,118 @@
+//! Sorts rows, cuts them into files, and encodes those a column at a time. The same rows give the same bytes.
+
+mod encode;
+mod sort;
+mod split;
+
+pub use split::Split;
+
+use crate::{
+    Error, Result, Rows, Segment,
+    format::{self, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
+    pack::SLACK,
+};
+use baton_types::{Intervals, Level, SummaryId};
+use sort::Sorter;
+use std::ops::Range;
+
+impl Rows {
+    /// Writes raw files, sorted by time bucket, the table's `sort_by`, and time. No rows give no files.
+    pub fn write(&self, split: &Split) -> Result<Vec<Segment>> {
+        if self.is_empty() {
+            return Ok(Vec::new());
+        }
+        let times = self.load_times()?;
+        let (buckets, cuts) = split.plan(&times);
+        let mut sorter = Sorter::new(self.len());
+        sorter.by_codes(&buckets);
+        drop(buckets);
+        for name in &self.sort_by {
+            sorter.by(&self.load(self.position(name)?)?.keys);
+        }
+        sorter.refine(|row| times[row]);
+        drop(times);
+        let mut files: Vec<_> = cuts.iter().map(|_| File::default()).collect();
+        self.encode(&sorter.finish(), &cuts, None, &mut files)?;
+        files.into_iter().map(|file| file.finish(Holds::Rows { key: self.sort_by.first().cloned() })).collect()
+    }
+
+    /// Adds a section to each file, with the rows that its cut of `order` lists.
+    fn encode(
+        &self,
+        order: &[u32],
+        cuts: &[Range<usize>],
+        summary: Option<(u64, Level)>,
+        files: &mut [File],
+    ) -> Result<()> {
+        let mut fields: Vec<_> = self.fields().iter().enumerate().collect();
+        fields.sort_by_key(|(_, field)| &field.name);
+        let section = |cut: &Range<usize>| SectionEntry { summary, rows: cut.len() as u32, columns: Vec::new() };
+        let mut sections: Vec<_> = cuts.iter().map(section).collect();
+        for (i, field) in fields {
+            let (loaded, indexed) = (self.load(i)?, self.indexes.contains(&field.name));
+            for ((cut, file), section) in cuts.iter().zip(&mut *files).zip(&mut sections) {
+                section.columns.extend(encode::column(field, &loaded, &order[cut.clone()], indexed, file));
+            }
+        }
+        files.iter_mut().zip(sections).for_each(|(file, section)| file.sections.push(section));
+        Ok(())
+    }
+}
+
+/// Writes a file of summaries, a section at a time.
+#[derive(Default)]
+pub struct SummaryWriter(File);
+
+impl SummaryWriter {
+    /// Adds a section sorted by the columns in `order`, nulls first, unless there are no rows.
+    /// After an error, drop the writer.
+    pub fn push(&mut self, summary: SummaryId, level: Level, rows: &Rows, order: &[&str]) -> Result<()> {
+        if rows.len() > MAX_SECTION_ROWS {
+            return Err(Error::Input(format!("a summary section holds at most {MAX_SECTION_ROWS} rows")));
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let mut sorter = Sorter::new(rows.len());
+        for name in order {
+            sorter.by(&rows.load(rows.position(name)?)?.keys);
+        }
+        let all = 0..rows.len();
+        rows.encode(&sorter.finish(), &[all], Some((summary.0, level)), std::slice::from_mut(&mut self.0))
+    }
+
+    /// `spans` holds the time of every row that was summarised.
+    pub fn finish(self, spans: &Intervals) -> Result<Segment> {
+        self.0.finish(Holds::Summaries { spans: spans.iter().map(|span| (span.from, span.to)).collect() })
+    }
+}
+
+/// A file being written.
+#[derive(Default)]
+struct File {
+    bytes: Vec<u8>,
+    sections: Vec<SectionEntry>,
+}
+
+impl File {
+    /// Seals what `write` appends.
+    fn extent(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
+        let at = self.bytes.len();
+        write(&mut self.bytes);
+        let written = &self.bytes[at..];
+        Extent { at: at as u64, bytes: written.len() as u64, checksum: format::checksum(written) }
+    }
+
+    fn finish(self, holds: Holds) -> Result<Segment> {
+        let Self { mut bytes, sections } = self;
+        let footer = postcard::to_stdvec(&Footer { holds, sections }).expect("plain data");
+        bytes.reserve_exact(SLACK + footer.len() + format::TRAILER_BYTES);
+        bytes.extend_from_slice(&[0; SLACK]);
+        bytes.extend_from_slice(&footer);
+        bytes.extend_from_slice(&(footer.len() as u32).to_le_bytes());
+        bytes.extend_from_slice(&format::checksum(&footer).to_le_bytes());
+        bytes.extend_from_slice(&format::VERSION.to_le_bytes());
+        bytes.extend_from_slice(&format::MAGIC);
+        Segment::from_bytes(bytes.into_boxed_slice().into())
+    }
+}

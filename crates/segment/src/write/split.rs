@@ -1,0 +1,110 @@
+//! Chooses the time buckets that rows are sorted into, and where one file ends and the next begins.
+
+use crate::MAX_SECTION_ROWS;
+use baton_types::{
+    Grain, Interval, Millis,
+    time::{DAY, HOUR, MINUTE, Period, SECOND},
+};
+use std::{collections::BTreeMap, ops::Range};
+
+/// Buckets are as long as they can be without holding more rows than this, on average.
+const BUCKET_ROWS: f64 = 1.5e6;
+const SAMPLES: usize = 1_024;
+
+/// How rows are shared among files. The default is one file.
+#[derive(Clone, Debug)]
+pub struct Split {
+    /// Files are cut to at most this many rows: at the edges of buckets if possible, else along the sort key.
+    pub most_rows: usize,
+    /// No file has rows on both sides of one of these times. They must ascend.
+    pub edges: Vec<Millis>,
+    /// Late and future rows, far from the bulk, go together to a last file, whatever the edges.
+    pub strays_apart: bool,
+}
+
+impl Default for Split {
+    fn default() -> Self {
+        Self { most_rows: MAX_SECTION_ROWS, edges: Vec::new(), strays_apart: false }
+    }
+}
+
+impl Split {
+    /// Numbers each row's bucket in the order of output, and lists each file's positions in that order.
+    pub(super) fn plan(&self, times: &[Millis]) -> (Vec<u32>, Vec<Range<usize>>) {
+        let middle = middle_half(times);
+        let grain = grain_for(times.len() as f64 / 2.0 / middle.length() as f64);
+        let margin = 2 * middle.length() + MINUTE;
+        let bulk = Interval::new(middle.from - margin, middle.to + margin);
+        let bulk = if self.strays_apart { bulk } else { Interval::ALL };
+
+        // Buckets by their group of files and their start, and how many rows each has, in order of arrival.
+        let (mut buckets, mut sizes) = (BTreeMap::new(), Vec::new());
+        let (mut numbers, mut rest) = (Vec::with_capacity(times.len()), times);
+        while let Some(&time) = rest.first() {
+            let (group, cell) = self.cell(time, bulk);
+            let bucket = grain.bucket(time).intersect(cell);
+            let number = *buckets.entry((group, bucket.from)).or_insert(sizes.len());
+            sizes.resize(buckets.len(), 0);
+            let run = 1 + rest[1..].iter().take_while(|&&time| bucket.contains(time)).count();
+            sizes[number] += run;
+            numbers.resize(numbers.len() + run, number as u32);
+            rest = &rest[run..];
+        }
+        let mut ranks = vec![0; sizes.len()];
+        buckets.values().zip(0..).for_each(|(&number, rank)| ranks[number] = rank);
+        numbers.iter_mut().for_each(|number| *number = ranks[*number as usize]);
+
+        let sized: Vec<_> = buckets.iter().map(|(&(group, _), &number)| (group, sizes[number])).collect();
+        (numbers, self.cut(&sized))
+    }
+
+    /// The group of files that `time` belongs to, and an interval around it that does too.
+    fn cell(&self, time: Millis, bulk: Interval) -> (usize, Interval) {
+        if time < bulk.from {
+            return (usize::MAX, Interval::new(Millis::MIN, bulk.from));
+        }
+        if time >= bulk.to {
+            return (usize::MAX, Interval::new(bulk.to, Millis::MAX));
+        }
+        let group = self.edges.partition_point(|&edge| edge <= time);
+        let from = self.edges[..group].last().copied().unwrap_or(Millis::MIN);
+        (group, Interval::new(from, self.edges.get(group).copied().unwrap_or(Millis::MAX)).intersect(bulk))
+    }
+
+    /// Makes files of about equal size from each group's buckets.
+    fn cut(&self, buckets: &[(usize, usize)]) -> Vec<Range<usize>> {
+        let most = self.most_rows.clamp(1, MAX_SECTION_ROWS);
+        let (mut cuts, mut at) = (Vec::<Range<usize>>::new(), 0);
+        for group in buckets.chunk_by(|a, b| a.0 == b.0) {
+            let (first, rows) = (cuts.len(), group.iter().map(|bucket| bucket.1).sum::<usize>());
+            let even = rows.div_ceil(rows.div_ceil(most));
+            for &(_, size) in group {
+                let pieces = size.div_ceil(most);
+                match cuts[first..].last_mut() {
+                    Some(open) if open.len() < even && open.len() + size <= most => open.end += size,
+                    _ => cuts.extend((0..pieces).map(|i| at + size * i / pieces..at + size * (i + 1) / pieces)),
+                }
+                at += size;
+            }
+        }
+        cuts
+    }
+}
+
+/// From the first quartile to the third, which a minority of strays cannot stretch.
+fn middle_half(times: &[Millis]) -> Interval {
+    let mut sample: Vec<_> = times.iter().copied().step_by(times.len().div_ceil(SAMPLES)).collect();
+    sample.sort_unstable();
+    Interval::new(sample[sample.len() / 4], sample[sample.len() * 3 / 4] + 1)
+}
+
+fn grain_for(rows_per_milli: f64) -> Grain {
+    let longest = BUCKET_ROWS / rows_per_milli;
+    if let Some(months) = [12, 3, 1].into_iter().find(|&months| f64::from(months) * (31 * DAY) as f64 <= longest) {
+        return Grain { period: Period::Months(months), zone: None };
+    }
+    let steps = [1, 2, 5, 10, 30];
+    let lengths = steps.map(|it| it * SECOND).into_iter().chain(steps.map(|it| it * MINUTE));
+    let mut lengths = lengths.chain([1, 2, 6, 12, 24].map(|it| it * HOUR));
+    Grain::every(lengths.rfind(|&length| length as f64 <= longest).unwrap_or(SECOND))
+}
