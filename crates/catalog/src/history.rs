@@ -256,7 +256,8 @@ impl Table {
         file.spans = spans.coarsen(PartFile::MAX_SPANS);
         step.admit([&file])?;
         let id = file.file.id;
-        self.timeline.insert(Part { parent, ..Part::new(file, Origin::Summarised { definitions }, read_at) })?;
+        let origin = Origin::Summarised { definitions, rows: children.iter().map(|child| child.rows()).sum() };
+        self.timeline.insert(Part { parent, ..Part::new(file, origin, read_at) })?;
         covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
         absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
     }

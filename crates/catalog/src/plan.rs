@@ -206,7 +206,7 @@ impl Table {
     }
 
     /// The same rows as a piece of the tail has, from its files in deep storage, each with the time that it holds.
-    pub fn tail_files<'a>(&'a self, piece: &'a TailPiece) -> impl Iterator<Item = (FilePiece, &'a Intervals)> {
+    pub fn tail_files<'a>(&'a self, piece: &TailPiece) -> impl Iterator<Item = (FilePiece, &'a Intervals)> {
         let stretches = self.tails[piece.partition.0 as usize].stretches_in(&piece.offsets);
         let files = stretches.iter().flat_map(|stretch| &stretch.files);
         files.filter(|file| file.spans.meets(&piece.intervals)).map(|file| {

@@ -18,6 +18,8 @@ pub struct Table {
     pub spec: Arc<TableSpec>,
     /// Of `spec.summaries`, in order.
     pub summary_ids: Arc<[SummaryId]>,
+    /// When the sort key or the indexes last changed. Parts from before are laid out the old way.
+    pub layout_at: Version,
     /// By partition.
     pub tails: Vec<Arc<Tail>>,
     pub timeline: Timeline,
@@ -50,6 +52,7 @@ impl Table {
             id,
             spec: spec.clone(),
             summary_ids: Arc::default(),
+            layout_at: Version::default(),
             tails: Vec::new(),
             timeline: Timeline::default(),
             masks: Vec::new(),
@@ -99,6 +102,9 @@ impl Table {
             TableOp::Update(spec) => {
                 require!(spec.name == self.spec.name, Invalid, "name: a table cannot be renamed");
                 self.spec.validate_change(&spec).map_err(|error| Refusal::Invalid(error.0))?;
+                if (&spec.sort_by, &spec.indexes) != (&self.spec.sort_by, &self.spec.indexes) {
+                    self.layout_at = step.version;
+                }
                 self.define(spec);
                 Ok(())
             }

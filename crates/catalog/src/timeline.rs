@@ -36,6 +36,7 @@ pub enum Origin {
     /// `definitions` is [`crate::Table::definitions`] at the time: those without a section did not pay.
     Summarised {
         definitions: u64,
+        rows: u64,
     },
 }
 
@@ -50,6 +51,11 @@ impl Part {
 
     pub fn is_summary(&self) -> bool {
         matches!(self.file.content, Content::Summaries(_))
+    }
+
+    /// The raw rows that it holds or, when it was made, stood for.
+    pub fn rows(&self) -> u64 {
+        if let Origin::Summarised { rows, .. } = self.origin { rows } else { self.file.rows() }
     }
 
     pub fn rewrites(&self) -> u8 {

@@ -1,1 +1,3 @@
 //! The coordinator: commits, assigns, places and schedules.
+
+pub mod upkeep;

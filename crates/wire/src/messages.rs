@@ -293,7 +293,7 @@ pub struct RunJob {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
     /// Rewrites the visible rows of `inputs`. No output reaches across a bucket of `apart`.
-    Compact { inputs: Vec<FilePiece>, apart: Option<Level> },
+    Compact { inputs: Vec<FilePiece>, file_rows: u64, apart: Option<Level> },
     /// Writes one file, with the sections that pay.
     Summarise { sections: Vec<SectionSource> },
 }
@@ -304,6 +304,6 @@ pub struct SectionSource {
     pub summary: SummaryId,
     pub level: Level,
     pub inputs: Vec<FilePiece>,
-    /// How many rows `inputs` have: what a query reads if this section is not kept.
+    /// How many rows a query reads instead, if this section is not kept.
     pub rows: u64,
 }

@@ -1,0 +1,155 @@
+//! Which files to rewrite and which summaries to build. Pure: it looks at one version of a table.
+//!
+//! Both kinds of work gather siblings that share a [`home::Home`] by size tier, so a row is rewritten only a few times
+//! and a trickle of late events neither waits for the large files nor disturbs them.
+
+mod compact;
+mod home;
+mod summarise;
+
+use baton_catalog::{Part, Table, TableOp};
+use baton_types::{FileId, Interval, Intervals, Level, Millis, PartFile, Version};
+use baton_wire::{Job, RunJob};
+use std::collections::{BTreeMap, BTreeSet};
+use {home::Home, std::sync::Arc};
+
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// Off, files are still rewritten to purge deleted rows.
+    pub compaction: bool,
+    /// Compaction aims at files of between half this many rows and this many.
+    pub file_rows: u64,
+    /// How many files of like size are merged at once.
+    pub fan_in: usize,
+    /// Fewer rows than this are quick to read raw, and are not summarised on their own.
+    pub summary_rows: u64,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { compaction: true, file_rows: 8_000_000, fan_in: 10, summary_rows: 200_000 }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Task {
+    pub kind: &'static str,
+    pub interval: Interval,
+    pub rows: u64,
+    /// The parts that it replaces or covers. No other task may run on them.
+    pub locks: Vec<FileId>,
+    read_at: Version,
+    work: Work,
+}
+
+#[derive(Clone, Debug)]
+enum Work {
+    Compact { file_rows: u64, apart: Option<Level> },
+    Summarise { definitions: u64, absorbs: Vec<FileId> },
+}
+
+/// What the two policies look at.
+struct View<'a> {
+    table: &'a Table,
+    version: Version,
+    policy: &'a Policy,
+}
+
+impl View<'_> {
+    fn task(&self, kind: &'static str, parts: &[&Part], work: Work) -> Task {
+        let interval = parts.iter().map(|part| part.file.spans.hull()).collect::<Intervals>().hull();
+        let (rows, locks) = (parts.iter().map(|it| it.rows()).sum(), parts.iter().map(|it| it.id()).collect());
+        Task { kind, interval, rows, locks, read_at: self.version, work }
+    }
+}
+
+/// The tasks that are due among the parts that touch `window`: disjoint, none on `busy` parts, the newest data first.
+pub fn due(
+    table: &Table,
+    version: Version,
+    now: Millis,
+    window: Interval,
+    busy: &BTreeSet<FileId>,
+    policy: &Policy,
+) -> Vec<Task> {
+    let view = View { table, version, policy };
+    let mut families = BTreeMap::<(Option<FileId>, Home), Vec<&Part>>::new();
+    let mut working = BTreeSet::new();
+    for part in table.timeline.descendants(None, window) {
+        let family = (part.parent, Home::of(part.file.spans.hull(), now));
+        if busy.contains(&part.id()) {
+            working.insert(family);
+        } else {
+            families.entry(family).or_default().push(part);
+        }
+    }
+    let mut tasks = Vec::new();
+    for (family @ (parent, home), parts) in families {
+        let mut own = compact::due(&view, home, &parts);
+        // In a home that is no longer filling, let its files settle first, and summarise them together.
+        let settling = !home.is_open() && (!own.is_empty() || working.contains(&family));
+        let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
+        let rest: Vec<_> = parts.into_iter().filter(|part| !taken.contains(&part.id())).collect();
+        own.extend(summarise::due(&view, &rest, parent.is_none() && !settling));
+        tasks.extend(own);
+    }
+    tasks.sort_by_key(|task| std::cmp::Reverse(task.interval.to.min(now)));
+    tasks
+}
+
+impl Task {
+    /// `table` must be the version that the task was planned from.
+    pub fn job(&self, table: &Table) -> RunJob {
+        let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
+        let job = match &self.work {
+            &Work::Compact { file_rows, apart } => {
+                let retained = table.retained().into();
+                let inputs = parts.iter().filter_map(|part| table.rows_of(part, &retained)).collect();
+                Job::Compact { inputs, file_rows, apart }
+            }
+            Work::Summarise { absorbs, .. } => Job::Summarise { sections: summarise::sources(table, &parts, absorbs) },
+        };
+        RunJob { read_at: self.read_at, spec: table.spec.clone(), job }
+    }
+
+    pub fn op(&self, mut outputs: Vec<PartFile>) -> TableOp {
+        let (read_at, inputs) = (self.read_at, self.locks.clone());
+        match (&self.work, outputs.len()) {
+            (Work::Summarise { definitions, absorbs }, 1) => {
+                let (definitions, absorbs, file) = (*definitions, absorbs.clone(), outputs.remove(0));
+                TableOp::Summarise { read_at, definitions, covers: inputs, absorbs, file }
+            }
+            // A summary job writes one file. The catalog refuses a compaction without inputs.
+            (Work::Summarise { .. }, _) => TableOp::Compact { read_at, inputs: Vec::new(), outputs },
+            (Work::Compact { .. }, _) => TableOp::Compact { read_at, inputs, outputs },
+        }
+    }
+}
+
+/// The most of the smallest parts for which `ripe(count, their rows, the largest's rows)` holds, in order of time.
+fn tier(mut parts: Vec<&Part>, ripe: impl Fn(usize, u64, u64) -> bool) -> Vec<&Part> {
+    parts.sort_by_key(|part| (part.rows(), part.id()));
+    let (mut rows, mut best) = (0, 0);
+    for (count, part) in (1..).zip(&parts) {
+        rows += part.rows();
+        if ripe(count, rows, part.rows()) {
+            best = count;
+        }
+    }
+    parts.truncate(best);
+    parts.sort_by_key(|part| (part.file.spans.hull(), part.id()));
+    parts
+}
+
+/// Cuts parts into runs of about equal rows, with about `most_rows` and at most `MOST_INPUTS` in each.
+fn runs<'a, 'b>(parts: &'b [&'a Part], most_rows: u64) -> impl Iterator<Item = &'b [&'a Part]> {
+    const MOST_INPUTS: usize = 1_000;
+    let rows: u64 = parts.iter().map(|part| part.rows()).sum();
+    let share = rows.div_ceil(rows.div_ceil(most_rows).max(1)).max(1);
+    let mut before = 0;
+    let by_rows = parts.chunk_by(move |left, _| {
+        before += left.rows();
+        (before - left.rows()) / share == before / share
+    });
+    by_rows.flat_map(|run| run.chunks(MOST_INPUTS))
+}

@@ -1,0 +1,84 @@
+//! When summaries are built, merged and brought up to date, and what they are built from.
+
+use super::{Task, View, Work, runs, tier};
+use baton_catalog::{Origin, Part, PlannedPart, Table};
+use baton_types::{
+    FileId, Interval, Intervals, Level,
+    scan::{Expr, Filter, Output, Scan},
+};
+use baton_wire::SectionSource;
+use std::sync::Arc;
+
+/// How many summaries of like size are merged at once.
+const FAN_IN: usize = 4;
+/// One summary is built from at most this many files' worth of raw rows.
+const FILES_A_JOB: u64 = 16;
+/// Summaries that are larger than this together stay as they are, under a parent with coarser levels only.
+const ABSORBED_BYTES: u64 = 256 << 20;
+
+/// Only among roots are new summaries made. Anywhere, old ones are renewed.
+pub(super) fn due(view: &View, siblings: &[&Part], build: bool) -> Vec<Task> {
+    let View { table, policy, .. } = *view;
+    let task = |kind, parts: &[&Part], absorb: bool| {
+        let absorbs = parts.iter().filter(|part| absorb && part.is_summary()).map(|part| part.id()).collect();
+        view.task(kind, parts, Work::Summarise { definitions: table.definitions(), absorbs })
+    };
+    let (summaries, mut raw): (Vec<&Part>, Vec<&Part>) = siblings.iter().partition(|part| part.is_summary());
+    let (stale, fresh): (Vec<&Part>, Vec<&Part>) = summaries.iter().partition(|part| is_stale(table, part));
+
+    // Children first, since a parent is cheap to build from theirs.
+    let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
+    let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
+    let mut tasks: Vec<_> = ready.map(|part| task("renew summary", &[part], true)).collect();
+    if !build || table.summary_ids.is_empty() {
+        return tasks;
+    }
+
+    if raw.iter().map(|part| part.rows()).sum::<u64>() >= policy.summary_rows {
+        raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
+        tasks.extend(runs(&raw, FILES_A_JOB * policy.file_rows).map(|run| task("summarise", run, false)));
+    }
+    let merged = tier(fresh, |count, rows, largest| count >= FAN_IN && rows >= 2 * largest);
+    for run in merged.chunks(64).filter(|run| run.len() > 1) {
+        let bytes: u64 = run.iter().map(|part| part.file.file.bytes).sum();
+        tasks.push(task("merge summaries", run, bytes <= ABSORBED_BYTES));
+    }
+    tasks
+}
+
+/// It lacks a summary that the table has gained, or has rows that have since been deleted or replaced.
+fn is_stale(table: &Table, part: &Part) -> bool {
+    let Origin::Summarised { definitions, .. } = part.origin else { return false };
+    definitions != table.definitions() || table.masks.iter().any(|mask| mask.over(part).is_some())
+}
+
+/// For each summary and each level that tells the covered rows apart, coarsest first.
+pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId]) -> Vec<SectionSource> {
+    let spans: Intervals = covers.iter().flat_map(|part| part.file.spans.iter()).collect();
+    let is_one_bucket = |level: Level| level.grain().bucket(spans.hull().from).covers(spans.hull());
+    let coarsest = Level::FINE_TO_COARSE.into_iter().find(|level| is_one_bucket(*level)).unwrap_or(Level::Month);
+    // What will be below the new summary.
+    let mut below = Vec::new();
+    for &part in covers {
+        match absorbs.contains(&part.id()) {
+            true => below.extend(table.timeline.children(Some(part.id()), Interval::ALL)),
+            false => below.push(part),
+        }
+    }
+    let rows = |planned: &PlannedPart| planned.summary().map_or(planned.part.rows(), |section| section.rows);
+
+    let mut sources = Vec::new();
+    for (definition, &summary) in table.spec.summaries.iter().zip(table.summary_ids.iter()) {
+        for level in Level::FINE_TO_COARSE.into_iter().rev().filter(|level| *level <= coarsest) {
+            // The planner looks only at the time buckets of a scan, and asks which summaries will do.
+            let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates: Vec::new() };
+            let scan = Scan { filter: Filter::TRUE, output, top: None };
+            let plan = |tops: &[&'_ Arc<Part>]| {
+                let planned = table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), |it| it == definition);
+                (planned.iter().map(rows).sum(), planned.into_iter().map(|planned| planned.piece).collect())
+            };
+            sources.push(SectionSource { summary, level, inputs: plan(covers).1, rows: plan(&below).0 });
+        }
+    }
+    sources
+}
