@@ -13,7 +13,7 @@ use std::{fs::File, ops::Range, path::Path, sync::Arc};
 const BATCH_ROWS: usize = 8_192;
 
 /// `rows` events, evenly spaced over `[from, to)`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct History {
     pub seed: u64,
     pub rows: u64,
@@ -22,13 +22,19 @@ pub struct History {
 }
 
 impl History {
-    pub fn event(&self, number: u64) -> (Millis, Event) {
-        let since = u128::from(number) * (self.to - self.from) as u128 / u128::from(self.rows);
-        (self.from + since as Millis, Event::new(self.seed, number))
+    pub fn time(&self, number: u64) -> Millis {
+        self.from + (u128::from(number) * (self.to - self.from) as u128 / u128::from(self.rows)) as Millis
+    }
+
+    /// How many of the events bear a time before `time`.
+    pub fn count_before(&self, time: Millis) -> u64 {
+        let since = (time.clamp(self.from, self.to) - self.from) as u128;
+        (since * u128::from(self.rows)).div_ceil((self.to - self.from).max(1) as u128) as u64
     }
 
     pub fn batch(&self, numbers: Range<u64>) -> RecordBatch {
-        let (times, events): (Vec<_>, Vec<_>) = numbers.map(|number| self.event(number)).unzip();
+        let (times, events): (Vec<_>, Vec<_>) =
+            numbers.map(|number| (self.time(number), Event::new(self.seed, number))).unzip();
         let time: ArrayRef = Arc::new(TimestampMillisecondArray::from(times));
         let fields = Field::ALL.map(|field| (field.name(), column(field, &events)));
         RecordBatch::try_from_iter([(TIME, time)].into_iter().chain(fields)).expect("the columns are equally long")

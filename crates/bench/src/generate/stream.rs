@@ -44,11 +44,12 @@ impl Stream {
         index * self.partitions() as u64 + partition as u64
     }
 
-    pub fn event(&self, number: u64) -> (Millis, Event) {
+    /// The time that the event bears.
+    pub fn time(&self, number: u64) -> Millis {
         let event = Event::new(self.seed, number);
         let late = (event.draw(IS_LATE) as f64) < self.late_share * u64::MAX as f64;
         let delay = if late { event.draw(HOW_LATE) % self.late_by.max(1) as u64 } else { 0 };
-        (self.due(number) - delay as Millis, event)
+        self.due(number) - delay as Millis
     }
 
     /// When the event is to be sent.
@@ -73,8 +74,8 @@ impl Stream {
     pub fn ndjson(&self, partition: usize, indexes: Range<u64>) -> String {
         let mut text = String::with_capacity((indexes.end - indexes.start) as usize * 300);
         for index in indexes {
-            let (time, event) = self.event(self.number(partition, index));
-            event.push_json(time, &mut text);
+            let number = self.number(partition, index);
+            Event::new(self.seed, number).push_json(self.time(number), &mut text);
             text.push('\n');
         }
         text

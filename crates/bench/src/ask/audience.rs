@@ -1,0 +1,201 @@
+//! Who asks what, and when. It has no clock and does no I/O: a seed decides it all.
+
+use super::query::{Class, PANELS, Query, Test};
+use crate::{
+    generate::{Event, Field},
+    share,
+};
+use baton_types::{
+    Interval, Millis, Span,
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::time::Duration;
+
+const ANALYSTS_SHARE: f64 = 0.05;
+const SPANS: [Millis; 5] = [HOUR, DAY, 7 * DAY, 30 * DAY, 365 * DAY];
+const DASHBOARD_SPAN_WEIGHTS: [u32; 5] = [35, 25, 15, 15, 10];
+const ANALYST_SPAN_WEIGHTS: [u32; 5] = [15, 20, 20, 20, 25];
+const DASHBOARD_WEIGHTS: [(Class, u32); 3] = [(Class::Advertiser, 60), (Class::Publisher, 35), (Class::Exchange, 5)];
+
+#[derive(clap::Args, Clone, Debug)]
+pub struct AudienceArgs {
+    #[arg(long, value_delimiter = ',', default_value = "advertiser,publisher,exchange,analyst")]
+    classes: Vec<Class>,
+    /// How many dashboards are open. Each keeps its tenant and its span, and has five panels
+    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
+    viewers: u32,
+    /// The share of viewers who are replaced each minute. A newcomer opens all panels at once
+    #[arg(long, default_value_t = 0.0, value_parser = share)]
+    turnover: f64,
+    /// A viewer refreshes all panels at once, rather than one at a time
+    #[arg(long)]
+    together: bool,
+    /// The share of viewers who also refresh exactly on the minute. Newcomers then arrive on the minute too
+    #[arg(long, default_value_t = 0.0, value_parser = share)]
+    on_the_minute: f64,
+    /// How far before the present a window ends
+    #[arg(long, default_value = "0s")]
+    behind: Span,
+    /// Give every query this span, rather than a mix from an hour to a year
+    #[arg(long)]
+    span: Option<Span>,
+    /// Give each process that asks its own
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Question {
+    pub class: Class,
+    pub query: Query,
+    /// The viewer has not shown this panel before.
+    pub first_opening: bool,
+    pub largest_tenant: bool,
+}
+
+struct Viewer {
+    class: Class,
+    tenant: Option<Test>,
+    span: Millis,
+    opened: [bool; PANELS],
+}
+
+pub struct Audience {
+    args: AudienceArgs,
+    /// How far back a window may reach.
+    reach: Option<Millis>,
+    random: StdRng,
+    viewers: Vec<Viewer>,
+}
+
+impl Audience {
+    pub fn new(args: AudienceArgs, reach: Option<Millis>) -> Self {
+        let mut audience = Self { random: StdRng::seed_from_u64(args.seed), args, reach, viewers: Vec::new() };
+        audience.viewers = (0..audience.args.viewers).filter_map(|_| audience.newcomer()).collect();
+        audience
+    }
+
+    pub fn viewers(&self) -> usize {
+        self.viewers.len()
+    }
+
+    /// All of one viewer's panels.
+    pub fn dashboard(&mut self, viewer: usize, now: Millis) -> Vec<Question> {
+        (0..PANELS).map(|panel| self.refresh(viewer, panel, now)).collect()
+    }
+
+    /// What is asked during the wall-clock second that starts at `second`, in order of time since then. Arrivals are
+    /// Poisson. Newcomers and refreshes on the minute come on top of `qps`.
+    pub fn second(&mut self, second: Millis, qps: f64) -> Vec<(Duration, Question)> {
+        let analysts_qps = match (self.args.classes.contains(&Class::Analyst), self.viewers.is_empty()) {
+            (false, _) => 0.0,
+            (true, false) => qps * ANALYSTS_SHARE,
+            (true, true) => qps,
+        };
+        let mut asked: Vec<_> = self.arrivals(analysts_qps).into_iter().map(|at| (at, self.analyse(second))).collect();
+        if !self.viewers.is_empty() {
+            self.watch(second, qps - analysts_qps, &mut asked);
+        }
+        asked.sort_by_key(|(at, _)| *at);
+        asked
+    }
+
+    fn watch(&mut self, second: Millis, qps: f64, asked: &mut Vec<(Duration, Question)>) {
+        let count = self.viewers.len();
+        let mut ask = |at, questions: Vec<Question>| asked.extend(questions.into_iter().map(|question| (at, question)));
+        let newcomers = count as f64 * self.args.turnover;
+        let comings = match (self.args.on_the_minute > 0.0, second % MINUTE == 0) {
+            (false, _) => self.arrivals(newcomers / 60.0),
+            (true, true) => vec![Duration::ZERO; newcomers as usize],
+            (true, false) => Vec::new(),
+        };
+        let mut punctual = vec![second % MINUTE == 0; (count as f64 * self.args.on_the_minute) as usize];
+        for at in comings {
+            let seat = self.random.random_range(0..count);
+            self.viewers[seat] = self.newcomer().expect("there are viewers");
+            ask(at, self.dashboard(seat, second));
+            punctual.get_mut(seat).into_iter().for_each(|due| *due = false);
+        }
+        for viewer in (0..punctual.len()).filter(|viewer| punctual[*viewer]) {
+            ask(Duration::ZERO, self.dashboard(viewer, second));
+        }
+        for at in self.arrivals(if self.args.together { qps / PANELS as f64 } else { qps }) {
+            let (viewer, panel) = (self.random.random_range(0..count), self.random.random_range(0..PANELS));
+            let together = self.args.together;
+            ask(at, if together { self.dashboard(viewer, second) } else { vec![self.refresh(viewer, panel, second)] });
+        }
+    }
+
+    fn arrivals(&mut self, per_second: f64) -> Vec<Duration> {
+        let mut at = 0.0;
+        let next = || {
+            at -= (1.0 - self.random.random::<f64>()).ln() / per_second;
+            (per_second > 0.0 && at < 1.0).then(|| Duration::from_secs_f64(at))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn newcomer(&mut self) -> Option<Viewer> {
+        let weight = |(class, weight): &(Class, u32)| if self.args.classes.contains(class) { *weight } else { 0 };
+        let class = DASHBOARD_WEIGHTS.choose_weighted(&mut self.random, weight).ok()?.0;
+        let tenant = match class {
+            Class::Advertiser => Some(self.is(Field::Advertiser)),
+            Class::Publisher => Some(self.is(Field::Publisher)),
+            _ => None,
+        };
+        Some(Viewer { class, tenant, span: self.span(DASHBOARD_SPAN_WEIGHTS), opened: [false; PANELS] })
+    }
+
+    fn refresh(&mut self, viewer: usize, panel: usize, now: Millis) -> Question {
+        let window = self.window(now, self.viewers[viewer].span, MINUTE);
+        let Viewer { class, tenant, opened, .. } = &mut self.viewers[viewer];
+        Question {
+            class: *class,
+            query: Query { panel: &class.panels()[panel], tests: Vec::from_iter(*tenant), window },
+            first_opening: !std::mem::replace(&mut opened[panel], true),
+            largest_tenant: matches!(tenant, Some(Test::Is(_, 1))),
+        }
+    }
+
+    /// A question that has probably never been asked.
+    fn analyse(&mut self, now: Millis) -> Question {
+        let subject = [Field::Advertiser, Field::Publisher, Field::Country, Field::AdSize];
+        let subject = subject[self.random.random_range(0..subject.len())];
+        let mut tests = vec![self.is(subject)];
+        match self.random.random_range(0..10) {
+            0..3 => tests.push(self.is(Field::Device)),
+            3..6 => tests.push(Test::Either(Field::Os, self.value(Field::Os), self.value(Field::Os))),
+            _ => {}
+        }
+        match self.random.random_range(0..10) {
+            0..2 => tests.push(Test::Is(Field::EventType, 1)),
+            2..4 => tests.push(Test::Above(Field::LatencyMs, self.random.random_range(20..120))),
+            _ => {}
+        }
+        let span = self.span(ANALYST_SPAN_WEIGHTS);
+        let panel = &Class::Analyst.panels()[self.random.random_range(0..PANELS)];
+        let query = Query { panel, tests, window: self.window(now, span, SECOND) };
+        Question { class: Class::Analyst, query, first_opening: false, largest_tenant: false }
+    }
+
+    /// Values are asked about as often as they occur.
+    fn value(&mut self, field: Field) -> u32 {
+        Event::new(0, self.random.random()).get(field)
+    }
+
+    fn is(&mut self, field: Field) -> Test {
+        Test::Is(field, self.value(field))
+    }
+
+    fn span(&mut self, weights: [u32; 5]) -> Millis {
+        let drawn = [0, 1, 2, 3, 4].choose_weighted(&mut self.random, |i| weights[*i]).expect("they are positive");
+        self.args.span.map_or(SPANS[*drawn], |span| span.0)
+    }
+
+    pub fn window(&self, now: Millis, span: Millis, align: Millis) -> Interval {
+        let to = (now - self.args.behind.0) / SECOND * SECOND;
+        let from = (to - span).max(self.reach.map_or(Millis::MIN, |reach| now - reach + align));
+        Interval::new(from - from.rem_euclid(align), to)
+    }
+}

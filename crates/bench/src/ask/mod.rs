@@ -1,0 +1,208 @@
+//! Asking queries open-loop: each is sent when it is due, whatever has become of the others, and its latency runs from
+//! then. So a stall shows in every query that it delays.
+
+mod audience;
+mod oracle;
+mod query;
+mod results;
+
+pub use results::Results;
+
+use crate::{
+    client::{self, Answer, Client, Failure, PATIENCE, Request},
+    ledger::{Ledger, Offsets},
+    now,
+    report::{Line, Monitor, MonitorArgs, Step, Tally},
+};
+use audience::{Audience, AudienceArgs, Question};
+use baton_types::{Millis, time::SECOND};
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use query::{Class, Query};
+use results::Sampler;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{runtime::Handle, sync::Semaphore};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+const PROBE_EVERY: Duration = Duration::from_millis(50);
+const PRIMING_AT_ONCE: usize = 8;
+
+#[derive(clap::Args, Debug)]
+#[command(next_help_heading = "Queries")]
+pub struct AskArgs {
+    /// Queries a second, one rate for each step, separated by commas
+    #[arg(long, value_delimiter = ',', default_value = "100")]
+    qps: Vec<u32>,
+    /// The length of each step
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Seconds at the first rate that are not reported
+    #[arg(long, default_value_t = 10)]
+    warmup: u32,
+    /// Start at once: without warming up, and without opening every dashboard first
+    #[arg(long)]
+    cold: bool,
+    #[arg(long)]
+    no_cache: bool,
+    #[arg(long)]
+    no_summaries: bool,
+    /// How many answers to check, of each kind of query in each step
+    #[arg(long, default_value_t = 3)]
+    check: usize,
+    /// At most this many queries are under way. The others wait, and that counts
+    #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u32).range(1..))]
+    connections: u32,
+    #[command(flatten)]
+    audience: AudienceArgs,
+    #[command(flatten)]
+    monitor: MonitorArgs,
+}
+
+struct Asker {
+    client: Client,
+    ledger: Ledger,
+    cache: bool,
+    summaries: bool,
+    connections: Semaphore,
+    audience: Mutex<Audience>,
+    tally: Arc<Mutex<Tally>>,
+    sampler: Mutex<Sampler>,
+    regressions: Mutex<Vec<String>>,
+}
+
+/// Runs the steps, and prints each one's results as it ends.
+pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::Result<Results> {
+    let asker = Arc::new(Asker {
+        client: client.clone(),
+        ledger: ledger.clone(),
+        cache: !args.no_cache,
+        summaries: !args.no_summaries,
+        connections: Semaphore::new(args.connections as usize),
+        audience: Audience::new(args.audience.clone(), reach(ledger)).into(),
+        tally: Arc::default(),
+        sampler: Sampler::new(args.check).into(),
+        regressions: Mutex::default(),
+    });
+    let monitor = Arc::new(Monitor::new(&args.monitor, client, &ledger.table.name)?);
+    let _series = AbortOnDropHandle::new(tokio::spawn(monitor.clone().follow(asker.tally.clone())));
+    let _probe = AbortOnDropHandle::new(tokio::spawn(asker.clone().probe()));
+    if !args.cold {
+        asker.prime().await;
+        asker.step(args.qps[0], args.warmup).await?;
+    }
+    let mut results = Results::default();
+    for &qps in &args.qps {
+        asker.tally.lock().restart();
+        let before = monitor.usage();
+        asker.step(qps, args.seconds).await?;
+        let step = Step::new(qps, args.seconds, &asker.tally.lock().restart(), &before, &monitor.usage());
+        println!("{step}");
+        results.steps.push(step);
+        results.samples.extend(asker.sampler.lock().take());
+    }
+    results.wrong = std::mem::take(&mut asker.regressions.lock());
+    Ok(results)
+}
+
+/// How far back a query may look and be sure that nothing in its window expires before it is answered.
+fn reach(ledger: &Ledger) -> Option<Millis> {
+    ledger.table.retention.map(|retention| retention.0 - PATIENCE.as_millis() as Millis - 2 * SECOND)
+}
+
+impl Asker {
+    async fn send(&self, query: &Query) -> Result<Bytes, Failure> {
+        let _connection = self.connections.acquire().await;
+        let request =
+            Request { query: query.sql(&self.ledger.table.name), cache: self.cache, summaries: self.summaries };
+        self.client.sql(&request).await
+    }
+
+    async fn ask(&self, question: Question, due: Instant) {
+        let answer = tokio::time::timeout_at((due + PATIENCE).into(), self.send(&question.query)).await;
+        let answer = answer.unwrap_or_else(|_| Err(Failure::Other("no answer in time".to_owned())));
+        let outcome = answer.as_ref().map(|_| due.elapsed());
+        self.tally.lock().record(lines(&question), due, outcome);
+        if let Ok(body) = answer {
+            self.sampler.lock().offer(question, body);
+        }
+    }
+
+    /// Opens every dashboard, a few at a time.
+    async fn prime(&self) {
+        let viewers = self.audience.lock().viewers();
+        let questions = (0..viewers).flat_map(|viewer| self.audience.lock().dashboard(viewer, now()));
+        let ask = |question| self.ask(question, Instant::now());
+        futures::stream::iter(questions).for_each_concurrent(PRIMING_AT_ONCE, ask).await;
+    }
+
+    /// Asks for `seconds`, and waits for the answers. A thread keeps the time, since tokio's timers are a millisecond coarse.
+    async fn step(self: &Arc<Self>, qps: u32, seconds: u32) -> anyhow::Result<()> {
+        let (tasks, runtime) = (TaskTracker::new(), Handle::current());
+        let first = now() / SECOND * SECOND + SECOND;
+        let start = Instant::now() + Duration::from_millis((first - now()).max(0) as u64);
+        let plan = |second: u32| {
+            let asker = self.clone();
+            let time = first + Millis::from(second) * SECOND;
+            tokio::task::spawn_blocking(move || asker.audience.lock().second(time, qps.into()))
+        };
+        let mut planned = None;
+        for second in 0..seconds {
+            let questions = planned.take().unwrap_or_else(|| plan(second)).await?;
+            planned = (second + 1 < seconds).then(|| plan(second + 1));
+            let (asker, tasks, runtime) = (self.clone(), tasks.clone(), runtime.clone());
+            let send = move || {
+                for (at, question) in questions {
+                    let (asker, due) = (asker.clone(), start + Duration::from_secs(second.into()) + at);
+                    std::thread::sleep(due.saturating_duration_since(Instant::now()));
+                    tasks.spawn_on(async move { asker.ask(question, due).await }, &runtime);
+                }
+            };
+            tokio::task::spawn_blocking(send).await?;
+        }
+        tokio::time::sleep_until((start + Duration::from_secs(seconds.into())).into()).await;
+        tasks.close();
+        tasks.wait().await;
+        Ok(())
+    }
+
+    /// Samples the age of the oldest event that answers do not count yet, and sees that they never go backwards.
+    async fn probe(self: Arc<Self>) {
+        let Some(stream) = self.ledger.streams.last() else { return };
+        let mut seen = Offsets::new();
+        while now() < stream.end {
+            tokio::time::sleep(PROBE_EVERY).await;
+            let (sent, window) = (Instant::now(), baton_types::Interval::new(now() - 5 * SECOND, now()));
+            let query = Query { panel: &Class::Advertiser.panels()[0], tests: vec![query::RARE], window };
+            if let Ok(answer) = self.send(&query).await.and_then(|body| client::parse::<Answer>(&body)) {
+                let offsets = answer.offsets(&self.ledger.table.name);
+                if seen.iter().any(|(partition, offset)| offsets.get(partition).unwrap_or(&0) < offset) {
+                    self.regressions
+                        .lock()
+                        .push(format!("an answer as of {seen:?} was followed by one as of {offsets:?}"));
+                }
+                seen = offsets;
+            }
+            let age = self.ledger.oldest_beyond(&seen).map_or(0, |due| (now() - due).max(0));
+            self.tally.lock().record([Line::Visibility], sent, Ok(Duration::from_millis(age as u64)));
+        }
+    }
+}
+
+/// The lines of the report that a question counts towards.
+fn lines(question: &Question) -> impl Iterator<Item = Line> {
+    let own = match question.class {
+        Class::Analyst => Line::Analyst,
+        _ if question.first_opening => Line::FirstOpening,
+        Class::Advertiser => Line::Advertiser,
+        Class::Publisher => Line::Publisher,
+        Class::Exchange => Line::Exchange,
+    };
+    let refresh = !matches!(own, Line::Analyst | Line::FirstOpening);
+    let shared =
+        [(true, Line::All), (refresh, Line::Dashboards), (refresh && question.largest_tenant, Line::LargestTenant)];
+    shared.into_iter().filter_map(|(counts, line)| counts.then_some(line)).chain([own])
+}

@@ -1,0 +1,158 @@
+//! The right answer, worked out event by event. It shares no code with what answers queries.
+
+use super::query::{Aggregate, Key, Query};
+use crate::{
+    generate::Event,
+    ledger::{Ledger, Offsets},
+};
+use baton_types::time;
+use foldhash::HashMap;
+use serde_json::Value;
+use std::cmp::Reverse;
+
+/// Over four standard errors of a sketch of 4,096 registers.
+const SKETCH_TOLERANCE: f64 = 0.07;
+const ROUNDING: f64 = 1e-9;
+/// A count below this may be off by as much as this one, since a single collision in a sketch costs one.
+const FEW: f64 = 30.0;
+
+/// Says how `rows` differ from the right answer as of `offsets`, if they do.
+pub fn difference(ledger: &Ledger, query: &Query, offsets: &Offsets, rows: &[Vec<Value>]) -> Option<String> {
+    let expected = evaluate(ledger, query, offsets);
+    let tolerance = |aggregate: &Aggregate| match aggregate {
+        Aggregate::Avg(_) => ROUNDING,
+        Aggregate::ApproxDistinct(_) => SKETCH_TOLERANCE,
+        _ => 0.0,
+    };
+    let tolerances = query.panel.keys.iter().map(|_| 0.0).chain(query.panel.aggregates.iter().map(tolerance));
+    let same = |((right, given), tolerance): ((&Value, &Value), f64)| match (right.as_f64(), given.as_f64()) {
+        (Some(right), Some(given)) if tolerance > 0.0 => (right - given).abs() <= right.max(FEW) * tolerance,
+        _ => right == given,
+    };
+    let same_row = |right: &[Value], given: &[Value]| {
+        right.len() == given.len() && right.iter().zip(given).zip(tolerances.clone()).all(same)
+    };
+    let i = (0..expected.len().max(rows.len()))
+        .find(|&i| !expected.get(i).zip(rows.get(i)).is_some_and(|(right, given)| same_row(right, given)))?;
+    let show = |row: Option<&Vec<Value>>| row.map_or("absent".to_owned(), |row| Value::from(row.clone()).to_string());
+    Some(format!("row {i} is {}, but should be {}", show(rows.get(i)), show(expected.get(i))))
+}
+
+#[derive(Default)]
+struct Group {
+    rows: u64,
+    values: [u64; 5],
+    /// A bit for each value of the column that is counted distinctly.
+    seen: Vec<u64>,
+}
+
+fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>> {
+    let (panel, grain) = (query.panel, query.grain().1);
+    let mut groups = HashMap::<[i64; 2], Group>::default();
+    if panel.keys.is_empty() {
+        groups.insert([0; 2], Group::default());
+    }
+    let wanted = |event| query.tests.iter().all(|test| test.passes(event));
+    ledger.replay(query.window, offsets, wanted, |time, event| {
+        let key = [0, 1].map(|i| match panel.keys.get(i) {
+            Some(Key::Time) => time - time.rem_euclid(grain),
+            Some(Key::Of(field)) => event.get(*field).into(),
+            None => 0,
+        });
+        groups.entry(key).or_default().add(panel.aggregates, event);
+    });
+
+    let rank = |group: &Group| Reverse(panel.top.map_or(0, |_| group.values[0]));
+    let mut groups: Vec<_> = groups.into_iter().collect();
+    let limit = panel.top.unwrap_or(usize::MAX);
+    if groups.len() > limit {
+        // Spell out only the keys that can make it.
+        let last = rank(&groups.select_nth_unstable_by_key(limit, |(_, group)| rank(group)).1.1);
+        groups.retain(|(_, group)| rank(group) <= last);
+    }
+    let spell = |(key, code): (&Key, i64)| match key {
+        Key::Time => time::format(code),
+        Key::Of(field) => field.text(code as u32),
+    };
+    let mut rows: Vec<(Vec<String>, Group)> =
+        groups.into_iter().map(|(codes, group)| (panel.keys.iter().zip(codes).map(spell).collect(), group)).collect();
+    rows.sort_by(|a, b| (rank(&a.1), &a.0).cmp(&(rank(&b.1), &b.0)));
+    let row = |(keys, group): (Vec<String>, Group)| {
+        keys.into_iter().map(Value::from).chain(group.finish(panel.aggregates)).collect()
+    };
+    rows.into_iter().take(limit).map(row).collect()
+}
+
+impl Group {
+    fn add(&mut self, aggregates: &[Aggregate], event: Event) {
+        for (aggregate, value) in aggregates.iter().zip(&mut self.values) {
+            let get = |field| u64::from(event.get(field));
+            *value = match *aggregate {
+                Aggregate::Count => *value + 1,
+                Aggregate::CountWhere(test) => *value + u64::from(test.passes(event)),
+                Aggregate::Sum(field) | Aggregate::Avg(field) => *value + get(field),
+                Aggregate::Min(field) if self.rows == 0 => get(field),
+                Aggregate::Min(field) => get(field).min(*value),
+                Aggregate::Max(field) => get(field).max(*value),
+                Aggregate::ApproxDistinct(field) => {
+                    let (word, bit) = (get(field) as usize / 64, 1 << (get(field) % 64));
+                    self.seen.resize(self.seen.len().max(word + 1), 0);
+                    let new = self.seen[word] & bit == 0;
+                    self.seen[word] |= bit;
+                    *value + u64::from(new)
+                }
+            };
+        }
+        self.rows += 1;
+    }
+
+    fn finish(&self, aggregates: &[Aggregate]) -> impl Iterator<Item = Value> {
+        aggregates.iter().zip(self.values).map(|(aggregate, value)| match aggregate {
+            Aggregate::Count | Aggregate::CountWhere(_) | Aggregate::ApproxDistinct(_) => value.into(),
+            _ if self.rows == 0 => Value::Null,
+            Aggregate::Avg(_) => (value as f64 / self.rows as f64).into(),
+            _ => value.into(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        ask::query::{CENSUS, Class},
+        generate::{self, History, Stream},
+    };
+    use baton_types::{Interval, time::DAY};
+
+    fn ledger() -> Ledger {
+        let first = Stream { late_share: 0.3, late_by: DAY, ..Stream::steady(2, 9 * DAY, 100, 2) };
+        let second = Stream { first_offsets: vec![40, 39], ..Stream::steady(3, 10 * DAY, 100, 2) };
+        let history = History { seed: 1, rows: 5_000, from: 0, to: 9 * DAY };
+        Ledger { table: generate::table(), partitions: 2, history, streams: vec![first, second] }
+    }
+
+    #[test]
+    fn windows_that_tile_the_time_count_every_event_once() {
+        let (ledger, offsets) = (ledger(), Offsets::from([(0, 70), (1, 20)]));
+        let edges = [0, DAY + 1, 8 * DAY + DAY / 2, 9 * DAY + 77, 10 * DAY + 100, 11 * DAY];
+        let mut count = 0;
+        for window in edges.windows(2) {
+            ledger.replay(Interval::new(window[0], window[1]), &offsets, |_| true, |_, _| count += 1);
+        }
+        assert_eq!(count, 5_000 + 70 + 20);
+    }
+
+    #[test]
+    fn an_answer_that_is_one_event_off_is_wrong() {
+        let ledger = ledger();
+        let (claimed, read) = (Offsets::from([(0, 70)]), Offsets::from([(0, 69)]));
+        for panel in [&CENSUS, &Class::Exchange.panels()[0], &Class::Analyst.panels()[4]] {
+            let query = Query { panel, tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
+            let rows = evaluate(&ledger, &query, &read);
+            assert_eq!(difference(&ledger, &query, &read, &rows), None);
+            assert!(difference(&ledger, &query, &claimed, &rows).is_some());
+            assert!(difference(&ledger, &query, &read, &rows[1..]).is_some());
+        }
+    }
+}

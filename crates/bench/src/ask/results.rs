@@ -1,0 +1,111 @@
+//! Keeping a fair sample of the answers, checking it once the load is over, and the last line of the output.
+
+use super::{
+    audience::Question,
+    oracle,
+    query::{CENSUS, Query},
+    reach,
+};
+use crate::{
+    client::{self, Answer, Client, Request},
+    in_parallel,
+    ledger::Ledger,
+    now,
+    report::Step,
+};
+use anyhow::{bail, ensure};
+use baton_types::{Interval, time::DAY};
+use bytes::Bytes;
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+const LONGEST_DRAIN: Duration = Duration::from_secs(120);
+const WRONG_ANSWERS_SHOWN: usize = 10;
+
+type Sample = (Query, Bytes);
+
+/// A reservoir for each panel of each class: every answer is as likely to be kept as any other of its kind.
+pub struct Sampler {
+    size: usize,
+    reservoirs: BTreeMap<(usize, &'static str), (usize, Vec<Sample>)>,
+}
+
+impl Sampler {
+    pub fn new(size: usize) -> Self {
+        Self { size, reservoirs: BTreeMap::new() }
+    }
+
+    pub fn offer(&mut self, Question { class, query, .. }: Question, body: Bytes) {
+        let (offered, kept) = self.reservoirs.entry((class as usize, query.panel.name)).or_default();
+        *offered += 1;
+        if kept.len() < self.size {
+            kept.push((query, body));
+        } else if let Some(place) = kept.get_mut(rand::random_range(0..*offered)) {
+            *place = (query, body);
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<Sample> {
+        std::mem::take(&mut self.reservoirs).into_values().flat_map(|(_, kept)| kept).collect()
+    }
+}
+
+#[derive(Default)]
+pub struct Results {
+    pub(super) steps: Vec<Step>,
+    pub(super) samples: Vec<Sample>,
+    pub(super) wrong: Vec<String>,
+}
+
+impl Results {
+    /// Waits until answers reach the end of the last stream, and adds a count of the whole table to the sample.
+    pub async fn count_everything(&mut self, client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
+        let started = Instant::now();
+        loop {
+            let from = reach(ledger).map_or(0, |reach| now() - reach);
+            let query = Query { panel: &CENSUS, tests: Vec::new(), window: Interval::new(from, now() + DAY) };
+            let request = Request { query: query.sql(&ledger.table.name), cache: true, summaries: true };
+            let reply = client.sql(&request).await.and_then(|body| Ok((client::parse::<Answer>(&body)?, body)));
+            let problem = match reply {
+                Ok((answer, body)) if ledger.oldest_beyond(&answer.offsets(&ledger.table.name)).is_none() => {
+                    self.samples.push((query, body));
+                    return Ok(());
+                }
+                Ok(_) => "some events are still not visible".to_owned(),
+                Err(failure) => failure.to_string(),
+            };
+            if started.elapsed() > LONGEST_DRAIN {
+                bail!("cannot count the table, {LONGEST_DRAIN:?} after the feed ended: {problem}");
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    pub async fn check(mut self, ledger: Ledger) -> anyhow::Result<()> {
+        let checked = self.samples.len();
+        let check = move |(query, body): Sample| {
+            let table = &ledger.table.name;
+            let problem = match client::parse::<Answer>(&body) {
+                Ok(answer) => {
+                    let offsets = answer.offsets(table);
+                    format!("as of {offsets:?}, {}", oracle::difference(&ledger, &query, &offsets, &answer.rows)?)
+                }
+                Err(failure) => failure.to_string(),
+            };
+            Some(format!("{}\n  {problem}", query.sql(table)))
+        };
+        self.wrong.extend(in_parallel(self.samples, check).await?.into_iter().flatten());
+        self.wrong.iter().take(WRONG_ANSWERS_SHOWN).for_each(|problem| println!("WRONG: {problem}"));
+        let wrong = self.wrong.len();
+        let best = self.steps.iter().filter(|step| step.within_limits && wrong == 0).map(|step| step.qps).max();
+        println!("checked {checked} answers: {wrong} wrong");
+        let summary = serde_json::json!({
+            "max_qps_within_limits": best.unwrap_or(0), "checked": checked, "wrong": wrong, "steps": self.steps,
+        });
+        println!("{summary}");
+        ensure!(wrong == 0, "{wrong} wrong answers");
+        Ok(())
+    }
+}

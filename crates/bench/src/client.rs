@@ -1,0 +1,146 @@
+//! The cluster's HTTP interface.
+
+use crate::ledger::Offsets;
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use reqwest::{RequestBuilder, StatusCode, header::CONTENT_TYPE};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::Value;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+/// How long any request may take.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    urls: Arc<[String]>,
+    turn: Arc<AtomicUsize>,
+}
+
+#[derive(Serialize)]
+pub struct Request {
+    pub query: String,
+    pub cache: bool,
+    pub summaries: bool,
+}
+
+#[derive(Deserialize)]
+pub struct Answer {
+    pub rows: Vec<Vec<Value>>,
+    as_of: AsOf,
+}
+
+#[derive(Deserialize)]
+struct AsOf {
+    offsets: BTreeMap<String, Offsets>,
+}
+
+impl Answer {
+    pub fn offsets(&self, table: &str) -> Offsets {
+        self.as_of.offsets.get(table).cloned().unwrap_or_default()
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("a partial answer")]
+    Partial,
+    /// Sending it again will not help.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    Other(String),
+}
+
+impl Client {
+    pub fn new(urls: Vec<String>) -> anyhow::Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().tcp_nodelay(true).timeout(PATIENCE).build()?;
+        let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
+        Ok(Self { http, urls, turn: Arc::default() })
+    }
+
+    /// The broker whose turn it is.
+    pub fn url(&self) -> &str {
+        &self.urls[self.turn.fetch_add(1, Ordering::Relaxed) % self.urls.len()]
+    }
+
+    /// The body of a complete answer. It is left unparsed, since most are only timed.
+    pub async fn sql(&self, request: &Request) -> Result<Bytes, Failure> {
+        #[derive(Deserialize)]
+        struct Outline {
+            complete: bool,
+        }
+        let body = self.send(|url| self.http.post(format!("{url}/v1/sql")).json(request)).await?;
+        if parse::<Outline>(&body)?.complete { Ok(body) } else { Err(Failure::Partial) }
+    }
+
+    /// Appends to the built-in log, and returns the offset of the first event.
+    pub async fn append(&self, path: &str, events: Bytes) -> Result<u64, Failure> {
+        #[derive(Deserialize)]
+        struct Appended {
+            from: u64,
+        }
+        let post = |url: &str| {
+            self.http.post(format!("{url}{path}")).header(CONTENT_TYPE, "application/x-ndjson").body(events.clone())
+        };
+        Ok(parse::<Appended>(&self.send(post).await?)?.from)
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Failure> {
+        parse(&self.send(|url| self.http.get(format!("{url}{path}"))).await?)
+    }
+
+    /// The table's saved offsets, once they stand still.
+    pub async fn resting_offsets(&self, table: &str) -> anyhow::Result<Offsets> {
+        #[derive(Deserialize)]
+        struct Progress {
+            saved: u64,
+        }
+        let mut before = None;
+        for _ in 0..20 {
+            let progress: BTreeMap<usize, Progress> =
+                self.get(&format!("/v1/tables/{table}/offsets")).await.context("cannot read the table's offsets")?;
+            let saved: Offsets = progress.into_iter().map(|(partition, at)| (partition, at.saved)).collect();
+            if before.replace(saved.clone()).as_ref() == Some(&saved) {
+                return Ok(saved);
+            }
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
+        bail!("events are still entering {table}; stop whatever feeds it")
+    }
+
+    /// Passes over brokers that refuse the connection, as a load balancer would. Nothing is ever sent twice.
+    async fn send(&self, request: impl Fn(&str) -> RequestBuilder) -> Result<Bytes, Failure> {
+        let lost = |error: reqwest::Error| Failure::Other(format!("{:#}", anyhow::Error::new(error)));
+        let mut others = self.urls.len() - 1;
+        let response = loop {
+            match request(self.url()).send().await {
+                Err(error) if error.is_connect() && others > 0 => others -= 1,
+                sent => break sent.map_err(lost)?,
+            }
+        };
+        let status = response.status();
+        let body = response.bytes().await.map_err(lost)?;
+        let reason = || format!("{status}: {}", String::from_utf8_lossy(&body));
+        match status {
+            StatusCode::OK => Ok(body),
+            StatusCode::TOO_MANY_REQUESTS => Err(Failure::Refused(reason())),
+            _ if status.is_client_error() => Err(Failure::Invalid(reason())),
+            _ => Err(Failure::Other(reason())),
+        }
+    }
+}
+
+pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+    serde_json::from_slice(body).map_err(|error| Failure::Other(format!("an unreadable reply: {error}")))
+}

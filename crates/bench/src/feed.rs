@@ -1,0 +1,177 @@
+//! Sending a stream into the log, each event when it is due and exactly once.
+
+use crate::{
+    Shard,
+    client::{Client, Failure},
+    generate::Stream,
+    kafka,
+    ledger::Ledger,
+    now, share,
+};
+use anyhow::{Context, bail, ensure};
+use baton_types::{Millis, Span};
+use bytes::Bytes;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
+use tokio::{task::JoinSet, time::MissedTickBehavior};
+
+const TICK: Duration = Duration::from_millis(100);
+/// About 1.5 MB.
+const MOST_EVENTS_AT_ONCE: u64 = 5_000;
+const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
+
+#[derive(clap::Args, Debug)]
+#[command(next_help_heading = "Events")]
+pub struct StreamArgs {
+    #[arg(long, default_value_t = 10_000, value_parser = clap::value_parser!(u64).range(1..100_000_000))]
+    events_per_s: u64,
+    /// The share of events that are late
+    #[arg(long, default_value_t = 0.0, value_parser = share)]
+    late: f64,
+    /// Late events are scattered evenly over this much of the past
+    #[arg(long, default_value = "7d")]
+    late_by: Span,
+    /// The first second of each minute carries this many times the rate
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..1_000))]
+    burst: u64,
+}
+
+impl StreamArgs {
+    /// An endless stream that starts now, where the log ends.
+    pub async fn plan(&self, client: &Client, ledger: &Ledger) -> anyhow::Result<Stream> {
+        let mut first_offsets = vec![0; ledger.partitions];
+        if !ledger.streams.is_empty() {
+            let saved = client.resting_offsets(&ledger.table.name).await?;
+            saved.range(..ledger.partitions).for_each(|(partition, offset)| first_offsets[*partition] = *offset);
+        }
+        let seed = ledger.history.seed.wrapping_add((ledger.streams.len() as u64 + 1) << 32);
+        let steady = Stream::steady(seed, now(), self.events_per_s, ledger.partitions);
+        Ok(Stream { burst: self.burst, late_share: self.late, late_by: self.late_by.0, first_offsets, ..steady })
+    }
+}
+
+#[derive(clap::Args, Debug)]
+pub struct FeedArgs {
+    /// Send one event as rubbish, unknown to the ledger, to see the check fail
+    #[arg(long)]
+    spoil: bool,
+}
+
+pub struct Feed {
+    feeder: Arc<Feeder>,
+    partitions: JoinSet<anyhow::Result<()>>,
+}
+
+struct Feeder {
+    client: Client,
+    kafka: Option<kafka::Producer>,
+    table: String,
+    stream: Stream,
+    spoil: bool,
+    end: AtomicI64,
+    /// The longest that an event has waited for the log to take it.
+    behind: AtomicI64,
+}
+
+impl Feed {
+    pub fn start(client: &Client, ledger: &Ledger, args: &FeedArgs, shard: Shard) -> anyhow::Result<Self> {
+        let stream = ledger.streams.last().context("the ledger has no stream; run `baton bench plan` first")?;
+        let table = &ledger.table;
+        let feeder = Arc::new(Feeder {
+            client: client.clone(),
+            kafka: table
+                .source
+                .kafka
+                .as_ref()
+                .map(|servers| kafka::Producer::new(servers, table.topic()))
+                .transpose()?,
+            table: table.name.clone(),
+            stream: stream.clone(),
+            spoil: args.spoil,
+            end: stream.end.into(),
+            behind: 0.into(),
+        });
+        let partitions = shard.of(0..stream.partitions()).map(|partition| feeder.clone().feed(partition)).collect();
+        Ok(Self { feeder, partitions })
+    }
+
+    /// Ends the stream a moment from now, so beyond all that has been sent, and says when.
+    pub fn stop(&self) -> Millis {
+        let end = now() + TICK.as_millis() as Millis;
+        self.feeder.end.store(end, SeqCst);
+        end
+    }
+
+    /// Waits until the log has the whole stream.
+    pub async fn finish(&mut self) -> anyhow::Result<()> {
+        while let Some(partition) = self.partitions.join_next().await {
+            partition??;
+        }
+        if let Some(kafka) = &self.feeder.kafka {
+            kafka.flush().await?;
+        }
+        println!("the feed has ended; it was at most {} ms behind", self.feeder.behind.load(SeqCst));
+        Ok(())
+    }
+}
+
+impl Feeder {
+    async fn feed(self: Arc<Self>, partition: usize) -> anyhow::Result<()> {
+        let stream = &self.stream;
+        // Partitions take turns within a tick, as independent producers would.
+        let turn = TICK.mul_f64(partition as f64 / stream.partitions() as f64);
+        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + turn, TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut sent = 0;
+        loop {
+            let (time, end) = (now(), self.end.load(SeqCst));
+            let due = stream.due_before(partition, time.min(end));
+            while sent < due {
+                let upto = due.min(sent + MOST_EVENTS_AT_ONCE);
+                let mut lines = stream.ndjson(partition, sent..upto);
+                if self.spoil && (partition, sent) == (0, 0) {
+                    lines.insert(0, '?');
+                }
+                let offset = stream.first_offsets[partition] + sent;
+                match &self.kafka {
+                    Some(kafka) => kafka.send(partition, offset, &lines).await?,
+                    None => self.append(partition, offset, lines.into()).await?,
+                }
+                self.behind.fetch_max(now() - stream.due(stream.number(partition, sent)), SeqCst);
+                sent = upto;
+            }
+            if time >= end {
+                return Ok(());
+            }
+            ticks.tick().await;
+        }
+    }
+
+    /// Repeats the same sequence number until the log answers, so that the events land once.
+    async fn append(&self, partition: usize, offset: u64, lines: Bytes) -> anyhow::Result<()> {
+        let (table, producer) = (&self.table, self.stream.start);
+        let path =
+            format!("/v1/tables/{table}/events?partition={partition}&producer=bench-{producer}&sequence={offset}");
+        let started = Instant::now();
+        let landed = loop {
+            match self.client.append(&path, lines.clone()).await {
+                Ok(landed) => break landed,
+                Err(failure) if matches!(failure, Failure::Invalid(_)) || started.elapsed() > LONGEST_OUTAGE => {
+                    bail!("cannot append to partition {partition}: {failure}")
+                }
+                Err(_) => tokio::time::sleep(TICK).await,
+            }
+        };
+        ensure!(
+            landed == offset,
+            "partition {partition} is at offset {landed}, not {offset}: it has events that the ledger lacks; \
+             start again with `baton bench load` and a new table"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! The ground truth: everything that the table has been given, in a few hundred bytes.
+
+use crate::generate::{Event, History, Stream};
+use anyhow::Context;
+use baton_types::{Interval, Millis, TableSpec};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, path::Path};
+
+/// How far into each partition an answer has read. A partition that is absent has not been read.
+pub type Offsets = BTreeMap<usize, u64>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ledger {
+    pub table: TableSpec,
+    pub partitions: usize,
+    pub history: History,
+    /// Oldest first. Each holds a partition's offsets from its own first up to the next one's first.
+    pub streams: Vec<Stream>,
+}
+
+impl Ledger {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read(path)
+            .with_context(|| format!("cannot read the ledger {}; run `baton bench load` first", path.display()))?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is not a ledger", path.display()))
+    }
+
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// Visits the `wanted` events within `window`, of the history and of the log up to `offsets`.
+    pub fn replay(
+        &self,
+        window: Interval,
+        offsets: &Offsets,
+        wanted: impl Fn(Event) -> bool,
+        mut visit: impl FnMut(Millis, Event),
+    ) {
+        let history = &self.history;
+        for number in history.count_before(window.from)..history.count_before(window.to) {
+            let event = Event::new(history.seed, number);
+            if wanted(event) {
+                visit(history.time(number), event);
+            }
+        }
+        for (&partition, &offset) in offsets.range(..self.partitions) {
+            let mut end = offset;
+            for stream in self.streams.iter().rev() {
+                let first = stream.first_offsets[partition];
+                let count = end.saturating_sub(first).min(stream.due_before(partition, window.to + stream.late_by));
+                end = end.min(first);
+                for index in stream.due_before(partition, window.from)..count {
+                    let number = stream.number(partition, index);
+                    let event = Event::new(stream.seed, number);
+                    if let Some(time) = wanted(event).then(|| stream.time(number)).filter(|time| window.contains(*time))
+                    {
+                        visit(time, event);
+                    }
+                }
+            }
+        }
+    }
+
+    /// When the oldest event beyond `offsets` is or was due, if the last stream has one.
+    pub fn oldest_beyond(&self, offsets: &Offsets) -> Option<Millis> {
+        let stream = self.streams.last()?;
+        let next = |(partition, first): (usize, &u64)| {
+            let read = offsets.get(&partition).map_or(0, |offset| offset.saturating_sub(*first));
+            stream.due(stream.number(partition, read))
+        };
+        stream.first_offsets.iter().enumerate().map(next).min().filter(|due| *due < stream.end)
+    }
+}

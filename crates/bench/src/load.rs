@@ -1,0 +1,138 @@
+//! Creating the table and loading its history, through the same commands as any user.
+
+use crate::{
+    Shard,
+    client::Client,
+    generate::{self, History},
+    in_parallel, kafka,
+    ledger::Ledger,
+    now,
+};
+use anyhow::{Context, ensure};
+use baton_types::{
+    Millis, Source, Span, TableSpec,
+    time::{self, DAY, SECOND},
+};
+use std::{
+    ffi::OsStr,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+const FILE_ROWS: u64 = 2_000_000;
+/// Bounds the temporary files, to about 3 GB.
+const FILES_PER_LOAD: usize = 48;
+
+#[derive(clap::Args, Debug)]
+pub struct TableArgs {
+    /// The table's name, which is also its Kafka topic
+    #[arg(long, default_value = "events")]
+    table: String,
+    /// Read this Kafka instead of the built-in log
+    #[arg(long, value_name = "HOST:PORT")]
+    kafka: Option<String>,
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
+    partitions: u32,
+    #[arg(long, default_value = "10m")]
+    chunk: Span,
+    #[arg(long, default_value_t = 2)]
+    replicas: u8,
+    /// Queries then stay clear of what may have expired
+    #[arg(long)]
+    retention: Option<Span>,
+    /// Declare no summaries
+    #[arg(long)]
+    no_summaries: bool,
+}
+
+impl TableArgs {
+    pub fn spec(&self) -> anyhow::Result<TableSpec> {
+        let partitions = self.kafka.is_none().then_some(self.partitions);
+        let mut spec = TableSpec {
+            name: self.table.clone(),
+            source: Source { kafka: self.kafka.clone(), partitions, ..Source::default() },
+            chunk: self.chunk,
+            replicas: self.replicas,
+            retention: self.retention,
+            ..generate::table()
+        };
+        spec.summaries.retain(|_| !self.no_summaries);
+        spec.validate()?;
+        Ok(spec)
+    }
+}
+
+#[derive(clap::Args, Debug)]
+pub struct LoadArgs {
+    #[command(flatten)]
+    table: TableArgs,
+    /// How many rows of history, such as 50e6
+    #[arg(long, default_value_t = 5e6)]
+    rows: f64,
+    /// How many days they span
+    #[arg(long, default_value_t = 365.0)]
+    days: f64,
+    /// When the history ends, in RFC 3339 [default: now]
+    #[arg(long, value_parser = |text: &str| time::parse(text).ok_or("write it like 2027-01-04T08:00:00Z"))]
+    end: Option<Millis>,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Only write the table file and the Parquet files, into this folder
+    #[arg(long)]
+    out: Option<PathBuf>,
+    /// Load the Ith of N parts of the history. Part 0 creates the table, so start it first
+    #[arg(long, value_name = "I/N", default_value = "0/1", requires = "end")]
+    shard: Shard,
+}
+
+impl LoadArgs {
+    pub async fn run(&self, client: &Client, ledger_path: &Path) -> anyhow::Result<()> {
+        ensure!(self.days > 0.0 && self.days < 1e5, "--days: give a positive number, such as 365");
+        let spec = self.table.spec()?;
+        let to = self.end.unwrap_or_else(|| now() / SECOND * SECOND);
+        let from = to - (self.days * DAY as f64).ceil() as Millis;
+        let history = History { seed: self.seed, rows: self.rows as u64, from, to };
+
+        let scratch = tempfile::tempdir()?;
+        let folder = self.out.as_deref().unwrap_or(scratch.path());
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+        let table_file = folder.join("table.json");
+        std::fs::write(&table_file, serde_json::to_vec_pretty(&spec)?)?;
+        if self.out.is_none() && self.shard.index == 0 {
+            if let Some(servers) = &spec.source.kafka {
+                kafka::create_topic(servers, spec.topic(), self.table.partitions).await?;
+            }
+            baton(client, ["table", "create"], &[table_file]).await?;
+        }
+        let ledger = Ledger { table: spec, partitions: self.table.partitions as usize, history, streams: Vec::new() };
+        ledger.write(ledger_path)?;
+
+        // Each part is one stretch of time, so that parts do not cut up each other's files.
+        let edge = |part: usize| history.rows * part as u64 / self.shard.count as u64;
+        let (start, end) = (edge(self.shard.index), edge(self.shard.index + 1));
+        let firsts: Vec<_> = (start..end).step_by(FILE_ROWS as usize).collect();
+        let mut loading = Duration::ZERO;
+        for firsts in firsts.chunks(FILES_PER_LOAD) {
+            let files = firsts.iter().map(|first| (*first, folder.join(format!("{first:013}.parquet"))));
+            let write = move |(first, path): (u64, PathBuf)| {
+                history.write_parquet(first..end.min(first + FILE_ROWS), &path).map(|()| path)
+            };
+            let files = in_parallel(files, write).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
+            if self.out.is_none() {
+                let started = Instant::now();
+                baton(client, ["load", &ledger.table.name], &files).await?;
+                loading += started.elapsed();
+                files.iter().try_for_each(std::fs::remove_file)?;
+            }
+        }
+        println!("{}", serde_json::json!({"rows": end - start, "load_seconds": loading.as_secs_f64()}));
+        Ok(())
+    }
+}
+
+async fn baton(client: &Client, words: [&str; 2], files: &[impl AsRef<OsStr>]) -> anyhow::Result<()> {
+    let mut command = tokio::process::Command::new(std::env::current_exe()?);
+    let status = command.args(words).args(files).env("BATON_URL", client.url()).status().await?;
+    ensure!(status.success(), "`baton {}` failed", words.join(" "));
+    Ok(())
+}
