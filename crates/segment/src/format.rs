@@ -125,6 +125,29 @@ impl BlockEntry {
     }
 }
 
+/// The shape of an index's list of rows, which is Elias-Fano coded: each row's low bits, then the rest in unary.
+#[derive(Clone, Copy)]
+pub(crate) struct RowList {
+    pub count: usize,
+    pub low_bits: usize,
+    /// The length of the whole list.
+    pub bits: usize,
+}
+
+impl RowList {
+    /// `None` for a key so common that comparing blocks is as fast as a list. Needs `count > 0`.
+    #[inline]
+    pub fn of(count: usize, section_rows: usize) -> Option<Self> {
+        let low_bits = Some(section_rows / count).filter(|&one_in| one_in >= 32)?.ilog2() as usize;
+        Some(Self { count, low_bits, bits: count * (low_bits + 1) + (section_rows >> low_bits) })
+    }
+
+    /// Where the unary part starts.
+    pub fn highs(self) -> usize {
+        self.count * self.low_bits
+    }
+}
+
 /// The little-endian word that starts at byte `at`.
 #[inline]
 pub(crate) fn word(bytes: &[u8], at: usize) -> u64 {

@@ -1,6 +1,9 @@
 //! A set of the rows of one block.
 
-use crate::format::{BLOCK, MASK_BYTES};
+use crate::{
+    format::{BLOCK, MASK_BYTES},
+    pack::{self, Simd},
+};
 use std::ops::{BitAndAssign, BitOrAssign};
 
 /// Row `r` is bit `r % 64` of word `r / 64`.
@@ -23,7 +26,7 @@ impl Mask {
     }
 
     /// The rows whose item passes `test`.
-    #[inline]
+    #[inline(always)]
     pub fn of<T: Copy>(items: &[T], test: impl Fn(T) -> bool) -> Self {
         let mut mask = Self::NONE;
         for (word, items) in mask.0.iter_mut().zip(items.chunks(64)) {
@@ -62,7 +65,7 @@ impl Mask {
 
     #[inline]
     pub fn count(&self) -> usize {
-        crate::pack::count(self)
+        pack::vectorized(|| self.0.iter().map(|word| word.count_ones()).sum::<u32>() as usize)
     }
 
     #[inline]
@@ -73,7 +76,7 @@ impl Mask {
     /// Lists its rows, in order, at the start of `to`.
     #[inline]
     pub fn list<'a>(&self, to: &'a mut [u16; BLOCK]) -> &'a [u16] {
-        let count = crate::pack::list(self, to);
+        let count = pack::list(Simd::best(), self, to);
         &to[..count]
     }
 

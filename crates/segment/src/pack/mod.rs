@@ -1,6 +1,18 @@
 //! Bit-packing: value `i` takes bits `i * width..(i + 1) * width`, counted from the lowest bit of the first byte.
+//!
+//! Each kernel has a portable form here, and faster ones that are picked at run time.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod simd;
+#[cfg(test)]
+mod tests;
 
 use crate::{BLOCK, Mask, format::word};
+use simd::on;
+pub use simd::{Simd, vectorized};
 
 /// Kernels may load this many bytes beyond the last value. Files are padded so that they can.
 pub const SLACK: usize = 64;
@@ -72,24 +84,54 @@ impl<'a> Packed<'a> {
         word(self.bytes, bit / 8) >> (bit % 8) & self.ones()
     }
 
-    pub fn unpack<T: Lane>(self, base: T, to: &mut [T; BLOCK]) {
+    /// Writes `base` plus each value, and may overwrite the rest of `to`. The values must fit in a `T`.
+    #[inline]
+    pub fn unpack<T: Lane>(self, simd: Simd, base: T, to: &mut [T; BLOCK]) {
+        assert!(self.count <= BLOCK && usize::from(self.width) <= 8 * size_of::<T>());
+        on!(simd, Avx512 => avx512::unpack(self, base, to));
+        if self.width <= 25 {
+            on!(simd, Avx2 => avx2::unpack(self, base, to));
+        }
         to[..self.count].iter_mut().enumerate().for_each(|(i, to)| *to = base.plus(self.get(i)));
     }
 
-    pub fn gather<T: Lane>(self, base: T, rows: &[u16], to: &mut [T]) {
-        to.iter_mut().zip(rows).for_each(|(to, &row)| *to = base.plus(self.get(row.into())));
+    /// Writes `base` plus the values at some positions, which must be below [`Self::len`] to mean anything.
+    #[inline]
+    pub fn gather<T: Lane>(self, simd: Simd, base: T, positions: &[u16], to: &mut [T]) {
+        assert!(positions.len() == to.len() && self.count <= BLOCK);
+        if positions.len() > 4 {
+            on!(simd, Avx512 => avx512::gather(self, base, positions, to));
+        }
+        to.iter_mut().zip(positions).for_each(|(to, &i)| *to = base.plus(self.get(i.into())));
     }
 
-    /// The positions whose value is in `low..=high`.
-    pub fn between(self, low: u64, high: u64) -> Mask {
-        let mut values = [0; BLOCK];
-        self.unpack(0i64, &mut values);
-        Mask::of(&values[..self.count], |value| (low..=high).contains(&(value as u64)))
+    /// The positions whose value is in `low..=high`, which must fit the width and not be empty.
+    #[inline]
+    pub fn between(self, simd: Simd, low: u64, high: u64) -> Mask {
+        assert!(self.count <= BLOCK);
+        on!(simd, Avx512 => avx512::between(self, low, high - low));
+        if self.width <= 25 {
+            on!(simd, Avx2 => avx2::between(self, low as u32, (high - low) as u32));
+        }
+        let mut values = [0i64; BLOCK];
+        self.unpack(simd, low.wrapping_neg() as i64, &mut values);
+        Mask::of(&values[..self.count], |value| value as u64 <= high - low)
+    }
+
+    /// The sum of the values at some positions, all below [`Self::len`].
+    pub fn sum(self, simd: Simd, positions: &Mask) -> u128 {
+        assert!(self.count <= BLOCK);
+        if self.width <= 57 {
+            on!(simd, Avx512 => avx512::sum(self, positions));
+        }
+        let mut sum = 0;
+        positions.for_each(|i| sum += u128::from(self.get(i)));
+        sum
     }
 }
 
-/// What values are unpacked into.
-pub trait Lane: Copy + Default {
+/// What values are unpacked into: four or eight plain bytes.
+pub trait Lane: Copy + Into<i64> {
     fn plus(self, value: u64) -> Self;
 }
 
@@ -107,15 +149,33 @@ impl Lane for i64 {
     }
 }
 
-pub fn count(mask: &Mask) -> usize {
-    mask.0.iter().map(|word| word.count_ones() as usize).sum()
-}
-
-pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
+/// Writes the mask's rows to the start of `to`, and counts them.
+#[inline]
+pub fn list(simd: Simd, mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
+    on!(simd, Avx512 => avx512::list(mask, to));
     let mut count = 0;
     mask.for_each(|row| {
         to[count] = row as u16;
         count += 1;
     });
     count
+}
+
+/// Writes `values`, in order, to the rows of `mask`, and `other` to all the rest.
+pub fn expand<T: Lane>(simd: Simd, values: &[T; BLOCK], mask: &Mask, other: T, to: &mut [T; BLOCK]) {
+    on!(simd, Avx512 => avx512::expand(values, mask, other, to));
+    to.fill(other);
+    let mut values = values.iter();
+    mask.for_each(|row| to[row] = *values.next().expect("one for each row"));
+}
+
+/// The rows of `mask` whose rank among its rows is in `ranks`.
+pub fn deposit(simd: Simd, ranks: &Mask, mask: &Mask) -> Mask {
+    on!(simd, Avx512 => avx512::deposit(ranks, mask));
+    let (mut rows, mut rank) = (Mask::NONE, 0);
+    mask.for_each(|row| {
+        rows.0[row / 64] |= u64::from(ranks.contains(rank)) << (row % 64);
+        rank += 1;
+    });
+    rows
 }

@@ -3,7 +3,7 @@
 use crate::{
     Mask,
     format::{BLOCK, BlockEntry, MASK_BYTES},
-    pack::{Lane, Packed},
+    pack::{self, Lane, Packed, Simd},
 };
 use std::ops::RangeInclusive;
 
@@ -50,8 +50,9 @@ impl<'a> Block<'a> {
             && valid.without(&all).is_empty()
             && present.is_none_or(|present| present.without(&valid).is_empty())
             && self.packed.len() == present.map_or(self.rows, |present| present.count())
-            && self.packed.width() == crate::pack::width_for(range)
-            && (range == 0 || self.packed.between(0, range) == Mask::first(self.packed.len()))
+            && self.packed.width() == pack::width_for(range)
+            && (range.count_ones() == u32::from(self.packed.width())
+                || self.packed.between(Simd::best(), 0, range) == Mask::first(self.packed.len()))
     }
 
     #[inline]
@@ -118,29 +119,47 @@ impl<'a> Block<'a> {
     }
 
     fn unpack_onto<T: Lane>(&self, base: T, to: &mut [T; BLOCK]) {
-        if self.min >= self.max {
-            return to.fill(base);
+        match self.present {
+            _ if self.min >= self.max => to.fill(base),
+            None => self.packed.unpack(Simd::best(), base, to),
+            Some(present) => {
+                let mut packed = [base; BLOCK];
+                self.packed.unpack(Simd::best(), base, &mut packed);
+                pack::expand(Simd::best(), &packed, &Mask::read(present), base, to);
+            }
         }
-        let Some(present) = self.present else { return self.packed.unpack(base, to) };
-        to.fill(base);
-        let mut i = 0;
-        Mask::read(present).for_each(|row| {
-            to[row] = base.plus(self.packed.get(i));
-            i += 1;
-        });
     }
 
+    #[inline]
     fn gather_onto<T: Lane>(&self, base: T, rows: &[u16], to: &mut [T]) {
         let to = &mut to[..rows.len()];
-        if self.min >= self.max {
-            return to.fill(base);
+        match self.present {
+            _ if self.min >= self.max => to.fill(base),
+            None => self.packed.gather(Simd::best(), base, rows, to),
+            Some(present) => self.gather_sparse(&Mask::read(present), base, rows, to),
         }
-        if self.present.is_none() {
-            return self.packed.gather(base, rows, to);
+    }
+
+    fn gather_sparse<T: Lane>(&self, present: &Mask, base: T, rows: &[u16], to: &mut [T]) {
+        if rows.len() > BLOCK / 8 {
+            let mut all = [base; BLOCK];
+            self.unpack_onto(base, &mut all);
+            return to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row) % BLOCK]);
         }
-        let mut all = [base; BLOCK];
-        self.unpack_onto(base, &mut all);
-        to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row)]);
+        pack::vectorized(
+            #[inline(always)]
+            || {
+                let mut before = [0; BLOCK / 64];
+                for i in 1..BLOCK / 64 {
+                    before[i] = before[i - 1] + present.0[i - 1].count_ones();
+                }
+                for (to, &row) in to.iter_mut().zip(rows) {
+                    let (i, bit) = (usize::from(row) % BLOCK / 64, row % 64);
+                    let rank = before[i] + (present.0[i] & ((1 << bit) - 1)).count_ones();
+                    *to = base.plus(self.packed.get(rank as usize) * (present.0[i] >> bit & 1));
+                }
+            },
+        );
     }
 
     /// The rows whose key is in `keys`. It costs nothing if the bounds decide.
@@ -152,7 +171,7 @@ impl<'a> Block<'a> {
         if (low, high) == (self.min, self.max) {
             return self.keyed();
         }
-        self.spread(self.packed.between(low.abs_diff(self.min), high.abs_diff(self.min)), low == self.min)
+        self.spread(self.packed.between(Simd::best(), low.abs_diff(self.min), high.abs_diff(self.min)), low == self.min)
     }
 
     /// The rows whose key is one of `keys`, which are sorted. Best for a few; it skips those outside the bounds.
@@ -165,11 +184,20 @@ impl<'a> Block<'a> {
 
     /// The exact sum of the keys of the rows in `rows`, nulls aside.
     pub fn sum(&self, rows: &Mask) -> i128 {
-        let (mut rows, mut keys, mut sum) = (*rows, [0; BLOCK], 0);
+        let mut rows = *rows;
         rows &= &self.keyed();
-        self.unpack(&mut keys);
-        rows.for_each(|row| sum += i128::from(keys[row]));
-        sum
+        let (simd, least) = (Simd::best(), i128::from(self.min) * rows.count() as i128);
+        let Some(present) = self.present.map(Mask::read) else { return least + self.packed.sum(simd, &rows) as i128 };
+        let mut ranks = Mask::NONE;
+        if present.without(&rows).is_empty() {
+            ranks = Mask::first(self.packed.len());
+        } else {
+            let listed = &mut [0; BLOCK];
+            for (rank, &row) in present.list(listed).iter().enumerate() {
+                ranks.0[rank / 64] |= u64::from(rows.contains(row.into())) << (rank % 64);
+            }
+        }
+        least + self.packed.sum(simd, &ranks) as i128
     }
 
     /// The rows that have a key.
@@ -181,12 +209,10 @@ impl<'a> Block<'a> {
     /// Turns matches among the packed values into rows.
     fn spread(&self, mut matches: Mask, min_matches: bool) -> Mask {
         if let Some(present) = self.present.map(Mask::read) {
-            let (packed, mut i) = (matches, 0);
-            matches = if min_matches { self.keyed().without(&present) } else { Mask::NONE };
-            present.for_each(|row| {
-                matches.0[row / 64] |= u64::from(packed.contains(i)) << (row % 64);
-                i += 1;
-            });
+            matches = pack::deposit(Simd::best(), &matches, &present);
+            if min_matches {
+                matches |= &self.keyed().without(&present);
+            }
         } else if let Some(valid) = self.valid {
             matches &= &Mask::read(valid);
         }

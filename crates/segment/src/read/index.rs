@@ -1,28 +1,129 @@
 //! For each key of a column, the rows that have it.
 
 use super::Column;
-use crate::{Error, Result};
+use crate::{
+    BLOCK, Error, Result, check,
+    format::{RowList, word},
+    pack::{Packed, SLACK, bytes_for, vectorized},
+    write,
+};
 use bytes::Bytes;
 use std::ops::Range;
 
-pub enum Index {}
+const HEADER_BYTES: usize = 15;
+/// The bits that one unaligned load is sure to give.
+const WINDOW: usize = 56;
+
+/// Invariant: every list lies within the bytes. That the lists match the column is checked by `Segment::verify` alone.
+pub struct Index {
+    bytes: Bytes,
+    section_rows: usize,
+}
+
+struct Tables<'a> {
+    least: i64,
+    /// Ascending, less `least`.
+    keys: Packed<'a>,
+    counts: Packed<'a>,
+    /// The bit of `lists` at which each key's list starts.
+    starts: Packed<'a>,
+    lists: &'a [u8],
+}
 
 impl Index {
-    pub(super) fn open(_: Bytes, _: usize) -> Result<Self> {
-        Err(Error::Corrupt("this build reads no indexes".into()))
+    pub(super) fn open(bytes: Bytes, section_rows: usize) -> Result<Self> {
+        let index = Self { bytes, section_rows };
+        let tables = index.tables().filter(|tables| tables.keys.len() <= section_rows);
+        let Tables { counts, starts, lists, .. } =
+            tables.ok_or_else(|| Error::Corrupt("an index is cut off".into()))?;
+        for i in 0..counts.len() {
+            check!(counts.get(i) > 0, "an index has a key without rows");
+            let bits = RowList::of(counts.get(i) as usize, section_rows).map_or(0, |list| list.bits);
+            let end = starts.get(i).saturating_add(bits as u64);
+            check!(end.div_ceil(8) <= (lists.len() - SLACK) as u64, "an index's list is cut off");
+        }
+        Ok(index)
     }
 
-    pub(super) fn verify(&self, _: &Column) -> Result<()> {
-        match *self {}
+    pub(super) fn verify(&self, column: &Column) -> Result<()> {
+        let (mut keys, mut valid) = (vec![[0; BLOCK]; column.blocks()], Vec::new());
+        let masked = column.has_nulls() && !column.kind().is_coded();
+        for (i, keys) in keys.iter_mut().enumerate() {
+            column.block(i).unpack(keys);
+            if masked {
+                let mask = column.block(i).valid();
+                valid.extend((0..BLOCK).map(|row| mask.contains(row)));
+            }
+        }
+        let mut expected = Vec::new();
+        write::index::write(&keys.as_flattened()[..column.rows()], masked.then_some(&valid), &mut expected);
+        check!(self.bytes[..self.bytes.len() - SLACK] == expected, "an index does not match its column");
+        Ok(())
+    }
+
+    #[inline]
+    fn tables(&self) -> Option<Tables<'_>> {
+        let (len, mut rest) = (word(&self.bytes, 8) as u32 as usize, &self.bytes[HEADER_BYTES..]);
+        let mut table = |width: u8| {
+            let table = Packed::new(rest, len, width)?;
+            rest = &rest[bytes_for(len, width)..];
+            Some(table)
+        };
+        let (keys, counts, starts) = (table(self.bytes[12])?, table(self.bytes[13])?, table(self.bytes[14])?);
+        Some(Tables { least: word(&self.bytes, 0) as i64, keys, counts, starts, lists: rest })
+    }
+
+    /// How many rows have `key`, the bit at which their list starts, and all the lists.
+    fn find(&self, key: i64) -> Option<(usize, usize, &[u8])> {
+        let Tables { least, keys, counts, starts, lists } = self.tables().expect("checked when opened");
+        let wanted = Some(key.abs_diff(least)).filter(|_| key >= least && keys.len() > 0)?;
+        let (mut i, mut span) = (0, keys.len());
+        while span > 1 {
+            i += if keys.get(i + span / 2) <= wanted { span / 2 } else { 0 };
+            span -= span / 2;
+        }
+        (keys.get(i) == wanted).then(|| (counts.get(i) as usize, starts.get(i) as usize, lists))
     }
 
     /// How many rows have `key`. `None` if it is so common that it has no list: comparing blocks is faster then.
-    pub fn count(&self, _key: i64) -> Option<usize> {
-        match *self {}
+    pub fn count(&self, key: i64) -> Option<usize> {
+        self.find(key).map_or(Some(0), |(count, ..)| RowList::of(count, self.section_rows).map(|list| list.count))
     }
 
     /// Appends, in order, the rows among `rows` that have `key`. Returns false, and appends none, if it has no list.
-    pub fn rows(&self, _key: i64, _rows: Range<usize>, _to: &mut Vec<u32>) -> bool {
-        match *self {}
+    pub fn rows(&self, key: i64, rows: Range<usize>, to: &mut Vec<u32>) -> bool {
+        let Some((count, start, lists)) = self.find(key) else { return true };
+        let Some(list) = RowList::of(count, self.section_rows) else { return false };
+        vectorized(
+            #[inline(always)]
+            || decode(lists, start, list, rows.start..rows.end.min(self.section_rows), to),
+        );
+        true
+    }
+}
+
+#[inline(always)]
+fn decode(lists: &[u8], start: usize, list: RowList, mut wanted: Range<usize>, to: &mut Vec<u32>) {
+    let bits = |at: usize, count: usize| word(lists, (start + at) / 8) >> ((start + at) % 8) & ((1 << count) - 1);
+    let mut i = 0;
+    for at in (0..list.bits - list.highs()).step_by(WINDOW) {
+        let mut ones = bits(list.highs() + at, WINDOW);
+        // A row's high bits are the number of zeros before its one.
+        if at + WINDOW - (i + ones.count_ones() as usize) < wanted.start >> list.low_bits {
+            i += ones.count_ones() as usize;
+            continue;
+        }
+        while ones != 0 && i < list.count {
+            let high = at + ones.trailing_zeros() as usize - i;
+            let row = high << list.low_bits | bits(i * list.low_bits, list.low_bits) as usize;
+            if row >= wanted.end {
+                return;
+            }
+            if row >= wanted.start {
+                to.push(row as u32);
+                wanted.start = row + 1;
+            }
+            (ones, i) = (ones & (ones - 1), i + 1);
+        }
     }
 }

@@ -2,6 +2,8 @@
 
 mod block;
 mod column;
+#[cfg(test)]
+mod damage_tests;
 mod describe;
 mod dictionary;
 mod index;

@@ -125,7 +125,7 @@ impl Parser {
                     };
                     self.values.push((field, value));
                 }
-                None => cursor.skip(MAX_DEPTH, &mut self.unescaped)?,
+                None => cursor.skip(MAX_DEPTH)?,
             }
             more = cursor.more(b'}')?;
             *name = None;
@@ -338,10 +338,25 @@ impl Cursor<'_> {
         })
     }
 
+    /// Half a surrogate pair is let through: a text that is not kept must not cost its event.
+    fn skip_string(&mut self) -> Step<()> {
+        self.expect(b'"')?;
+        self.skip_plain();
+        while self.literal(b"\"").is_err() {
+            if self.record[self.at..].starts_with(b"\\u") {
+                _ = self.code_unit(b"\\u")?
+            } else {
+                _ = self.escape()?
+            }
+            self.skip_plain();
+        }
+        Ok(())
+    }
+
     /// Checks a value of any type, and drops it.
-    fn skip(&mut self, depth: usize, unescaped: &mut Vec<u8>) -> Step<()> {
+    fn skip(&mut self, depth: usize) -> Step<()> {
         let end = match self.peek() {
-            b'"' => return self.string(unescaped).map(drop),
+            b'"' => return self.skip_string(),
             b't' => return self.literal(b"true"),
             b'f' => return self.literal(b"false"),
             b'n' => return self.literal(b"null"),
@@ -354,9 +369,10 @@ impl Cursor<'_> {
         let mut more = !self.take(end);
         while more {
             if end == b'}' {
-                self.key(unescaped)?;
+                self.skip_string()?;
+                self.expect(b':')?;
             }
-            self.skip(depth, unescaped)?;
+            self.skip(depth)?;
             more = self.more(end)?;
         }
         Ok(())

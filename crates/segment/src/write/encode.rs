@@ -1,6 +1,6 @@
 //! Encodes one column of one section.
 
-use super::File;
+use super::{File, index};
 use crate::{
     Field, Kind, Mask, double,
     format::{BLOCK, BlockEntry, ColumnEntry, MASK_BYTES},
@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// Appends the values of `rows` to the file, unless all are null.
-pub fn column(field: &Field, loaded: &Loaded, rows: &[u32], _indexed: bool, file: &mut File) -> Option<ColumnEntry> {
+pub fn column(field: &Field, loaded: &Loaded, rows: &[u32], indexed: bool, file: &mut File) -> Option<ColumnEntry> {
     let (mut decimals, mut dictionary) = (None, None);
     let (keys, valid) = match &loaded.keys {
         Keys::Numbers { keys, valid } => {
@@ -40,15 +40,9 @@ pub fn column(field: &Field, loaded: &Loaded, rows: &[u32], _indexed: bool, file
             write_blocks(&keys, valid.as_deref(), to);
         }
     });
-    Some(ColumnEntry {
-        name: field.name.clone(),
-        kind: field.kind,
-        decimals,
-        constant,
-        blocks,
-        dictionary,
-        index: None,
-    })
+    let indexed = indexed && constant.is_none() && keys.len() >= index::LEAST_ROWS;
+    let index = indexed.then(|| file.extent(|to| index::write(&keys, valid.as_deref(), to)));
+    Some(ColumnEntry { name: field.name.clone(), kind: field.kind, decimals, constant, blocks, dictionary, index })
 }
 
 fn pick<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {

@@ -1,6 +1,7 @@
 //! Sorts rows, cuts them into files, and encodes those a column at a time. The same rows give the same bytes.
 
 mod encode;
+pub(crate) mod index;
 mod sort;
 mod split;
 
@@ -12,6 +13,7 @@ use crate::{
     pack::SLACK,
 };
 use baton_types::{Intervals, Level, SummaryId};
+use bytes::Bytes;
 use sort::Sorter;
 use std::ops::Range;
 
@@ -104,15 +106,19 @@ impl File {
     }
 
     fn finish(self, holds: Holds) -> Result<Segment> {
-        let Self { mut bytes, sections } = self;
-        let footer = postcard::to_stdvec(&Footer { holds, sections }).expect("plain data");
-        bytes.reserve_exact(SLACK + footer.len() + format::TRAILER_BYTES);
-        bytes.extend_from_slice(&[0; SLACK]);
-        bytes.extend_from_slice(&footer);
-        bytes.extend_from_slice(&(footer.len() as u32).to_le_bytes());
-        bytes.extend_from_slice(&format::checksum(&footer).to_le_bytes());
-        bytes.extend_from_slice(&format::VERSION.to_le_bytes());
-        bytes.extend_from_slice(&format::MAGIC);
-        Segment::from_bytes(bytes.into_boxed_slice().into())
+        Segment::from_bytes(seal(self.bytes, &Footer { holds, sections: self.sections }))
     }
+}
+
+/// Appends the padding, the footer and the trailer.
+pub(crate) fn seal(mut bytes: Vec<u8>, footer: &Footer) -> Bytes {
+    let footer = postcard::to_stdvec(footer).expect("plain data");
+    bytes.reserve_exact(SLACK + footer.len() + format::TRAILER_BYTES);
+    bytes.extend_from_slice(&[0; SLACK]);
+    bytes.extend_from_slice(&footer);
+    bytes.extend_from_slice(&(footer.len() as u32).to_le_bytes());
+    bytes.extend_from_slice(&format::checksum(&footer).to_le_bytes());
+    bytes.extend_from_slice(&format::VERSION.to_le_bytes());
+    bytes.extend_from_slice(&format::MAGIC);
+    bytes.into_boxed_slice().into()
 }

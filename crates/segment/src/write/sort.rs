@@ -36,11 +36,14 @@ impl Sorter {
 
     /// Nulls come first.
     pub fn by(&mut self, keys: &Keys) {
-        let (keys, valid) = match keys {
-            Keys::Codes(codes) => return self.by_codes(codes),
-            Keys::Numbers { keys, valid } => (keys, valid),
-        };
-        let key = |row: usize| valid.as_ref().is_none_or(|valid| valid[row]).then(|| keys[row]);
+        match keys {
+            Keys::Codes(codes) => self.by_codes(codes),
+            Keys::Numbers { keys, valid } => self.by_numbers(keys, valid.as_deref()),
+        }
+    }
+
+    pub fn by_numbers(&mut self, keys: &[i64], valid: Option<&[bool]>) {
+        let key = |row: usize| valid.is_none_or(|valid| valid[row]).then(|| keys[row]);
         let bounds = |(min, max): (i64, i64), key| (min.min(key), max.max(key));
         let (min, max) = (0..self.rows).filter_map(key).fold((i64::MAX, i64::MIN), bounds);
         let rank = |row| key(row).map_or(0, |key| key.abs_diff(min) + 1);
@@ -88,7 +91,7 @@ impl Sorter {
     }
 
     /// The order so far, and its runs of ties.
-    fn take(&mut self) -> (Vec<u32>, Vec<Range<u32>>) {
+    pub fn take(&mut self) -> (Vec<u32>, Vec<Range<u32>>) {
         match std::mem::replace(&mut self.state, State::Packing { words: Vec::new(), bits: 0 }) {
             State::Refining { order, ties } => (order, ties),
             State::Packing { mut words, bits } => {
@@ -111,7 +114,7 @@ fn find_ties<T>(sorted: &[T], mut at: u32, tie: impl Fn(&T, &T) -> bool, ties: &
 }
 
 /// A stable sort by some bits of the words.
-pub fn radix_sort(words: &mut Vec<u64>, bits: Range<u32>) {
+fn radix_sort(words: &mut Vec<u64>, bits: Range<u32>) {
     if words.len() < 256 {
         return words.sort_by_key(|word| word.unbounded_shl(64 - bits.end).unbounded_shr(64 - bits.len() as u32));
     }

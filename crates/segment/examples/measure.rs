@@ -1,0 +1,137 @@
+//! Times the writer and the reader on one thread, and prints what each column costs.
+//!
+//! `cargo run --release -p baton-segment --example measure -- TABLE.json FILE.parquet...`
+
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::Int64Type};
+use baton_segment::{BLOCK, Column, Mask, Rows, Segment, Split};
+use baton_types::{FileId, Offset, TableSpec};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use std::{error::Error, fs, hint::black_box, time::Instant};
+
+const CHECKPOINT_ROWS: usize = 12_000;
+const CHECKPOINTS_A_SEAL: usize = 64;
+
+/// The result, and the least nanoseconds that it took for each of `items`.
+fn time<R>(items: usize, mut work: impl FnMut() -> R) -> (R, f64) {
+    let run = |_| {
+        let start = Instant::now();
+        (black_box(work()), start.elapsed().as_nanos() as f64 / items as f64)
+    };
+    (0..5).map(run).min_by(|a, b| a.1.total_cmp(&b.1)).expect("five runs")
+}
+
+fn report<R>(what: &str, rows: usize, work: impl FnMut() -> R) -> R {
+    let (result, nanos) = time(rows, work);
+    println!("{what:<44}{nanos:>9.1} ns");
+    result
+}
+
+fn write(rows: &Rows) -> Segment {
+    rows.write(&Split::default()).unwrap().remove(0)
+}
+
+fn merge(spec: &TableSpec, files: &[Segment]) -> Segment {
+    let mut rows = Rows::with_offsets(spec);
+    files.iter().for_each(|file| rows.push_section(file, 0, None).unwrap());
+    write(&rows)
+}
+
+/// Events with the batch's strings and longs, as if 12,000 came in a second.
+fn events(batch: &RecordBatch, second: usize) -> Vec<String> {
+    let event = |row| {
+        let mut event = serde_json::json!({"__time": 1_799_064_000_000 + second * 1_000 + row / 12});
+        for (field, array) in batch.schema().fields().iter().zip(batch.columns()).filter(|it| it.1.is_valid(row)) {
+            let text = array.as_string_opt::<i32>().map(|it| it.value(row).into());
+            let value = text.or(array.as_primitive_opt::<Int64Type>().map(|it| it.value(row).into()));
+            value.map(|value| event.as_object_mut().unwrap().entry(field.name()).or_insert(value));
+        }
+        event.to_string()
+    };
+    (0..batch.num_rows()).map(event).collect()
+}
+
+fn ingest(spec: &TableSpec, batches: &[RecordBatch]) {
+    let events: Vec<_> = batches.iter().take(CHECKPOINTS_A_SEAL).zip(0..).map(|(it, i)| events(it, i)).collect();
+    let (count, mut rows) = (events.iter().map(Vec::len).sum(), Rows::with_offsets(spec));
+    let parse = |rows: &mut Rows, i: usize| {
+        rows.clear();
+        let offsets = ((i * CHECKPOINT_ROWS) as u64..).map(Offset);
+        events[i].iter().zip(offsets).for_each(|(event, at)| rows.push_json(event.as_bytes(), at).unwrap());
+    };
+    report("parse JSON, an event", count, || (0..events.len()).for_each(|i| parse(&mut rows, i)));
+    let checkpoints: Vec<_> = report("parse and write checkpoints, an event", count, || {
+        let checkpoint = |i| {
+            parse(&mut rows, i);
+            write(&rows)
+        };
+        (0..events.len()).map(checkpoint).collect()
+    });
+    let merged: Vec<_> = report("merge eight checkpoints, a row", count, || {
+        checkpoints.chunks(8).map(|files| merge(spec, files)).collect()
+    });
+    let seal = report("merge eight of those, a row", count, || merge(spec, &merged));
+    let bytes = |files: &[Segment]| files.iter().map(|it| it.bytes().len()).sum::<usize>() as f64 / count as f64;
+    println!(
+        "bytes a row: checkpoints {:.1}, merged {:.1}, seal {:.1}",
+        bytes(&checkpoints),
+        bytes(&merged),
+        bytes(&[seal])
+    );
+}
+
+fn read(name: &str, column: &Column) {
+    let blocks = || (0..column.blocks()).map(|i| column.block(i));
+    let (mut keys, mut codes, key) = ([0; BLOCK], [0; BLOCK], column.block(column.blocks() / 2).max());
+    let some: Vec<_> = (0..BLOCK as u16).step_by(20).collect();
+    let wide = !column.kind().is_coded();
+    let kernels: [&mut dyn FnMut(_); 4] = [
+        &mut |block: baton_segment::Block<'_>| {
+            if wide { block.unpack(&mut keys) } else { block.unpack_u32(0, &mut codes) }
+        },
+        &mut |block| _ = black_box(block.between(&(block.max()..=block.max()))),
+        &mut |block| block.gather(&some[..block.rows() / 20], black_box(&mut [0; BLOCK / 20])),
+        &mut |block| _ = black_box(block.sum(&Mask::first(BLOCK))),
+    ];
+    print!("{name:<16}");
+    kernels
+        .into_iter()
+        .for_each(|kernel| print!("{:>9.0}", time(column.blocks(), || blocks().for_each(&mut *kernel)).1));
+    print!("{:>9.0}", time(1, || column.prune(&(key..=key), 0..usize::MAX, |i| _ = black_box(i))).1);
+    if let Some(index) = column.index().unwrap() {
+        print!(
+            "{:>9.0} for {:?} rows",
+            time(1, || index.rows(key, 0..usize::MAX, &mut Vec::new())).1,
+            index.count(key)
+        );
+    }
+    println!();
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let mut paths = std::env::args().skip(1);
+    let spec = TableSpec::from_json(&fs::read_to_string(paths.next().ok_or("give TABLE.json FILE.parquet...")?)?)?;
+    let mut batches = Vec::new();
+    for path in paths {
+        let reader = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(path)?)?;
+        batches.extend(reader.with_batch_size(CHECKPOINT_ROWS).build()?.collect::<Result<Vec<_>, _>>()?);
+    }
+    ingest(&spec, &batches);
+
+    let count = batches.iter().map(RecordBatch::num_rows).sum();
+    let rows = report("gather Arrow batches, a row", count, || {
+        let mut rows = Rows::new(&spec);
+        batches.iter().for_each(|batch| rows.push_batch(batch).unwrap());
+        rows
+    });
+    let file = report("write them, a row", count, || write(&rows));
+    let open = || Segment::from_bytes(file.bytes().clone()).unwrap();
+    report("open", 1, open);
+    report("describe, a row", count, || open().describe(FileId::default()).unwrap());
+    report("verify, a row", count, || open().verify().unwrap());
+    println!("{count} rows, {:.2} bytes a row", file.bytes().len() as f64 / count as f64);
+
+    println!("ns a block:        unpack  compare gather 5%     sum | prune (ns), index (ns)");
+    let section = &file.sections()[0];
+    section.columns().for_each(|(name, _)| read(name, section.column(name).unwrap().unwrap()));
+    Ok(())
+}

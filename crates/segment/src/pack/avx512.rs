@@ -1,0 +1,201 @@
+//! Kernels for AVX-512 with VBMI and VBMI2. One permute and one shift spread 64 packed bytes over lanes of any size.
+
+use super::{Lane, Packed};
+use crate::{BLOCK, Mask};
+use std::arch::x86_64::*;
+
+/// For one width and size of lane: which bytes each quadword takes, and from which of its bits each byte then starts.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Plan([u8; 64], [u8; 64]);
+
+/// By the logarithm of the lane's bytes, then by width.
+static PLANS: [[Plan; 65]; 4] = {
+    let mut plans = [[Plan([0; 64], [0; 64]); 65]; 4];
+    let mut n = 0;
+    while n < 4 * 65 * 64 {
+        let (size, width, byte) = (n / 64 / 65, n / 64 % 65, n % 64);
+        let start = byte / 8 * (8 >> size) * width;
+        plans[size][width].0[byte] = (start / 8 + byte % 8) as u8;
+        plans[size][width].1[byte] = (start % 8 + ((byte % 8) >> size) * width + 8 * (byte % (1 << size))) as u8;
+        n += 1;
+    }
+    plans
+};
+
+/// Compiles functions for this level.
+macro_rules! kernels {
+    ($($function:item)*) => { $(#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,popcnt")] $function)* };
+}
+
+kernels! {
+
+pub fn run<R>(work: impl FnOnce() -> R) -> R {
+    work()
+}
+
+/// `value` in each lane of `SIZE` bytes.
+#[inline]
+fn splat<const SIZE: usize>(value: u64) -> __m512i {
+    match SIZE {
+        1 => _mm512_set1_epi8(value as i8),
+        2 => _mm512_set1_epi16(value as i16),
+        4 => _mm512_set1_epi32(value as i32),
+        _ => _mm512_set1_epi64(value as i64),
+    }
+}
+
+/// Visits the values in numbered vectors with lanes of `SIZE` bytes. Lanes past the last value hold anything.
+#[inline]
+fn vectors<const SIZE: usize>(packed: Packed<'_>, mut visit: impl FnMut(usize, __m512i)) {
+    let Plan(bytes, bits) = &PLANS[SIZE.ilog2() as usize][usize::from(packed.width)];
+    // SAFETY: both arrays have 64 bytes.
+    let [bytes, bits] = [bytes, bits].map(|plan| unsafe { _mm512_loadu_si512(plan.as_ptr().cast()) });
+    let (ones, step) = (splat::<SIZE>(packed.ones()), 8 * usize::from(packed.width) / SIZE);
+    for i in 0..packed.count.min(BLOCK).div_ceil(64 / SIZE) {
+        // SAFETY: the load starts among the values, and `SLACK` bytes follow them.
+        let raw = unsafe { _mm512_loadu_si512(packed.bytes.as_ptr().add(i * step).cast()) };
+        visit(i, _mm512_and_si512(_mm512_multishift_epi64_epi8(bits, _mm512_permutexvar_epi8(bytes, raw)), ones));
+    }
+}
+
+#[inline]
+fn store<T: Lane>(vector: __m512i, i: usize, to: &mut [T; BLOCK]) {
+    let lanes = 64 / size_of::<T>();
+    // SAFETY: the slice has 64 bytes, and any bytes make a `T`.
+    unsafe { _mm512_storeu_si512(to[i * lanes..][..lanes].as_mut_ptr().cast(), vector) }
+}
+
+pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut [T; BLOCK]) {
+    let base = base.into() as u64;
+    match size_of::<T>() {
+        4 => vectors::<4>(packed, |i, values| store(_mm512_add_epi32(values, splat::<4>(base)), i, to)),
+        _ => vectors::<8>(packed, |i, values| store(_mm512_add_epi64(values, splat::<8>(base)), i, to)),
+    }
+}
+
+/// The positions whose value is from `low` to `low + range`.
+pub fn between(packed: Packed<'_>, low: u64, range: u64) -> Mask {
+    let mut mask = match packed.width {
+        ..=8 => between_in::<1>(packed, low, range),
+        9..=16 => between_in::<2>(packed, low, range),
+        17..=32 => between_in::<4>(packed, low, range),
+        _ => between_in::<8>(packed, low, range),
+    };
+    if packed.count < BLOCK {
+        mask &= &Mask::first(packed.count);
+    }
+    mask
+}
+
+#[inline]
+fn between_in<const SIZE: usize>(packed: Packed<'_>, low: u64, range: u64) -> Mask {
+    let (low, range, mut bytes) = (splat::<SIZE>(low), splat::<SIZE>(range), [0; BLOCK / 8]);
+    vectors::<SIZE>(packed, |i, values| {
+        let bits: u64 = match SIZE {
+            1 => _mm512_cmple_epu8_mask(_mm512_sub_epi8(values, low), range),
+            2 => _mm512_cmple_epu16_mask(_mm512_sub_epi16(values, low), range).into(),
+            4 => _mm512_cmple_epu32_mask(_mm512_sub_epi32(values, low), range).into(),
+            _ => _mm512_cmple_epu64_mask(_mm512_sub_epi64(values, low), range).into(),
+        };
+        bytes[i * (8 / SIZE)..][..8 / SIZE].copy_from_slice(&bits.to_le_bytes()[..8 / SIZE]);
+    });
+    Mask::read(&bytes)
+}
+
+/// Needs a width of at most 57, so that no lane overflows.
+pub fn sum(packed: Packed<'_>, positions: &Mask) -> u128 {
+    let (bits, mut sums) = (positions.0.map(u64::to_le_bytes), _mm512_setzero_si512());
+    let bits = bits.as_flattened();
+    if packed.width <= 26 {
+        let bits = |i: usize| u16::from_le_bytes(bits.as_chunks().0[i]);
+        vectors::<4>(packed, |i, values| sums = _mm512_mask_add_epi32(sums, bits(i), sums, values));
+        let sums = _mm512_add_epi64(_mm512_srli_epi64::<32>(sums), _mm512_maskz_mov_epi32(0x5555, sums));
+        return _mm512_reduce_add_epi64(sums) as u128;
+    }
+    vectors::<8>(packed, |i, values| sums = _mm512_mask_add_epi64(sums, bits[i], sums, values));
+    let halves = [_mm512_srli_epi64::<32>(sums), _mm512_maskz_mov_epi32(0x5555, sums)];
+    let [high, low] = halves.map(|half| _mm512_reduce_add_epi64(half) as u128);
+    (high << 32) + low
+}
+
+/// Needs as many positions as `to` is long.
+pub fn gather<T: Lane>(packed: Packed<'_>, base: T, positions: &[u16], to: &mut [T]) {
+    let (base, bytes, width) = (base.into() as u64, packed.bytes.as_ptr(), splat::<4>(packed.width.into()));
+    for (positions, to) in positions.chunks(16).zip(to.chunks_mut(16)) {
+        let live = ((1u32 << positions.len().min(to.len())) - 1) as u16;
+        // SAFETY: the load and the stores touch only the live lanes. No position exceeds the count, so every gather
+        // starts among the values or at their end, and `SLACK` bytes follow them.
+        unsafe {
+            let positions = _mm512_cvtepu16_epi32(_mm256_maskz_loadu_epi16(live, positions.as_ptr().cast()));
+            let bit = _mm512_madd_epi16(_mm512_min_epu32(positions, splat::<4>(packed.count as u64)), width);
+            let (byte, shift) = (_mm512_srli_epi32::<3>(bit), _mm512_and_si512(bit, splat::<4>(7)));
+            let narrow = (packed.width <= 25).then(|| {
+                let values = _mm512_srlv_epi32(_mm512_i32gather_epi32::<1>(byte, bytes.cast()), shift);
+                _mm512_and_si512(values, splat::<4>(packed.ones()))
+            });
+            if let (Some(values), 4) = (narrow, size_of::<T>()) {
+                _mm512_mask_storeu_epi32(to.as_mut_ptr().cast(), live, _mm512_add_epi32(values, splat::<4>(base)));
+                continue;
+            }
+            for half in [0, 8] {
+                let part = |it| if half == 0 { _mm512_castsi512_si256(it) } else { _mm512_extracti64x4_epi64::<1>(it) };
+                let values = match narrow {
+                    Some(values) => _mm512_cvtepu32_epi64(part(values)),
+                    None => {
+                        let words = _mm512_i32gather_epi64::<1>(part(byte), bytes.cast());
+                        let values = _mm512_srlv_epi64(words, _mm512_cvtepu32_epi64(part(shift)));
+                        _mm512_and_si512(values, splat::<8>(packed.ones()))
+                    }
+                };
+                let (to, values) = (to.as_mut_ptr().wrapping_add(half), _mm512_add_epi64(values, splat::<8>(base)));
+                match size_of::<T>() {
+                    4 => _mm256_mask_storeu_epi32(to.cast(), (live >> half) as u8, _mm512_cvtepi64_epi32(values)),
+                    _ => _mm512_mask_storeu_epi64(to.cast(), (live >> half) as u8, values),
+                }
+            }
+        }
+    }
+}
+
+pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
+    let first: [u16; 32] = std::array::from_fn(|i| i as u16);
+    // SAFETY: the array has 64 bytes.
+    let (mut rows, mut count) = (unsafe { _mm512_loadu_si512(first.as_ptr().cast()) }, 0);
+    for word in mask.0 {
+        for bits in [word as u32, (word >> 32) as u32] {
+            // SAFETY: each earlier step has added at most 32 to `count`, and this one stores 32 rows.
+            unsafe { _mm512_storeu_si512(to.as_mut_ptr().add(count).cast(), _mm512_maskz_compress_epi16(bits, rows)) };
+            count += bits.count_ones() as usize;
+            rows = _mm512_add_epi16(rows, splat::<2>(32));
+        }
+    }
+    count
+}
+
+pub fn expand<T: Lane>(values: &[T; BLOCK], mask: &Mask, other: T, to: &mut [T; BLOCK]) {
+    let (lanes, other, mut taken) = (64 / size_of::<T>(), other.into() as u64, 0);
+    for i in 0..BLOCK / lanes {
+        let bits = mask.0[i * lanes / 64] >> (i * lanes % 64) & ((1 << lanes) - 1);
+        // SAFETY: each earlier step has added at most `lanes` to `taken`, and this one loads `lanes` values.
+        let next = unsafe { _mm512_loadu_si512(values.as_ptr().add(taken).cast()) };
+        match size_of::<T>() {
+            4 => store(_mm512_mask_expand_epi32(splat::<4>(other), bits as u16, next), i, to),
+            _ => store(_mm512_mask_expand_epi64(splat::<8>(other), bits as u8, next), i, to),
+        }
+        taken += bits.count_ones() as usize;
+    }
+}
+
+pub fn deposit(ranks: &Mask, mask: &Mask) -> Mask {
+    let (mut rows, mut rank) = (*mask, 0);
+    for word in &mut rows.0 {
+        let pair = u128::from(ranks.0[rank / 64]) | u128::from(*ranks.0.get(rank / 64 + 1).unwrap_or(&0)) << 64;
+        let next = (pair >> (rank % 64)) as u64;
+        rank += word.count_ones() as usize;
+        *word = _pdep_u64(next, *word);
+    }
+    rows
+}
+
+}

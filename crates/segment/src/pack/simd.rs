@@ -1,0 +1,72 @@
+//! Which vector instructions this processor has.
+
+use std::sync::LazyLock;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Level {
+    Portable,
+    Avx2,
+    Avx512,
+}
+
+/// Invariant: the processor has all the instructions of this level.
+#[derive(Clone, Copy, Debug)]
+pub struct Simd(Level);
+
+impl Simd {
+    /// The best there is, unless `BATON_SIMD` is `portable` or `avx2`.
+    #[inline]
+    pub fn best() -> Self {
+        static BEST: LazyLock<Simd> = LazyLock::new(|| {
+            Simd::up_to(match std::env::var("BATON_SIMD").as_deref() {
+                Ok("portable") => Level::Portable,
+                Ok("avx2") => Level::Avx2,
+                _ => Level::Avx512,
+            })
+        });
+        *BEST
+    }
+
+    pub fn up_to(most: Level) -> Self {
+        Self(most.min(detect()))
+    }
+
+    #[inline]
+    pub fn level(self) -> Level {
+        self.0
+    }
+}
+
+fn detect() -> Level {
+    #[cfg(target_arch = "x86_64")]
+    {
+        macro_rules! has {
+            ($($feature:tt)*) => { $(is_x86_feature_detected!($feature))&&* };
+        }
+        if has!("avx2" "bmi1" "bmi2" "popcnt") {
+            return if has!("avx512vl" "avx512vbmi" "avx512vbmi2") { Level::Avx512 } else { Level::Avx2 };
+        }
+    }
+    Level::Portable
+}
+
+/// Returns what a kernel does, if `simd` is at exactly its level.
+macro_rules! on {
+    ($simd:expr, $level:ident => $kernel:expr) => {
+        if $simd.level() == $crate::pack::simd::Level::$level {
+            #[cfg(target_arch = "x86_64")]
+            // SAFETY: a `Simd` proves that the processor has the kernel's instructions.
+            return unsafe { $kernel };
+        }
+    };
+}
+pub(super) use on;
+
+/// Runs plain code compiled for the best instructions there are, as far as it is inlined here.
+#[inline]
+pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
+    let simd = Simd::best();
+    on!(simd, Avx512 => super::avx512::run(work));
+    on!(simd, Avx2 => super::avx2::run(work));
+    work()
+}

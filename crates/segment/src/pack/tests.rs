@@ -1,0 +1,75 @@
+//! Every kernel, at every width and at every level that this processor has, against plain arrays.
+
+use super::{simd::Level, *};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+fn levels() -> [Simd; 3] {
+    [Level::Portable, Level::Avx2, Level::Avx512].map(Simd::up_to)
+}
+
+fn random_mask(random: &mut StdRng, rows: usize) -> Mask {
+    let share = [0.0, 0.01, 0.5, 1.0][random.random_range(0..4)];
+    Mask::of(&(0..rows).map(|_| random.random_bool(share)).collect::<Vec<_>>(), |it| it)
+}
+
+fn check_reads<T: Lane + PartialEq + std::fmt::Debug>(
+    simd: Simd,
+    packed: Packed<'_>,
+    base: T,
+    values: &[u64],
+    rows: &[u16],
+) {
+    let mut to = [base; BLOCK];
+    packed.unpack(simd, base, &mut to);
+    assert_eq!(to[..values.len()], values.iter().map(|&value| base.plus(value)).collect::<Vec<_>>());
+    to.fill(base);
+    packed.gather(simd, base, rows, &mut to[..rows.len()]);
+    assert_eq!(to[..rows.len()], rows.iter().map(|&row| base.plus(values[usize::from(row)])).collect::<Vec<_>>());
+    assert!(to[rows.len()..].iter().all(|&it| it == base));
+}
+
+#[test]
+fn kernels_agree_with_arrays() {
+    let random = &mut StdRng::seed_from_u64(1);
+    for (bits, count) in (0..=64).flat_map(|bits| [1, 7, 65, 500, 1_023, BLOCK, BLOCK, BLOCK].map(|it| (bits, it))) {
+        let most = u64::MAX.unbounded_shr(64 - bits);
+        let least = if random.random_bool(0.3) { most } else { 0 };
+        let values: Vec<u64> = (0..count).map(|_| random.random_range(least..=most)).collect();
+        let mut bytes = Vec::new();
+        pack(values.iter().copied(), width_for(most), &mut bytes);
+        bytes.extend([0xff; SLACK]);
+        let packed = Packed::new(&bytes, count, width_for(most)).unwrap();
+        for simd in levels() {
+            let (mask, listed) = (random_mask(random, count), &mut [0; BLOCK]);
+            let length = list(simd, &mask, listed);
+            let rows = &listed[..length];
+            assert!(rows.iter().map(|&row| usize::from(row)).eq((0..count).filter(|&row| mask.contains(row))));
+            check_reads(simd, packed, random.random::<i64>(), &values, rows);
+            if bits <= 32 {
+                check_reads(simd, packed, random.random::<u32>(), &values, rows);
+            }
+            assert_eq!(packed.sum(simd, &mask), rows.iter().map(|&row| u128::from(values[usize::from(row)])).sum());
+            let [a, b] = [(); 2].map(|()| values[random.random_range(0..count)]);
+            for (low, high) in [(a.min(b), a.max(b)), (a, a), (0, a), (a, most)] {
+                let expected = Mask::of(&values, |value| (low..=high).contains(&value));
+                assert_eq!(packed.between(simd, low, high), expected, "{simd:?}, {bits} bits");
+            }
+        }
+    }
+}
+
+#[test]
+fn sparse_kernels_agree_at_all_levels() {
+    let random = &mut StdRng::seed_from_u64(2);
+    for _ in 0..100 {
+        let (mask, ranks) = (random_mask(random, BLOCK), random_mask(random, BLOCK));
+        let longs: [i64; BLOCK] = std::array::from_fn(|_| random.random());
+        let [portable, avx2, avx512] = levels().map(|simd| {
+            let (mut wide, mut narrow) = ([0; BLOCK], [0; BLOCK]);
+            expand(simd, &longs, &mask, -7, &mut wide);
+            expand(simd, &longs.map(|long| long as u32), &mask, 7, &mut narrow);
+            (wide, narrow, deposit(simd, &ranks, &mask))
+        });
+        assert!(portable == avx2 && portable == avx512);
+    }
+}

@@ -1,0 +1,90 @@
+//! Damage is noticed, and a hostile file whose checksums hold does no harm. Here, because forging needs the footer.
+
+use super::*;
+use crate::{Mask, Rows, Split};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const SAMPLE: &[u8] = include_bytes!("../../tests/samples/v1.seg");
+
+fn footer_start() -> usize {
+    let end = SAMPLE.len() - format::TRAILER_BYTES;
+    end - format::word(SAMPLE, end) as u32 as usize
+}
+
+#[test]
+fn flipped_bits_and_cuts_are_noticed() {
+    let expected = Segment::from_bytes(SAMPLE.into()).unwrap().file_ref(FileId::default());
+    let padding = footer_start() - SLACK..footer_start();
+    for at in (0..padding.start).step_by(7).chain(padding.end..SAMPLE.len()) {
+        let mut bytes = SAMPLE.to_vec();
+        bytes[at] ^= 1 << (at % 8);
+        assert!(Segment::open(bytes.into(), &expected).and_then(|file| file.verify()).is_err(), "byte {at}");
+        assert!(Segment::from_bytes(SAMPLE[..at].into()).is_err());
+    }
+    assert!(Segment::open(SAMPLE.into(), &FileRef { checksum: 1, ..expected }).is_err());
+}
+
+fn extents(footer: &mut Footer) -> impl Iterator<Item = &mut Extent> {
+    let columns = footer.sections.iter_mut().flat_map(|section| &mut section.columns);
+    columns.flat_map(|it| [Some(&mut it.blocks), it.dictionary.as_mut(), it.index.as_mut()]).flatten()
+}
+
+/// The sample with a few bytes changed, mostly where an extent starts, and all checksums made to fit.
+fn forge(random: &mut StdRng) -> Option<Segment> {
+    let (mut body, mut raw) = (SAMPLE[..footer_start() - SLACK].to_vec(), SAMPLE[footer_start()..].to_vec());
+    let targets: Vec<_> = extents(&mut postcard::from_bytes(&raw).unwrap()).map(|it| *it).collect();
+    for _ in 0..random.random_range(1..4) {
+        let Extent { at, bytes, .. } = targets[random.random_range(0..targets.len())];
+        let byte = match random.random_range(0..4) {
+            0 => &mut raw[random.random_range(0..SAMPLE.len() - footer_start())],
+            1 => body.get_mut((at + random.random_range(0..=bytes)) as usize)?,
+            _ => body.get_mut((at + random.random_range(0..72)) as usize)?,
+        };
+        *byte = [0, 0xff, random.random(), *byte ^ 1 << random.random_range(0..8)][random.random_range(0..4)];
+    }
+    let mut footer: Footer = postcard::from_bytes(&raw).ok()?;
+    for extent in extents(&mut footer) {
+        let bytes = body.get(extent.at as usize..extent.at.saturating_add(extent.bytes) as usize);
+        extent.checksum = bytes.map_or(0, format::checksum);
+    }
+    Segment::from_bytes(crate::write::seal(body, &footer)).ok()
+}
+
+/// Does all that a query can, and checks what a query relies on.
+fn exercise(column: &Column) {
+    let (mut keys, mut some) = ([0; BLOCK], [0; BLOCK]);
+    for block in (0..column.blocks()).take(4).map(|i| column.block(i)) {
+        let valid = block.valid();
+        block.unpack(&mut keys);
+        block.gather(valid.list(&mut [0; BLOCK]), &mut some);
+        valid.for_each(|row| assert!((block.min()..=block.max()).contains(&keys[row])));
+        some[..valid.count()].iter().step_by(50).for_each(|&key| _ = column.key_of(&column.value(key)));
+        assert!(block.any_of(&[keys[0]]).without(&Mask::first(block.rows())).is_empty());
+        block.sum(&valid);
+        if let Ok(Some(index)) = column.index() {
+            let mut rows = Vec::new();
+            index.rows(some[0], 0..usize::MAX, &mut rows);
+            assert!(rows.is_sorted_by(|a, b| a < b) && rows.iter().all(|&row| (row as usize) < column.rows()));
+        }
+    }
+}
+
+#[test]
+fn forged_files_are_refused_or_harmless() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let (mut accepted, mut refused) = (0, 0);
+    for file in (0..4_000).filter_map(|_| forge(random)) {
+        let section = &file.sections()[0];
+        section.columns().filter_map(|(name, _)| section.column(name).ok()?).for_each(exercise);
+        if file.describe(FileId::default()).and_then(|_| file.verify()).is_err() {
+            refused += 1;
+            continue;
+        }
+        accepted += 1;
+        let fields = section.columns().map(|(name, kind)| crate::Field { name: name.into(), kind });
+        let mut rows = Rows::with_fields(fields.collect());
+        rows.push_section(&file, 0, None).unwrap();
+        rows.write(&Split::default()).unwrap()[0].verify().unwrap();
+    }
+    assert!(accepted > 100 && refused > 1_000, "{accepted} accepted, {refused} refused");
+}

@@ -1,0 +1,7 @@
+//! The crate against a table kept as plain rows of values.
+
+mod json;
+mod model;
+mod reading;
+mod sample;
+mod writing;
