@@ -1,1 +1,21 @@
-//! Filters and partial aggregates over segments.
+//! Runs a [`Scan`](baton_types::scan::Scan) over segments into a [`Partial`] that can be merged, sent and finished.
+//!
+//! `select` finds an [`Input`]'s rows, on packed keys. `fold` gathers their columns and adds them to a `partial`.
+//! The [`Pool`] decides where and when that runs. Raw rows and [`summary`] rows fold into the same partial.
+
+mod codec;
+mod error;
+mod fold;
+mod partial;
+mod pool;
+mod select;
+mod sketch;
+pub mod summary;
+mod vector;
+
+pub use codec::Malformed;
+pub use error::ScanError;
+pub use fold::Stats;
+pub use partial::Partial;
+pub use pool::{Limits, Pool, run_here};
+pub use select::{Input, visible_rows};

@@ -13,7 +13,7 @@ use std::{
 };
 
 /// Blocks are pruned this many at a time first.
-const ZONE: usize = 32;
+pub const ZONE: usize = 32;
 
 /// Invariant, even in a hostile file: every key lies within its block's bounds, and codes within the dictionary.
 pub struct Column {
@@ -133,6 +133,19 @@ impl Column {
     pub fn block(&self, i: usize) -> Block<'_> {
         assert!(i < self.blocks());
         self.try_block(i).expect("checked when opened")
+    }
+
+    /// The least and greatest key of a block.
+    #[inline]
+    pub fn block_bounds(&self, i: usize) -> (i64, i64) {
+        let entry = self.entry(i);
+        (entry.min, entry.max)
+    }
+
+    /// The least and greatest key of the [`ZONE`] blocks from `i * ZONE`.
+    #[inline]
+    pub fn zone_bounds(&self, i: usize) -> (i64, i64) {
+        self.zones[i]
     }
 
     /// Visits, in order, those of `blocks` whose bounds meet `keys`.

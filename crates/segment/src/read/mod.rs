@@ -9,7 +9,7 @@ mod dictionary;
 mod index;
 
 pub use block::Block;
-pub use column::Column;
+pub use column::{Column, ZONE};
 pub use dictionary::Dictionary;
 pub use index::Index;
 
@@ -135,6 +135,12 @@ impl Section {
         let Ok(i) = self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name)) else { return Ok(None) };
         let checked = self.checked[i].get_or_init(|| self.check(&self.entry.columns[i]));
         checked.as_deref().map(Some).map_err(Clone::clone)
+    }
+
+    /// Whether [`Self::column`] has nothing left to check, and so returns at once.
+    pub fn is_open(&self, name: &str) -> bool {
+        let found = self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name));
+        found.ok().is_none_or(|i| self.checked[i].get().is_some())
     }
 
     fn check(&self, entry: &ColumnEntry) -> Result<Box<Column>> {

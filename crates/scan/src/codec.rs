@@ -1,0 +1,111 @@
+//! The bytes of partials and sketches: varints, and arrays narrowed to the fewest whole bytes that hold their range.
+
+/// Bytes that no writer of ours would have made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the partial aggregate is damaged, or belongs to another scan")]
+pub struct Malformed;
+
+impl Malformed {
+    pub(crate) fn unless(holds: bool) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self) }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Writer(pub Vec<u8>);
+
+impl Writer {
+    pub fn number(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.0.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.0.push(number as u8);
+    }
+
+    pub fn bytes(&mut self, bytes: &[u8]) {
+        self.number(bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
+    }
+
+    /// The count; unless that is 0, the least, a width, and what each exceeds the least by.
+    pub fn words(&mut self, words: impl ExactSizeIterator<Item = i64> + Clone) {
+        self.number(words.len() as u64);
+        if words.len() == 0 {
+            return;
+        }
+        let (min, max) = words.clone().fold((i64::MAX, i64::MIN), |(min, max), it| (min.min(it), max.max(it)));
+        self.number(min as u64);
+        let offsets = words.map(|word| word.wrapping_sub(min) as u64);
+        match max.abs_diff(min) {
+            0..=0xff => self.narrowed::<1>(offsets),
+            0x100..=0xffff => self.narrowed::<2>(offsets),
+            0x1_0000..=0xffff_ffff => self.narrowed::<4>(offsets),
+            _ => self.narrowed::<8>(offsets),
+        }
+    }
+
+    fn narrowed<const WIDTH: usize>(&mut self, offsets: impl ExactSizeIterator<Item = u64>) {
+        self.0.push(WIDTH as u8);
+        let start = self.0.len();
+        self.0.resize(start + offsets.len() * WIDTH, 0);
+        for (place, offset) in self.0[start..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(offsets) {
+            place.copy_from_slice(&offset.to_le_bytes()[..WIDTH]);
+        }
+    }
+}
+
+/// Never allocates more than eight times what is left to read.
+pub(crate) struct Reader<'a>(pub &'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn take(&mut self, count: u64) -> Result<&'a [u8], Malformed> {
+        self.0.split_off(..usize::try_from(count).map_err(|_| Malformed)?).ok_or(Malformed)
+    }
+
+    pub fn number(&mut self) -> Result<u64, Malformed> {
+        let mut number = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = *self.0.split_off_first().ok_or(Malformed)?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(number);
+            }
+        }
+        Err(Malformed)
+    }
+
+    pub fn bytes(&mut self) -> Result<&'a [u8], Malformed> {
+        let count = self.number()?;
+        self.take(count)
+    }
+
+    pub fn words(&mut self) -> Result<Vec<i64>, Malformed> {
+        let count = self.number()?;
+        if count == 0 {
+            return Ok(Vec::new());
+        }
+        let (min, width) = (self.number()? as i64, self.number()?);
+        let bytes = self.take(count.checked_mul(width).ok_or(Malformed)?)?;
+        match width {
+            1 => Ok(widened::<1>(bytes, min)),
+            2 => Ok(widened::<2>(bytes, min)),
+            4 => Ok(widened::<4>(bytes, min)),
+            8 => Ok(widened::<8>(bytes, min)),
+            _ => Err(Malformed),
+        }
+    }
+
+    pub fn end(self) -> Result<(), Malformed> {
+        Malformed::unless(self.0.is_empty())
+    }
+}
+
+fn widened<const WIDTH: usize>(bytes: &[u8], min: i64) -> Vec<i64> {
+    let widen = |narrow: &[u8; WIDTH]| {
+        let mut wide = [0; 8];
+        wide[..WIDTH].copy_from_slice(narrow);
+        i64::from_le_bytes(wide).wrapping_add(min)
+    };
+    bytes.as_chunks::<WIDTH>().0.iter().map(widen).collect()
+}

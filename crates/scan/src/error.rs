@@ -1,0 +1,50 @@
+use baton_types::QueryError;
+
+/// Why a scan has no result, sorted by what the caller does next.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ScanError {
+    /// This input, by position, is damaged: drop the copy, and scan again without it or with another.
+    #[error("{reason}")]
+    Corrupt { input: usize, reason: String },
+    /// The query overflows or divides by zero. It would on any node.
+    #[error("{0}")]
+    Invalid(String),
+    /// It needs more memory than one query may have.
+    #[error("{0}")]
+    TooLarge(String),
+    /// Ask another node, or again later.
+    #[error("{0}")]
+    Overloaded(String),
+    /// A bug: the scan is ill-typed, does not fit its inputs, or panicked.
+    #[error("{0}")]
+    Internal(String),
+}
+
+impl ScanError {
+    /// Says which input was being read.
+    pub(crate) fn at(self, input: usize) -> Self {
+        match self {
+            Self::Corrupt { reason, .. } => Self::Corrupt { input, reason },
+            other => other,
+        }
+    }
+}
+
+impl From<baton_segment::Error> for ScanError {
+    fn from(error: baton_segment::Error) -> Self {
+        Self::Corrupt { input: 0, reason: error.to_string() }
+    }
+}
+
+impl From<ScanError> for QueryError {
+    fn from(error: ScanError) -> Self {
+        match error {
+            ScanError::Invalid(message) => Self::Invalid(message),
+            ScanError::TooLarge(message) => Self::TooLarge(message),
+            ScanError::Overloaded(message) => Self::Overloaded(message),
+            ScanError::Corrupt { reason: message, .. } | ScanError::Internal(message) => Self::Internal(message),
+        }
+    }
+}
+
+pub(crate) type Result<T, E = ScanError> = std::result::Result<T, E>;

@@ -1,0 +1,165 @@
+//! Feeds one aggregate from one section: with its raw values, or with what a summary stored.
+
+use crate::{
+    ScanError,
+    error::Result,
+    partial::{
+        state::{State, operand},
+        totals::Targets,
+    },
+    select::{batch::Batch, find_column, full_column, term::Term, test::Test},
+    summary,
+    vector::Vector,
+};
+use baton_segment::{Column, Section};
+use baton_types::scan::{Aggregate, Function};
+
+pub(super) struct Feed<'a> {
+    filter: Option<Test<'a>>,
+    source: Source<'a>,
+}
+
+enum Source<'a> {
+    Rows,
+    /// Only whether they are null matters.
+    Presence(&'a Column),
+    Values(Term<'a>),
+    /// The values that the aggregate before has just read, in the same rows.
+    Again,
+    /// The state is absent if every value was null, or if the count is all that is wanted.
+    Stored {
+        nulls: &'a Column,
+        state: Option<&'a Column>,
+        needs_state: bool,
+    },
+}
+
+/// Some rows, their groups, and in a summary how many raw rows each stands for.
+#[derive(Clone, Copy)]
+pub(super) struct Grouped<'a> {
+    pub batch: &'a Batch,
+    pub targets: Targets<'a>,
+    pub weights: Option<&'a [i64]>,
+    /// How many groups the partial has.
+    pub groups: usize,
+}
+
+#[derive(Default)]
+pub(super) struct FeedScratch {
+    subset: Batch,
+    targets: Vec<u32>,
+    weights: Vec<i64>,
+    values: Vector,
+}
+
+impl<'a> Feed<'a> {
+    pub fn bind(aggregate: &'a Aggregate, before: Option<&Aggregate>, section: &'a Section) -> Result<Self> {
+        let Aggregate { function, filter } = aggregate;
+        let counts = |function: &Function| matches!(function, Function::Count(_));
+        let read_already = before.is_some_and(|it| {
+            !counts(&it.function) && operand(&it.function) == operand(function) && it.filter == *filter
+        });
+        let source = match (operand(function), summary::stored_in(section, function)?) {
+            (None, _) => Source::Rows,
+            (_, Some((nulls, state))) => Source::Stored {
+                nulls: full_column(section, &nulls)?,
+                needs_state: state.is_some(),
+                state: state.map_or(Ok(None), |state| find_column(section, &state.name, state.kind))?,
+            },
+            (Some(_), None) if read_already && section.summary().is_none() => Source::Again,
+            (Some(value), None) => match Term::bind(value, section)? {
+                Term::Column(column) if counts(function) => Source::Presence(column),
+                term => Source::Values(term),
+            },
+        };
+        Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, section)).transpose()?, source })
+    }
+
+    pub fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {
+        let FeedScratch { subset, targets, weights, values } = scratch;
+        let Some(filter) = &mut self.filter else { return self.source.feed(state, rows, values) };
+        rows.batch.narrow(subset, |block, mask| filter.narrow(block, mask))?;
+        if subset.len() == 0 {
+            return Ok(());
+        }
+        let targets = match rows.targets {
+            Targets::Same { group, .. } => Targets::Same { group, rows: subset.len() },
+            Targets::Each(all) => {
+                rows.batch.pick(subset, all, targets);
+                Targets::Each(targets)
+            }
+        };
+        let weights = rows.weights.map(|all| {
+            rows.batch.pick(subset, all, weights);
+            weights.as_slice()
+        });
+        state.counted.add_rows(rows.groups, targets, weights);
+        self.source.feed(state, Grouped { batch: subset, targets, weights, ..rows }, values)
+    }
+}
+
+impl Source<'_> {
+    /// Every row has been counted already, so this takes the nulls off again.
+    fn feed(&mut self, state: &mut State, rows: Grouped, values: &mut Vector) -> Result<()> {
+        let Grouped { batch, targets, weights, groups } = rows;
+        match self {
+            Self::Rows => return Ok(()),
+            Self::Stored { nulls, state: stored, needs_state } => {
+                return feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), values);
+            }
+            Self::Presence(column) => {
+                values.clear_text(false);
+                values.words.resize(batch.len(), 0);
+                batch.mark_nulls(column, values);
+            }
+            Self::Values(term) => term.eval(batch, values)?,
+            Self::Again => {}
+        }
+        if values.nulls.is_empty() {
+            state.add(groups, targets, values, weights);
+            return Ok(());
+        }
+        targets.for_each(|row, group| {
+            if values.is_null(row) {
+                state.counted.add(group, -weights.map_or(1, |weights| weights[row]));
+            }
+        });
+        let (present, owners) = present(values, targets);
+        let weights = weights.map(|weights| present.iter().map(|&row| weights[row as usize]).collect::<Vec<_>>());
+        state.add(groups, Targets::of(&owners), &values.take(present.into_iter()), weights.as_deref());
+        Ok(())
+    }
+}
+
+/// The rows that are not null, and their groups.
+fn present(values: &Vector, targets: Targets) -> (Vec<u32>, Vec<u32>) {
+    let mut present = (Vec::with_capacity(values.len()), Vec::with_capacity(values.len()));
+    targets.for_each(|row, group| present.extend((!values.is_null(row)).then_some((row as u32, group))));
+    present
+}
+
+fn feed_stored(
+    state: &mut State,
+    Grouped { batch, targets, weights, groups }: Grouped,
+    nulls: &Column,
+    stored: Option<Option<&Column>>,
+    values: &mut Vector,
+) -> Result<()> {
+    if nulls.max() != 0 || matches!(stored, Some(None)) {
+        batch.keys(nulls, &mut values.words);
+        if matches!(stored, Some(None)) && Some(values.words.as_slice()) != weights {
+            return Err(ScanError::Internal("a summary was asked for an aggregate that it does not keep".into()));
+        }
+        values.words.iter_mut().for_each(|nulls| *nulls = nulls.wrapping_neg());
+        state.counted.add_rows(groups, targets, Some(&values.words));
+    }
+    let Some(Some(stored)) = stored else { return Ok(()) };
+    batch.values(stored, values);
+    let outcome = if values.nulls.is_empty() {
+        state.add_stored(groups, targets, values)
+    } else {
+        let (present, owners) = present(values, targets);
+        state.add_stored(groups, Targets::of(&owners), &values.take(present.into_iter()))
+    };
+    outcome.map_err(|_| baton_segment::Error::Corrupt("a stored sketch is malformed".into()).into())
+}

@@ -1,0 +1,152 @@
+//! Finds each row's id in one key column of the partial, hashing each of a section's values at most once.
+
+use crate::{
+    error::Result,
+    partial::dictionary::Dictionary,
+    select::{
+        batch::{Batch, cell, read_keys},
+        term::Term,
+    },
+    vector::{Cell, Vector},
+};
+use baton_segment::{BLOCK, Column, Section};
+use baton_types::{
+    Grain, Interval, Level, Millis,
+    scan::Expr,
+    time::{HOUR, MINUTE, Period},
+};
+
+const UNKNOWN: u32 = u32::MAX;
+const PENDING: u32 = u32::MAX - 1;
+/// Numbers and times get a table only if it is at most this long. Strings always may.
+const MAX_SLOTS: u64 = 1 << 20;
+/// Clearing this many slots costs less than hashing one value.
+const SLOTS_PER_ROW: usize = 64;
+
+/// A way to give each row a small number, its slot, that decides its value.
+enum Slots<'a> {
+    /// The key less the least.
+    Keys(&'a Column),
+    /// Stretches of time, each within one bucket.
+    Times { time: &'a Column, grain: &'a Grain, origin: Millis, unit: Millis },
+}
+
+pub(super) struct Key<'a> {
+    term: Term<'a>,
+    slots: Option<(Slots<'a>, usize)>,
+    /// Each slot's id. Empty until enough rows have come for it to pay.
+    ids: Vec<u32>,
+    rows_seen: usize,
+}
+
+#[derive(Default)]
+pub(super) struct KeyScratch {
+    slots: Vec<u32>,
+    fresh: Vec<u32>,
+    fresh_ids: Vec<u32>,
+    values: Vector,
+}
+
+impl<'a> Slots<'a> {
+    /// With their number.
+    fn of(term: &Term<'a>) -> Option<(Self, usize)> {
+        let (slots, last) = match *term {
+            Term::Column(column) if column.kind().is_coded() => {
+                return Some((Self::Keys(column), (column.max() - column.min()) as usize + 1));
+            }
+            Term::Column(column) if !column.has_nulls() => (Self::Keys(column), column.max().abs_diff(column.min())),
+            Term::TimeFloor(time, grain) => {
+                let window = Interval::new(time.min(), time.max() + 1);
+                let fits = |&(level, unit): &(Level, Millis)| {
+                    window.length() / unit < MAX_SLOTS as i64 && grain.is_made_of(level, window)
+                };
+                let (origin, unit) = match grain.period {
+                    Period::Fixed { length, .. } if grain.zone.is_none() => (grain.floor(window.from), length),
+                    _ => {
+                        let (level, unit) = [(Level::Hour, HOUR), (Level::Minute, MINUTE)].into_iter().find(fits)?;
+                        (level.grain().floor(window.from), unit)
+                    }
+                };
+                (Self::Times { time, grain, origin, unit }, ((time.max() - origin) / unit) as u64)
+            }
+            _ => return None,
+        };
+        (last < MAX_SLOTS).then(|| (slots, last as usize + 1))
+    }
+
+    fn read(&self, batch: &Batch, to: &mut Vec<u32>) {
+        match *self {
+            Self::Keys(column) => batch.codes(column, column.min(), to),
+            Self::Times { time, origin, unit, .. } => {
+                // Exact: times span under 2^49 ms, so rounding errs by less than the half that is added.
+                let inverse = 1.0 / unit as f64;
+                let slot = |time: i64| (((time - origin) as f64 + 0.5) * inverse) as u32;
+                batch.read(time, to, |block, rows, to| {
+                    if slot(block.min()) == slot(block.max()) {
+                        return to.fill(slot(block.min()));
+                    }
+                    let times = &mut [0; BLOCK][..rows.len()];
+                    read_keys(block, rows, times);
+                    to.iter_mut().zip(times).for_each(|(to, time)| *to = slot(*time));
+                });
+            }
+        }
+    }
+
+    fn value(&self, slot: u32) -> Cell<'a> {
+        match *self {
+            Self::Keys(column) => cell(column, column.min() + i64::from(slot)),
+            Self::Times { grain, origin, unit, .. } => Cell::Word(grain.floor(origin + i64::from(slot) * unit)),
+        }
+    }
+}
+
+impl<'a> Key<'a> {
+    pub fn bind(expr: &'a Expr, section: &'a Section) -> Result<Self> {
+        let term = Term::bind(expr, section)?;
+        Ok(Self { slots: Slots::of(&term), term, ids: Vec::new(), rows_seen: 0 })
+    }
+
+    /// Replaces `ids` with each row's. Only values that a row has enter the dictionary.
+    pub fn ids(
+        &mut self,
+        batch: &Batch,
+        dictionary: &mut Dictionary,
+        scratch: &mut KeyScratch,
+        ids: &mut Vec<u32>,
+    ) -> Result<()> {
+        self.rows_seen += batch.len();
+        let Some((slots, count)) = self.slots.as_ref().filter(|it| it.1 <= self.rows_seen * SLOTS_PER_ROW) else {
+            self.term.eval(batch, &mut scratch.values)?;
+            dictionary.intern(&scratch.values, ids);
+            return Ok(());
+        };
+        self.ids.resize(*count, UNKNOWN);
+        slots.read(batch, &mut scratch.slots);
+        if look_up(&self.ids, &scratch.slots, ids) {
+            return Ok(());
+        }
+        let KeyScratch { slots: wanted, fresh, fresh_ids, values } = scratch;
+        fresh.clear();
+        for &slot in wanted.iter() {
+            if self.ids[slot as usize] == UNKNOWN {
+                self.ids[slot as usize] = PENDING;
+                fresh.push(slot);
+            }
+        }
+        values.clear_text(dictionary.values().is_text);
+        values.words.clear();
+        fresh.iter().for_each(|&slot| values.push(slots.value(slot)));
+        dictionary.intern(values, fresh_ids);
+        fresh.iter().zip(fresh_ids).for_each(|(&slot, id)| self.ids[slot as usize] = *id);
+        look_up(&self.ids, wanted, ids);
+        Ok(())
+    }
+}
+
+/// Returns whether all were known.
+fn look_up(table: &[u32], slots: &[u32], ids: &mut Vec<u32>) -> bool {
+    ids.clear();
+    ids.extend(slots.iter().map(|&slot| table[slot as usize]));
+    !ids.iter().fold(false, |any, &id| any | (id == UNKNOWN))
+}

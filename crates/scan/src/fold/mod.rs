@@ -1,0 +1,210 @@
+//! Folds the selected rows of one input after another into a partial, on one thread.
+
+mod feed;
+mod key;
+
+use crate::{
+    Input, Partial,
+    error::Result,
+    partial::{Body, Groups, top, totals::Targets},
+    select::{Effort, Selector, batch::Batch, find_column, full_column, term::Term, test::Test},
+    summary,
+    vector::{Cell, Vector},
+};
+use baton_segment::{Column, Kind, Section};
+use baton_types::scan::{Expr, Order, Output, Scan};
+use feed::{Feed, FeedScratch, Grouped};
+use key::{Key, KeyScratch};
+use serde::{Deserialize, Serialize};
+use std::ops::{AddAssign, Range};
+
+/// The rows that a scan looked at, after pruning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    pub raw: u64,
+    pub summarised: u64,
+    /// Of both, those that an index led to.
+    pub indexed: u64,
+    /// Of both, those that passed the filter.
+    pub selected: u64,
+    pub blocks: u64,
+}
+
+impl AddAssign for Stats {
+    fn add_assign(&mut self, other: Self) {
+        self.raw += other.raw;
+        self.summarised += other.summarised;
+        self.indexed += other.indexed;
+        self.selected += other.selected;
+        self.blocks += other.blocks;
+    }
+}
+
+/// A scan bound to one input. What it has learned of codes and ids ties it to the folder that it is first used with.
+pub(crate) struct Reading<'a> {
+    pub selector: Selector<'a>,
+    /// Bound only once a row is selected, so that other columns are not even opened before.
+    outputs: Option<Outputs<'a>>,
+    /// The [`Folder::bar`] that the selector knows.
+    bar: i64,
+}
+
+enum Outputs<'a> {
+    Groups { keys: Vec<Key<'a>>, feeds: Vec<Feed<'a>>, weights: Option<&'a Column> },
+    Rows(Vec<Term<'a>>),
+}
+
+impl<'a> Reading<'a> {
+    pub fn new(scan: &'a Scan, input: &'a Input) -> Result<Self> {
+        Ok(Self { selector: Selector::new(input, &scan.filter)?, outputs: None, bar: i64::MAX })
+    }
+}
+
+impl<'a> Outputs<'a> {
+    fn bind(scan: &'a Scan, section: &'a Section) -> Result<Self> {
+        Ok(match &scan.output {
+            Output::Groups { keys, aggregates } => {
+                let feed = |(i, it)| Feed::bind(it, aggregates[..i].last(), section);
+                Self::Groups {
+                    keys: keys.iter().map(|key| Key::bind(key, section)).collect::<Result<_>>()?,
+                    feeds: aggregates.iter().enumerate().map(feed).collect::<Result<_>>()?,
+                    weights: section.summary().map(|_| full_column(section, summary::ROWS)).transpose()?,
+                }
+            }
+            Output::Rows(_) if section.summary().is_some() => {
+                return Err(crate::ScanError::Internal("a summary has no raw rows".into()));
+            }
+            Output::Rows(values) => Self::Rows(values.iter().map(|it| Term::bind(it, section)).collect::<Result<_>>()?),
+        })
+    }
+}
+
+/// The column of longs or times that a scan for its first few rows is ordered by.
+pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
+    let (Output::Rows(values), Some(top)) = (&scan.output, &scan.top) else { return None };
+    let order = top.limit.and(top.order.first())?;
+    match &values[order.column] {
+        Expr::Column(column) if Kind::from(column.kind) == Kind::Long => Some((&column.name, *order)),
+        _ => None,
+    }
+}
+
+pub(crate) struct Folder<'a> {
+    scan: &'a Scan,
+    pub partial: Partial,
+    pub stats: Stats,
+    /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
+    pub bar: i64,
+    batch: Batch,
+    scratch: Scratch,
+}
+
+#[derive(Default)]
+struct Scratch {
+    groups: Vec<u32>,
+    ids: Vec<u32>,
+    weights: Vec<i64>,
+    key: KeyScratch,
+    feed: FeedScratch,
+    columns: Vec<Vector>,
+}
+
+impl<'a> Folder<'a> {
+    pub fn new(scan: &'a Scan) -> Self {
+        let (batch, scratch) = Default::default();
+        Self { scan, partial: Partial::empty(scan), stats: Stats::default(), bar: i64::MAX, batch, scratch }
+    }
+
+    /// Whether any rows will do, and it has enough.
+    pub fn is_satisfied(&self) -> bool {
+        let enough = |it: &_| self.partial.len() >= top::limit(it) && (it.order.is_empty() || top::limit(it) == 0);
+        matches!(self.scan.output, Output::Rows(_)) && self.scan.top.as_ref().is_some_and(enough)
+    }
+
+    /// Adds the selected rows of some blocks.
+    pub fn fold(&mut self, reading: &mut Reading<'a>, blocks: Range<usize>) -> Result<()> {
+        if self.bar < reading.bar {
+            reading.bar = self.bar;
+            self.apply_bar(&mut reading.selector)?;
+        }
+        if reading.selector.is_hopeless() || self.is_satisfied() {
+            return Ok(());
+        }
+        let Reading { selector, outputs, .. } = reading;
+        let section = selector.section;
+        let Effort { blocks, rows, indexed } = selector.select(blocks, |block, rows| {
+            self.batch.push(block, rows);
+            if self.batch.is_full() { self.flush(outputs, section) } else { Ok(()) }
+        })?;
+        let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
+        self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
+        self.flush(outputs, section)
+    }
+
+    fn apply_bar(&self, selector: &mut Selector<'a>) -> Result<()> {
+        let Some((name, order)) = leading_column(self.scan) else { return Ok(()) };
+        match find_column(selector.section, name, Kind::Long)? {
+            Some(column) if !(order.nulls_first && column.has_nulls()) => {
+                let keys = if order.descending { !self.bar..=i64::MAX } else { i64::MIN..=self.bar };
+                selector.restrict(Test::between(column, keys))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn flush(&mut self, outputs: &mut Option<Outputs<'a>>, section: &'a Section) -> Result<()> {
+        let Self { scan, batch, scratch, .. } = self;
+        if batch.len() == 0 {
+            return Ok(());
+        }
+        let outputs = match outputs {
+            Some(outputs) => outputs,
+            None => outputs.insert(Outputs::bind(scan, section)?),
+        };
+        match (outputs, &mut self.partial.0) {
+            (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
+                add_to_groups(groups, batch, keys, feeds, *weights, scratch)?;
+            }
+            (Outputs::Rows(terms), Body::Rows(rows)) => {
+                scratch.columns.resize_with(terms.len(), Vector::default);
+                terms.iter_mut().zip(&mut scratch.columns).try_for_each(|(term, to)| term.eval(batch, to))?;
+                if rows.append(scan, &scratch.columns, batch.len())
+                    && let Some((_, order)) = leading_column(scan)
+                {
+                    let last = rows.len.checked_sub(1).map_or(Cell::Null, |last| rows.columns[order.column].get(last));
+                    self.bar = self.bar.min(top::rank(last, order));
+                }
+            }
+            _ => unreachable!("both were made for this scan"),
+        }
+        self.stats.selected += batch.len() as u64;
+        batch.clear();
+        Ok(())
+    }
+}
+
+fn add_to_groups(
+    partial: &mut Groups,
+    batch: &Batch,
+    keys: &mut [Key],
+    feeds: &mut [Feed],
+    weights: Option<&Column>,
+    scratch: &mut Scratch,
+) -> Result<()> {
+    for (column, key) in keys.iter_mut().enumerate() {
+        let ids = if column == 0 { &mut scratch.groups } else { &mut scratch.ids };
+        key.ids(batch, &mut partial.keys.columns[column], &mut scratch.key, ids)?;
+        if column > 0 {
+            partial.keys.combine(column, &mut scratch.groups, &scratch.ids);
+        }
+    }
+    let targets =
+        if keys.is_empty() { Targets::Same { group: 0, rows: batch.len() } } else { Targets::of(&scratch.groups) };
+    let weights = weights.map(|column| {
+        batch.keys(column, &mut scratch.weights);
+        scratch.weights.as_slice()
+    });
+    let rows = Grouped { batch, targets, weights, groups: partial.grow() };
+    partial.rows.add_rows(rows.groups, targets, weights);
+    feeds.iter_mut().zip(&mut partial.states).try_for_each(|(feed, state)| feed.feed(state, rows, &mut scratch.feed))
+}

@@ -1,0 +1,295 @@
+//! Numbers values, and pairs of numbers, in the order in which they first appear.
+//!
+//! Both tables build their index only once something is looked up in them, so a partial that is decoded, merged into
+//! another and dropped never hashes its own keys. Hashes decide nothing that can be seen from outside.
+
+use crate::{
+    codec::{Malformed, Reader, Writer},
+    vector::{Cell, Vector},
+};
+use baton_types::ColumnType;
+use foldhash::fast::RandomState;
+use std::hash::{BuildHasher, Hasher};
+
+/// How many lookups have their cache misses under way together.
+const AHEAD: usize = 32;
+
+#[inline]
+pub(crate) fn prefetch<T>(slice: &[T], index: usize) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, whatever the address, and SSE is part of x86-64.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(slice.as_ptr().wrapping_add(index).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = (slice, index);
+}
+
+/// An open-addressed index from hashes to ids. Ours rather than hashbrown's, because that one cannot prefetch.
+#[derive(Clone, Debug, Default)]
+struct Slots {
+    /// 0, or a hash above an id plus 1. At most half are taken.
+    slots: Vec<u64>,
+    /// The ids below this are in it.
+    len: u32,
+}
+
+impl Slots {
+    #[inline]
+    fn home(&self, hash: u32) -> usize {
+        ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
+    }
+
+    fn is_short_of(&self, more: usize) -> bool {
+        (self.len as usize + more) * 2 > self.slots.len()
+    }
+
+    fn reserve(&mut self, more: usize) {
+        if self.is_short_of(more) {
+            let size = ((self.len as usize + more) * 2).next_power_of_two();
+            for slot in std::mem::replace(&mut self.slots, vec![0; size]).into_iter().filter(|&slot| slot != 0) {
+                let place = self.probe((slot >> 32) as u32, |_| false);
+                self.slots[place] = slot;
+            }
+        }
+    }
+
+    /// The place of the id that `is_it`, or else the free one where it belongs.
+    #[inline]
+    fn probe(&self, hash: u32, is_it: impl Fn(usize) -> bool) -> usize {
+        let mut place = self.home(hash);
+        loop {
+            let slot = self.slots[place];
+            if slot == 0 || ((slot >> 32) as u32 == hash && is_it(slot as u32 as usize - 1)) {
+                return place;
+            }
+            place = (place + 1) & (self.slots.len() - 1);
+        }
+    }
+
+    /// Gives the next id to what it does not find. Room must have been reserved.
+    #[inline]
+    fn find_or_add(&mut self, hash: u32, is_it: impl Fn(usize) -> bool) -> u32 {
+        let place = self.probe(hash, is_it);
+        if self.slots[place] == 0 {
+            self.len += 1;
+            self.slots[place] = u64::from(hash) << 32 | u64::from(self.len);
+        }
+        self.slots[place] as u32 - 1
+    }
+
+    /// Hashes the next few of `rows`, makes room for them and starts loading their slots.
+    #[inline]
+    fn prepare(&mut self, rows: std::ops::Range<usize>, hash: impl Fn(usize) -> u32) -> [u32; AHEAD] {
+        self.reserve(rows.len().min(AHEAD));
+        let mut hashes = [0; AHEAD];
+        for (place, row) in hashes.iter_mut().zip(rows) {
+            *place = hash(row);
+            prefetch(&self.slots, self.home(*place));
+        }
+        hashes
+    }
+
+    /// Indexes the ids that it lacks, up to `len`.
+    fn catch_up(&mut self, len: usize, hash: impl Fn(usize) -> u32) {
+        self.reserve(len - self.len as usize);
+        for start in (self.len as usize..len).step_by(AHEAD) {
+            for (hash, _) in self.prepare(start..len, &hash).into_iter().zip(start..len) {
+                self.find_or_add(hash, |_| false);
+            }
+        }
+    }
+}
+
+/// Distinct values, null among them. A value's id is its position.
+#[derive(Clone, Debug)]
+pub(crate) struct Dictionary {
+    values: Vector,
+    index: Slots,
+    seed: RandomState,
+}
+
+#[inline]
+fn hash_cell(seed: &RandomState, cell: Cell) -> u32 {
+    let mut hasher = seed.build_hasher();
+    match cell {
+        Cell::Null => {}
+        Cell::Word(word) => hasher.write_i64(word),
+        Cell::Text(text) => hasher.write(text),
+    }
+    spread(hasher.finish())
+}
+
+/// Linear probing needs better high bits than one round of foldhash leaves for keys that count up.
+#[inline]
+fn spread(hash: u64) -> u32 {
+    ((hash ^ (hash >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
+}
+
+impl Dictionary {
+    pub fn new(kind: ColumnType) -> Self {
+        Self::of(Vector::new(kind))
+    }
+
+    pub fn of(values: Vector) -> Self {
+        Self { values, index: Slots::default(), seed: RandomState::default() }
+    }
+
+    pub fn values(&self) -> &Vector {
+        &self.values
+    }
+
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.values.heap_bytes() + self.index.slots.capacity() * 8
+    }
+
+    /// Replaces `ids` with the id of each of `incoming`.
+    pub fn intern(&mut self, incoming: &Vector, ids: &mut Vec<u32>) {
+        let Self { values, index, seed } = self;
+        index.catch_up(values.len(), |id| hash_cell(seed, values.get(id)));
+        ids.clear();
+        ids.reserve(incoming.len());
+        for start in (0..incoming.len()).step_by(AHEAD) {
+            let rows = start..incoming.len();
+            for (hash, row) in
+                index.prepare(rows.clone(), |row| hash_cell(seed, incoming.get(row))).into_iter().zip(rows)
+            {
+                let cell = incoming.get(row);
+                let id = index.find_or_add(hash, |id| values.get(id) == cell);
+                if id as usize == values.len() {
+                    values.push(cell);
+                }
+                ids.push(id);
+            }
+        }
+    }
+}
+
+/// Distinct pairs of ids. A pair's id is its position.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Pairs {
+    pairs: Vec<[u32; 2]>,
+    index: PairIndex,
+}
+
+#[derive(Clone, Debug, Default)]
+enum PairIndex {
+    #[default]
+    Unbuilt,
+    /// The pair's id plus 1, or 0, at `left << shift | right`.
+    Grid {
+        cells: Vec<u32>,
+        shift: u32,
+    },
+    Hashed(Slots, RandomState),
+}
+
+#[inline]
+fn hash_pair(seed: &RandomState, [left, right]: [u32; 2]) -> u32 {
+    spread(seed.hash_one(u64::from(left) << 32 | u64::from(right)))
+}
+
+impl Pairs {
+    /// A grid is chosen while it has at most this many cells for each pair, and kept until it has twice as many.
+    const CELLS_PER_PAIR: usize = 8;
+    const FREE_CELLS: usize = 1 << 14;
+
+    pub fn as_slice(&self) -> &[[u32; 2]] {
+        &self.pairs
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let index = match &self.index {
+            PairIndex::Unbuilt => 0,
+            PairIndex::Grid { cells, .. } => cells.capacity() * 4,
+            PairIndex::Hashed(index, _) => index.slots.capacity() * 8,
+        };
+        self.pairs.capacity() * 8 + index
+    }
+
+    /// Replaces each of `left` with the id of its pair with `right`. All ids ever given are below `counts`.
+    pub fn intern(&mut self, left: &mut [u32], right: &[u32], counts: [usize; 2]) {
+        self.choose_index(counts, left.len());
+        let pairs = &mut self.pairs;
+        match &mut self.index {
+            PairIndex::Unbuilt => unreachable!("just chosen"),
+            PairIndex::Grid { cells, shift } => {
+                let (cells, shift) = (cells.as_mut_slice(), *shift);
+                for (left, &right) in left.iter_mut().zip(right) {
+                    let cell = &mut cells[(*left as usize) << shift | right as usize];
+                    if *cell == 0 {
+                        pairs.push([*left, right]);
+                        *cell = pairs.len() as u32;
+                    }
+                    *left = *cell - 1;
+                }
+            }
+            PairIndex::Hashed(index, seed) => {
+                for (left, right) in left.chunks_mut(AHEAD).zip(right.chunks(AHEAD)) {
+                    let hashes = index.prepare(0..left.len(), |row| hash_pair(seed, [left[row], right[row]]));
+                    for ((left, &right), hash) in left.iter_mut().zip(right).zip(hashes) {
+                        let pair = [*left, right];
+                        *left = index.find_or_add(hash, |id| pairs[id] == pair);
+                        if *left as usize == pairs.len() {
+                            pairs.push(pair);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn choose_index(&mut self, [lefts, rights]: [usize; 2], incoming: usize) {
+        let needed_shift = rights.next_power_of_two().trailing_zeros();
+        let size = lefts << needed_shift;
+        let affordable = Self::FREE_CELLS + self.pairs.len() * Self::CELLS_PER_PAIR;
+        match &mut self.index {
+            PairIndex::Grid { cells, shift } if *shift == needed_shift && size <= 2 * affordable => {
+                cells.resize(size, 0)
+            }
+            PairIndex::Hashed(index, _) if size > affordable || !index.is_short_of(incoming) => {}
+            _ if size <= affordable => {
+                let mut cells = vec![0; size];
+                for (&[left, right], id) in self.pairs.iter().zip(1..) {
+                    cells[(left as usize) << needed_shift | right as usize] = id;
+                }
+                self.index = PairIndex::Grid { cells, shift: needed_shift };
+            }
+            _ => {
+                let (mut index, seed) = (Slots::default(), RandomState::default());
+                index.catch_up(self.pairs.len(), |id| hash_pair(&seed, self.pairs[id]));
+                self.index = PairIndex::Hashed(index, seed);
+            }
+        }
+    }
+
+    /// Adds the other's pairs, whose halves have the ids `lefts` and `rights` here. Returns the ids that they get.
+    pub fn merge(&mut self, other: &Self, lefts: &[u32], rights: &[u32], counts: [usize; 2]) -> Vec<u32> {
+        const BATCH: usize = 4096;
+        let mut ids: Vec<_> = other.pairs.iter().map(|pair| lefts[pair[0] as usize]).collect();
+        let mut right = Vec::new();
+        for (ids, pairs) in ids.chunks_mut(BATCH).zip(other.pairs.chunks(BATCH)) {
+            right.clear();
+            right.extend(pairs.iter().map(|pair| rights[pair[1] as usize]));
+            self.intern(ids, &right, counts);
+        }
+        ids
+    }
+
+    pub fn write(&self, to: &mut Writer) {
+        (0..2).for_each(|half| to.words(self.pairs.iter().map(|pair| pair[half].into())));
+    }
+
+    pub fn read(counts: [usize; 2], from: &mut Reader) -> Result<Self, Malformed> {
+        let (left, right) = (from.words()?, from.words()?);
+        let below = |ids: &[i64], count: usize| ids.iter().all(|&id| (id as u64) < count as u64);
+        Malformed::unless(left.len() == right.len() && below(&left, counts[0]) && below(&right, counts[1]))?;
+        let pairs = left.iter().zip(&right).map(|(&left, &right)| [left as u32, right as u32]).collect();
+        Ok(Self { pairs, index: PairIndex::Unbuilt })
+    }
+}

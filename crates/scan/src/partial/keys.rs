@@ -1,0 +1,86 @@
+//! The keys of a partial's groups.
+
+use super::dictionary::{Dictionary, Pairs};
+use crate::{
+    codec::{Malformed, Reader, Writer},
+    vector::Vector,
+};
+use baton_types::scan::Expr;
+
+/// Each key column has a dictionary. The first two columns' ids are paired, that pair's id is paired with the third
+/// column's, and so on. The last id in this chain numbers the group. So a string is kept, hashed and sent once, however
+/// many groups it is in.
+#[derive(Clone, Debug)]
+pub(crate) struct Keys {
+    pub columns: Vec<Dictionary>,
+    /// One for each column but the first.
+    pairs: Vec<Pairs>,
+}
+
+impl Keys {
+    pub fn new(keys: &[Expr]) -> Self {
+        let columns = keys.iter().map(|key| Dictionary::new(key.kind())).collect();
+        Self { columns, pairs: keys.iter().skip(1).map(|_| Pairs::default()).collect() }
+    }
+
+    /// The number of groups.
+    pub fn len(&self) -> usize {
+        self.combinations(self.columns.len())
+    }
+
+    /// How many ids the first `columns` have been combined into.
+    fn combinations(&self, columns: usize) -> usize {
+        match columns {
+            0 => 1,
+            1 => self.columns[0].len(),
+            _ => self.pairs[columns - 2].as_slice().len(),
+        }
+    }
+
+    fn counts(&self, column: usize) -> [usize; 2] {
+        [self.combinations(column), self.columns[column].len()]
+    }
+
+    /// Turns `combined`, the ids of all columns before `column`, into those that include it.
+    pub fn combine(&mut self, column: usize, combined: &mut [u32], ids: &[u32]) {
+        let counts = self.counts(column);
+        self.pairs[column - 1].intern(combined, ids, counts);
+    }
+
+    /// Adds the other's groups, and returns their numbers here.
+    pub fn merge(&mut self, other: &Self) -> Vec<u32> {
+        let (mut combined, mut ids) = (vec![0], Vec::new());
+        for (column, theirs) in other.columns.iter().enumerate() {
+            self.columns[column].intern(theirs.values(), if column == 0 { &mut combined } else { &mut ids });
+            if column > 0 {
+                let counts = self.counts(column);
+                combined = self.pairs[column - 1].merge(&other.pairs[column - 1], &combined, &ids, counts);
+            }
+        }
+        combined
+    }
+
+    /// The id that a group has in one column's dictionary.
+    pub fn id(&self, column: usize, group: u32) -> u32 {
+        let combined = self.pairs[column..].iter().rev().fold(group, |id, pairs| pairs.as_slice()[id as usize][0]);
+        if column == 0 { combined } else { self.pairs[column - 1].as_slice()[combined as usize][1] }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.columns.iter().map(Dictionary::heap_bytes).chain(self.pairs.iter().map(Pairs::heap_bytes)).sum()
+    }
+
+    pub fn write(&self, to: &mut Writer) {
+        self.columns.iter().for_each(|column| column.values().write(to));
+        self.pairs.iter().for_each(|pairs| pairs.write(to));
+    }
+
+    pub fn read(keys: &[Expr], from: &mut Reader) -> Result<Self, Malformed> {
+        let columns = keys.iter().map(|key| Vector::read(key.kind(), from).map(Dictionary::of));
+        let mut read = Self { columns: columns.collect::<Result<_, _>>()?, pairs: Vec::new() };
+        for column in 1..keys.len() {
+            read.pairs.push(Pairs::read(read.counts(column), from)?);
+        }
+        Ok(read)
+    }
+}

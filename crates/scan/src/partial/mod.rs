@@ -1,0 +1,233 @@
+//! The result of a scan over some of its rows, in a form that can still be merged.
+
+pub(crate) mod dictionary;
+mod keys;
+pub(crate) mod state;
+pub(crate) mod top;
+pub(crate) mod totals;
+
+use crate::{
+    codec::{Malformed, Reader, Writer},
+    vector::Vector,
+};
+use arrow_array::{RecordBatch, RecordBatchOptions};
+use baton_types::{
+    QueryError,
+    scan::{Aggregate, Output, Scan},
+};
+use bytes::Bytes;
+use keys::Keys;
+use state::State;
+use std::sync::Arc;
+use totals::Counts;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Every method must be given the scan that it was made for. Its `top` may differ if it has groups.
+#[derive(Clone, Debug)]
+pub struct Partial(pub(crate) Body);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Body {
+    Groups(Groups),
+    Rows(Rows),
+}
+
+/// Invariant: every state has grown to the number of groups. No group is ever dropped before `finish`.
+#[derive(Clone, Debug)]
+pub(crate) struct Groups {
+    pub keys: Keys,
+    pub rows: Counts,
+    pub states: Vec<State>,
+}
+
+/// With a limit, those that cannot be among the first are dropped from time to time.
+#[derive(Clone, Debug)]
+pub(crate) struct Rows {
+    pub columns: Vec<Vector>,
+    /// Kept apart, because there may be no columns.
+    pub len: usize,
+}
+
+impl Partial {
+    /// The partial of no rows.
+    pub fn empty(scan: &Scan) -> Self {
+        Self(match &scan.output {
+            Output::Groups { keys, aggregates } => {
+                let states = aggregates.iter().map(|it| State::new(&it.function)).collect();
+                let mut groups = Groups { keys: Keys::new(keys), rows: Counts::default(), states };
+                groups.grow();
+                Body::Groups(groups)
+            }
+            Output::Rows(values) => {
+                Body::Rows(Rows { columns: values.iter().map(|it| Vector::new(it.kind())).collect(), len: 0 })
+            }
+        })
+    }
+
+    /// Its groups or rows. A scan without keys always has one group.
+    pub fn len(&self) -> usize {
+        match &self.0 {
+            Body::Groups(groups) => groups.keys.len(),
+            Body::Rows(rows) => rows.len,
+        }
+    }
+
+    /// Whether no row went into it, so that merging it changes nothing.
+    pub fn is_empty(&self) -> bool {
+        match &self.0 {
+            Body::Groups(groups) => groups.rows.get(0) == 0,
+            Body::Rows(rows) => rows.len == 0,
+        }
+    }
+
+    /// Takes constant time for each column.
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            Body::Groups(Groups { keys, rows, states }) => {
+                keys.heap_bytes() + rows.heap_bytes() + states.iter().map(State::heap_bytes).sum::<usize>()
+            }
+            Body::Rows(rows) => rows.columns.iter().map(Vector::heap_bytes).sum(),
+        }
+    }
+
+    /// Adds the other's rows, in time that follows the other's size. (The first merge into a decoded partial also
+    /// indexes its keys.)
+    pub fn merge(&mut self, scan: &Scan, other: &Self) {
+        match (&mut self.0, &other.0) {
+            _ if other.is_empty() => {}
+            (Body::Groups(mine), Body::Groups(theirs)) => mine.merge(theirs),
+            (Body::Rows(mine), Body::Rows(theirs)) => _ = mine.append(scan, &theirs.columns, theirs.len),
+            _ => panic!("merged the partials of two different scans"),
+        }
+    }
+
+    /// Like [`Self::merge`], but merges the smaller into the larger.
+    pub fn absorb(&mut self, scan: &Scan, mut other: Self) {
+        if self.is_empty() || other.len() > self.len() {
+            std::mem::swap(self, &mut other);
+        }
+        self.merge(scan, &other);
+    }
+
+    /// For the wire, not for files. Ends with a checksum.
+    pub fn encode(&self) -> Bytes {
+        let mut to = Writer(Vec::with_capacity(256 + self.len() * 16));
+        match &self.0 {
+            Body::Groups(groups) => {
+                groups.keys.write(&mut to);
+                groups.rows.write(&mut to);
+                groups.states.iter().for_each(|state| state.write(&mut to));
+            }
+            Body::Rows(rows) => {
+                to.number(rows.len as u64);
+                rows.columns.iter().for_each(|column| column.write(&mut to));
+            }
+        }
+        to.0.extend(xxh3_64(&to.0).to_le_bytes());
+        to.0.into()
+    }
+
+    pub fn decode(scan: &Scan, bytes: Bytes) -> Result<Self, Malformed> {
+        let (bytes, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
+        Malformed::unless(xxh3_64(bytes) == u64::from_le_bytes(*checksum))?;
+        let mut from = Reader(bytes);
+        let body = match &scan.output {
+            Output::Groups { keys, aggregates } => {
+                let keys = Keys::read(keys, &mut from)?;
+                let rows = Counts::read(keys.len(), &mut from)?;
+                let states = aggregates.iter().map(|it| State::read(&it.function, keys.len(), &mut from));
+                Body::Groups(Groups { states: states.collect::<Result<_, _>>()?, keys, rows })
+            }
+            Output::Rows(values) => {
+                let len = from.number()? as usize;
+                let columns = values.iter().map(|it| Vector::read(it.kind(), &mut from));
+                let columns: Vec<_> = columns.collect::<Result<_, _>>()?;
+                Malformed::unless(columns.iter().all(|column| column.len() == len))?;
+                Body::Rows(Rows { columns, len })
+            }
+        };
+        from.end().map(|()| Self(body))
+    }
+
+    /// The scan's result, with the columns of [`Scan::schema`].
+    pub fn finish(&self, scan: &Scan) -> Result<RecordBatch, QueryError> {
+        let mut columns = match (&self.0, &scan.output) {
+            (Body::Groups(groups), Output::Groups { aggregates, .. }) => groups.finish(scan, aggregates)?,
+            (Body::Rows(rows), Output::Rows(_)) => rows.columns.clone(),
+            _ => panic!("finished with another scan"),
+        };
+        let mut len = self.len();
+        if let Some(top) = &scan.top {
+            top::apply(top, &mut columns);
+            len = len.min(top::limit(top));
+        }
+        let arrays = columns.into_iter().zip(scan.kinds()).map(|(column, kind)| column.into_arrow(kind));
+        let options = RecordBatchOptions::new().with_row_count(Some(len));
+        RecordBatch::try_new_with_options(Arc::new(scan.schema()), arrays.collect::<Result<_, _>>()?, &options)
+            .map_err(|error| QueryError::Internal(error.to_string()))
+    }
+}
+
+impl Groups {
+    /// Restores the invariant after keys were added. Returns the number of groups.
+    pub fn grow(&mut self) -> usize {
+        let groups = self.keys.len();
+        self.states.iter_mut().for_each(|state| state.grow(groups));
+        groups
+    }
+
+    fn merge(&mut self, other: &Self) {
+        let targets = self.keys.merge(&other.keys);
+        let groups = self.grow();
+        self.rows.merge(groups, &other.rows, &targets);
+        self.states.iter_mut().zip(&other.states).for_each(|(mine, theirs)| mine.merge(groups, theirs, &targets));
+    }
+
+    /// One column of the result, for some groups.
+    pub fn column(
+        &self,
+        aggregates: &[Aggregate],
+        column: usize,
+        groups: impl ExactSizeIterator<Item = u32>,
+    ) -> Result<Vector, QueryError> {
+        match column.checked_sub(self.keys.columns.len()) {
+            None => Ok(self.keys.columns[column].values().take(groups.map(|group| self.keys.id(column, group)))),
+            Some(index) => self.states[index].finish(&aggregates[index], &self.rows, groups),
+        }
+    }
+
+    /// The result's columns, for at least the groups that the scan's `top` keeps.
+    fn finish(&self, scan: &Scan, aggregates: &[Aggregate]) -> Result<Vec<Vector>, QueryError> {
+        let all = 0..self.keys.len() as u32;
+        let groups = match scan.top.as_ref().map(|top| (top.order.first(), top::limit(top))) {
+            Some((None, limit)) => all.take(limit).collect(),
+            Some((Some(&first), limit)) if limit < all.len() / 2 => {
+                top::candidates(&self.column(aggregates, first.column, all)?, first, limit)
+            }
+            _ => all.collect(),
+        };
+        let columns = 0..self.keys.columns.len() + aggregates.len();
+        columns.map(|column| self.column(aggregates, column, groups.iter().copied())).collect()
+    }
+}
+
+impl Rows {
+    /// Returns whether it pruned.
+    pub fn append(&mut self, scan: &Scan, columns: &[Vector], len: usize) -> bool {
+        self.columns.iter_mut().zip(columns).for_each(|(mine, theirs)| mine.append(theirs));
+        self.len = self.len.saturating_add(len);
+        let crowded = scan.top.as_ref().is_some_and(|top| self.len / 2 > top::limit(top));
+        if crowded {
+            self.prune(scan);
+        }
+        crowded
+    }
+
+    /// If it has more rows than the scan's limit, keeps the first, sorted.
+    pub fn prune(&mut self, scan: &Scan) {
+        if let Some(top) = scan.top.as_ref().filter(|top| self.len > top::limit(top)) {
+            top::apply(top, &mut self.columns);
+            self.len = top::limit(top);
+        }
+    }
+}

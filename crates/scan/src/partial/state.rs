@@ -1,0 +1,285 @@
+//! What one aggregate keeps for all groups: how it takes rows, merges, travels, and ends as a value.
+
+use super::{
+    dictionary::{Dictionary, Pairs},
+    totals::{Counts, Sums, Targets},
+};
+use crate::{
+    codec::{Malformed, Reader, Writer},
+    sketch::{Distinct, ExtremeText, Quantiles, Sketch, Sketches, hash_text, hash_word},
+    vector::{Cell, Vector, to_double, to_word},
+};
+use baton_types::{
+    ColumnType, QueryError,
+    scan::{Aggregate, Expr, Function},
+};
+
+/// The values that an aggregate is fed. Sums of longs cast to doubles take the longs, and so stay exact.
+pub(crate) fn operand(function: &Function) -> Option<&Expr> {
+    match function {
+        Function::Sum(Expr::ToDouble(long)) | Function::Avg(Expr::ToDouble(long)) => Some(long),
+        _ => function.argument(),
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct State {
+    /// How many values each group has had. Without a filter of its own, how many more than it has had rows: so this is
+    /// minus the nulls, and stays empty if there are none.
+    pub counted: Counts,
+    kept: Kept,
+}
+
+#[derive(Clone, Debug)]
+enum Kept {
+    Nothing,
+    LongSum(Sums),
+    DoubleSum(Vec<f64>),
+    /// The greatest `word ^ flip`. Flipping all bits turns it into the least.
+    Extreme {
+        words: Vec<i64>,
+        flip: i64,
+    },
+    LeastText(Sketches<ExtremeText<false>>),
+    GreatestText(Sketches<ExtremeText<true>>),
+    /// Which groups have had which values.
+    Values(Box<(Dictionary, Pairs)>),
+    Distinct(Sketches<Distinct>),
+    Quantiles {
+        sketches: Sketches<Quantiles>,
+        of_doubles: bool,
+    },
+}
+
+/// Evaluates `$then` with the sketches of any variant that has some, and matches the other arms as usual.
+macro_rules! match_kept {
+    ($kept:expr, $sketches:ident => $then:expr, $($arms:tt)*) => {
+        match $kept {
+            Kept::LeastText($sketches) => $then,
+            Kept::GreatestText($sketches) => $then,
+            Kept::Distinct($sketches) => $then,
+            Kept::Quantiles { sketches: $sketches, .. } => $then,
+            $($arms)*
+        }
+    };
+}
+
+impl State {
+    pub fn new(function: &Function) -> Self {
+        let kind = operand(function).map_or(ColumnType::Long, Expr::kind);
+        let kept = match (function, kind) {
+            (Function::Rows | Function::Count(_), _) => Kept::Nothing,
+            (Function::Sum(_) | Function::Avg(_), ColumnType::Double) => Kept::DoubleSum(Vec::new()),
+            (Function::Sum(_) | Function::Avg(_), _) => Kept::LongSum(Sums::default()),
+            (Function::Min(_), ColumnType::String) => Kept::LeastText(Sketches::default()),
+            (Function::Max(_), ColumnType::String) => Kept::GreatestText(Sketches::default()),
+            (Function::Min(_), _) => Kept::Extreme { words: Vec::new(), flip: !0 },
+            (Function::Max(_), _) => Kept::Extreme { words: Vec::new(), flip: 0 },
+            (Function::CountDistinct(_), _) => Kept::Values(Box::new((Dictionary::new(kind), Pairs::default()))),
+            (Function::ApproxDistinct(_), _) => Kept::Distinct(Sketches::default()),
+            (Function::ApproxQuantile(..), _) => {
+                Kept::Quantiles { sketches: Sketches::default(), of_doubles: kind == ColumnType::Double }
+            }
+        };
+        Self { counted: Counts::default(), kept }
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        match_kept!(&mut self.kept, sketches => sketches.grow(groups),
+            Kept::Nothing | Kept::LongSum(_) | Kept::Values(_) => {}
+            Kept::DoubleSum(sums) => sums.resize(groups, 0.0),
+            Kept::Extreme { words, .. } => words.resize(groups, i64::MIN),
+        );
+    }
+
+    /// Adds values, none of them null, each as often as its weight says. The caller keeps `counted`.
+    pub fn add(&mut self, groups: usize, targets: Targets, values: &Vector, weights: Option<&[i64]>) {
+        let words = values.words.as_slice();
+        let weight = |row: usize| weights.map_or(1, |weights| weights[row]);
+        match &mut self.kept {
+            Kept::Nothing => {}
+            Kept::LongSum(sums) if weights.is_none() => sums.add_rows(groups, targets, words),
+            Kept::LongSum(sums) => {
+                targets.for_each(|row, group| sums.add(group, i128::from(words[row]) * i128::from(weight(row))));
+            }
+            Kept::DoubleSum(sums) => {
+                let terms = words.iter().enumerate().map(|(row, &word)| to_double(word) * weight(row) as f64);
+                targets.fold(sums, terms, |a, b| a + b);
+            }
+            Kept::Extreme { words: best, flip } => {
+                let flip = *flip;
+                targets.fold(best, words.iter().map(|word| word ^ flip), i64::max);
+            }
+            Kept::LeastText(each) => targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row)))),
+            Kept::GreatestText(each) => {
+                targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row))))
+            }
+            Kept::Values(kept) => {
+                let (mut owners, mut ids) = (Vec::with_capacity(values.len()), Vec::new());
+                targets.for_each(|_, group| owners.push(group));
+                kept.0.intern(values, &mut ids);
+                kept.1.intern(&mut owners, &ids, [groups, kept.0.len()]);
+            }
+            Kept::Distinct(each) => match targets {
+                _ if values.is_text => {
+                    targets.for_each(|row, group| each.change(group, |it| it.add(hash_text(values.text(row)))));
+                }
+                Targets::Same { group, .. } => {
+                    each.change(group, |it| words.iter().for_each(|&word| it.add(hash_word(word))));
+                }
+                _ => targets.for_each(|row, group| each.change(group, |it| it.add(hash_word(words[row])))),
+            },
+            Kept::Quantiles { sketches, of_doubles } => targets.for_each(|row, group| {
+                let value = if *of_doubles { to_double(words[row]) } else { words[row] as f64 };
+                sketches.change(group, |it| it.add(value, weight(row) as u64));
+            }),
+        }
+    }
+
+    /// Adds states, none of them null, that [`Self::stored`] made. The caller keeps `counted`.
+    pub fn add_stored(&mut self, groups: usize, targets: Targets, stored: &Vector) -> Result<(), Malformed> {
+        let mut outcome = Ok(());
+        match &mut self.kept {
+            Kept::Distinct(each) => {
+                targets.for_each(|row, group| outcome = outcome.and(each.merge_stored(group, stored.text(row))));
+            }
+            Kept::Quantiles { sketches, .. } => {
+                targets.for_each(|row, group| outcome = outcome.and(sketches.merge_stored(group, stored.text(row))));
+            }
+            _ => self.add(groups, targets, stored, None),
+        }
+        outcome
+    }
+
+    /// What a summary keeps for these groups: a sketch's bytes, or else the final value.
+    pub fn stored(&self, aggregate: &Aggregate, rows: &Counts, groups: &[u32]) -> Result<Vector, QueryError> {
+        fn encoded<S: Sketch>(each: &Sketches<S>, groups: &[u32]) -> Vector {
+            let (mut to, mut vector) = (Writer::default(), Vector::new(ColumnType::String));
+            for &group in groups {
+                each.get(group).write(&mut to);
+                vector.words.push(to.0.len() as i64);
+            }
+            Vector { bytes: to.0, ..vector }
+        }
+        match &self.kept {
+            Kept::Distinct(each) => Ok(encoded(each, groups)),
+            Kept::Quantiles { sketches, .. } => Ok(encoded(sketches, groups)),
+            _ => self.finish(aggregate, rows, groups.iter().copied()),
+        }
+    }
+
+    /// `targets` says where each of the other's groups goes. There are `groups` in all, and it has grown to that.
+    pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
+        self.counted.merge(groups, &other.counted, targets);
+        match (&mut self.kept, &other.kept) {
+            (Kept::Nothing, Kept::Nothing) => {}
+            (Kept::LongSum(mine), Kept::LongSum(theirs)) => mine.merge(groups, theirs, targets),
+            (Kept::DoubleSum(mine), Kept::DoubleSum(theirs)) => {
+                Targets::Each(targets).fold(mine, theirs.iter().copied(), |a, b| a + b);
+            }
+            (Kept::Extreme { words: mine, .. }, Kept::Extreme { words: theirs, .. }) => {
+                Targets::Each(targets).fold(mine, theirs.iter().copied(), i64::max);
+            }
+            (Kept::LeastText(mine), Kept::LeastText(theirs)) => mine.merge(theirs, targets),
+            (Kept::GreatestText(mine), Kept::GreatestText(theirs)) => mine.merge(theirs, targets),
+            (Kept::Distinct(mine), Kept::Distinct(theirs)) => mine.merge(theirs, targets),
+            (Kept::Quantiles { sketches: mine, .. }, Kept::Quantiles { sketches, .. }) => mine.merge(sketches, targets),
+            (Kept::Values(mine), Kept::Values(theirs)) => {
+                let mut ids = Vec::new();
+                mine.0.intern(theirs.0.values(), &mut ids);
+                mine.1.merge(&theirs.1, targets, &ids, [groups, mine.0.len()]);
+            }
+            _ => panic!("merged the partials of two different scans"),
+        }
+    }
+
+    /// The final values of some groups. Fails if any group's would, even one that is not asked for.
+    pub fn finish(
+        &self,
+        aggregate: &Aggregate,
+        rows: &Counts,
+        groups: impl ExactSizeIterator<Item = u32>,
+    ) -> Result<Vector, QueryError> {
+        let function = &aggregate.function;
+        let base = aggregate.filter.is_true().then_some(rows);
+        let count = |group| self.counted.get(group).wrapping_add(base.map_or(0, |rows| rows.get(group)));
+        let or_null = |group, word| if count(group) == 0 { Cell::Null } else { Cell::Word(word) };
+        let double = |group, sum: f64| {
+            let divisor = if matches!(function, Function::Avg(_)) { count(group) as f64 } else { 1.0 };
+            or_null(group, to_word(sum / divisor))
+        };
+        let mut out = Vector::new(function.kind());
+        out.words.reserve(groups.len());
+        match &self.kept {
+            Kept::Nothing => out.words.extend(groups.map(count)),
+            Kept::LongSum(sums) if function.kind() == ColumnType::Double => {
+                groups.for_each(|group| out.push(double(group, sums.get(group) as f64)));
+            }
+            Kept::LongSum(sums) if !sums.all_fit_a_long() => {
+                return Err(QueryError::Invalid("a SUM overflows 64 bits; cast its argument to DOUBLE".into()));
+            }
+            Kept::LongSum(sums) => groups.for_each(|group| out.push(or_null(group, sums.get(group) as i64))),
+            Kept::DoubleSum(sums) => groups.for_each(|group| out.push(double(group, sums[group as usize]))),
+            Kept::Extreme { words, flip } => groups.for_each(|it| out.push(or_null(it, words[it as usize] ^ flip))),
+            Kept::LeastText(each) => {
+                groups.for_each(|it| out.push(each.get(it).0.as_deref().map_or(Cell::Null, Cell::Text)))
+            }
+            Kept::GreatestText(each) => {
+                groups.for_each(|it| out.push(each.get(it).0.as_deref().map_or(Cell::Null, Cell::Text)));
+            }
+            Kept::Values(kept) => {
+                let mut distinct = Counts::default();
+                kept.1.as_slice().iter().for_each(|pair| distinct.add(pair[0], 1));
+                out.words.extend(groups.map(|group| distinct.get(group)));
+            }
+            Kept::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
+            Kept::Quantiles { sketches, .. } => {
+                let &Function::ApproxQuantile(_, fraction) = function else { panic!("finished with another scan") };
+                let estimate = |group| sketches.get(group).estimate(fraction).map(to_word);
+                groups.for_each(|group| out.push(estimate(group).map_or(Cell::Null, Cell::Word)));
+            }
+        }
+        Ok(out)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let kept = match_kept!(&self.kept, sketches => sketches.heap_bytes(),
+            Kept::Nothing => 0,
+            Kept::LongSum(sums) => sums.heap_bytes(),
+            Kept::DoubleSum(sums) => sums.capacity() * 8,
+            Kept::Extreme { words, .. } => words.capacity() * 8,
+            Kept::Values(kept) => kept.0.heap_bytes() + kept.1.heap_bytes(),
+        );
+        size_of::<Self>() + self.counted.heap_bytes() + kept
+    }
+
+    pub fn write(&self, to: &mut Writer) {
+        self.counted.write(to);
+        match_kept!(&self.kept, sketches => sketches.write(to),
+            Kept::Nothing => {}
+            Kept::LongSum(sums) => sums.write(to),
+            Kept::DoubleSum(sums) => to.words(sums.iter().map(|&sum| to_word(sum))),
+            Kept::Extreme { words, .. } => to.words(words.iter().copied()),
+            Kept::Values(kept) => {
+                kept.0.values().write(to);
+                kept.1.write(to);
+            }
+        );
+    }
+
+    pub fn read(function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
+        let mut state = Self { counted: Counts::read(groups, from)?, ..Self::new(function) };
+        let one_each = |from: &mut Reader| from.words().ok().filter(|words| words.len() == groups).ok_or(Malformed);
+        match_kept!(&mut state.kept, sketches => *sketches = Sketches::read(groups, from)?,
+            Kept::Nothing => {}
+            Kept::LongSum(sums) => *sums = Sums::read(groups, from)?,
+            Kept::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
+            Kept::Extreme { words, .. } => *words = one_each(from)?,
+            Kept::Values(kept) => {
+                kept.0 = Dictionary::of(Vector::read(operand(function).ok_or(Malformed)?.kind(), from)?);
+                kept.1 = Pairs::read([groups, kept.0.len()], from)?;
+            }
+        );
+        Ok(state)
+    }
+}

@@ -1,0 +1,157 @@
+//! What a scan will cost, from its inputs' bounds and a small sample. Only the order of work depends on it.
+
+use crate::{Input, Stats, error::Result, fold::Reading, select::Selector};
+use baton_segment::{BLOCK, Section};
+use baton_types::{
+    OFFSET, TIME,
+    scan::{Expr, Function, Output, Scan},
+};
+use std::time::Duration;
+
+/// In nanoseconds of one core, roughly as `examples/shapes.rs` measures them.
+const PER_INPUT: f64 = 2_000.0;
+const PER_BLOCK: f64 = 200.0;
+const PER_VALUE: f64 = 1.5;
+/// For sketches and sets, and for each value that is returned as it is.
+const PER_SLOW_VALUE: f64 = 8.0;
+/// To find a group in one file, and to merge it with other lanes'.
+const PER_GROUP: f64 = 100.0;
+
+/// Sections up to this size are checked so quickly, when first read, that any thread may do it.
+const SMALL_SECTION_ROWS: usize = 1 << 16;
+const SAMPLED_INPUTS: usize = 8;
+const SAMPLED_BLOCKS: usize = 4;
+/// The share of rows that is taken to be selected where nothing can be sampled.
+const BLIND_SHARE: f64 = 0.05;
+
+/// Prices one scan's work.
+#[derive(Clone, Copy)]
+pub(super) struct Tariff<'a> {
+    scan: &'a Scan,
+    per_row: f64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Estimate {
+    pub cost: Duration,
+    /// The work that each further lane adds, since it finds the same groups again.
+    pub per_lane: Duration,
+}
+
+fn nanos(nanos: f64) -> Duration {
+    Duration::from_nanos(nanos as u64)
+}
+
+impl<'a> Tariff<'a> {
+    pub fn new(scan: &'a Scan) -> Self {
+        let price = |function: &Function| match function {
+            Function::Rows => 0.2 * PER_VALUE,
+            Function::CountDistinct(_) | Function::ApproxQuantile(..) => 2.0 * PER_SLOW_VALUE,
+            _ => PER_VALUE,
+        };
+        let per_row = match &scan.output {
+            Output::Groups { keys, aggregates } => {
+                keys.len() as f64 * PER_VALUE + aggregates.iter().map(|it| price(&it.function)).sum::<f64>()
+            }
+            Output::Rows(values) => values.len() as f64 * PER_SLOW_VALUE,
+        };
+        Self { scan, per_row }
+    }
+
+    fn price(&self, inputs: usize, blocks: f64, selected: f64) -> f64 {
+        inputs as f64 * PER_INPUT + blocks * PER_BLOCK + selected * self.per_row
+    }
+
+    pub fn spent(&self, inputs: usize, stats: &Stats) -> Duration {
+        nanos(self.price(inputs, stats.blocks as f64, stats.selected as f64))
+    }
+
+    /// Whether all the columns that the scan reads can be opened without checking many bytes first.
+    pub fn is_ready(&self, input: &Input) -> bool {
+        let Ok(section) = input.section() else { return true };
+        if section.rows() <= SMALL_SECTION_ROWS {
+            return true;
+        }
+        let mut ready = section.is_open(TIME) && (input.offsets.is_none() || section.is_open(OFFSET));
+        let visit = &mut |input: &Expr| {
+            if let Expr::Column(column) = input {
+                ready &= section.is_open(&column.name);
+            }
+        };
+        self.scan.filter.for_each_input(visit);
+        input.hidden.iter().for_each(|hidden| hidden.filter.for_each_input(visit));
+        match &self.scan.output {
+            Output::Rows(values) => values.iter().for_each(|value| value.for_each_input(visit)),
+            Output::Groups { keys, aggregates } => {
+                let values = keys.iter().chain(aggregates.iter().filter_map(|it| it.function.argument()));
+                values.for_each(|value| value.for_each_input(visit));
+                aggregates.iter().for_each(|it| it.filter.for_each_input(visit));
+            }
+        }
+        ready
+    }
+
+    /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected.
+    pub fn fits(&self, reading: &Reading, budget: Duration) -> bool {
+        let selector = &reading.selector;
+        let rows = selector.indexed_share().unwrap_or(1.0) * BLOCK as f64;
+        let most = (budget.as_nanos() as f64 / self.price(0, rows.min(1.0), rows)) as usize;
+        let blocks = selector.section.blocks();
+        blocks <= most || selector.candidates(0..blocks).nth(most).is_none()
+    }
+
+    /// Looks closely at a few inputs, and takes the others to be like them.
+    pub fn estimate(&self, inputs: &[Input]) -> Result<Estimate> {
+        let blocks_of = |input: &Input| input.section().map_or(0, Section::blocks) as f64;
+        // Each sample stands for an equal share of all the blocks, so large inputs are the likely ones.
+        let share = inputs.iter().map(blocks_of).sum::<f64>() / SAMPLED_INPUTS as f64;
+        let (mut blocks, mut selected, mut groups, mut passed) = (0.0, 0.0, 1.0f64, share / 2.0);
+        for input in inputs {
+            let weight = (((passed + blocks_of(input)) / share).floor() - (passed / share).floor()) * share;
+            passed += blocks_of(input);
+            if weight == 0.0 {
+                continue;
+            }
+            let (left, rows) = match self.is_ready(input) {
+                true => sample(&mut Selector::new(input, &self.scan.filter)?),
+                false => (1.0, BLIND_SHARE * BLOCK as f64),
+            };
+            blocks += weight * left;
+            selected += weight * left * rows;
+            groups = groups.max(self.most_groups(input.section()?));
+        }
+        let per_lane = groups.min(selected / 4.0) * PER_GROUP;
+        Ok(Estimate { cost: nanos(self.price(inputs.len(), blocks, selected) + per_lane), per_lane: nanos(per_lane) })
+    }
+
+    /// Counts only what is plain from the columns that are open.
+    fn most_groups(&self, section: &Section) -> f64 {
+        let Output::Groups { keys, aggregates } = &self.scan.output else { return 1.0 };
+        let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_)));
+        let values = |key: &Expr| match key {
+            Expr::Column(column) if section.is_open(&column.name) => {
+                section.column(&column.name).ok().flatten().map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0)
+            }
+            _ => 100.0,
+        };
+        keys.iter().chain(sets.filter_map(|it| it.function.argument())).map(values).product()
+    }
+}
+
+/// The share of the blocks that pruning leaves, and how many rows are selected in one of those.
+fn sample(selector: &mut Selector) -> (f64, f64) {
+    let blocks = selector.section.blocks();
+    let left: Vec<_> = selector.candidates(0..blocks).collect();
+    let share = left.len() as f64 / blocks as f64;
+    let sampled = left.iter().step_by(left.len().div_ceil(SAMPLED_BLOCKS).max(1));
+    let (count, mut selected) = (sampled.len().max(1), 0);
+    for &block in sampled {
+        // An error will be met again, by the lane that reads this block.
+        let _ = selector.select(block..block + 1, |_, rows| {
+            selected += rows.count();
+            Ok(())
+        });
+    }
+    let touched = selector.indexed_share().map_or(1.0, |share| (share * BLOCK as f64).min(1.0));
+    (share * touched, selected as f64 / count as f64 / touched.max(f64::MIN_POSITIVE))
+}

@@ -1,0 +1,271 @@
+//! One scan on the pool's threads. Its lanes claim stretches of blocks, each folds them into a partial of its own, and
+//! as they run out of work they merge in pairs, so that merging is parallel too.
+
+use super::{Limits, Memory, conclude, queue::Slice};
+use crate::{
+    Input, Partial, ScanError, Stats,
+    error::Result,
+    fold::{Folder, Reading, leading_column},
+};
+use baton_segment::{Section, ZONE};
+use baton_types::scan::Scan;
+use parking_lot::{Mutex, MutexGuard};
+use std::{
+    collections::VecDeque,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+use tokio::sync::oneshot;
+
+/// Lanes look at the clock after this many blocks.
+const STEP: usize = 2 * ZONE;
+/// A scan that holds less is never refused because others hold too much.
+const FREE_BYTES: usize = 4 << 20;
+
+pub(super) type Outcome = Result<(Partial, Stats)>;
+
+/// Some blocks of an input.
+#[derive(Clone)]
+pub(super) struct Claim {
+    pub input: usize,
+    pub blocks: Range<usize>,
+}
+
+impl Claim {
+    /// The whole of each input from `first` on.
+    pub fn all(inputs: &[Input], first: usize, backwards: bool) -> VecDeque<Self> {
+        let whole = |(input, it): (usize, &Input)| Self { input, blocks: 0..it.section().map_or(1, Section::blocks) };
+        let claims = inputs.iter().enumerate().skip(first).map(whole);
+        if backwards { claims.rev().collect() } else { claims.collect() }
+    }
+
+    /// Cuts up to `most` blocks off the start, or off the end.
+    fn cut(&mut self, most: usize, backwards: bool) -> Self {
+        let Range { start, end } = self.blocks;
+        let count = most.min(end - start);
+        let taken = if backwards { end - count..end } else { start..start + count };
+        self.blocks = if backwards { start..taken.start } else { taken.end..end };
+        Self { input: self.input, blocks: taken }
+    }
+
+    pub fn step(&mut self, backwards: bool) -> Option<Range<usize>> {
+        Some(self.cut(STEP, backwards).blocks).filter(|blocks| !blocks.is_empty())
+    }
+}
+
+/// Files are in order of time, roughly, so the newest rows are found soonest from the end.
+pub(super) fn goes_backwards(scan: &Scan) -> bool {
+    leading_column(scan).is_some_and(|(_, order)| order.descending)
+}
+
+pub(super) struct Job {
+    scan: Arc<Scan>,
+    inputs: Vec<Input>,
+    limits: Limits,
+    lanes: usize,
+    memory: Arc<Memory>,
+    shared: Mutex<Shared>,
+}
+
+/// Invariant: every block is in `claims`, or with a lane that is `seated`, or in `spare`; and while there are claims,
+/// a lane is `claiming` or none has joined yet. So the scan is complete when the last seated lane leaves.
+struct Shared {
+    claims: VecDeque<Claim>,
+    unclaimed_blocks: usize,
+    seated: usize,
+    claiming: usize,
+    /// With the bytes that it counts for.
+    spare: Option<(Partial, usize)>,
+    stats: Stats,
+    bar: i64,
+    /// What the lanes and the spare hold. It counts in the pool's memory too.
+    bytes: usize,
+    /// Once memory is short, lanes leave but none joins.
+    crowded: bool,
+    /// Taken when the scan ends.
+    reply: Option<oneshot::Sender<Outcome>>,
+}
+
+impl Shared {
+    fn is_wanted(&self) -> bool {
+        self.reply.as_ref().is_some_and(|reply| !reply.is_closed())
+    }
+}
+
+/// A lane's place among those seated. If it is dropped without leaving, as by a panic, the scan fails.
+struct Seat<'a> {
+    job: &'a Job,
+    bytes: usize,
+    left: bool,
+}
+
+impl Job {
+    /// `done` holds the inputs that `claims` leave out.
+    pub fn new(
+        (scan, inputs, limits): (Arc<Scan>, Vec<Input>, Limits),
+        claims: VecDeque<Claim>,
+        done: (Partial, Stats),
+        lanes: usize,
+        memory: Arc<Memory>,
+    ) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
+        let (reply, outcome) = oneshot::channel();
+        let shared = Shared {
+            unclaimed_blocks: claims.iter().map(|claim| claim.blocks.len()).sum(),
+            claims,
+            seated: 0,
+            claiming: 0,
+            spare: Some((done.0, 0)),
+            stats: done.1,
+            bar: i64::MAX,
+            bytes: 0,
+            crowded: false,
+            reply: Some(reply),
+        };
+        (Arc::new(Self { scan, inputs, limits, lanes, memory, shared: Mutex::new(shared) }), outcome)
+    }
+
+    pub async fn lane(self: Arc<Self>) {
+        let Some(mut seat) = self.join() else { return };
+        let mut folder = Folder::new(&self.scan);
+        if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.partial, folder.stats)) {
+            self.end(Err(error));
+        }
+    }
+
+    fn join(&self) -> Option<Seat<'_>> {
+        let mut shared = self.shared.lock();
+        (shared.is_wanted() && !shared.claims.is_empty() && !shared.crowded).then(|| {
+            shared.seated += 1;
+            shared.claiming += 1;
+            Seat { job: self, bytes: 0, left: false }
+        })
+    }
+
+    /// Whole inputs at first, since a lane pays for each dictionary that it meets; then less, so that all end together.
+    fn claim(&self, backwards: bool) -> Option<Claim> {
+        let mut shared = self.shared.lock();
+        let most = shared.unclaimed_blocks.div_ceil(self.lanes).next_multiple_of(STEP);
+        let Some(next) = shared.claims.front_mut() else {
+            shared.claiming -= 1;
+            return None;
+        };
+        let claim = next.cut(most, backwards);
+        if next.blocks.is_empty() {
+            shared.claims.pop_front();
+        }
+        shared.unclaimed_blocks -= claim.blocks.len();
+        Some(claim)
+    }
+
+    fn end(&self, outcome: Outcome) {
+        if let Some(reply) = self.shared.lock().reply.take() {
+            let _ = reply.send(outcome);
+        }
+    }
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        self.memory.used.fetch_sub(self.shared.get_mut().bytes, Relaxed);
+    }
+}
+
+impl<'a> Seat<'a> {
+    /// Returns when there is nothing left to claim, or when this lane should make room.
+    async fn work(&mut self, folder: &mut Folder<'a>) -> Result<()> {
+        let Job { scan, inputs, .. } = self.job;
+        let (backwards, mut slice) = (goes_backwards(scan), Slice::start());
+        let mut current: Option<(usize, Reading)> = None;
+        while let Some(mut claim) = self.job.claim(backwards) {
+            let input = claim.input;
+            let mut reading = match current.take() {
+                Some((same, reading)) if same == input => reading,
+                _ => Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?,
+            };
+            while let Some(blocks) = claim.step(backwards) {
+                folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
+                if slice.is_over() {
+                    if !self.report(folder, &claim)? {
+                        return Ok(());
+                    }
+                    slice.renew().await;
+                }
+                if reading.selector.is_hopeless() || folder.is_satisfied() {
+                    break;
+                }
+            }
+            current = Some((input, reading));
+        }
+        Ok(())
+    }
+
+    fn hold(&mut self, shared: &mut Shared, bytes: usize) {
+        self.job.memory.used.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        shared.bytes = shared.bytes + bytes - self.bytes;
+        self.bytes = bytes;
+    }
+
+    /// Accounts for the lane's memory. Returns whether to go on; if not, `rest` has been given back.
+    fn report(&mut self, folder: &mut Folder, rest: &Claim) -> Result<bool> {
+        let Job { limits, memory, .. } = self.job;
+        let (bytes, mut shared) = (folder.partial.heap_bytes(), self.job.shared.lock());
+        let grew = bytes > self.bytes;
+        self.hold(&mut shared, bytes);
+        shared.bar = shared.bar.min(folder.bar);
+        folder.bar = shared.bar;
+        if !shared.is_wanted() {
+            return Err(ScanError::Internal("nobody is waiting".into()));
+        }
+        limits.check(bytes)?;
+        let pool_is_full = grew && shared.bytes > FREE_BYTES && memory.used.load(Relaxed) > memory.budget;
+        if shared.bytes <= limits.memory_bytes && !pool_is_full {
+            return Ok(true);
+        }
+        // Lanes mostly hold the same groups, so fewer of them need less.
+        shared.crowded = true;
+        if shared.claiming > 1 {
+            shared.claiming -= 1;
+            shared.unclaimed_blocks += rest.blocks.len();
+            shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.blocks.is_empty()));
+            return Ok(false);
+        }
+        if pool_is_full && shared.bytes <= limits.memory_bytes {
+            return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
+        }
+        Ok(true)
+    }
+
+    /// Merges with the spare for as long as there is one, then becomes it, or else is the result.
+    fn leave(&mut self, mut partial: Partial, stats: Stats) -> Result<()> {
+        let job = self.job;
+        let mut shared = job.shared.lock();
+        shared.stats += stats;
+        while let Some((spare, bytes)) = shared.spare.take().filter(|_| shared.is_wanted()) {
+            self.bytes += bytes;
+            MutexGuard::unlocked(&mut shared, || partial.absorb(&job.scan, spare));
+            self.hold(&mut shared, partial.heap_bytes());
+            job.limits.check(self.bytes)?;
+        }
+        self.left = true;
+        shared.seated -= 1;
+        if shared.seated > 0 || !shared.is_wanted() {
+            shared.spare = Some((partial, self.bytes));
+            return Ok(());
+        }
+        assert!(shared.claims.is_empty(), "the last lane left blocks unread");
+        self.hold(&mut shared, 0);
+        let stats = shared.stats;
+        drop(shared);
+        job.end(conclude(&job.scan, (partial, stats), job.limits));
+        Ok(())
+    }
+}
+
+impl Drop for Seat<'_> {
+    fn drop(&mut self) {
+        if !self.left {
+            self.hold(&mut self.job.shared.lock(), 0);
+            self.job.end(Err(ScanError::Internal("a scan thread panicked".into())));
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Runs scans: tiny ones on the caller, the rest in slices on the pool's threads. See journal/scheduling.md.
+
+mod admission;
+mod cost;
+mod job;
+mod queue;
+
+use crate::{
+    Input, Partial, ScanError, Stats,
+    error::Result,
+    fold::{Folder, Reading, leading_column},
+    partial::Body,
+};
+use admission::Backlog;
+use baton_types::scan::{Output, Scan};
+use cost::Tariff;
+use job::{Claim, Job, goes_backwards};
+use queue::Queue;
+use std::{
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+
+/// A scan runs on its caller for about this long at most: a few times what handing it to a thread and back costs.
+const ON_CALLER: Duration = Duration::from_micros(250);
+/// Each lane gets at least this much work, and at most this much more for the groups that it must find again.
+const LANE_WORK: Duration = Duration::from_millis(1);
+const MAX_LANE_OVERHEAD: Duration = Duration::from_millis(40);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// For the scan's partials. Beyond it the scan fails as too large.
+    pub memory_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { memory_bytes: 1 << 30 }
+    }
+}
+
+impl Limits {
+    fn check(&self, bytes: usize) -> Result<()> {
+        if bytes > self.memory_bytes {
+            return Err(ScanError::TooLarge(format!(
+                "the query needs more than {} MiB on one node; narrow it, group by less, or use APPROX_COUNT_DISTINCT",
+                self.memory_bytes >> 20
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// What the partials of all scans under way may hold, and do.
+struct Memory {
+    budget: usize,
+    used: AtomicUsize,
+}
+
+/// Clones share their threads, which end with the last.
+#[derive(Clone)]
+pub struct Pool(Option<Arc<Threads>>);
+
+struct Threads {
+    count: usize,
+    queue: Queue,
+    backlog: Backlog,
+    memory: Arc<Memory>,
+}
+
+impl Pool {
+    /// Starts `threads` for cheap scans, and as many at a lower priority for expensive ones.
+    pub fn new(threads: usize, memory_bytes: usize) -> Self {
+        let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
+        Self(Some(Arc::new(Threads { count, queue: Queue::new(count), backlog: Backlog::default(), memory })))
+    }
+
+    /// Runs every scan on its caller, with no thread and no clock: for the simulation and tests.
+    pub fn inline() -> Self {
+        Self(None)
+    }
+
+    /// Folds all of `inputs` into one partial, or fails. Dropping the future stops the work within a slice.
+    pub async fn run(&self, scan: Arc<Scan>, inputs: Vec<Input>, limits: Limits) -> Result<(Partial, Stats)> {
+        let Some(threads) = &self.0 else { return run_here(&scan, &inputs, limits) };
+        check_order(&scan)?;
+        let limits = Limits { memory_bytes: limits.memory_bytes.min(threads.memory.budget) };
+        let tariff = Tariff::new(&scan);
+        let (first, done) = start(&scan, &inputs, tariff)?;
+        if first == inputs.len() {
+            return conclude(&scan, done, limits);
+        }
+        let estimate = tariff.estimate(&inputs[first..]).unwrap_or_default();
+        let lanes = estimate.cost.div_duration_f64(LANE_WORK + estimate.per_lane.min(MAX_LANE_OVERHEAD)) as usize;
+        // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
+        let cost = if ends_early(&scan) { estimate.cost.min(LANE_WORK) } else { estimate.cost };
+        let _admitted = threads.backlog.admit(cost, threads.count)?;
+        let (claims, lanes) = (Claim::all(&inputs, first, goes_backwards(&scan)), lanes.clamp(1, threads.count));
+        let (job, outcome) = Job::new((scan, inputs, limits), claims, done, lanes, threads.memory.clone());
+        threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
+        outcome.await.unwrap_or_else(|_| Err(ScanError::Internal("the scan was lost".into())))
+    }
+}
+
+/// Runs a scan on this thread, however long it takes: for work that is already in the background.
+pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats)> {
+    check_order(scan)?;
+    let (mut folder, backwards) = (Folder::new(scan), goes_backwards(scan));
+    for mut claim in Claim::all(inputs, 0, backwards) {
+        let input = claim.input;
+        let mut reading = Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?;
+        while let Some(blocks) = claim.step(backwards) {
+            folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
+            limits.check(folder.partial.heap_bytes())?;
+        }
+    }
+    conclude(scan, (folder.partial, folder.stats), limits)
+}
+
+/// Folds the first inputs, for as long as that is cheap. Returns how many.
+fn start(scan: &Scan, inputs: &[Input], tariff: Tariff) -> Result<(usize, (Partial, Stats))> {
+    let (mut folder, mut done) = (Folder::new(scan), 0);
+    for input in inputs {
+        let left = ON_CALLER.checked_sub(tariff.spent(done, &folder.stats));
+        let Some(left) = left.filter(|_| tariff.is_ready(input)) else { break };
+        let mut reading = Reading::new(scan, input).map_err(|error| error.at(done))?;
+        if !tariff.fits(&reading, left) {
+            break;
+        }
+        let blocks = 0..reading.selector.section.blocks();
+        folder.fold(&mut reading, blocks).map_err(|error| error.at(done))?;
+        done += 1;
+    }
+    Ok((done, (folder.partial, folder.stats)))
+}
+
+fn conclude(scan: &Scan, (mut partial, stats): (Partial, Stats), limits: Limits) -> Result<(Partial, Stats)> {
+    if let Body::Rows(rows) = &mut partial.0 {
+        rows.prune(scan);
+    }
+    limits.check(partial.heap_bytes()).map(|()| (partial, stats))
+}
+
+fn ends_early(scan: &Scan) -> bool {
+    let any_will_do = scan.top.as_ref().is_some_and(|top| top.limit.is_some() && top.order.is_empty());
+    leading_column(scan).is_some() || any_will_do && matches!(scan.output, Output::Rows(_))
+}
+
+fn check_order(scan: &Scan) -> Result<()> {
+    let columns = match &scan.output {
+        Output::Groups { keys, aggregates } => keys.len() + aggregates.len(),
+        Output::Rows(values) => values.len(),
+    };
+    if scan.top.iter().flat_map(|top| &top.order).any(|order| order.column >= columns) {
+        return Err(ScanError::Internal("the scan is ordered by a column that it lacks".into()));
+    }
+    Ok(())
+}

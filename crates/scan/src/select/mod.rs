@@ -1,0 +1,216 @@
+//! Finds an input's rows that pass a filter: by the bounds of zones and blocks, by an index, then on packed keys.
+
+pub(crate) mod batch;
+mod like;
+pub(crate) mod term;
+pub(crate) mod test;
+
+use crate::{ScanError, error::Result};
+use baton_segment::{BLOCK, Column, Index, Kind, Mask, Section, Segment, ZONE};
+use baton_types::{Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME, scan::Filter};
+use smallvec::SmallVec;
+use std::{iter::once_with, ops::Range};
+use test::Test;
+
+/// The rows of a section whose `__time` is in `intervals`, whose `__offset` is in `offsets`, and that are not `hidden`.
+///
+/// In a summary, `__time` is the start of a row's bucket, and the scan must be one that [`crate::summary::answers`].
+#[derive(Clone, Debug)]
+pub struct Input {
+    pub segment: Segment,
+    pub section: usize,
+    pub intervals: Intervals,
+    pub offsets: Option<Offsets>,
+    pub hidden: Vec<Hidden>,
+}
+
+impl Input {
+    /// Every row of a section.
+    pub fn whole(segment: Segment, section: usize) -> Self {
+        Self { segment, section, intervals: Intervals::all(), offsets: None, hidden: Vec::new() }
+    }
+
+    pub(crate) fn section(&self) -> Result<&Section> {
+        let missing = || ScanError::Internal(format!("{:?} has no section {}", self.segment, self.section));
+        self.segment.sections().get(self.section).ok_or_else(missing)
+    }
+}
+
+/// The input's rows, in order, or `None` if that is all of its section: what [`baton_segment::Rows::push_section`] takes.
+pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
+    static EVERYTHING: Filter = Filter::TRUE;
+    let mut selector = Selector::new(input, &EVERYTHING)?;
+    if matches!(selector.test, Test::Always(true)) {
+        return Ok(None);
+    }
+    let mut visible = Vec::new();
+    selector.select(0..selector.section.blocks(), |block, rows| {
+        rows.for_each(|row| visible.push((block * BLOCK + row) as u32));
+        Ok(())
+    })?;
+    Ok((visible.len() < selector.section.rows()).then_some(visible))
+}
+
+/// `None` if it is absent or all null.
+pub(crate) fn find_column<'a>(section: &'a Section, name: &str, kind: Kind) -> Result<Option<&'a Column>> {
+    match section.column(name)? {
+        Some(column) if column.kind() != kind => {
+            Err(ScanError::Internal(format!("the column {name:?} is {:?} in a file, not {kind:?}", column.kind())))
+        }
+        found => Ok(found),
+    }
+}
+
+/// A column of longs that has a value in every row.
+pub(crate) fn full_column<'a>(section: &'a Section, name: &str) -> Result<&'a Column> {
+    let column = find_column(section, name, Kind::Long)?.filter(|column| !column.has_nulls());
+    column.ok_or_else(|| ScanError::Internal(format!("the scan needs {name}, which a file lacks")))
+}
+
+pub(crate) fn time_column(section: &Section) -> Result<&Column> {
+    let time = full_column(section, TIME)?;
+    if !(Interval::ALL.contains(time.min()) && Interval::ALL.contains(time.max())) {
+        return Err(baton_segment::Error::Corrupt("its times are out of range".into()).into());
+    }
+    Ok(time)
+}
+
+fn time_within(time: &Column, interval: Interval) -> Test<'_> {
+    Test::between(time, interval.from..=interval.to.saturating_sub(1))
+}
+
+fn offset_within(section: &Section, offsets: Offsets) -> Result<Test<'_>> {
+    let key = |offset: Offset| i64::try_from(offset.0).unwrap_or(i64::MAX);
+    Ok(Test::between(full_column(section, OFFSET)?, key(offsets.start)..=key(offsets.end) - 1))
+}
+
+fn is_hidden<'a>(hidden: &'a Hidden, section: &'a Section) -> Result<Test<'a>> {
+    let time = once_with(|| Ok(time_within(time_column(section)?, hidden.interval)));
+    let below = hidden.below.iter().map(|&below| offset_within(section, Offset(0)..below));
+    Test::all(time.chain(below).chain(once_with(|| Test::bind(&hidden.filter, section))))
+}
+
+/// What a selector has looked at, after pruning.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Effort {
+    pub blocks: u64,
+    pub rows: u64,
+    /// Of those rows, the ones that an index led to.
+    pub indexed: u64,
+}
+
+pub(crate) struct Selector<'a> {
+    pub section: &'a Section,
+    test: Test<'a>,
+    /// The rows of these keys stand in for a part of the test.
+    lookup: Option<(&'a Index, SmallVec<[i64; 4]>)>,
+    listed: Vec<u32>,
+}
+
+impl<'a> Selector<'a> {
+    pub fn new(input: &'a Input, filter: &'a Filter) -> Result<Self> {
+        let section = input.section()?;
+        let time = time_column(section)?;
+        let times = Test::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))));
+        let offsets = input.offsets.iter().map(|offsets| offset_within(section, offsets.clone()));
+        let shown = input.hidden.iter().map(|hidden| is_hidden(hidden, section).map(Test::not));
+        // The filter comes last, so that it cannot fail on a row that is not part of the input.
+        let test = Test::all(
+            [times].into_iter().chain(offsets).chain(shown).chain(once_with(|| Test::bind(filter, section))),
+        )?;
+        let mut selector = Self { section, test, lookup: None, listed: Vec::new() };
+        selector.choose_index()?;
+        Ok(selector)
+    }
+
+    /// Replaces the condition that has the shortest lists of rows, if any has.
+    fn choose_index(&mut self) -> Result<()> {
+        let parts = match &mut self.test {
+            Test::All(parts) => parts.as_mut_slice(),
+            only => std::slice::from_mut(only),
+        };
+        let (mut fewest, mut replaced) = (self.section.rows() / 16, None);
+        for part in parts {
+            let (column, keys) = match &*part {
+                Test::Between(column, keys) if keys.start() == keys.end() => {
+                    (*column, std::slice::from_ref(keys.start()))
+                }
+                Test::AnyOf(column, keys, _) => (*column, keys.as_slice()),
+                _ => continue,
+            };
+            let Some(index) = column.index()? else { continue };
+            if let Some(rows) =
+                keys.iter().map(|&key| index.count(key)).sum::<Option<usize>>().filter(|&it| it < fewest)
+            {
+                (fewest, self.lookup) = (rows, Some((index, keys.into())));
+                replaced = Some(part);
+            }
+        }
+        if let Some(part) = replaced {
+            *part = Test::Always(true);
+        }
+        Ok(())
+    }
+
+    /// Selects only rows that also pass `test`, from now on.
+    pub fn restrict(&mut self, test: Test<'a>) -> Result<()> {
+        let before = std::mem::replace(&mut self.test, Test::Always(false));
+        self.test = Test::all([Ok(test), Ok(before)].into_iter())?;
+        Ok(())
+    }
+
+    pub fn is_hopeless(&self) -> bool {
+        matches!(self.test, Test::Always(false))
+    }
+
+    /// The share of the section's rows that the index leads to, if one is used.
+    pub fn indexed_share(&self) -> Option<f64> {
+        let (index, keys) = self.lookup.as_ref()?;
+        Some(keys.iter().filter_map(|&key| index.count(key)).sum::<usize>() as f64 / self.section.rows() as f64)
+    }
+
+    /// Those of `blocks` that the bounds do not rule out.
+    pub fn candidates(&self, blocks: Range<usize>) -> impl Iterator<Item = usize> {
+        let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
+        let zones = zones.filter(|&zone| self.test.may_hold(&|column| column.zone_bounds(zone)));
+        let near = zones.flat_map(move |zone| blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE));
+        near.filter(|&block| self.test.may_hold(&|column| column.block_bounds(block)))
+    }
+
+    /// Gives `visit` the selected rows of each of `blocks` that has any, in order.
+    pub fn select(
+        &mut self,
+        blocks: Range<usize>,
+        mut visit: impl FnMut(usize, &Mask) -> Result<()>,
+    ) -> Result<Effort> {
+        let candidates: SmallVec<[u32; 2 * ZONE]> = self.candidates(blocks).map(|block| block as u32).collect();
+        let (Some(&first), Some(&last)) = (candidates.first(), candidates.last()) else { return Ok(Effort::default()) };
+        let mut effort = Effort::default();
+        let mut examine = |block: usize, mut rows: Mask| {
+            effort.blocks += 1;
+            self.test.narrow(block, &mut rows)?;
+            if rows.is_empty() { Ok(()) } else { visit(block, &rows) }
+        };
+        let Some((index, keys)) = &self.lookup else {
+            for block in candidates.into_iter().map(|block| block as usize) {
+                let rows = (self.section.rows() - block * BLOCK).min(BLOCK);
+                effort.rows += rows as u64;
+                examine(block, Mask::first(rows))?;
+            }
+            return Ok(effort);
+        };
+        self.listed.clear();
+        for &key in keys {
+            index.rows(key, first as usize * BLOCK..(last as usize + 1) * BLOCK, &mut self.listed);
+        }
+        if keys.len() > 1 {
+            self.listed.sort_unstable();
+        }
+        for listed in self.listed.chunk_by(|a, b| a / BLOCK as u32 == b / BLOCK as u32) {
+            let mut rows = Mask::NONE;
+            listed.iter().for_each(|&row| rows.insert(row as usize % BLOCK));
+            examine(listed[0] as usize / BLOCK, rows)?;
+        }
+        Ok(Effort { rows: self.listed.len() as u64, indexed: self.listed.len() as u64, ..effort })
+    }
+}

@@ -1,0 +1,173 @@
+//! An expression bound to one section's columns.
+
+use super::{batch::Batch, find_column, test::Test, time_column};
+use crate::{
+    ScanError,
+    error::Result,
+    vector::{Cell, Vector, to_double, to_word},
+};
+use baton_segment::{Column, Section};
+use baton_types::{
+    ColumnType, Grain, Interval, TIME,
+    scan::{Expr, Operator},
+};
+
+pub(crate) enum Term<'a> {
+    Constant(Cell<'a>, ColumnType),
+    Column(&'a Column),
+    TimeFloor(&'a Column, &'a Grain),
+    ToDouble(Box<Self>),
+    Arithmetic {
+        sides: Box<[Self; 2]>,
+        operator: Operator,
+        of_doubles: bool,
+    },
+    /// The last branch's test always holds.
+    Case(Vec<(Test<'a>, Self)>, ColumnType),
+}
+
+/// Whether evaluating it can be an error.
+pub(super) fn can_fail(expr: &Expr) -> bool {
+    match expr {
+        Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
+        Expr::ToDouble(inner) => can_fail(inner),
+        Expr::Arithmetic(..) | Expr::Case(..) => true,
+    }
+}
+
+/// Refuses operands that would be misread.
+pub(super) fn same_kind(left: &Expr, right: &Expr) -> Result<()> {
+    let stored = |expr: &Expr| baton_segment::Kind::from(expr.kind());
+    if stored(left) != stored(right) {
+        return Err(ScanError::Internal(format!("the scan mixes {} and {}", left.kind(), right.kind())));
+    }
+    Ok(())
+}
+
+impl<'a> Term<'a> {
+    pub fn bind(expr: &'a Expr, section: &'a Section) -> Result<Self> {
+        Ok(match expr {
+            Expr::Column(column) if column.name == TIME && section.summary().is_some() => {
+                return Err(ScanError::Internal("a summary does not know the times of its rows".into()));
+            }
+            Expr::Column(column) => match find_column(section, &column.name, column.kind.into())? {
+                Some(found) => Self::Column(found),
+                None => Self::Constant(Cell::Null, column.kind),
+            },
+            Expr::Literal(value, kind) => Self::Constant(value.into(), *kind),
+            Expr::TimeFloor(grain) => Self::TimeFloor(time_column(section)?, grain),
+            Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, section)?)),
+            Expr::Arithmetic(left, operator, right) => {
+                same_kind(left, right)?;
+                let sides = Box::new([Self::bind(left, section)?, Self::bind(right, section)?]);
+                Self::Arithmetic { sides, operator: *operator, of_doubles: expr.kind() == ColumnType::Double }
+            }
+            Expr::Case(branches, otherwise) => {
+                let mut bound = Vec::with_capacity(branches.len() + 1);
+                for (when, then) in branches {
+                    same_kind(then, otherwise)?;
+                    bound.push((Test::bind(when, section)?, Self::bind(then, section)?));
+                }
+                bound.push((Test::Always(true), Self::bind(otherwise, section)?));
+                Self::Case(bound, expr.kind())
+            }
+        })
+    }
+
+    /// Replaces `to` with its value in each row.
+    pub fn eval(&mut self, batch: &Batch, to: &mut Vector) -> Result<()> {
+        match self {
+            Self::Constant(cell, kind) => {
+                to.reset(*kind);
+                (0..batch.len()).for_each(|_| to.push(*cell));
+            }
+            Self::Column(column) => batch.values(column, to),
+            Self::TimeFloor(time, grain) => {
+                batch.values(time, to);
+                let (mut known, mut floor) = (Interval::new(0, 0), 0);
+                for word in &mut to.words {
+                    if !known.contains(*word) {
+                        // In a time zone, a bucket vouches only for the times from the one that it was asked for.
+                        let Interval { from, to } = grain.bucket(*word);
+                        (known, floor) = (Interval::new(if grain.zone.is_some() { *word } else { from }, to), from);
+                    }
+                    *word = floor;
+                }
+            }
+            Self::ToDouble(inner) => {
+                inner.eval(batch, to)?;
+                to.words.iter_mut().for_each(|word| *word = to_word(*word as f64));
+            }
+            Self::Arithmetic { sides, operator, of_doubles } => {
+                let mut right = Vector::default();
+                sides[0].eval(batch, to)?;
+                sides[1].eval(batch, &mut right)?;
+                (0..right.nulls.len()).filter(|&row| right.nulls[row]).for_each(|row| to.set_null(row));
+                if *of_doubles {
+                    let apply = |a, b| to_word(of_two_doubles(to_double(a), *operator, to_double(b)));
+                    to.words.iter_mut().zip(&right.words).for_each(|(left, &right)| *left = apply(*left, right));
+                } else {
+                    combine_longs(to, *operator, &right.words)?;
+                }
+            }
+            Self::Case(branches, kind) => choose(branches, *kind, batch, to)?,
+        }
+        Ok(())
+    }
+}
+
+fn of_two_doubles(left: f64, operator: Operator, right: f64) -> f64 {
+    match operator {
+        Operator::Add => left + right,
+        Operator::Subtract => left - right,
+        Operator::Multiply => left * right,
+        Operator::Divide => left / right,
+        Operator::Remainder => left % right,
+    }
+}
+
+fn combine_longs(left: &mut Vector, operator: Operator, right: &[i64]) -> Result<()> {
+    for (row, &right) in right.iter().enumerate() {
+        let word = left.words[row];
+        let result = match operator {
+            Operator::Add => word.checked_add(right),
+            Operator::Subtract => word.checked_sub(right),
+            Operator::Multiply => word.checked_mul(right),
+            Operator::Divide => word.checked_div(right),
+            Operator::Remainder => (right != 0).then(|| word.wrapping_rem(right)),
+        };
+        match result {
+            Some(result) => left.words[row] = result,
+            None if left.is_null(row) => {}
+            None if right == 0 => return Err(ScanError::Invalid("division by zero; guard it with NULLIF".into())),
+            None => return Err(ScanError::Invalid("arithmetic overflows 64 bits; cast to DOUBLE first".into())),
+        }
+    }
+    Ok(())
+}
+
+/// Evaluates each branch only in the rows that take it.
+fn choose(branches: &mut [(Test, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
+    let (mut rest, mut taken, mut next) = (Batch::default(), Batch::default(), Batch::default());
+    batch.narrow(&mut rest, |_, _| Result::<()>::Ok(()))?;
+    let positions: Vec<u32> = (0..batch.len() as u32).collect();
+    // The branches' values end to end, and where among them each row's is.
+    let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);
+    let mut picked = Vec::new();
+    for (when, then) in branches {
+        let mut left = Vec::new();
+        rest.narrow(&mut taken, |block, mask| {
+            let before = *mask;
+            when.narrow(block, mask).map(|()| left.push(before.without(mask)))
+        })?;
+        then.eval(&taken, to)?;
+        batch.pick(&taken, &positions, &mut picked);
+        picked.iter().zip(all.len() as u32..).for_each(|(&row, place)| places[row as usize] = place);
+        all.append(to);
+        next.clear();
+        rest.blocks().zip(&left).for_each(|((block, ..), mask)| next.push(block, mask));
+        std::mem::swap(&mut rest, &mut next);
+    }
+    *to = all.take(places.into_iter());
+    Ok(())
+}

@@ -1,0 +1,293 @@
+//! A filter bound to one section: its values are turned into that section's keys, so it runs on packed blocks.
+
+use super::{
+    batch::{Batch, cell},
+    like::Pattern,
+    term::{Term, can_fail, same_kind},
+};
+use crate::{
+    error::Result,
+    vector::{Cell, Vector},
+};
+use baton_segment::{BLOCK, Column, Mask, Section};
+use baton_types::{
+    Value,
+    scan::{Expr, Filter},
+};
+use smallvec::SmallVec;
+use std::{
+    cmp::Ordering,
+    ops::{Bound, RangeBounds, RangeInclusive},
+};
+
+/// Up to this many keys are each compared with the packed block; more are looked up row by row.
+const FEW_KEYS: usize = 12;
+
+pub(crate) enum Test<'a> {
+    Always(bool),
+    All(Vec<Self>),
+    Any(Vec<Self>),
+    Not(Box<Self>),
+    Between(&'a Column, RangeInclusive<i64>),
+    /// Sorted keys, and what is known of each code if the column is coded.
+    AnyOf(&'a Column, SmallVec<[i64; 4]>, Verdicts),
+    Like(&'a Column, Pattern, Verdicts),
+    /// All that cannot be told from one column's keys.
+    Computed(Box<Computed<'a>>),
+}
+
+pub(crate) struct Computed<'a> {
+    left: Term<'a>,
+    check: Check<'a>,
+    can_fail: bool,
+}
+
+enum Check<'a> {
+    IsNull,
+    In(&'a [Value]),
+    Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
+    Like(Pattern),
+    Compare(Ordering, Term<'a>),
+}
+
+/// For each code of a dictionary, whether it passes. Filled in as codes are met.
+#[derive(Default)]
+pub(crate) struct Verdicts(Vec<Option<bool>>);
+
+impl Verdicts {
+    fn of(&mut self, column: &Column, code: i64, decide: impl FnOnce() -> bool) -> bool {
+        self.0.resize(column.dictionary().len() + 1, None);
+        *self.0[code as usize].get_or_insert_with(decide)
+    }
+}
+
+impl<'a> Test<'a> {
+    pub fn bind(filter: &'a Filter, section: &'a Section) -> Result<Self> {
+        let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, section));
+        let (value, check) = match filter {
+            Filter::All(parts) => return Self::all(each(parts)),
+            Filter::Any(parts) => return Self::any(each(parts)),
+            Filter::Not(inner) => return Ok(Self::bind(inner, section)?.not()),
+            Filter::IsNull(value) => (value, Check::IsNull),
+            Filter::In(value, values) => (value, Check::In(values)),
+            Filter::Range(value, low, high) => {
+                if let Term::Column(column) = Term::bind(value, section)? {
+                    return Ok(Self::between(column, column.keys_between(low.as_ref(), high.as_ref())));
+                }
+                (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
+            }
+            Filter::Like { value, pattern, ignore_case } => (value, Check::Like(Pattern::new(pattern, *ignore_case))),
+            Filter::Equal(left, right) | Filter::Less(left, right) => {
+                same_kind(left, right)?;
+                let wanted = if matches!(filter, Filter::Less(..)) { Ordering::Less } else { Ordering::Equal };
+                (left, Check::Compare(wanted, Term::bind(right, section)?))
+            }
+        };
+        Ok(match (Term::bind(value, section)?, check) {
+            (Term::Constant(Cell::Null, _), check) => Self::Always(matches!(check, Check::IsNull)),
+            (Term::Column(column), Check::IsNull) => {
+                Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
+            }
+            (Term::Column(column), Check::In(values)) => Self::any_of(column, values),
+            (Term::Column(column), Check::Like(pattern)) if column.kind().is_coded() => {
+                let (prefix, suffices) = pattern.prefix();
+                let starts = Self::between(column, column.dictionary().with_prefix(prefix.as_bytes()));
+                let rest = if suffices { Self::Always(true) } else { Self::Like(column, pattern, Verdicts::default()) };
+                Self::all([Ok(starts), Ok(rest)].into_iter())?
+            }
+            (left, check) => {
+                let sides: [&Expr; 2] = match filter {
+                    Filter::Equal(left, right) | Filter::Less(left, right) => [left, right],
+                    _ => [value; 2],
+                };
+                Self::Computed(Box::new(Computed { left, check, can_fail: sides.into_iter().any(can_fail) }))
+            }
+        })
+    }
+
+    pub fn between(column: &'a Column, keys: RangeInclusive<i64>) -> Self {
+        let (low, high) = (column.min().max(*keys.start()), column.max().min(*keys.end()));
+        if low > high {
+            return Self::Always(false);
+        }
+        let covers = (low, high) == (column.min(), column.max()) && !column.has_nulls();
+        if covers { Self::Always(true) } else { Self::Between(column, low..=high) }
+    }
+
+    fn any_of(column: &'a Column, values: &[Value]) -> Self {
+        let mut keys: SmallVec<[i64; 4]> = values.iter().filter_map(|value| column.key_of(value)).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        match (keys.first(), keys.last()) {
+            (Some(&low), Some(&high)) if high.abs_diff(low) < keys.len() as u64 => Self::between(column, low..=high),
+            (None, _) => Self::Always(false),
+            _ => Self::AnyOf(column, keys, Verdicts::default()),
+        }
+    }
+
+    pub fn not(self) -> Self {
+        match self {
+            Self::Always(holds) => Self::Always(!holds),
+            Self::Not(inner) => *inner,
+            other => Self::Not(Box::new(other)),
+        }
+    }
+
+    pub fn all(parts: impl Iterator<Item = Result<Self>>) -> Result<Self> {
+        Self::join(parts, true)
+    }
+
+    pub fn any(parts: impl Iterator<Item = Result<Self>>) -> Result<Self> {
+        Self::join(parts, false)
+    }
+
+    /// Stops binding at a part that decides. `neutral` is what no parts give.
+    fn join(parts: impl Iterator<Item = Result<Self>>, neutral: bool) -> Result<Self> {
+        let mut kept = SmallVec::<[Self; 1]>::new();
+        for part in parts {
+            match part? {
+                Self::Always(holds) if holds == neutral => {}
+                Self::Always(holds) => return Ok(Self::Always(holds)),
+                Self::All(inner) if neutral => kept.extend(inner),
+                part => kept.push(part),
+            }
+        }
+        if kept.len() < 2 {
+            return Ok(kept.pop().unwrap_or(Self::Always(neutral)));
+        }
+        kept.sort_by(|a, b| a.turn().total_cmp(&b.turn()));
+        Ok(if neutral { Self::All(kept.into_vec()) } else { Self::Any(kept.into_vec()) })
+    }
+
+    /// Lower ones run first: the narrowest share of a column's keys, and last, in the order in which they were written,
+    /// those that can fail. So a test never sees a row that one before it was meant to keep away.
+    fn turn(&self) -> f64 {
+        let share = |column: &Column, keys: f64| keys / (column.max().abs_diff(column.min()) as f64 + 1.0);
+        match self {
+            Self::Always(_) => 0.0,
+            Self::Between(column, keys) => share(column, keys.end().abs_diff(*keys.start()) as f64 + 1.0),
+            Self::AnyOf(column, keys, _) => share(column, keys.len() as f64).min(1.0),
+            Self::Not(inner) => inner.turn().max(1.0),
+            Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::turn).fold(0.0, f64::max),
+            Self::Like(..) => 2.0,
+            Self::Computed(computed) => 3.0 + f64::from(computed.can_fail),
+        }
+    }
+
+    /// False only if it holds for no row of a stretch, given the least and greatest key there of each column.
+    #[inline]
+    pub fn may_hold(&self, bounds: &impl Fn(&Column) -> (i64, i64)) -> bool {
+        match self {
+            Self::Always(holds) => *holds,
+            Self::All(parts) => parts.iter().all(|part| part.may_hold(bounds)),
+            Self::Any(parts) => parts.iter().any(|part| part.may_hold(bounds)),
+            Self::Between(column, keys) => {
+                let (min, max) = bounds(column);
+                min.max(*keys.start()) <= max.min(*keys.end())
+            }
+            Self::AnyOf(column, keys, _) => !within(keys, bounds(column)).is_empty(),
+            Self::Not(inner) => match &**inner {
+                Self::Between(column, keys) if !column.has_nulls() => {
+                    let (min, max) = bounds(column);
+                    min < *keys.start() || *keys.end() < max
+                }
+                _ => true,
+            },
+            Self::Like(..) | Self::Computed(_) => true,
+        }
+    }
+
+    /// Takes out of `rows` those of the block for which it does not hold.
+    pub fn narrow(&mut self, block: usize, rows: &mut Mask) -> Result<()> {
+        match self {
+            Self::Always(true) => {}
+            Self::Always(false) => *rows = Mask::NONE,
+            Self::All(parts) => {
+                for part in parts {
+                    if rows.is_empty() {
+                        break;
+                    }
+                    part.narrow(block, rows)?;
+                }
+            }
+            Self::Any(parts) => {
+                let mut undecided = *rows;
+                for part in parts {
+                    let mut passed = undecided;
+                    part.narrow(block, &mut passed)?;
+                    undecided = undecided.without(&passed);
+                }
+                *rows = rows.without(&undecided);
+            }
+            Self::Not(inner) => {
+                let mut passed = *rows;
+                inner.narrow(block, &mut passed)?;
+                *rows = rows.without(&passed);
+            }
+            Self::Between(column, keys) => *rows &= &column.block(block).between(keys),
+            Self::AnyOf(column, keys, verdicts) => {
+                let near = within(keys, column.block_bounds(block));
+                let listed = |key| near.binary_search(&key).is_ok();
+                match near.len() {
+                    ..=FEW_KEYS => *rows &= &column.block(block).any_of(near),
+                    _ if column.kind().is_coded() => {
+                        keep_keys(column, block, rows, |code| verdicts.of(column, code, || listed(code)));
+                    }
+                    _ => keep_keys(column, block, rows, listed),
+                }
+            }
+            Self::Like(column, pattern, verdicts) => {
+                keep_keys(column, block, rows, |code| {
+                    verdicts.of(column, code, || is_like(pattern, cell(column, code)))
+                });
+            }
+            Self::Computed(computed) => computed.narrow(block, rows)?,
+        }
+        Ok(())
+    }
+}
+
+fn within(keys: &[i64], (min, max): (i64, i64)) -> &[i64] {
+    let keys = &keys[keys.partition_point(|&key| key < min)..];
+    &keys[..keys.partition_point(|&key| key <= max)]
+}
+
+fn is_like(pattern: &Pattern, cell: Cell) -> bool {
+    matches!(cell, Cell::Text(text) if str::from_utf8(text).is_ok_and(|text| pattern.matches(text)))
+}
+
+/// Keeps the rows that are not null and whose key passes.
+fn keep_keys(column: &Column, block: usize, rows: &mut Mask, mut passes: impl FnMut(i64) -> bool) {
+    let (block, mut keys) = (column.block(block), [0; BLOCK]);
+    *rows &= &block.valid();
+    block.unpack(&mut keys);
+    keep(rows, |_, row| passes(keys[row]));
+}
+
+/// `passes` is given each row's position among the rows, and the row.
+fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
+    let (before, mut position) = (std::mem::replace(rows, Mask::NONE), 0);
+    before.for_each(|row| {
+        rows.0[row / 64] |= u64::from(passes(position, row)) << (row % 64);
+        position += 1;
+    });
+}
+
+impl Computed<'_> {
+    fn narrow(&mut self, block: usize, rows: &mut Mask) -> Result<()> {
+        let (batch, mut left, mut right) = (Batch::of(block, rows), Vector::default(), Vector::default());
+        self.left.eval(&batch, &mut left)?;
+        if let Check::Compare(_, term) = &mut self.check {
+            term.eval(&batch, &mut right)?;
+        }
+        keep(rows, |position, _| match (left.get(position), &self.check) {
+            (Cell::Null, check) => matches!(check, Check::IsNull),
+            (_, Check::IsNull) => false,
+            (cell, Check::In(values)) => values.binary_search_by(|value| Cell::from(value).cmp(&cell)).is_ok(),
+            (cell, Check::Range(low, high)) => (*low, *high).contains(&cell),
+            (cell, Check::Like(pattern)) => is_like(pattern, cell),
+            (cell, Check::Compare(wanted, _)) => cell.cmp(&right.get(position)) == *wanted,
+        });
+        Ok(())
+    }
+}

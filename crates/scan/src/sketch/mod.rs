@@ -1,0 +1,75 @@
+//! Aggregates whose state is more than a number. Their bytes are stored in summary files and must never change.
+//!
+//! Each is a function of the values alone, whatever the order in which they were added and merged, so that replicas,
+//! caches and summaries give the very same estimate.
+
+mod distinct;
+mod extreme;
+mod quantiles;
+
+pub(crate) use distinct::{Distinct, hash_text, hash_word};
+pub(crate) use extreme::ExtremeText;
+pub(crate) use quantiles::Quantiles;
+
+use crate::codec::{Malformed, Reader, Writer};
+
+pub(crate) trait Sketch: Clone + Default {
+    fn merge(&mut self, other: &Self);
+
+    fn heap_bytes(&self) -> usize;
+
+    fn write(&self, to: &mut Writer);
+
+    fn read(from: &mut Reader) -> Result<Self, Malformed>;
+}
+
+/// A sketch for each group.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Sketches<S> {
+    each: Vec<S>,
+    /// The sum of their heap bytes.
+    bytes: usize,
+}
+
+impl<S: Sketch> Sketches<S> {
+    pub fn get(&self, group: u32) -> &S {
+        &self.each[group as usize]
+    }
+
+    pub fn grow(&mut self, groups: usize) {
+        self.each.resize_with(groups, S::default);
+    }
+
+    #[inline]
+    pub fn change(&mut self, group: u32, change: impl FnOnce(&mut S)) {
+        let sketch = &mut self.each[group as usize];
+        let before = sketch.heap_bytes();
+        change(sketch);
+        self.bytes = self.bytes + sketch.heap_bytes() - before;
+    }
+
+    /// `groups` says where each of the other's goes.
+    pub fn merge(&mut self, other: &Self, groups: &[u32]) {
+        groups.iter().zip(&other.each).for_each(|(&group, theirs)| self.change(group, |mine| mine.merge(theirs)));
+    }
+
+    pub fn merge_stored(&mut self, group: u32, stored: &[u8]) -> Result<(), Malformed> {
+        let mut from = Reader(stored);
+        let theirs = S::read(&mut from)?;
+        self.change(group, |mine| mine.merge(&theirs));
+        from.end()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.each.capacity() * size_of::<S>() + self.bytes
+    }
+
+    pub fn write(&self, to: &mut Writer) {
+        self.each.iter().for_each(|sketch| sketch.write(to));
+    }
+
+    pub fn read(groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
+        let each: Vec<S> = (0..groups).map(|_| S::read(from)).collect::<Result<_, _>>()?;
+        Ok(Self { bytes: each.iter().map(S::heap_bytes).sum(), each })
+    }
+}

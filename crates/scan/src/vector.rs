@@ -1,0 +1,191 @@
+//! A column of plain values: what expressions yield, what dictionaries hold, and what results are made of.
+
+use crate::codec::{Malformed, Reader, Writer};
+use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray};
+use arrow_buffer::{NullBuffer, OffsetBuffer};
+use baton_types::{ColumnType, QueryError, Value};
+use std::{cmp::Ordering, sync::Arc};
+
+/// Every value but a string is a *word*: an `i64` that sorts as the value does. As in segments, there is one zero
+/// and one NaN, which is above all numbers.
+#[inline]
+pub(crate) fn to_word(double: f64) -> i64 {
+    if double.is_nan() { 0x7ff8 << 48 } else { flip((double + 0.0).to_bits() as i64) }
+}
+
+pub(crate) fn to_double(word: i64) -> f64 {
+    f64::from_bits(flip(word) as u64)
+}
+
+fn flip(bits: i64) -> i64 {
+    bits ^ ((bits >> 63) as u64 >> 1) as i64
+}
+
+/// One value, borrowed. Cells of one column sort as their values do, nulls first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Cell<'a> {
+    Null,
+    Word(i64),
+    Text(&'a [u8]),
+}
+
+impl<'a> From<&'a Value> for Cell<'a> {
+    fn from(value: &'a Value) -> Self {
+        match value {
+            Value::Null => Self::Null,
+            Value::Boolean(it) => Self::Word((*it).into()),
+            Value::Long(it) => Self::Word(*it),
+            Value::Double(it) => Self::Word(to_word(*it)),
+            Value::String(it) => Self::Text(it.as_bytes()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Vector {
+    pub is_text: bool,
+    /// The values, or for text where each ends in `bytes`. What stands in the place of a null word means nothing.
+    pub words: Vec<i64>,
+    pub bytes: Vec<u8>,
+    /// May stop short, and usually is empty: the rest are not null.
+    pub nulls: Vec<bool>,
+}
+
+impl Vector {
+    pub fn new(kind: ColumnType) -> Self {
+        Self { is_text: kind == ColumnType::String, ..Self::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.words.len()
+    }
+
+    /// Empties it for values of another kind, keeping its memory.
+    pub fn reset(&mut self, kind: ColumnType) {
+        self.clear_text(kind == ColumnType::String);
+        self.words.clear();
+    }
+
+    /// Clears all but the words, which the caller is about to overwrite.
+    pub fn clear_text(&mut self, is_text: bool) {
+        self.is_text = is_text;
+        self.bytes.clear();
+        self.nulls.clear();
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.words.capacity() * 8 + self.bytes.capacity() + self.nulls.capacity()
+    }
+
+    #[inline]
+    pub fn is_null(&self, row: usize) -> bool {
+        self.nulls.get(row) == Some(&true)
+    }
+
+    pub fn set_null(&mut self, row: usize) {
+        if self.nulls.len() <= row {
+            self.nulls.resize(row + 1, false);
+        }
+        self.nulls[row] = true;
+    }
+
+    #[inline]
+    pub fn text(&self, row: usize) -> &[u8] {
+        let start = if row == 0 { 0 } else { self.words[row - 1] };
+        &self.bytes[start as usize..self.words[row] as usize]
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> Cell<'_> {
+        match (self.is_null(row), self.is_text) {
+            (true, _) => Cell::Null,
+            (false, true) => Cell::Text(self.text(row)),
+            (false, false) => Cell::Word(self.words[row]),
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, cell: Cell) {
+        match cell {
+            Cell::Word(word) => return self.words.push(word),
+            Cell::Text(text) => self.bytes.extend_from_slice(text),
+            Cell::Null => self.set_null(self.len()),
+        }
+        self.words.push(self.bytes.len() as i64);
+    }
+
+    pub fn append(&mut self, other: &Self) {
+        if !other.nulls.is_empty() {
+            self.nulls.resize(self.len(), false);
+            self.nulls.extend_from_slice(&other.nulls);
+        }
+        let shift = self.bytes.len() as i64;
+        self.words.extend(other.words.iter().map(|word| word + shift));
+        self.bytes.extend_from_slice(&other.bytes);
+    }
+
+    pub fn take(&self, rows: impl ExactSizeIterator<Item = u32>) -> Self {
+        let mut taken = Self { is_text: self.is_text, words: Vec::with_capacity(rows.len()), ..Self::default() };
+        if self.is_text {
+            taken.bytes.reserve(rows.len() * self.bytes.len().div_ceil(self.len().max(1)));
+        }
+        rows.for_each(|row| taken.push(self.get(row as usize)));
+        taken
+    }
+
+    /// Orders two of its rows.
+    pub fn compare(&self, a: u32, b: u32, descending: bool, nulls_first: bool) -> Ordering {
+        let (a, b) = (self.get(a as usize), self.get(b as usize));
+        let reverse = if a == Cell::Null || b == Cell::Null { !nulls_first } else { descending };
+        if reverse { b.cmp(&a) } else { a.cmp(&b) }
+    }
+
+    /// Of text, for Arrow.
+    pub fn offsets(&self) -> Result<OffsetBuffer<i32>, QueryError> {
+        if i32::try_from(self.bytes.len()).is_err() {
+            return Err(QueryError::TooLarge("a column of the result exceeds 2 GiB; add a LIMIT".into()));
+        }
+        Ok(OffsetBuffer::new(std::iter::once(0).chain(self.words.iter().map(|&end| end as i32)).collect()))
+    }
+
+    pub fn into_arrow(mut self, kind: ColumnType) -> Result<ArrayRef, QueryError> {
+        let nulls = (!self.nulls.is_empty()).then(|| (0..self.len()).map(|row| !self.is_null(row)).collect());
+        let nulls: Option<NullBuffer> = nulls;
+        Ok(match kind {
+            ColumnType::Long => Arc::new(Int64Array::new(self.words.into(), nulls)),
+            ColumnType::Timestamp => Arc::new(TimestampMillisecondArray::new(self.words.into(), nulls)),
+            ColumnType::Double => Arc::new(Float64Array::new(self.words.drain(..).map(to_double).collect(), nulls)),
+            ColumnType::Boolean => Arc::new(BooleanArray::new(self.words.iter().map(|&it| it != 0).collect(), nulls)),
+            ColumnType::String => {
+                let strings = StringArray::try_new(self.offsets()?, self.bytes.into(), nulls);
+                Arc::new(strings.map_err(|error| QueryError::Internal(error.to_string()))?)
+            }
+        })
+    }
+
+    pub fn write(&self, to: &mut Writer) {
+        if self.is_text {
+            to.words((0..self.len()).map(|row| self.text(row).len() as i64));
+            to.bytes(&self.bytes);
+        } else {
+            to.words(self.words.iter().copied());
+        }
+        to.words(self.nulls.iter().map(|&null| null.into()));
+    }
+
+    pub fn read(kind: ColumnType, from: &mut Reader) -> Result<Self, Malformed> {
+        let mut vector = Self { words: from.words()?, ..Self::new(kind) };
+        if vector.is_text {
+            vector.bytes = from.bytes()?.to_vec();
+            let mut end = 0i64;
+            for word in &mut vector.words {
+                end = end.checked_add(*word).filter(|_| *word >= 0).ok_or(Malformed)?;
+                *word = end;
+            }
+            Malformed::unless(end == vector.bytes.len() as i64)?;
+        }
+        vector.nulls = from.words()?.iter().map(|&null| null != 0).collect();
+        Malformed::unless(vector.nulls.len() <= vector.len())?;
+        Ok(vector)
+    }
+}
