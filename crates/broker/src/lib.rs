@@ -1,1 +1,227 @@
 //! The broker: pins a version, plans, scatters and merges.
+//!
+//! ```text
+//! query ─► pinned ─► reuse ─► gather ─► route ─► servers and ingesters
+//!          one version  cached partials  each piece once  by `peers`' health
+//! ```
+
+mod advise;
+mod gather;
+mod peers;
+mod pinned;
+mod reuse;
+mod route;
+mod system;
+mod trace;
+
+use baton_catalog::{Catalog, Node, Op, Refusal, Replica, TableOp};
+use baton_segment::{Rows, Segment};
+use baton_storage::Store;
+use baton_types::{
+    Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec, Version,
+};
+use baton_wire::{CallError, GetStatus, Handler, Leader, Ping, Propose, Report, Request, Status, Transport, answer};
+use bytes::Bytes;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
+};
+use {peers::Peers, pinned::Pinned, reuse::Windows};
+
+pub use trace::Stats;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: Node,
+    pub coordinators: Vec<String>,
+    /// For cached partials.
+    pub cache_bytes: u64,
+    /// For the partials that all running queries are merging. One query may have half of it.
+    pub merge_bytes: u64,
+    /// Further queries are refused as overload.
+    pub max_queries: usize,
+}
+
+impl Config {
+    pub fn new(node: Node, coordinators: Vec<String>) -> Self {
+        Self { node, coordinators, cache_bytes: 512 << 20, merge_bytes: 2 << 30, max_queries: 4_096 }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct QueryOptions {
+    pub id: QueryId,
+    /// At most [`Self::LONGEST`].
+    pub timeout: Duration,
+    pub allow_partial: bool,
+    pub cache: bool,
+    pub summaries: bool,
+}
+
+impl QueryOptions {
+    /// Files outlive the last version that has them by more than this (rule 7).
+    pub const LONGEST: Duration = Duration::from_secs(300);
+
+    pub fn new(id: QueryId) -> Self {
+        Self { id, timeout: Duration::from_secs(30), allow_partial: false, cache: true, summaries: true }
+    }
+}
+
+#[derive(Debug)]
+pub struct Answer<T> {
+    pub value: T,
+    /// Empty unless a partial answer was allowed. `value` is the complete answer with exactly these intervals taken out.
+    pub missing: Vec<Missing>,
+    pub as_of: AsOf,
+    pub stats: Stats,
+}
+
+#[derive(Debug)]
+pub struct AsOf {
+    pub now: Millis,
+    /// The pinned version. The answer counts each of `tables` up to the `saved` offsets that it has here.
+    pub catalog: Arc<Catalog>,
+    pub tables: Vec<TableId>,
+}
+
+/// How long a query waits for the catalog, for example during an election.
+const HEAD_PATIENCE: Duration = Duration::from_secs(5);
+/// A partial answer is planned again for as long as more goes missing, but not for ever.
+const PARTIAL_ROUNDS: usize = 8;
+const ADMIN_PATIENCE: Duration = Duration::from_secs(30);
+/// The files of a load are copied to servers before its commit.
+const LOAD_PATIENCE: Duration = Duration::from_secs(600);
+
+pub struct Broker {
+    env: Arc<dyn Env>,
+    replica: Arc<Replica>,
+    leader: Arc<Leader>,
+    deep: Arc<dyn Store>,
+    peers: Peers,
+    windows: Windows,
+    merging: gather::Memory,
+    running: Semaphore,
+    recent: advise::Recent,
+}
+
+impl Broker {
+    pub fn start(
+        env: Arc<dyn Env>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+        replica: Arc<Replica>,
+        deep: Arc<dyn Store>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
+            peers: Peers::new(env.clone(), transport),
+            windows: Windows::new(config.cache_bytes, env.random()),
+            merging: gather::Memory::new(config.merge_bytes),
+            running: Semaphore::new(config.max_queries),
+            recent: advise::Recent::default(),
+            env,
+            replica,
+            deep,
+        })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.replica.newest().version > Version::default()
+    }
+
+    /// Rule 2: a version no older than the head was when this was called, or an error. Never an older one.
+    pub async fn head(&self) -> Result<Arc<Catalog>, QueryError> {
+        let give_up = Instant::now() + HEAD_PATIENCE;
+        loop {
+            match self.replica.head().await {
+                Ok(catalog) => return Ok(catalog),
+                Err(error) if Instant::now() >= give_up => return Err(QueryError::Unavailable(error.to_string())),
+                Err(_) => sleep(Duration::from_millis(10)).await,
+            }
+        }
+    }
+
+    /// Runs `query` on one pinned version. For a partial answer it is run again, on the same version, without the
+    /// intervals that were missing (promise 5). Dropping the future cancels the work on every node.
+    pub async fn query<T, F>(
+        self: &Arc<Self>,
+        options: QueryOptions,
+        query: impl Fn(Arc<dyn Snapshot>) -> F,
+    ) -> Result<Answer<T>, QueryError>
+    where
+        F: Future<Output = Result<T, QueryError>>,
+    {
+        let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
+        let _admitted = self.running.try_acquire().map_err(overloaded)?;
+        let run = async {
+            let (catalog, now) = (self.head().await?, self.env.now());
+            let mut missing: Vec<Missing> = Vec::new();
+            for round in 1.. {
+                let without = missing.iter().map(|missing| missing.interval).collect();
+                let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without));
+                match query(pinned.clone()).await {
+                    Ok(value) => {
+                        missing.sort_by_key(|missing| missing.interval);
+                        let (tables, stats) = pinned.outcome();
+                        return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats });
+                    }
+                    Err(QueryError::Missing(more)) if options.allow_partial && round < PARTIAL_ROUNDS => {
+                        missing.extend(more);
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+            unreachable!("the last round returns")
+        };
+        timeout(options.timeout.min(QueryOptions::LONGEST), run).await.unwrap_or(Err(QueryError::Deadline))
+    }
+
+    /// Has the leader commit a client's change, at most once. After `Unreachable` the outcome is unknown.
+    pub async fn propose(&self, op: Op) -> Result<Version, CallError> {
+        let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. }));
+        let request = Propose { stamp: self.head().await?.version, id: self.env.random(), op };
+        self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
+    }
+
+    pub async fn status(&self) -> Result<Status, CallError> {
+        self.leader.call(GetStatus, HEAD_PATIENCE).await
+    }
+
+    /// Checks a file that a client has built, stores it and adds it to a load. Returns its rows.
+    pub async fn stage(&self, table: TableId, load: LoadId, bytes: Bytes) -> Result<u64, CallError> {
+        let catalog = self.head().await?;
+        let dropped = || Refusal::NotFound("the table has been dropped".into());
+        let spec = catalog.tables.get(&table).ok_or_else(dropped)?.spec.clone();
+        let (id, upload) = (self.env.new_file(catalog.version), bytes.clone());
+        let checked = self.env.compute(move || check_upload(upload, &spec, id)).await;
+        let file = checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
+        let stored = timeout(LOAD_PATIENCE, self.deep.create(&id.path(), bytes)).await;
+        let stored = stored.map_err(|_| CallError::Failed("deep storage does not answer".into()))?;
+        stored.map_err(|error| CallError::Failed(format!("deep storage: {error}")))?;
+        let rows = file.rows();
+        self.propose(Op::Table(table, TableOp::Stage { load, files: vec![file] })).await.map(|_| rows)
+    }
+}
+
+/// Describes a file from a client, if it is whole and has only the table's columns, with their types.
+fn check_upload(bytes: Bytes, spec: &TableSpec, id: FileId) -> baton_segment::Result<PartFile> {
+    let segment = Segment::from_bytes(bytes)?;
+    segment.verify()?;
+    let table = Rows::new(spec);
+    let known = |(name, kind)| table.fields().iter().any(|field| field.name == name && field.kind == kind);
+    match segment.sections().iter().flat_map(|section| section.columns()).find(|column| !known(*column)) {
+        Some((name, _)) => Err(baton_segment::Error::Input(format!("the table has no column {name:?} of that type"))),
+        None => segment.describe(id),
+    }
+}
+
+#[async_trait::async_trait]
+impl Handler for Broker {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        match request {
+            Request::Ping(Ping) => answer::<Ping>(()),
+            other => Err(other.misdirected()),
+        }
+    }
+}

@@ -281,6 +281,9 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// A level is kept only where it has this many times fewer rows than a query would read without it.
+    pub const SHRINK: u64 = 5;
+
     /// Stored in files: the way it is computed must never change.
     pub fn id(&self) -> SummaryId {
         let measures: BTreeSet<_> = self.aggregates.iter().map(Measure::to_string).collect();

@@ -1,0 +1,156 @@
+//! Chooses the summaries that save the most reading for their bytes.
+
+use super::{Demand, layout::Spread};
+use baton_scan::summary::answers;
+use baton_types::{
+    Level, Measure, Summary, TIME, TableSpec,
+    scan::{Expr, Function, Output, Scan},
+};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each is measured with a query.
+const MOST_CANDIDATES: usize = 96;
+/// A summary that saves less than this share of what is still read is not worth its upkeep.
+const LEAST_SAVING: f64 = 0.005;
+/// Even with a summary, about this share of a window is read raw: its ragged edges and the newest rows.
+const RAW_EDGES: f64 = 0.002;
+
+/// How the number of groups grows with the number of rows: as their power.
+#[derive(Clone, Copy)]
+pub(super) struct Growth {
+    pub rows: f64,
+    pub groups: f64,
+    pub exponent: f64,
+}
+
+pub(super) struct Candidate {
+    summary: Summary,
+    /// Its rows for each raw row: at its coarsest level, and at all levels that would be kept.
+    coarsest: f64,
+    stored: f64,
+}
+
+impl Candidate {
+    pub fn new(summary: Summary, growth: Growth, rows_per_ms: f64) -> Self {
+        let share = |level: Level| {
+            let rows = (rows_per_ms * level.grain().bucket(0).length() as f64).max(1.0);
+            // The power falls as rows grow, so below the sample it is nearer to one.
+            let exponent =
+                if rows < growth.rows { growth.exponent.max(0.1).sqrt() * 0.9 } else { growth.exponent * 0.9 };
+            (growth.groups * (rows / growth.rows).powf(exponent) / rows).min(1.0)
+        };
+        let kept = Level::FINE_TO_COARSE.map(share).into_iter().filter(|share| share * Summary::SHRINK as f64 <= 1.0);
+        let kept: Vec<_> = kept.collect();
+        Self { summary, coarsest: kept.last().copied().unwrap_or(1.0), stored: kept.iter().sum() }
+    }
+
+    /// For each raw row.
+    fn bytes(&self) -> f64 {
+        let size = |measure: &Measure| match measure {
+            Measure::Rows | Measure::Count(_) => 1.2,
+            // A sketch grows with its group, up to a few kilobytes.
+            Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_) => (3.0 / self.stored.max(1e-9)).min(4_000.0),
+            _ => 2.2,
+        };
+        self.stored * (0.5 + self.summary.by.len() as f64 + self.summary.aggregates.iter().map(size).sum::<f64>())
+    }
+}
+
+/// The smallest summary that answers a scan, led by the most selective column that the scan picks values of.
+fn needed(scan: &Scan, spreads: &BTreeMap<String, Spread>) -> Option<Summary> {
+    let Output::Groups { keys, aggregates } = &scan.output else { return None };
+    let mut by = BTreeSet::new();
+    let mut note = |input: &Expr| {
+        if let Expr::Column(column) = input {
+            by.insert(column.name.clone());
+        }
+    };
+    keys.iter().for_each(|key| key.for_each_input(&mut note));
+    aggregates.iter().map(|it| &it.filter).chain([&scan.filter]).for_each(|filter| filter.for_each_input(&mut note));
+    let mut measures = BTreeSet::from([Measure::Rows]);
+    for aggregate in aggregates {
+        let Some(argument) = aggregate.function.argument() else { continue };
+        let inner = if let Expr::ToDouble(inner) = argument { inner } else { argument };
+        let Expr::Column(column) = inner else { return None };
+        let name = column.name.clone();
+        measures.insert(match aggregate.function {
+            Function::Count(_) => Measure::Count(name),
+            Function::Sum(_) => Measure::Sum(name),
+            Function::Avg(_) => Measure::Avg(name),
+            Function::Min(_) => Measure::Min(name),
+            Function::Max(_) => Measure::Max(name),
+            Function::ApproxDistinct(_) => Measure::ApproxDistinct(name),
+            Function::ApproxQuantile(..) => Measure::ApproxQuantile(name),
+            Function::Rows | Function::CountDistinct(_) => {
+                by.insert(name);
+                Measure::Rows
+            }
+        });
+    }
+    let mut by: Vec<_> = by.into_iter().collect();
+    by.sort_by(|a, b| picked_share(scan, Some(a), spreads).total_cmp(&picked_share(scan, Some(b), spreads)));
+    by.get_mut(1..).into_iter().for_each(<[_]>::sort);
+    let summary = Summary { by, aggregates: measures.into_iter().collect() };
+    (!summary.by.iter().any(|name| name == TIME) && answers(&summary, scan)).then_some(summary)
+}
+
+/// The share of rows that a scan's filter leaves, by what it says of one column.
+fn picked_share(scan: &Scan, column: Option<&String>, spreads: &BTreeMap<String, Spread>) -> f64 {
+    column.and_then(|name| Some(spreads.get(name)?.picked(scan.filter.values_of(name)?.len()))).unwrap_or(1.0)
+}
+
+/// What the scans need, most wanted first. Each also has the aggregates of the scans that need fewer of its columns.
+pub(super) fn candidates(demands: &[Demand], spreads: &BTreeMap<String, Spread>) -> Vec<Summary> {
+    let mut wanted = BTreeMap::<(Vec<String>, Vec<Measure>), f64>::new();
+    for demand in demands {
+        if let Some(Summary { by, aggregates }) = needed(&demand.scan, spreads) {
+            *wanted.entry((by, aggregates)).or_default() += demand.rows;
+        }
+    }
+    let is_sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
+    let mut widened = BTreeMap::<_, f64>::new();
+    for ((by, own), rows) in &wanted {
+        let fits = |other: &Vec<String>| other.first() == by.first() && other.iter().all(|name| by.contains(name));
+        let others = wanted.iter().filter(|((other, _), other_rows)| fits(other) && **other_rows >= rows / 4.0);
+        let cheap = others.flat_map(|((_, measures), _)| measures).filter(|measure| !is_sketch(measure));
+        *widened.entry((by.clone(), cheap.chain(own).cloned().collect::<BTreeSet<_>>())).or_default() += rows;
+    }
+    let mut widened: Vec<_> = widened.into_iter().collect();
+    widened.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let summary = |((by, measures), _): ((_, BTreeSet<_>), _)| Summary { by, aggregates: Vec::from_iter(measures) };
+    widened.into_iter().take(MOST_CANDIDATES).map(summary).collect()
+}
+
+/// Takes the best for its bytes until `budget` bytes a raw row are spent. Leaves in `demands` what is still read raw.
+pub(super) fn choose(
+    candidates: Vec<Candidate>,
+    demands: &mut [Demand],
+    spreads: &BTreeMap<String, Spread>,
+    mut budget: f64,
+) -> Vec<Summary> {
+    // For each candidate, the demands that it serves and what they would then read.
+    let served = |candidate: &Candidate| -> Vec<(usize, f64)> {
+        let serves = demands.iter().enumerate().filter(|(_, demand)| answers(&candidate.summary, &demand.scan));
+        let share = |scan| candidate.coarsest * picked_share(scan, candidate.summary.by.first(), spreads) + RAW_EDGES;
+        serves.map(|(i, demand)| (i, demand.rows * share(&demand.scan))).collect()
+    };
+    let mut open: Vec<_> = candidates.into_iter().filter(|it| it.stored > 0.0).map(|it| (served(&it), it)).collect();
+    let mut reads: Vec<_> = demands.iter().map(|demand| demand.rows).collect();
+    let (mut chosen, mut summarised) = (Vec::new(), BTreeSet::new());
+    while chosen.len() < TableSpec::MAX_SUMMARIES {
+        let least = LEAST_SAVING * reads.iter().sum::<f64>();
+        let saving = |served: &[(usize, f64)]| served.iter().map(|(i, rows)| (reads[*i] - rows).max(0.0)).sum::<f64>();
+        open.retain(|(served, candidate)| candidate.bytes() <= budget && saving(served) > least);
+        let worth = |(served, candidate): &(Vec<_>, Candidate)| saving(served) / (candidate.bytes() + 0.05);
+        let Some(best) = (0..open.len()).max_by(|a, b| worth(&open[*a]).total_cmp(&worth(&open[*b]))) else { break };
+        let (served, candidate) = open.remove(best);
+        for (i, rows) in served {
+            reads[i] = reads[i].min(rows);
+            summarised.insert(i);
+        }
+        budget -= candidate.bytes();
+        chosen.push(candidate.summary);
+    }
+    summarised.into_iter().for_each(|i| demands[i].rows *= RAW_EDGES);
+    chosen
+}

@@ -1,0 +1,362 @@
+//! Gets every piece of a plan answered exactly once, or names the time that is missing (promise 5).
+//!
+//! A group of pieces is answered either by the node that was asked or by a second try, never by both: the two race, and
+//! the loser is dropped whole. So retries and hedges cannot count anything twice.
+
+use crate::{
+    Broker, QueryOptions,
+    peers::{Peer, SILENCE},
+    route::{Errand, Target, mix, route},
+    trace::Trace,
+};
+use arrow_array::RecordBatch;
+use baton_catalog::{Catalog, Plan, Role, Table};
+use baton_scan::{Partial, summary};
+use baton_types::{EnvExt, Grain, Intervals, Missing, QueryError, Summary, scan::Scan};
+use baton_wire::{CallError, Piece, RowsRead, RunScan, Scanned, TransportExt};
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+/// A request that is slower than this, plus the time for its rows, is hedged if the budget allows.
+const HEDGE_AFTER: Duration = Duration::from_millis(60);
+const SLOWEST_ROWS_PER_MS: u64 = 100_000;
+/// Larger requests are not hedged, and like read-throughs are repeated only after a long silence: when nodes are silent
+/// because they are busy, repeating heavy work makes it worse.
+const LIGHT_ROWS: u64 = 30_000_000;
+const LONG_SILENCE: Duration = Duration::from_millis(400);
+/// With no other source left, a node that has been silent for this long is given up.
+const HOPELESS_SILENCE: Duration = Duration::from_secs(3);
+/// Work on fewer bytes of partials than this is done on the spot.
+const LIGHT_BYTES: usize = 128 << 10;
+/// A partial in memory, and its share of the merged one, for each byte on the wire.
+const EXPANSION: u64 = 4;
+
+/// Reads one scan from one version of one table.
+pub(crate) struct Reader<'a> {
+    broker: &'a Broker,
+    pub catalog: &'a Catalog,
+    pub table: &'a Arc<Table>,
+    pub scan: &'a Arc<Scan>,
+    options: QueryOptions,
+    pub affinity: u64,
+    pub trace: Mutex<Trace>,
+    reserved: Reservation<'a>,
+}
+
+/// What became of some errands: each is in one of the replies or among the lost.
+#[derive(Default)]
+struct Gathered<'a> {
+    replies: Vec<Bytes>,
+    lost: Vec<Errand<'a>>,
+}
+
+impl Gathered<'_> {
+    fn with(mut self, other: Self) -> Self {
+        self.replies.extend(other.replies);
+        self.lost.extend(other.lost);
+        self
+    }
+}
+
+type Gathering<'a> = Result<Gathered<'a>, QueryError>;
+
+impl<'a> Reader<'a> {
+    pub fn new(
+        broker: &'a Broker,
+        catalog: &'a Catalog,
+        table: &'a Arc<Table>,
+        scan: &'a Arc<Scan>,
+        options: QueryOptions,
+    ) -> Self {
+        let reserved = Reservation { memory: &broker.merging, bytes: AtomicU64::new(0) };
+        Self { broker, catalog, table, scan, options, affinity: mix(scan), trace: Mutex::default(), reserved }
+    }
+
+    pub fn uses_summaries(&self) -> bool {
+        self.options.summaries
+    }
+
+    fn answers(&self, summary: &Summary) -> bool {
+        self.options.summaries && summary::answers(summary, self.scan)
+    }
+
+    pub fn plan(&self, intervals: &Intervals) -> Plan<'a> {
+        self.table.plan(self.scan, intervals, |summary| self.answers(summary))
+    }
+
+    /// The scan's result, without any cache.
+    pub async fn answer(&self, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
+        let (replies, scan) = (self.read(self.plan(intervals)).await?, self.scan.clone());
+        self.work(replies.bytes(), move || replies.merge_into(None, &scan)?.finish(&scan)).await
+    }
+
+    /// Runs work on about `bytes` of partials, elsewhere if it could hold up other queries.
+    pub async fn work<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        match bytes / LIGHT_BYTES {
+            0 => work(),
+            1..64 => self.broker.env.compute(work).await,
+            _ => self.broker.env.background(work).await,
+        }
+    }
+
+    pub async fn read(&self, plan: Plan<'a>) -> Result<Replies, QueryError> {
+        if plan.is_empty() {
+            return Ok(Replies::default());
+        }
+        let Gathered { replies, lost } = self.gather(self.errands(plan)).await?;
+        if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
+    }
+
+    fn errands(&self, plan: Plan<'a>) -> Vec<Errand<'a>> {
+        self.trace.lock().planned(&plan);
+        let parts = plan.parts.into_iter().map(|part| Errand::of_part(part, self.table, self.scan));
+        parts.chain(plan.tails.into_iter().map(|tail| Errand::of_tail(tail, self.table))).collect()
+    }
+
+    /// The whole chunks in which the lost pieces have rows.
+    fn missing(&self, lost: &[Errand]) -> QueryError {
+        let chunks = Grain::every(self.table.spec.chunk.0);
+        let mut by_reason = BTreeMap::<&str, Vec<_>>::new();
+        for errand in lost {
+            let (Piece::File(piece), Some(spans)) = (&errand.piece, errand.spans) else {
+                unreachable!("a tail falls back on its files")
+            };
+            let reason = errand.last_failure.as_deref().unwrap_or("no server is running");
+            by_reason.entry(reason).or_default().extend(spans.intersect(&piece.intervals).widen(&chunks).iter());
+        }
+        let (mut named, mut missing) = (Intervals::default(), Vec::new());
+        for (reason, intervals) in by_reason {
+            let new = Intervals::from_iter(intervals).subtract(&named);
+            let table = &self.table.spec.name;
+            missing.extend(new.iter().map(|interval| Missing {
+                table: table.clone(),
+                interval,
+                reason: reason.into(),
+            }));
+            named = named.union(&new);
+        }
+        QueryError::Missing(missing)
+    }
+
+    fn gather<'s>(&'s self, errands: Vec<Errand<'a>>) -> BoxFuture<'s, Gathering<'a>> {
+        async move {
+            let (peers, now) = (&self.broker.peers, Instant::now());
+            let disfavour = |node| Some(peers.disfavour(&peers.get(self.catalog, node)?, now));
+            let servers = self.catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server).map(|(id, _)| *id);
+            let servers = Mutex::new(servers);
+            let (routed, stranded) = route(errands, self.affinity, disfavour, || servers.lock().by_ref().collect());
+            let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
+            let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
+            Ok(asked.into_iter().fold(rest, Gathered::with))
+        }
+        .boxed()
+    }
+
+    /// A tail's rows are also in its files, and a summary's in its children. A raw file's are nowhere else.
+    async fn fall_back(&self, stranded: Vec<Errand<'a>>) -> Gathering<'a> {
+        let (mut others, mut lost) = (Vec::new(), Vec::new());
+        for errand in stranded {
+            match (&errand.piece, errand.part) {
+                (Piece::Tail(tail), _) => {
+                    let files = self.table.tail_files(tail);
+                    others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
+                }
+                (Piece::File(piece), Some(part)) if part.is_summary() => {
+                    let children = self.table.timeline.children(Some(part.id()), piece.intervals.hull());
+                    let parts = self.table.plan_parts(children, self.scan, &piece.intervals, |it| self.answers(it));
+                    others.extend(self.errands(Plan { parts, tails: Vec::new() }));
+                }
+                _ => lost.push(errand),
+            }
+        }
+        let lost = Gathered { replies: Vec::new(), lost };
+        if others.is_empty() { Ok(lost) } else { Ok(self.gather(others).await?.with(lost)) }
+    }
+
+    async fn ask(&self, target: Target, errands: Vec<Errand<'a>>) -> Gathering<'a> {
+        let peers = &self.broker.peers;
+        let peer = peers.get(self.catalog, target.node).expect("routed to a node of this version");
+        let elsewhere = |why: &str| {
+            self.trace.lock().second_tries += 1;
+            metrics::counter!("baton_broker_second_tries_total").increment(1);
+            let why: Arc<str> = format!("{}: {why}", peer.name).into();
+            self.gather(errands.iter().map(|errand| errand.clone().tried(target, false, why.clone())).collect())
+        };
+        let mut reply = std::pin::pin!(self.request(&peer, target, &errands));
+        let early = tokio::select! {
+            biased;
+            reply = &mut reply => Some(reply),
+            () = self.doubt(&peer, &errands) => None,
+        };
+        let reply = match early {
+            Some(reply) => reply,
+            None => {
+                let mut second = elsewhere("it does not answer");
+                tokio::select! {
+                    biased;
+                    reply = &mut reply => match reply {
+                        Err(error) if !is_final(&error) => return second.await,
+                        reply => reply,
+                    },
+                    second = &mut second => match second {
+                        Ok(whole) if whole.lost.is_empty() => {
+                            peer.overtaken();
+                            return Ok(whole);
+                        }
+                        // The first node is the only hope left.
+                        second => tokio::select! {
+                            biased;
+                            reply = &mut reply => if reply.is_ok() { reply } else { return second },
+                            () = peers.silence(&peer, HOPELESS_SILENCE) => return second,
+                        },
+                    },
+                }
+            }
+        };
+        let Scanned { partial, declined, read, .. } = match reply {
+            Ok(scanned) => scanned,
+            Err(CallError::Query(error)) => return Err(error),
+            Err(error) => return elsewhere(&error.to_string()).await,
+        };
+        self.accept(target, &partial, read)?;
+        let mine = Gathered { replies: vec![partial], lost: Vec::new() };
+        if declined.is_empty() {
+            return Ok(mine);
+        }
+        self.trace.lock().second_tries += 1;
+        let retry = |(index, why): (u32, String)| {
+            errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
+        };
+        Ok(self.gather(declined.into_iter().map(retry).collect()).await?.with(mine))
+    }
+
+    fn accept(&self, target: Target, partial: &Bytes, read: RowsRead) -> Result<(), QueryError> {
+        self.trace.lock().answered(target.node, read);
+        if partial.len() < LIGHT_BYTES { Ok(()) } else { self.reserved.grow(partial.len() as u64 * EXPANSION) }
+    }
+
+    /// A reply that accounts for every piece, or an error.
+    async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
+        let peers = &self.broker.peers;
+        let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
+        let request =
+            RunScan { query: self.options.id, scan: self.scan.clone(), pieces, read_through: target.read_through };
+        peers.earn_hedge();
+        let reply = peers.transport.call(&peer.address, request, QueryOptions::LONGEST).await;
+        if matches!(reply, Err(CallError::Unreachable(_))) {
+            peer.failed()
+        } else {
+            peer.heard()
+        }
+        let mut scanned = reply?;
+        scanned.declined.sort();
+        scanned.declined.dedup_by_key(|(index, _)| *index);
+        let in_range = scanned.declined.last().is_none_or(|(index, _)| (*index as usize) < errands.len());
+        if !in_range || scanned.covered as usize + scanned.declined.len() != errands.len() {
+            return Err(CallError::Failed("its reply does not account for every piece".into()));
+        }
+        Ok(scanned)
+    }
+
+    /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
+    async fn doubt(&self, peer: &Arc<Peer>, errands: &[Errand<'a>]) {
+        let peers = &self.broker.peers;
+        let rows: u64 = errands.iter().map(|errand| errand.rows).sum();
+        if rows > LIGHT_ROWS || !errands.iter().all(Errand::has_other_holder) {
+            return peers.silence(peer, LONG_SILENCE).await;
+        }
+        let slow = async {
+            sleep(HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)).await;
+            while !peers.spend_hedge() {
+                sleep(HEDGE_AFTER).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = peers.silence(peer, SILENCE) => {}
+            () = slow => {}
+        }
+    }
+}
+
+/// Whether every node would say the same.
+fn is_final(error: &CallError) -> bool {
+    matches!(error, CallError::Query(error) if !matches!(error, QueryError::Overloaded(_)))
+}
+
+/// Encoded partials that together hold each row of a plan once.
+#[derive(Default)]
+pub(crate) struct Replies(Vec<Bytes>);
+
+impl Replies {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+
+    pub fn merge_into(self, mut total: Option<Partial>, scan: &Scan) -> Result<Partial, QueryError> {
+        for reply in self.0 {
+            let partial = Partial::decode(scan, reply).map_err(|error| QueryError::Internal(error.to_string()))?;
+            match &mut total {
+                Some(total) => total.absorb(scan, partial),
+                None => total = Some(partial),
+            }
+        }
+        Ok(total.unwrap_or_else(|| Partial::empty(scan)))
+    }
+}
+
+/// The memory for large partials. Small ones are bounded by the number of queries, and never wait for large ones.
+pub(crate) struct Memory {
+    limit: u64,
+    used: AtomicU64,
+}
+
+impl Memory {
+    pub fn new(limit: u64) -> Self {
+        Self { limit, used: AtomicU64::new(0) }
+    }
+}
+
+struct Reservation<'a> {
+    memory: &'a Memory,
+    bytes: AtomicU64,
+}
+
+impl Reservation<'_> {
+    fn grow(&self, bytes: u64) -> Result<(), QueryError> {
+        let mine = self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        let all = self.memory.used.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        let most = self.memory.limit / 2;
+        if mine > most {
+            let mib = most >> 20;
+            Err(QueryError::TooLarge(format!("merging needs over {mib} MiB; group by less, filter, or approximate")))
+        } else if all > self.memory.limit {
+            Err(QueryError::Overloaded("other large queries have this broker's memory; try again".into()))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.memory.used.fetch_sub(*self.bytes.get_mut(), Ordering::Relaxed);
+    }
+}

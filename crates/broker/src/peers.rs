@@ -1,0 +1,143 @@
+//! What this broker has noticed about the nodes that it asks. It decides who is asked first, never what counts.
+
+use baton_catalog::Catalog;
+use baton_types::{Env, EnvExt, NodeId};
+use baton_wire::{Ping, Transport, TransportExt};
+use parking_lot::{Mutex, RwLock};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+/// A node that leaves a ping unanswered for this long is asked last. It is far above a round trip, and far enough below
+/// the dashboards' limit during faults to ask another.
+pub(crate) const SILENCE: Duration = Duration::from_millis(60);
+const PING_PATIENCE: Duration = Duration::from_millis(500);
+const PING_PAUSE: Duration = Duration::from_millis(100);
+/// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
+const SHUN: Duration = Duration::from_millis(250);
+const LONGEST_SHUN: Duration = Duration::from_secs(16);
+/// One hedge is earned by this many requests, so hedges add at most 4%.
+const HEDGE_PRICE: u32 = 25;
+const HEDGES_SAVED: u32 = 400;
+
+pub(crate) struct Peers {
+    env: Arc<dyn Env>,
+    pub transport: Arc<dyn Transport>,
+    /// Bounded by the nodes that the catalog has ever had.
+    known: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
+    hedge_credit: AtomicU32,
+}
+
+pub(crate) struct Peer {
+    pub name: String,
+    pub address: String,
+    health: Mutex<Health>,
+}
+
+#[derive(Default)]
+struct Health {
+    /// When the first ping went out that nothing has followed.
+    unanswered_since: Option<Instant>,
+    failed: bool,
+    next_ping: Option<Instant>,
+    shunned: Option<(Instant, Duration)>,
+}
+
+impl Peers {
+    pub fn new(env: Arc<dyn Env>, transport: Arc<dyn Transport>) -> Self {
+        Self { env, transport, known: RwLock::default(), hedge_credit: AtomicU32::new(HEDGES_SAVED * HEDGE_PRICE) }
+    }
+
+    /// `None` for a node that has been forgotten.
+    pub fn get(&self, catalog: &Catalog, id: NodeId) -> Option<Arc<Peer>> {
+        let node = catalog.nodes.get(&id)?;
+        let known = self.known.read().get(&id).filter(|peer| peer.address == node.address).cloned();
+        known.or_else(|| {
+            let (name, address) = (node.name.clone(), node.address.clone());
+            let peer = Arc::new(Peer { name, address, health: Mutex::default() });
+            self.known.write().insert(id, peer.clone());
+            Some(peer)
+        })
+    }
+
+    /// 0 for a healthy node, more for a worse one. Pings those that are out of favour, so that they can come back.
+    pub fn disfavour(&self, peer: &Arc<Peer>, now: Instant) -> u8 {
+        let health = peer.health.lock();
+        let gone = health.failed || health.unanswered_since.is_some_and(|since| now >= since + SILENCE);
+        let slow = health.shunned.is_some_and(|(since, length)| now < since + length);
+        drop(health);
+        if gone {
+            self.ping(peer, now);
+        }
+        2 * u8::from(gone) + u8::from(slow)
+    }
+
+    fn ping(&self, peer: &Arc<Peer>, now: Instant) {
+        let mut health = peer.health.lock();
+        if health.next_ping.is_some_and(|next| now < next) {
+            return;
+        }
+        health.next_ping = Some(now + PING_PATIENCE);
+        health.unanswered_since.get_or_insert(now);
+        let (peer, transport) = (peer.clone(), self.transport.clone());
+        self.env.start(async move {
+            let pause = match transport.call(&peer.address, Ping, PING_PATIENCE).await {
+                Ok(()) => {
+                    peer.heard();
+                    Duration::ZERO
+                }
+                Err(_) => PING_PAUSE,
+            };
+            peer.health.lock().next_ping = Some(Instant::now() + pause);
+        });
+    }
+
+    /// Returns once the node has been silent for `limit`. While it works on a request and answers pings, never.
+    pub async fn silence(&self, peer: &Arc<Peer>, limit: Duration) {
+        loop {
+            sleep(limit / 2).await;
+            let now = Instant::now();
+            if peer.health.lock().unanswered_since.is_some_and(|since| now >= since + limit) {
+                return;
+            }
+            self.ping(peer, now);
+        }
+    }
+
+    pub fn earn_hedge(&self) {
+        if self.hedge_credit.load(Ordering::Relaxed) < HEDGES_SAVED * HEDGE_PRICE {
+            self.hedge_credit.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn spend_hedge(&self) -> bool {
+        let spend = |credit: u32| credit.checked_sub(HEDGE_PRICE);
+        self.hedge_credit.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok()
+    }
+}
+
+impl Peer {
+    pub fn heard(&self) {
+        let mut health = self.health.lock();
+        (health.unanswered_since, health.failed) = (None, false);
+    }
+
+    pub fn failed(&self) {
+        self.health.lock().failed = true;
+    }
+
+    pub fn overtaken(&self) {
+        let (now, mut health) = (Instant::now(), self.health.lock());
+        health.shunned = Some(match health.shunned {
+            Some(current @ (since, length)) if now < since + length => current,
+            Some((since, length)) if now < since + 4 * length => (now, LONGEST_SHUN.min(2 * length)),
+            _ => (now, SHUN),
+        });
+    }
+}

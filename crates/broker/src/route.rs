@@ -1,0 +1,152 @@
+//! Who is asked for a piece, and who next: its holders, then a read-through from deep storage.
+
+use baton_catalog::{FilePiece, Part, PlannedPart, Table, TailPiece};
+use baton_types::{Content, Intervals, NodeId, scan::Scan};
+use baton_wire::Piece;
+use smallvec::SmallVec;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, Hash},
+    sync::Arc,
+};
+
+/// How many servers are asked to read a file through before it counts as missing.
+const READ_THROUGHS: u8 = 2;
+/// A node is given this many rows of a scan before its pieces go to their other holders. Below that, fewer and larger
+/// partials cost less than more parallelism gains.
+const ROWS_BEFORE_SPREADING: u64 = 400_000_000;
+
+/// A piece on its way to being answered.
+#[derive(Clone)]
+pub(crate) struct Errand<'a> {
+    pub piece: Piece,
+    /// The part, unless it is a piece of the tail.
+    pub part: Option<&'a Part>,
+    /// The time that its file has rows in. `None` for a tail, which falls back on its files.
+    pub spans: Option<&'a Intervals>,
+    /// An upper bound on the rows that it reads.
+    pub rows: u64,
+    /// The holders that have not been asked, and whether the first is better than the others.
+    holders: SmallVec<[NodeId; 4]>,
+    first_is_fresher: bool,
+    /// The nodes that gave no reply or could not read it through.
+    hopeless: SmallVec<[NodeId; 2]>,
+    read_throughs: u8,
+    pub last_failure: Option<Arc<str>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Target {
+    pub node: NodeId,
+    pub read_through: bool,
+}
+
+fn share(rows: u64, spans: &Intervals, wanted: &Intervals) -> u64 {
+    let wanted: i64 = spans.iter().map(|span| span.intersect(wanted.hull()).length()).sum();
+    (rows as f64 * wanted as f64 / spans.length() as f64) as u64
+}
+
+impl<'a> Errand<'a> {
+    fn new(piece: Piece, spans: Option<&'a Intervals>, rows: u64, holders: SmallVec<[NodeId; 4]>) -> Self {
+        let (hopeless, last_failure) = (SmallVec::new(), None);
+        Self {
+            piece,
+            part: None,
+            spans,
+            rows,
+            holders,
+            first_is_fresher: false,
+            hopeless,
+            read_throughs: 0,
+            last_failure,
+        }
+    }
+
+    pub fn of_part(planned: PlannedPart<'a>, table: &Table, scan: &Scan) -> Self {
+        let PlannedPart { part, .. } = planned;
+        let (rows, key) = match (&part.file.content, planned.summary()) {
+            (Content::Rows { rows, key }, _) => (*rows, key.as_ref().map(|key| &key.column)),
+            (_, section) => section.map_or((0, None), |section| {
+                let index = table.summary_ids.iter().position(|id| *id == section.summary);
+                (section.rows, index.and_then(|index| table.spec.summaries[index].by.first()))
+            }),
+        };
+        let seeks = key.is_some_and(|key| scan.filter.values_of(key).is_some());
+        let rows = share(rows, &part.file.spans, &planned.piece.intervals) / if seeks { 8 } else { 1 };
+        let errand = Self::new(Piece::File(planned.piece), Some(&part.file.spans), rows, part.holders.clone());
+        Self { part: Some(part), ..errand }
+    }
+
+    pub fn of_tail(piece: TailPiece, table: &Table) -> Self {
+        let tail = &table.tails[piece.partition.0 as usize];
+        let rows = tail.stretches_in(&piece.offsets).iter().flat_map(|it| &it.files).map(|file| file.rows()).sum();
+        // A follower gets the newest checkpoint a moment after the leader.
+        let first_is_fresher = piece.offsets.end == tail.saved;
+        let holders = tail.leader.into_iter().chain(tail.follower).collect();
+        Self { first_is_fresher, ..Self::new(Piece::Tail(piece), None, rows, holders) }
+    }
+
+    pub fn of_tail_file(piece: FilePiece, spans: &'a Intervals, tail: &Self) -> Self {
+        Self {
+            last_failure: tail.last_failure.clone(),
+            ..Self::new(Piece::File(piece), Some(spans), 0, SmallVec::new())
+        }
+    }
+
+    pub fn has_other_holder(&self) -> bool {
+        self.holders.len() > 1
+    }
+
+    /// Notes that `target` has not answered for it. If it `replied`, it may still be able to read the file through.
+    pub fn tried(mut self, target: Target, replied: bool, why: Arc<str>) -> Self {
+        self.first_is_fresher = false;
+        self.holders.retain(|holder| *holder != target.node);
+        self.read_throughs += u8::from(target.read_through);
+        if target.read_through || !replied {
+            self.hopeless.push(target.node);
+        }
+        Self { last_failure: Some(why), ..self }
+    }
+}
+
+/// Divides errands among nodes. `disfavour` is `None` for a node that does not exist, and 2 or more for one that seems
+/// gone. The same `affinity` prefers the same nodes, which keeps a dashboard's requests few and their data warm.
+/// Also returns the errands for which nobody is left.
+pub(crate) fn route<'a>(
+    errands: Vec<Errand<'a>>,
+    affinity: u64,
+    mut disfavour: impl FnMut(NodeId) -> Option<u8>,
+    servers: impl Fn() -> Vec<NodeId>,
+) -> (BTreeMap<Target, Vec<Errand<'a>>>, Vec<Errand<'a>>) {
+    let (mut routed, mut stranded) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    let mut nodes: BTreeMap<NodeId, (Option<u8>, u64)> = BTreeMap::new();
+    let servers = std::cell::LazyCell::new(servers);
+    for errand in errands {
+        let mut state = |node| *nodes.entry(node).or_insert_with(|| (disfavour(node), 0));
+        let holders = errand.holders.iter().enumerate().filter_map(|(position, &node)| {
+            let (disfavour, rows) = state(node);
+            let staler = errand.first_is_fresher && position > 0;
+            Some(((disfavour?, staler, rows / ROWS_BEFORE_SPREADING, mix((affinity, node))), node))
+        });
+        let target = holders.min().map(|(_, node)| Target { node, read_through: false }).or_else(|| {
+            let Piece::File(piece) = &errand.piece else { return None };
+            // Every broker sends a file to the same server, which then fetches it once.
+            let left =
+                servers.iter().filter(|node| errand.read_throughs < READ_THROUGHS && !errand.hopeless.contains(node));
+            let ranked = left.filter_map(|&node| Some((state(node).0?, mix((piece.file.id, node)), node)));
+            ranked.min().map(|(.., node)| Target { node, read_through: true })
+        });
+        match target {
+            Some(target) => {
+                nodes.entry(target.node).and_modify(|(_, rows)| *rows += errand.rows);
+                routed.entry(target).or_default().push(errand);
+            }
+            None => stranded.push(errand),
+        }
+    }
+    (routed, stranded)
+}
+
+pub(crate) fn mix(value: impl Hash) -> u64 {
+    foldhash::quality::FixedState::default().hash_one(value)
+}

@@ -1,0 +1,208 @@
+//! The tables in the schema `sys`: the catalog and the leader's status, in plain sight.
+
+use crate::Broker;
+use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
+use arrow_schema::SchemaRef;
+use baton_catalog::{Catalog, Cause, Origin, Part, Table};
+use baton_types::{Content, EnvExt, Interval, Millis, NodeId, QueryError, TableId};
+use baton_wire::{Ingestion, Status};
+use std::sync::{Arc, LazyLock};
+
+/// A table's name, whether it needs the leader's status, and how it is made.
+type Definition = (&'static str, bool, fn(&Catalog, &Status) -> RecordBatch);
+
+const TABLES: [Definition; 7] = [
+    ("segments", false, segments),
+    ("masks", false, masks),
+    ("rejected", false, rejected),
+    ("skips", false, skips),
+    ("partitions", true, partitions),
+    ("nodes", true, nodes),
+    ("jobs", true, jobs),
+];
+
+pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
+    static SCHEMAS: LazyLock<Vec<(&str, SchemaRef)>> = LazyLock::new(|| {
+        TABLES.iter().map(|(name, _, make)| (*name, make(&Catalog::default(), &Status::default()).schema())).collect()
+    });
+    SCHEMAS.clone()
+}
+
+pub(crate) async fn read(name: &str, broker: &Broker, catalog: Arc<Catalog>) -> Result<RecordBatch, QueryError> {
+    let unknown = || QueryError::Invalid(format!("there is no table sys.{name}"));
+    let &(_, needs_status, make) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
+    let status = match needs_status {
+        true => broker.status().await.map_err(|error| QueryError::Unavailable(error.to_string()))?,
+        false => Status::default(),
+    };
+    Ok(broker.env.compute(move || make(&catalog, &status)).await)
+}
+
+/// Builds a table a column at a time.
+struct Columns<R> {
+    rows: Vec<R>,
+    columns: Vec<(&'static str, ArrayRef, bool)>,
+}
+
+impl<R> Columns<R> {
+    fn of(rows: impl IntoIterator<Item = R>) -> Self {
+        Self { rows: rows.into_iter().collect(), columns: Vec::new() }
+    }
+
+    fn with(mut self, name: &'static str, make: impl FnOnce(&[R]) -> ArrayRef) -> Self {
+        self.columns.push((name, make(&self.rows), true));
+        self
+    }
+
+    fn text<T: Into<Option<String>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+        self.with(name, |rows| Arc::new(StringArray::from_iter(rows.iter().map(|row| value(row).into()))))
+    }
+
+    fn long<T: Into<Option<u64>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+        self.with(name, |rows| Arc::new(Int64Array::from_iter(rows.iter().map(|row| Some(value(row).into()? as i64)))))
+    }
+
+    fn time<T: Into<Option<Millis>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+        self.with(name, |rows| Arc::new(TimestampMillisecondArray::from_iter(rows.iter().map(|row| value(row).into()))))
+    }
+
+    fn flag(self, name: &'static str, value: impl Fn(&R) -> bool) -> Self {
+        self.with(name, |rows| Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(value(row))))))
+    }
+
+    fn interval(self, value: impl Fn(&R) -> Interval) -> Self {
+        self.time("start_time", |row| value(row).from).time("end_time", |row| value(row).to)
+    }
+
+    fn done(self) -> RecordBatch {
+        RecordBatch::try_from_iter_with_nullable(self.columns).expect("the columns are equally long")
+    }
+}
+
+/// A row for each item of each table, with the table's name as the first column.
+fn per_table<'a, I: IntoIterator>(
+    catalog: &'a Catalog,
+    items: impl Fn(&'a Table) -> I,
+) -> Columns<(&'a Table, I::Item)> {
+    let rows = catalog.tables.values().flat_map(|table| items(table).into_iter().map(|item| (&**table, item)));
+    Columns::of(rows).text("table_name", |(table, _)| table.spec.name.clone())
+}
+
+fn node_name(catalog: &Catalog, id: NodeId) -> Option<String> {
+    catalog.nodes.get(&id).map(|node| node.name.clone())
+}
+
+fn joined(items: impl Iterator<Item = String>) -> Option<String> {
+    items.reduce(|all, item| all + ", " + &item)
+}
+
+fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
+    let origin = |part: &Part| match part.origin {
+        Origin::Stream { .. } => "stream",
+        Origin::Load => "load",
+        Origin::Compacted { .. } => "compaction",
+        Origin::Summarised { .. } => "summary",
+    };
+    let sections = |table: &Table, part: &Part| {
+        let Content::Summaries(sections) = &part.file.content else { return None };
+        joined(sections.iter().filter_map(|section| {
+            let index = table.summary_ids.iter().position(|id| *id == section.summary)?;
+            Some(format!("{index}/{}: {}", section.level.name(), section.rows))
+        }))
+    };
+    per_table(catalog, |table| table.timeline.iter())
+        .text("segment", |(_, part)| part.id().to_string())
+        .text("origin", |(_, part)| origin(part).to_owned())
+        .interval(|(_, part)| part.file.spans.hull())
+        .long("version", |(_, part)| part.as_of.0)
+        .long("num_rows", |(_, part)| part.file.rows())
+        .long("size", |(_, part)| part.file.file.bytes)
+        .long("rewrites", |(_, part)| u64::from(part.rewrites()))
+        .text("servers", |(_, part)| joined(part.holders.iter().filter_map(|id| node_name(catalog, *id))))
+        .text("overshadowed_by", |(table, part)| {
+            joined(table.masks.iter().filter(|mask| mask.over(part).is_some()).map(|mask| mask.version.to_string()))
+        })
+        .text("summarised_in", |(_, part)| part.parent.map(|parent| parent.to_string()))
+        .text("summary_rows", |(table, part)| sections(table, part))
+        .done()
+}
+
+fn masks(catalog: &Catalog, _: &Status) -> RecordBatch {
+    per_table(catalog, |table| &table.masks)
+        .long("version", |(_, mask)| mask.version.0)
+        .time("committed", |(_, mask)| mask.at)
+        .text("cause", |(_, mask)| if mask.cause == Cause::Deleted { "delete" } else { "replace" }.to_owned())
+        .interval(|(_, mask)| mask.interval)
+        .flag("has_filter", |(_, mask)| !mask.filter.is_true())
+        .flag("restorable", |(_, mask)| mask.is_restorable())
+        .text("fence", |(_, mask)| joined(mask.fence.iter().map(|offset| offset.to_string())))
+        .done()
+}
+
+fn rejected(catalog: &Catalog, _: &Status) -> RecordBatch {
+    per_table(catalog, |table| &table.rejects)
+        .long("log_partition", |(_, reject)| u64::from(reject.partition.0))
+        .long("log_offset", |(_, reject)| reject.offset.0)
+        .text("reason", |(_, reject)| reject.reason.clone())
+        .text("event", |(_, reject)| reject.sample.clone())
+        .done()
+}
+
+fn skips(catalog: &Catalog, _: &Status) -> RecordBatch {
+    per_table(catalog, |table| table.partitions().flat_map(|(id, tail)| tail.skips.iter().map(move |skip| (id, skip))))
+        .long("log_partition", |(_, (partition, _))| u64::from(partition.0))
+        .time("committed", |(_, (_, skip))| skip.at)
+        .long("from_offset", |(_, (_, skip))| skip.from.0)
+        .long("to_offset", |(_, (_, skip))| skip.to.0)
+        .done()
+}
+
+fn partitions(catalog: &Catalog, status: &Status) -> RecordBatch {
+    let report = |table: TableId, partition| {
+        let table = status.tables.iter().find(|status| status.id == table)?;
+        table.partitions.iter().find(|report| report.partition == partition)
+    };
+    let state = |state: &Ingestion| match state {
+        Ingestion::Following => "starting".to_owned(),
+        Ingestion::Reading => "reading".to_owned(),
+        Ingestion::Slowed(reason) => format!("slowed: {reason}"),
+        Ingestion::Stopped { reason, .. } => format!("stopped: {reason}"),
+    };
+    per_table(catalog, |table| table.partitions())
+        .long("log_partition", |(_, (partition, _))| u64::from(partition.0))
+        .text("leader", |(_, (_, tail))| node_name(catalog, tail.leader?))
+        .text("follower", |(_, (_, tail))| node_name(catalog, tail.follower?))
+        .long("epoch", |(_, (_, tail))| tail.epoch.0)
+        .long("cut", |(_, (_, tail))| tail.cut.0)
+        .long("sealed", |(_, (_, tail))| tail.sealed.0)
+        .long("saved", |(_, (_, tail))| tail.saved.0)
+        .long("lag", |(table, (partition, _))| report(table.id, *partition).map(|report| report.lag))
+        .text("state", |(table, (partition, _))| report(table.id, *partition).map(|report| state(&report.state)))
+        .done()
+}
+
+fn nodes(_: &Catalog, status: &Status) -> RecordBatch {
+    Columns::of(&status.nodes)
+        .text("node", |it| it.node.name.clone())
+        .text("role", |it| it.node.role.to_string())
+        .text("address", |it| it.node.address.clone())
+        .text("zone", |it| it.node.zone.clone())
+        .text("state", |it| serde_json::to_value(it.state).ok()?.as_str().map(str::to_owned))
+        .long("segments", |it| it.parts)
+        .long("size", |it| it.bytes)
+        .text("problem", |it| it.problem.clone())
+        .done()
+}
+
+fn jobs(catalog: &Catalog, status: &Status) -> RecordBatch {
+    per_table(catalog, |table| status.jobs.iter().filter(|job| job.table == table.id))
+        .text("kind", |(_, job)| job.kind.clone())
+        .interval(|(_, job)| job.interval)
+        .text("node", |(_, job)| job.node.clone())
+        .long("inputs", |(_, job)| job.inputs)
+        .long("num_rows", |(_, job)| job.rows)
+        .time("started", |(_, job)| job.started)
+        .time("ended", |(_, job)| job.ended)
+        .text("error", |(_, job)| job.error.clone())
+        .done()
+}

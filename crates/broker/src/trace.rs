@@ -1,0 +1,77 @@
+//! How a scan was answered, for `stats` and `EXPLAIN`.
+
+use baton_catalog::{Plan, Table};
+use baton_types::{Level, NodeId, SummaryId};
+use baton_wire::RowsRead;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stats {
+    /// Raw and summary rows, after pruning.
+    pub rows_read: u64,
+    pub pieces: u64,
+    pub nodes: u64,
+}
+
+impl Stats {
+    pub(crate) fn of<'a>(traces: impl Iterator<Item = &'a Trace>) -> Self {
+        let (mut stats, mut nodes) = (Self::default(), BTreeSet::<NodeId>::new());
+        for trace in traces {
+            stats.rows_read += trace.read.raw + trace.read.summarised;
+            stats.pieces += trace.raw_files + trace.tails + trace.summaries.values().sum::<u64>();
+            nodes.extend(&trace.nodes);
+        }
+        Self { nodes: nodes.len() as u64, ..stats }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Trace {
+    /// What the cache supplied.
+    pub reused: Option<&'static str>,
+    pub second_tries: u64,
+    raw_files: u64,
+    tails: u64,
+    summaries: BTreeMap<(SummaryId, Level), u64>,
+    read: RowsRead,
+    nodes: Vec<NodeId>,
+}
+
+impl Trace {
+    pub fn planned(&mut self, plan: &Plan) {
+        self.tails += plan.tails.len() as u64;
+        for part in &plan.parts {
+            match part.summary() {
+                Some(section) => *self.summaries.entry((section.summary, section.level)).or_default() += 1,
+                None => self.raw_files += 1,
+            }
+        }
+    }
+
+    pub fn answered(&mut self, node: NodeId, read: RowsRead) {
+        self.read.raw += read.raw;
+        self.read.summarised += read.summarised;
+        self.read.indexed += read.indexed;
+        if !self.nodes.contains(&node) {
+            self.nodes.push(node);
+        }
+    }
+
+    pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
+        let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
+        for ((id, level), pieces) in &self.summaries {
+            let by = table.spec.summary(*id).map(|summary| summary.by.join(", ")).unwrap_or_default();
+            lines.push(format!("summary by ({by}) per {}: {pieces} pieces", level.name()));
+        }
+        lines.push(format!("raw: {} files, {} tails", self.raw_files, self.tails));
+        if ran {
+            let RowsRead { raw, summarised, indexed } = self.read;
+            lines.push(format!(
+                "read: {raw} raw rows ({indexed} by an index), {summarised} summary rows, on {} nodes, {} second tries",
+                self.nodes.len(),
+                self.second_tries
+            ));
+        }
+        lines
+    }
+}
