@@ -64,7 +64,7 @@ pub fn decode_request(bytes: &[u8]) -> Result<Request, CallError> {
     postcard::from_bytes(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))
 }
 
-fn encode(message: &impl Serialize) -> Bytes {
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("messages are serialisable").into()
 }
 

@@ -4,8 +4,12 @@
 
 mod call;
 mod leader;
+mod log_messages;
 mod messages;
+mod tcp;
 
 pub use call::{Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
 pub use leader::{HEARTBEAT, Leader};
+pub use log_messages::*;
 pub use messages::*;
+pub use tcp::{TcpTransport, serve};

@@ -1,10 +1,10 @@
 //! Every request that one node can send to another.
 
-use crate::{Call, CallError};
+use crate::{AppendLog, Call, CallError, FetchLog, LogReply, ReleaseLog};
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, TableOp, Tail, TailPiece};
 use baton_types::{
-    Epoch, FileId, FileRef, Interval, Level, Millis, NodeId, Offset, PartFile, Partition, QueryId, SummaryId, TableId,
-    TableSpec, Version, scan::Scan,
+    Epoch, FileId, FileRef, Interval, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId, SummaryId,
+    TableId, TableSpec, Version, scan::Scan,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,10 @@ requests! {
     Release -> ();
     Inventory -> Vec<FileId>;
     RunJob -> Vec<PartFile>;
+    // To the built-in log
+    AppendLog -> Result<Offsets, String>;
+    FetchLog -> LogReply;
+    ReleaseLog -> ();
 }
 
 impl Request {

@@ -1,0 +1,145 @@
+//! The calling end. A connection is made by the first call that needs it, and takes all its calls with it when it fails.
+
+use super::{
+    CALLS,
+    frames::{MESSAGE_BYTES, Received},
+    link::Link,
+    socket,
+};
+use crate::{CallError, Transport};
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::HashMap,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{
+    net::TcpStream,
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    time::timeout,
+};
+
+/// TCP tries again after one second, and then backs off further. A new attempt finds a healed network sooner.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(1300);
+
+/// Addresses are `HOST:PORT`.
+#[derive(Default)]
+pub struct TcpTransport {
+    peers: Mutex<HashMap<String, Arc<Peer>>>,
+    last_call: AtomicU64,
+}
+
+struct Peer {
+    /// Bounded by `slots`: a call sends at most two.
+    orders: mpsc::UnboundedSender<Order>,
+    slots: Arc<Semaphore>,
+}
+
+enum Order {
+    Call(u64, Bytes, Caller),
+    Cancel(u64),
+}
+
+struct Caller {
+    reply: oneshot::Sender<Result<Bytes, CallError>>,
+    _slot: OwnedSemaphorePermit,
+}
+
+impl TcpTransport {
+    fn peer(&self, address: &str) -> Arc<Peer> {
+        let mut peers = self.peers.lock();
+        if let Some(peer) = peers.get(address).filter(|peer| !peer.orders.is_closed()) {
+            return peer.clone();
+        }
+        peers.retain(|_, peer| !peer.orders.is_closed());
+        let (orders, ordered) = mpsc::unbounded_channel();
+        let peer = Arc::new(Peer { orders, slots: Arc::new(Semaphore::new(CALLS)) });
+        peers.insert(address.into(), peer.clone());
+        tokio::spawn(connection(address.into(), ordered));
+        peer
+    }
+}
+
+#[async_trait]
+impl Transport for TcpTransport {
+    async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError> {
+        if request.len() > MESSAGE_BYTES {
+            return Err(CallError::Failed(format!("a request of {} bytes is too large to send", request.len())));
+        }
+        let peer = self.peer(address);
+        let _slot = peer.slots.clone().acquire_owned().await.expect("it is never closed");
+        let (call, (reply, replied)) = (self.last_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        _ = peer.orders.send(Order::Call(call, request, Caller { reply, _slot }));
+        let unfinished = CancelOnDrop(&peer, call);
+        let reply = replied.await;
+        std::mem::forget(unfinished);
+        reply.unwrap_or_else(|_| Err(CallError::Unreachable(format!("{address}: the connection has failed"))))
+    }
+}
+
+struct CancelOnDrop<'a>(&'a Peer, u64);
+
+impl Drop for CancelOnDrop<'_> {
+    fn drop(&mut self) {
+        _ = self.0.orders.send(Order::Cancel(self.1));
+    }
+}
+
+async fn connection(address: String, mut orders: mpsc::UnboundedReceiver<Order>) {
+    let mut callers = HashMap::new();
+    let Err(error) = converse(&address, &mut orders, &mut callers).await else { return };
+    orders.close();
+    while let Some(order) = orders.recv().await {
+        if let Order::Call(call, _, caller) = order {
+            callers.insert(call, caller);
+        }
+    }
+    let error = CallError::Unreachable(format!("{address}: {error}"));
+    callers.into_values().for_each(|caller| drop(caller.reply.send(Err(error.clone()))));
+}
+
+/// Returns `Ok` when the transport is dropped.
+async fn converse(
+    address: &str,
+    orders: &mut mpsc::UnboundedReceiver<Order>,
+    callers: &mut HashMap<u64, Caller>,
+) -> io::Result<()> {
+    let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await;
+    let stream = stream.map_err(|_| io::Error::other("it cannot be reached"))??;
+    let (mut link, mut batch) = (Link::new(socket::establish(stream).await?), Vec::new());
+    loop {
+        tokio::select! {
+            count = orders.recv_many(&mut batch, CALLS) => if count == 0 { return Ok(()) },
+            turned = link.turn(!callers.is_empty()) => turned?,
+        }
+        for order in batch.drain(..) {
+            match order {
+                Order::Call(_, _, caller) if caller.reply.is_closed() => {}
+                Order::Call(call, request, caller) => {
+                    callers.insert(call, caller);
+                    link.note_call();
+                    link.outbox.message(call, request)?;
+                }
+                Order::Cancel(call) => {
+                    if callers.remove(&call).is_some() {
+                        link.outbox.withdraw(call);
+                        link.outbox.cancel(call);
+                    }
+                }
+            }
+        }
+        while let Some(received) = link.inbox.next()? {
+            if let Received::Message(call, reply) = received
+                && let Some(caller) = callers.remove(&call)
+            {
+                _ = caller.reply.send(Ok(reply));
+            }
+        }
+    }
+}

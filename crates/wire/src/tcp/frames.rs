@@ -1,0 +1,201 @@
+//! Messages as frames. A long message is many frames, between which other messages pass.
+//!
+//! ```text
+//! length: u32   kind: u8   call: u64   `length` bytes   checksum: u64          (little-endian)
+//! ```
+//!
+//! The checksum is XXH3 of all before it, seeded with the frame's number on its connection, so that a frame which is
+//! lost whole is noticed too.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use std::{
+    collections::{HashMap, VecDeque},
+    io,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// The largest request or reply.
+pub const MESSAGE_BYTES: usize = 1 << 30;
+/// What a connection may hold of unsent messages, and of half-received ones. Beyond that it is closed.
+const BACKLOG_BYTES: usize = 2 * MESSAGE_BYTES;
+const FRAME_BYTES: usize = 64 << 10;
+const HEADER: usize = 13;
+const CHECKSUM: usize = 8;
+
+const PART: u8 = 0;
+const LAST: u8 = 1;
+const CANCEL: u8 = 2;
+const ALIVE: u8 = 3;
+
+pub enum Received {
+    Message(u64, Bytes),
+    Cancel(u64),
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    framed: BytesMut,
+    /// What is left of the long messages. They take turns.
+    long: VecDeque<(u64, Bytes)>,
+    long_bytes: usize,
+    pub frames: u64,
+}
+
+impl Outbox {
+    pub fn message(&mut self, call: u64, message: Bytes) -> io::Result<()> {
+        if self.framed.len() + self.long_bytes + message.len() > BACKLOG_BYTES {
+            return Err(io::Error::other("it does not take what it is sent"));
+        }
+        if message.len() <= FRAME_BYTES {
+            self.frame(LAST, call, &message);
+        } else {
+            self.long_bytes += message.len();
+            self.long.push_back((call, message));
+        }
+        Ok(())
+    }
+
+    /// Drops what is unsent of the call's message, and says whether there was any.
+    pub fn withdraw(&mut self, call: u64) -> bool {
+        let rest = self.long.iter().position(|(other, _)| *other == call).and_then(|at| self.long.remove(at));
+        rest.map(|(_, rest)| self.long_bytes -= rest.len()).is_some()
+    }
+
+    pub fn cancel(&mut self, call: u64) {
+        self.frame(CANCEL, call, &[]);
+    }
+
+    pub fn alive(&mut self) {
+        self.frame(ALIVE, 0, &[]);
+    }
+
+    /// The bytes to write next. The caller removes those that it has written.
+    pub fn ready(&mut self) -> &mut BytesMut {
+        while self.framed.len() < 2 * FRAME_BYTES
+            && let Some((call, mut rest)) = self.long.pop_front()
+        {
+            let part = rest.split_to(rest.len().min(FRAME_BYTES));
+            self.long_bytes -= part.len();
+            self.frame(if rest.is_empty() { LAST } else { PART }, call, &part);
+            if !rest.is_empty() {
+                self.long.push_back((call, rest));
+            }
+        }
+        &mut self.framed
+    }
+
+    fn frame(&mut self, kind: u8, call: u64, payload: &[u8]) {
+        let start = self.framed.len();
+        self.framed.reserve(HEADER + payload.len() + CHECKSUM);
+        self.framed.put_u32_le(payload.len() as u32);
+        self.framed.put_u8(kind);
+        self.framed.put_u64_le(call);
+        self.framed.put_slice(payload);
+        self.framed.put_u64_le(xxh3_64_with_seed(&self.framed[start..], self.frames));
+        self.frames += 1;
+    }
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    unparsed: BytesMut,
+    /// The beginnings of long messages.
+    long: HashMap<u64, Vec<u8>>,
+    long_bytes: usize,
+    frames: u64,
+}
+
+impl Inbox {
+    /// Where to read to.
+    pub fn space(&mut self) -> &mut BytesMut {
+        self.unparsed.reserve(if self.long.is_empty() { 16 << 10 } else { 4 * FRAME_BYTES });
+        &mut self.unparsed
+    }
+
+    /// After an error the connection is of no more use.
+    pub fn next(&mut self) -> io::Result<Option<Received>> {
+        while let Some(mut header) = self.unparsed.get(..HEADER) {
+            let (length, kind, call) = (header.get_u32_le() as usize, header.get_u8(), header.get_u64_le());
+            if length > FRAME_BYTES {
+                return Err(invalid("a frame is too long"));
+            }
+            let Some(whole) = self.unparsed.get(..HEADER + length + CHECKSUM) else { break };
+            let (frame, mut checksum) = whole.split_at(HEADER + length);
+            if checksum.get_u64_le() != xxh3_64_with_seed(frame, self.frames) {
+                return Err(invalid("a frame is damaged or missing"));
+            }
+            let payload = &frame[HEADER..];
+            let received = match kind {
+                PART if self.long_bytes >= BACKLOG_BYTES || self.long.len() > 2 * super::CALLS => {
+                    return Err(invalid("too much is half sent"));
+                }
+                PART => {
+                    self.long.entry(call).or_default().extend_from_slice(payload);
+                    self.long_bytes += length;
+                    None
+                }
+                LAST | CANCEL => {
+                    let mut message = self.long.remove(&call).unwrap_or_default();
+                    self.long_bytes -= message.len();
+                    message.extend_from_slice(payload);
+                    Some(if kind == LAST { Received::Message(call, message.into()) } else { Received::Cancel(call) })
+                }
+                ALIVE => None,
+                _ => return Err(invalid("a frame is of an unknown kind")),
+            };
+            self.frames += 1;
+            self.unparsed.advance(HEADER + length + CHECKSUM);
+            if received.is_some() {
+                return Ok(received);
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub fn invalid(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sent(outbox: &mut Outbox) -> Vec<u8> {
+        std::iter::from_fn(|| Some(outbox.ready().split()).filter(|bytes| !bytes.is_empty())).flatten().collect()
+    }
+
+    fn delivered(bytes: &[u8]) -> Vec<(u64, Bytes)> {
+        let mut inbox = Inbox::default();
+        inbox.space().extend_from_slice(bytes);
+        let received = std::iter::from_fn(|| inbox.next().ok().flatten());
+        received
+            .filter_map(|it| if let Received::Message(call, bytes) = it { Some((call, bytes)) } else { None })
+            .collect()
+    }
+
+    #[test]
+    fn short_messages_pass_long_ones() {
+        let (mut outbox, sizes) = (Outbox::default(), [20 * FRAME_BYTES, 2 * FRAME_BYTES + 1, 0]);
+        for (call, size) in (0..).zip(sizes) {
+            outbox.message(call, vec![call as u8; size].into()).unwrap();
+            outbox.ready();
+        }
+        let expected = [2, 1, 0].map(|call| (call as u64, Bytes::from(vec![call as u8; sizes[call]])));
+        assert!(delivered(&sent(&mut outbox)) == expected);
+    }
+
+    #[test]
+    fn nothing_is_delivered_of_a_message_that_is_cut_off_damaged_or_lacks_a_frame() {
+        let mut outbox = Outbox::default();
+        outbox.message(7, vec![1; 2 * FRAME_BYTES + 10].into()).unwrap();
+        let (bytes, frame) = (sent(&mut outbox), HEADER + FRAME_BYTES + CHECKSUM);
+        assert_eq!(delivered(&bytes).len(), 1);
+        for at in (0..20).chain(frame - 20..frame + 20).chain(bytes.len() - 40..bytes.len()) {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1;
+            assert!(delivered(&flipped).is_empty() && delivered(&bytes[..at]).is_empty());
+        }
+        assert!(delivered(&bytes[frame..]).is_empty());
+    }
+}

@@ -1,0 +1,16 @@
+//! The real transport: one TCP connection to each peer, shared by all calls to it.
+//!
+//! `socket` opens a connection, `frames` cuts messages up and puts them together, `link` moves the frames and notices
+//! silence. On top, each connection has one task that owns all of its state: `client` at one end, `server` at the other.
+
+mod client;
+mod frames;
+mod link;
+mod server;
+mod socket;
+
+pub use client::TcpTransport;
+pub use server::serve;
+
+/// Calls in flight on one connection. Further callers wait.
+const CALLS: usize = 4096;

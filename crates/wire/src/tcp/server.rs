@@ -1,0 +1,85 @@
+//! The listening end. Each request gets a task, which is aborted when its caller or its connection goes.
+
+use super::{
+    CALLS,
+    frames::{MESSAGE_BYTES, Received, invalid},
+    link::Link,
+    socket,
+};
+use crate::{CallError, Handler, call::encode};
+use bytes::Bytes;
+use futures::FutureExt;
+use std::{collections::HashMap, io, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    task::JoinSet,
+    time::sleep,
+};
+
+/// Further ones wait in the kernel's backlog.
+const CONNECTIONS: usize = 8192;
+/// After a failure to accept, which mostly means that the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Never returns. Dropping it closes every connection and cancels every request.
+pub async fn serve(listener: TcpListener, handler: Arc<dyn Handler>) {
+    let mut connections = JoinSet::new();
+    loop {
+        tokio::select! {
+            Some(_) = connections.join_next() => {}
+            accepted = listener.accept(), if connections.len() < CONNECTIONS => match accepted {
+                Ok((stream, peer)) => drop(connections.spawn(converse(stream, handler.clone()).map(move |ended| {
+                    if let Err(error) = ended && error.kind() == io::ErrorKind::InvalidData {
+                        tracing::warn!(%peer, %error, "closed a connection");
+                    }
+                }))),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_PAUSE).await;
+                }
+            },
+        }
+    }
+}
+
+async fn converse(stream: TcpStream, handler: Arc<dyn Handler>) -> io::Result<()> {
+    let mut link = Link::new(socket::establish(stream).await?);
+    let (mut tasks, mut running) = (JoinSet::new(), HashMap::new());
+    loop {
+        let first_done = tokio::select! {
+            Some(done) = tasks.join_next() => Some(done),
+            turned = link.turn(!running.is_empty()) => turned.map(|()| None)?,
+        };
+        for (call, reply) in first_done.into_iter().chain(std::iter::from_fn(|| tasks.try_join_next())).flatten() {
+            if running.remove(&call).is_some() {
+                link.outbox.message(call, reply)?;
+            }
+        }
+        while let Some(received) = link.inbox.next()? {
+            match received {
+                Received::Message(call, _) if running.len() >= CALLS || running.contains_key(&call) => {
+                    return Err(invalid("too many calls, or one twice"));
+                }
+                Received::Message(call, request) => {
+                    link.note_call();
+                    running.insert(call, tasks.spawn(respond(handler.clone(), call, request)));
+                }
+                Received::Cancel(call) => match running.remove(&call) {
+                    Some(task) => task.abort(),
+                    // The caller must drop what it has of the reply.
+                    None if link.outbox.withdraw(call) => link.outbox.cancel(call),
+                    None => {}
+                },
+            }
+        }
+    }
+}
+
+async fn respond(handler: Arc<dyn Handler>, call: u64, request: Bytes) -> (u64, Bytes) {
+    let failure = match AssertUnwindSafe(handler.respond(&request)).catch_unwind().await {
+        Ok(reply) if reply.len() <= MESSAGE_BYTES => return (call, reply),
+        Ok(reply) => format!("a reply of {} bytes is too large to send", reply.len()),
+        Err(_) => "the node met a bug in Baton; see its log".into(),
+    };
+    (call, encode(&Err::<(), _>(CallError::Failed(failure))))
+}

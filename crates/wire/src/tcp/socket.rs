@@ -1,0 +1,55 @@
+//! From a TCP connection to a stream between two nodes that understand each other. TLS belongs in [`establish`]:
+//! the rest of the transport needs only a stream.
+
+use socket2::{SockRef, TcpKeepalive};
+use std::{io, time::Duration};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+/// Raise it with any change to the frames or the messages.
+const PROTOCOL: u16 = 1;
+const MAGIC: [u8; 6] = *b"BATON\n";
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+/// When the peer's *kernel* has acknowledged nothing for this long, the network is cut. A busy or paused process does
+/// not look like that. Giving up ends TCP's back-off, which would outlast the cut by up to its whole length.
+const UNACKNOWLEDGED: Duration = Duration::from_secs(2);
+/// Bytes that may queue unsent in the kernel, where small messages cannot pass them.
+const UNSENT_BYTES: u32 = 128 << 10;
+/// Only to get rid of idle connections to machines that are gone.
+const KEEPALIVE: Duration = Duration::from_secs(60);
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
+
+pub async fn establish(mut stream: TcpStream) -> io::Result<impl Stream> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
+    #[cfg(target_os = "linux")]
+    {
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED))?;
+        // Some sandboxes lack it, and it only helps latency.
+        let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
+    }
+    timeout(HANDSHAKE_PATIENCE, greet(&mut stream)).await.map_err(|_| io::Error::other("it does not greet"))??;
+    Ok(stream)
+}
+
+/// Both ends say the same, so both can tell what is wrong.
+async fn greet(stream: &mut impl Stream) -> io::Result<()> {
+    stream.write_all(&[&MAGIC[..], &PROTOCOL.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
+    let mut greeting = [0; 8];
+    stream.read_exact(&mut greeting).await?;
+    let [magic @ .., low, high] = greeting;
+    let mismatch = match u16::from_le_bytes([low, high]) {
+        _ if magic != MAGIC => "it is not a Baton node's internal port; check the address".into(),
+        PROTOCOL => return Ok(()),
+        other => format!("it speaks protocol {other} and this node {PROTOCOL}; run the same release of Baton on both"),
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, mismatch))
+}
