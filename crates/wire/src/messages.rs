@@ -53,6 +53,7 @@ requests! {
     Hold -> ();
     Release -> ();
     Inventory -> Vec<FileId>;
+    Mend -> ();
     RunJob -> Vec<PartFile>;
     // To the built-in log
     AppendLog -> Result<Offsets, String>;
@@ -283,6 +284,12 @@ pub struct Release {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub epoch: Epoch,
+}
+
+/// Has a holder look at these files in deep storage, and restore from its own copy those that are damaged or missing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mend {
+    pub files: Vec<FileRef>,
 }
 
 /// Writes new files to deep storage and describes them. Only the coordinator's commit makes them count.

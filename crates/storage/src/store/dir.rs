@@ -9,7 +9,8 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    hash::{DefaultHasher, Hash, Hasher},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Component, Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant},
@@ -113,9 +114,31 @@ impl Store for DirStore {
         })
         .await
     }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let path = inside(path)?;
+        self.writing(move |dir| dir.restore(&path, &bytes).map_err(|error| dir.error("restore", &path, error))).await
+    }
+
+    fn fingerprint(&self, path: &str) -> Option<u64> {
+        let file = self.dir.own.then(|| fs::metadata(self.dir.root.join(path)).ok())??;
+        let mut hasher = DefaultHasher::new();
+        (file.ino(), file.size(), file.ctime(), file.ctime_nsec()).hash(&mut hasher);
+        Some(hasher.finish())
+    }
 }
 
 impl Dir {
+    fn restore(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        let target = self.root.join(path);
+        let folder = target.parent().unwrap_or(&self.root);
+        self.prepare_folder(folder)?;
+        let temp = self.temp_with(bytes)?;
+        temp.as_file().sync_all()?;
+        temp.persist(&target)?;
+        File::open(folder)?.sync_all()
+    }
+
     /// The file is durable after `AlreadyExists` too: its writer may have died before it synced the folder.
     fn create(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let target = self.root.join(path);

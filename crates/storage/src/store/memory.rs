@@ -35,4 +35,9 @@ impl Store for MemoryStore {
         self.files.lock().remove(path);
         Ok(())
     }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.files.lock().insert(path.into(), bytes);
+        Ok(())
+    }
 }

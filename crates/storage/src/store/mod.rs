@@ -32,4 +32,14 @@ pub trait Store: Send + Sync + 'static {
 
     /// Succeeds if the file does not exist.
     async fn delete(&self, path: &str) -> Result<(), StoreError>;
+
+    /// Puts back, in one step, the bytes that a damaged or missing file was created with. Repairs may race or arrive
+    /// late, and cannot spoil a good copy: they all write what it has.
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    /// Changes when anything writes to the file, so bytes that `get` has mapped are as they were while it stays the
+    /// same. `None` if the file is gone, and always in stores that map nothing. It takes about a microsecond.
+    fn fingerprint(&self, _path: &str) -> Option<u64> {
+        None
+    }
 }

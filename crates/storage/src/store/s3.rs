@@ -85,4 +85,9 @@ impl Store for S3Store {
             Err(error) => Err(self.failed("delete", path, error)),
         }
     }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let put = self.objects.put(&path.into(), bytes.into()).await;
+        put.map(drop).map_err(|error| self.failed("restore", path, error))
+    }
 }
