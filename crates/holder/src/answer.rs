@@ -1,0 +1,72 @@
+//! The reply to a scan, while it is put together.
+
+use baton_scan::{Input, Limits, Partial, Pool, ScanError, Stats};
+use baton_types::{Env, EnvExt, QueryId, scan::Scan};
+use baton_wire::{CallError, RowsRead, RunScan, Scanned};
+use metrics::counter;
+use std::sync::Arc;
+
+/// More groups or rows than this are merged and encoded off the threads that answer requests.
+const LARGE: usize = 20_000;
+
+/// Its user either adds all the rows of a piece, or none and declines it.
+pub struct Answer {
+    query: QueryId,
+    scan: Arc<Scan>,
+    asked: usize,
+    partial: Option<Partial>,
+    stats: Stats,
+    declined: Vec<(u32, String)>,
+}
+
+impl Answer {
+    pub fn new(request: &RunScan) -> Self {
+        let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
+        Self { query, scan, asked, partial: None, stats: Stats::default(), declined: Vec::new() }
+    }
+
+    pub fn decline(&mut self, position: usize, why: String) {
+        tracing::debug!(query = %self.query, why, "declined a piece");
+        counter!("baton_pieces_declined_total").increment(1);
+        self.declined.push((position as u32, why));
+    }
+
+    /// The result counts only once it is given to [`Self::add`].
+    pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
+        let scanned = pool.run(self.scan.clone(), inputs, Limits::default()).await;
+        scanned.inspect_err(|error| tracing::debug!(query = %self.query, %error, "a scan failed"))
+    }
+
+    pub async fn add(&mut self, env: &dyn Env, (mut partial, stats): (Partial, Stats)) {
+        self.stats += stats;
+        if let Some(earlier) = self.partial.take() {
+            let scan = self.scan.clone();
+            let merge = move || {
+                partial.absorb(&scan, earlier);
+                partial
+            };
+            partial = env.compute(merge).await;
+        }
+        self.partial = Some(partial);
+    }
+
+    pub async fn finish(self, env: &dyn Env) -> Scanned {
+        let Self { scan, asked, partial, stats, mut declined, .. } = self;
+        let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
+        declined.sort_by_key(|(position, _)| *position);
+        Scanned {
+            partial: if partial.len() > LARGE { env.compute(move || partial.encode()).await } else { partial.encode() },
+            covered: (asked - declined.len()) as u32,
+            declined,
+            read: RowsRead { raw: stats.raw, summarised: stats.summarised, indexed: stats.indexed },
+        }
+    }
+}
+
+/// Damage is this node's own trouble, so another may do better. The rest is the query's.
+pub fn refusal(error: ScanError) -> CallError {
+    match error {
+        ScanError::Corrupt { .. } => CallError::Failed(error.to_string()),
+        other => CallError::Query(other.into()),
+    }
+}

@@ -1,0 +1,96 @@
+//! Segments in deep storage. Every call has a deadline, and nothing is handed out unverified.
+
+use baton_segment::Segment;
+use baton_storage::{Store, StoreError};
+use baton_types::{Env, EnvExt, FileId, FileRef};
+use metrics::counter;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// A call is given up after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
+const PATIENCE: Duration = Duration::from_secs(10);
+const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
+/// Assumed for a file whose size is not known.
+const LARGE_FILE: u64 = 256 << 20;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum FetchError {
+    /// Asking again will not help until somebody restores it.
+    #[error("{0}")]
+    Damaged(String),
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+/// A file, and as much as is known of what it must hold. A server that has restarted knows only names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Wanted {
+    Exactly(FileRef),
+    Named(FileId),
+}
+
+impl Wanted {
+    pub fn id(self) -> FileId {
+        match self {
+            Self::Exactly(FileRef { id, .. }) | Self::Named(id) => id,
+        }
+    }
+
+    /// Reads it from any store, and checks every byte.
+    pub async fn read(self, env: &dyn Env, store: &dyn Store) -> Result<Segment, FetchError> {
+        let (id, size) = (self.id(), if let Self::Exactly(file) = self { file.bytes } else { LARGE_FILE });
+        let bytes = patiently(size, store.get(&id.path())).await.map_err(|error| match error {
+            StoreError::NotFound(_) => FetchError::Damaged(error.to_string()),
+            _ => FetchError::Unavailable(error.to_string()),
+        })?;
+        let verified = env.compute(move || {
+            let segment = match self {
+                Self::Exactly(file) => Segment::open(bytes, &file),
+                Self::Named(_) => Segment::from_bytes(bytes),
+            }?;
+            segment.verify().map(|()| segment)
+        });
+        verified.await.map_err(|error| FetchError::Damaged(format!("{}: {error}", id.path())))
+    }
+}
+
+#[derive(Clone)]
+pub struct Deep {
+    env: Arc<dyn Env>,
+    store: Arc<dyn Store>,
+}
+
+impl Deep {
+    pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Self {
+        Self { env, store }
+    }
+
+    /// After a failure, write the segment under a new id: the old write may yet happen.
+    pub async fn put(&self, id: FileId, segment: &Segment) -> Result<(), StoreError> {
+        let size = segment.bytes().len() as u64;
+        patiently(size, self.store.create(&id.path(), segment.bytes().clone())).await?;
+        counter!("baton_deep_written_bytes_total").increment(size);
+        Ok(())
+    }
+
+    pub async fn fetch(&self, wanted: Wanted) -> Result<Segment, FetchError> {
+        let segment = wanted.read(&*self.env, &*self.store).await?;
+        counter!("baton_deep_read_bytes_total").increment(segment.bytes().len() as u64);
+        Ok(segment)
+    }
+
+    /// Puts a verified copy in the place of a file that [`Self::fetch`] found damaged. If the file was garbage and had
+    /// been deleted, it is garbage again, and the next sweep deletes it.
+    pub async fn restore(&self, id: FileId, good: &Segment) -> Result<(), StoreError> {
+        patiently(good.bytes().len() as u64, self.store.restore(&id.path(), good.bytes().clone())).await?;
+        tracing::warn!(file = %id, "restored a damaged or missing file in deep storage");
+        counter!("baton_deep_restored_files_total").increment(1);
+        Ok(())
+    }
+}
+
+async fn patiently<T>(size: u64, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
+    let patience = PATIENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_SECOND);
+    let late = |_| StoreError::Failed(format!("storage did not answer within {} s", patience.as_secs()));
+    timeout(patience, call).await.map_err(late)?
+}

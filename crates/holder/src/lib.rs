@@ -1,0 +1,7 @@
+//! What the two roles that hold rows have in common: moving segments to and from deep storage, and answering scans.
+
+mod answer;
+mod deep;
+
+pub use answer::{Answer, refusal};
+pub use deep::{Deep, FetchError, Wanted};
