@@ -1,1 +1,147 @@
-//! The server: holds files, answers for them and runs jobs.
+//! The server: it keeps copies of files on its own disk, answers for them, and runs jobs.
+//!
+//! It has no catalog. It holds what the coordinator tells it to, and reads what a broker names.
+//! Its disk is only a cache: whatever is wrong there is thrown away and fetched again.
+
+mod answer;
+mod scrub;
+mod shelf;
+mod source;
+
+use async_trait::async_trait;
+use baton_catalog::{Node, Refusal};
+use baton_holder::{Deep, Wanted};
+use baton_scan::Pool;
+use baton_storage::Store;
+use baton_types::{Env, EnvExt, Epoch};
+use baton_wire::{
+    CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunScan, Transport, answer,
+};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use shelf::Shelf;
+use source::Borrowed;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+/// Of one request's files, so many are worked on at a time.
+const FILES_AT_ONCE: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: Node,
+    pub coordinators: Vec<String>,
+    /// Files that stay mapped. Linux allows a process 65,530 mappings by default.
+    pub open_files: usize,
+    /// The cache of files that were read through from deep storage. Scans may have as much again in use.
+    pub read_through_bytes: u64,
+    /// The pace at which files are checked, on this disk and in deep storage.
+    pub scrub_bytes_per_second: u64,
+    /// The least time that the scrub takes for a file.
+    pub scrub_pause: Duration,
+}
+
+impl Config {
+    pub fn new(node: Node, coordinators: Vec<String>) -> Self {
+        Self {
+            node,
+            coordinators,
+            open_files: 20_000,
+            read_through_bytes: 512 << 20,
+            scrub_bytes_per_second: 4 << 20,
+            scrub_pause: Duration::from_millis(500),
+        }
+    }
+}
+
+pub struct Server {
+    env: Arc<dyn Env>,
+    leader: Arc<Leader>,
+    deep: Deep,
+    pool: Arc<Pool>,
+    shelf: Arc<Shelf>,
+    borrowed: Borrowed,
+    /// The highest that a coordinator has shown.
+    epoch: AtomicU64,
+}
+
+impl Server {
+    pub fn start(
+        env: Arc<dyn Env>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+        deep: Arc<dyn Store>,
+        disk: Arc<dyn Store>,
+        pool: Arc<Pool>,
+    ) -> Arc<Self> {
+        let deep = Deep::new(env.clone(), deep);
+        let shelf = Shelf::start(env.clone(), disk, deep.clone(), config.open_files);
+        env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
+        let reporting = shelf.clone();
+        let report = move || Report { problem: reporting.problem(), ..Report::default() };
+        Arc::new(Self {
+            leader: Leader::start(&env, transport, config.coordinators, config.node, report),
+            borrowed: Borrowed::new(config.read_through_bytes),
+            epoch: AtomicU64::default(),
+            env,
+            deep,
+            pool,
+            shelf,
+        })
+    }
+
+    /// It holds all that the catalog says it does.
+    pub fn is_ready(&self) -> bool {
+        self.leader.welcome().is_some_and(|welcome| welcome.caught_up)
+    }
+
+    /// Refuses a coordinator that has been replaced.
+    fn obey(&self, epoch: Epoch) -> Result<(), CallError> {
+        let welcomed = self.leader.welcome().map_or(0, |welcome| welcome.epoch.0);
+        match self.epoch.fetch_max(epoch.0, Ordering::Relaxed).max(welcomed) {
+            newest if newest > epoch.0 => Err(Refusal::Stale(format!("epoch {epoch} is over")).into()),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Does all that can be done, and then gives the first failure.
+async fn for_all<T, F>(files: Vec<T>, work: impl Fn(T) -> F) -> Result<(), CallError>
+where
+    F: Future<Output = Result<(), String>>,
+{
+    let outcomes: Vec<_> = stream::iter(files).map(work).buffer_unordered(FILES_AT_ONCE).collect().await;
+    outcomes.into_iter().collect::<Result<_, _>>().map_err(CallError::Failed)
+}
+
+#[async_trait]
+impl Handler for Server {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        match request {
+            Request::Ping(_) => answer::<Ping>(()),
+            Request::RunScan(scan) => answer::<RunScan>(self.run_scan(scan).await?),
+            Request::Hold(Hold { epoch, files }) => {
+                self.obey(epoch)?;
+                answer::<Hold>(for_all(files, |file| self.shelf.hold(Wanted::Exactly(file))).await?)
+            }
+            Request::Release(Release { epoch, files }) => {
+                self.obey(epoch)?;
+                answer::<Release>(for_all(files, |id| self.shelf.release(id)).await?)
+            }
+            Request::Inventory(Inventory { epoch }) => {
+                self.obey(epoch)?;
+                answer::<Inventory>(self.shelf.inventory().await)
+            }
+            Request::Mend(Mend { files }) => {
+                let mend = |file| async move { self.shelf.mend(Wanted::Exactly(file)).await.map(drop) };
+                answer::<Mend>(for_all(files, mend).await?)
+            }
+            other => Err(other.misdirected()),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Folds the pieces that this server can vouch for into one partial, and declines the others.
+
+use crate::{Server, source::Source};
+use baton_catalog::FilePiece;
+use baton_holder::{Answer, refusal};
+use baton_scan::ScanError;
+use baton_wire::{CallError, Piece, RunScan, Scanned};
+use futures::{StreamExt, stream};
+
+const OPENS_AT_ONCE: usize = 32;
+
+/// A piece, and its position in the request.
+type Asked<'a> = (usize, &'a FilePiece);
+
+impl Server {
+    pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Scanned, CallError> {
+        let (mut answer, mut asked) = (Answer::new(&request), Vec::with_capacity(request.pieces.len()));
+        for (position, piece) in request.pieces.iter().enumerate() {
+            match piece {
+                Piece::File(piece) => asked.push((position, piece)),
+                Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
+            }
+        }
+        let mut left = self.scan_pieces(&mut answer, asked, false).await?;
+        if request.read_through {
+            // A round at a time, so that memory is bounded however much is asked for.
+            let mut rest = std::mem::take(&mut left).into_iter().peekable();
+            while let Some((first, _)) = rest.next() {
+                let (mut round, mut bytes) = (vec![first], first.1.file.bytes);
+                let most = self.borrowed.round_bytes();
+                while let Some((next, _)) =
+                    rest.next_if(|((_, piece), _)| bytes.saturating_add(piece.file.bytes) <= most)
+                {
+                    bytes += next.1.file.bytes;
+                    round.push(next);
+                }
+                let _room = self.borrowed.reserve(bytes).await;
+                left.extend(self.scan_pieces(&mut answer, round, true).await?);
+            }
+        }
+        left.into_iter().for_each(|((position, _), why)| answer.decline(position, why));
+        Ok(answer.finish(&*self.env).await)
+    }
+
+    /// Adds to the answer the pieces that can be read. Returns the others, each with the reason.
+    async fn scan_pieces<'a>(
+        &self,
+        answer: &mut Answer,
+        asked: Vec<Asked<'a>>,
+        read_through: bool,
+    ) -> Result<Vec<(Asked<'a>, String)>, CallError> {
+        let (mut open, mut left) = self.open_all(asked, read_through).await;
+        while !open.is_empty() {
+            let inputs = open.iter().map(|((_, piece), source)| source.input(piece)).collect();
+            let scanned = answer.scan(&self.pool, inputs).await;
+            // A file that changed under the scan can have caused any result, and any error.
+            let mut spoilt: Vec<_> = open.extract_if(.., |(_, source)| !self.is_intact(source)).collect();
+            if let (true, Err(ScanError::Corrupt { input, .. })) = (spoilt.is_empty(), &scanned) {
+                spoilt.push(open.remove(*input));
+            }
+            if spoilt.is_empty() {
+                answer.add(&*self.env, scanned.map_err(refusal)?).await;
+                break;
+            }
+            for (asked @ (_, piece), _) in spoilt {
+                self.shelf.suspect(piece.file);
+                left.push((asked, format!("its copy of {} is damaged or gone", piece.file.id)));
+            }
+        }
+        Ok(left)
+    }
+
+    async fn open_all<'a>(
+        &self,
+        asked: Vec<Asked<'a>>,
+        read_through: bool,
+    ) -> (Vec<(Asked<'a>, Source)>, Vec<(Asked<'a>, String)>) {
+        let (mut open, mut closed, mut failed) = (Vec::with_capacity(asked.len()), Vec::new(), Vec::new());
+        for asked in asked {
+            match self.shelf.opened(&asked.1.file) {
+                Some(mapped) => open.push((asked, Source::Disk(mapped))),
+                None => closed.push(asked),
+            }
+        }
+        if !closed.is_empty() {
+            let opens: Vec<_> = closed.iter().map(|(_, piece)| self.open(piece.file, read_through)).collect();
+            let sources: Vec<_> = stream::iter(opens).buffered(OPENS_AT_ONCE).collect().await;
+            for (asked, source) in closed.into_iter().zip(sources) {
+                match source {
+                    Ok(source) => open.push((asked, source)),
+                    Err(why) => failed.push((asked, why)),
+                }
+            }
+        }
+        (open, failed)
+    }
+}

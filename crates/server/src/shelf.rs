@@ -1,0 +1,224 @@
+//! The copies on this server's own disk.
+//!
+//! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
+//! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
+
+use baton_holder::{Deep, FetchError, Wanted};
+use baton_segment::Segment;
+use baton_storage::{Store, StoreError};
+use baton_types::{Env, EnvExt, FileId, FileRef};
+use foldhash::fast::FixedState;
+use metrics::{counter, gauge};
+use parking_lot::Mutex;
+use quick_cache::{
+    UnitWeighter,
+    sync::{Cache, DefaultLifecycle},
+};
+use std::{collections::BTreeSet, ops::Bound, sync::Arc, time::Duration};
+use tokio::{
+    sync::{Semaphore, SetOnce, oneshot},
+    time::{Instant, sleep, timeout},
+};
+
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
+const LIST_PAUSE: Duration = Duration::from_millis(500);
+/// A failure of the disk is reported for this long.
+const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
+/// Each of them has its whole file in memory.
+const FETCHES_AT_ONCE: usize = 8;
+const LOCKS: usize = 256;
+
+/// A copy that is open.
+pub struct Mapped {
+    pub segment: Segment,
+    path: String,
+    /// From before it was mapped.
+    fingerprint: Option<u64>,
+}
+
+pub struct Shelf {
+    env: Arc<dyn Env>,
+    disk: Arc<dyn Store>,
+    deep: Deep,
+    /// The files on the disk that are not known to be damaged. Set once the disk has been listed.
+    files: SetOnce<Mutex<BTreeSet<FileId>>>,
+    open: Cache<FileId, Arc<Mapped>, UnitWeighter, FixedState>,
+    /// Whoever writes or deletes a file holds the lock that its id picks.
+    locks: Vec<tokio::sync::Mutex<()>>,
+    fetches: Semaphore,
+    problem: Mutex<Option<(Instant, String)>>,
+}
+
+impl Shelf {
+    pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: Deep, open_files: usize) -> Arc<Self> {
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        let shelf = Arc::new(Self {
+            env,
+            disk,
+            deep,
+            files: SetOnce::new(),
+            open: Cache::with(open_files, open_files as u64, UnitWeighter, hasher, lifecycle),
+            locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
+            fetches: Semaphore::new(FETCHES_AT_ONCE),
+            problem: Mutex::default(),
+        });
+        shelf.env.start(shelf.clone().list());
+        shelf
+    }
+
+    /// Reads names only, so that a start is quick however many files there are.
+    async fn list(self: Arc<Self>) {
+        let paths = loop {
+            match self.on_disk(self.disk.list(FileId::FOLDER)).await {
+                Ok(paths) => break paths,
+                Err(_) => sleep(LIST_PAUSE).await,
+            }
+        };
+        _ = self.files.set(Mutex::new(paths.iter().filter_map(|path| path.parse().ok()).collect()));
+    }
+
+    async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
+        let result = timeout(DISK_PATIENCE, call).await;
+        let result = result.unwrap_or_else(|_| Err(StoreError::Failed("it does not answer".into())));
+        if let Err(StoreError::Failed(why)) = &result {
+            self.complain(why);
+        }
+        result
+    }
+
+    fn complain(&self, why: &str) {
+        tracing::error!(why, "the disk is failing");
+        *self.problem.lock() = Some((Instant::now(), format!("its disk is full or failing: {why}")));
+    }
+
+    pub fn problem(&self) -> Option<String> {
+        gauge!("baton_server_files").set(self.files.get().map_or(0, |files| files.lock().len()) as f64);
+        self.problem.lock().clone().filter(|(since, _)| since.elapsed() < PROBLEM_SHOWN).map(|(_, problem)| problem)
+    }
+
+    pub async fn inventory(&self) -> Vec<FileId> {
+        self.files.wait().await.lock().iter().copied().collect()
+    }
+
+    pub fn has(&self, id: FileId) -> bool {
+        self.files.get().is_some_and(|files| files.lock().contains(&id))
+    }
+
+    /// The next file in order, going round.
+    pub async fn after(&self, id: FileId) -> Option<FileId> {
+        let files = self.files.wait().await.lock();
+        files.range((Bound::Excluded(id), Bound::Unbounded)).next().or(files.first()).copied()
+    }
+
+    /// The copy of `file`, if it is open already and has not been written to.
+    pub fn opened(&self, file: &FileRef) -> Option<Arc<Mapped>> {
+        self.open.get(&file.id).filter(|it| it.segment.file_ref(file.id) == *file && self.is_unchanged(it))
+    }
+
+    pub fn is_unchanged(&self, mapped: &Mapped) -> bool {
+        self.disk.fingerprint(&mapped.path) == mapped.fingerprint
+    }
+
+    pub async fn open(self: &Arc<Self>, file: FileRef) -> Result<Arc<Mapped>, String> {
+        if !self.has(file.id) {
+            return Err(format!("it does not hold {}", file.id));
+        }
+        let path = file.id.path();
+        let fingerprint = self.disk.fingerprint(&path);
+        let segment = match self.on_disk(self.disk.get(&path)).await {
+            Ok(bytes) => Segment::open(bytes, &file).map_err(|error| error.to_string()),
+            Err(error) => Err(error.to_string()),
+        };
+        let segment = segment.inspect_err(|_| self.suspect(file))?;
+        let mapped = Arc::new(Mapped { segment, path, fingerprint });
+        self.open.insert(file.id, mapped.clone());
+        // A mapping that outlived a release would keep the file's space.
+        if !self.has(file.id) {
+            self.open.remove(&file.id);
+        }
+        Ok(mapped)
+    }
+
+    /// Stops using a copy at once, and has it checked and, if need be, fetched again.
+    pub fn suspect(self: &Arc<Self>, file: FileRef) {
+        if self.forget(file.id) {
+            let this = self.clone();
+            self.env.start(async move { _ = this.install(Wanted::Exactly(file)).await });
+        }
+    }
+
+    fn forget(&self, id: FileId) -> bool {
+        let had = self.files.get().is_some_and(|files| files.lock().remove(&id));
+        self.open.remove(&id);
+        had
+    }
+
+    /// Makes sure that there is a verified copy. It goes on if the caller leaves, so that asking again gets further.
+    pub async fn hold(self: &Arc<Self>, wanted: Wanted) -> Result<(), String> {
+        let (this, (done, outcome)) = (self.clone(), oneshot::channel());
+        self.env.start(async move { _ = done.send(this.install(wanted).await) });
+        outcome.await.unwrap_or_else(|_| Err("the server is stopping".into()))
+    }
+
+    async fn install(&self, wanted: Wanted) -> Result<(), String> {
+        let (id, files) = (wanted.id(), self.files.wait().await);
+        let _alone = self.lock(id).await;
+        if let Err(error) = wanted.read(&*self.env, &*self.disk).await {
+            self.forget(id);
+            let _turn = self.fetches.acquire().await;
+            let segment = self.deep.fetch(wanted).await.map_err(|error| format!("deep storage: {error}"))?;
+            // Writing a large file takes as long as it takes: the caller has the deadline.
+            let written = match self.disk.create(&id.path(), segment.bytes().clone()).await {
+                Err(StoreError::Exists(_)) => {
+                    tracing::warn!(%error, "replacing a damaged copy");
+                    counter!("baton_server_damaged_files_total").increment(1);
+                    self.disk.restore(&id.path(), segment.bytes().clone()).await
+                }
+                written => written,
+            };
+            written.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
+        }
+        files.lock().insert(id);
+        Ok(())
+    }
+
+    pub async fn release(&self, id: FileId) -> Result<(), String> {
+        let files = self.files.wait().await;
+        let _alone = self.lock(id).await;
+        // First, so that a scan which sees the file go does not fetch it again.
+        let had = self.forget(id);
+        let deleted = self.on_disk(self.disk.delete(&id.path())).await;
+        if had && deleted.is_err() {
+            files.lock().insert(id);
+        }
+        deleted.map_err(|error| error.to_string())
+    }
+
+    async fn lock(&self, id: FileId) -> tokio::sync::MutexGuard<'_, ()> {
+        self.locks[id.nonce as usize % LOCKS].lock().await
+    }
+
+    /// Checks a file here and in deep storage, and mends either copy from the other. Returns its size.
+    pub async fn mend(&self, wanted: Wanted) -> Result<u64, String> {
+        let id = wanted.id();
+        let (ours, theirs) = (wanted.read(&*self.env, &*self.disk).await, self.deep.fetch(wanted).await);
+        if !self.has(id) {
+            return Err(format!("it does not hold {id}"));
+        }
+        let size = ours.as_ref().or(theirs.as_ref()).map_or(0, |segment| segment.bytes().len() as u64);
+        match (ours, theirs) {
+            (Err(_), _) => self.install(wanted).await,
+            (Ok(ours), Err(FetchError::Damaged(_))) => {
+                // The mapping could change under the write, so what is written is a verified copy of it.
+                let copied = self.env.background(move || {
+                    let copy = Segment::open(ours.bytes().to_vec().into(), &ours.file_ref(id))?;
+                    copy.verify().map(|()| copy)
+                });
+                let good = copied.await.map_err(|error| error.to_string())?;
+                self.deep.restore(id, &good).await.map_err(|error| error.to_string())
+            }
+            (Ok(_), theirs) => theirs.map(drop).map_err(|error| error.to_string()),
+        }
+        .map(|()| size)
+    }
+}

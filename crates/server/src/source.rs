@@ -1,0 +1,102 @@
+//! Where a file is read from: this server's disk or, read through, deep storage.
+
+use crate::{Server, shelf::Mapped};
+use baton_catalog::FilePiece;
+use baton_holder::Wanted;
+use baton_scan::Input;
+use baton_segment::Segment;
+use baton_types::FileRef;
+use foldhash::fast::FixedState;
+use quick_cache::{
+    OptionsBuilder, Weighter,
+    sync::{Cache, DefaultLifecycle},
+};
+use std::sync::Arc;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+/// An open file. What was read from it counts only if [`Server::is_intact`] holds afterwards.
+#[derive(Clone)]
+pub enum Source {
+    Disk(Arc<Mapped>),
+    Deep(Segment),
+}
+
+impl Source {
+    pub fn segment(&self) -> &Segment {
+        match self {
+            Self::Disk(mapped) => &mapped.segment,
+            Self::Deep(segment) => segment,
+        }
+    }
+
+    pub fn input(&self, piece: &FilePiece) -> Input {
+        let FilePiece { file: _, section, intervals, offsets, hidden } = piece.clone();
+        Input { segment: self.segment().clone(), section: section.into(), intervals, offsets, hidden }
+    }
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<FileRef, Segment> for BySize {
+    fn weight(&self, file: &FileRef, _: &Segment) -> u64 {
+        // The least is for what an open file needs beside its bytes.
+        file.bytes.max(4 * KIB)
+    }
+}
+
+const KIB: u64 = 1 << 10;
+/// So many of the largest rounds of reading through fit in memory together.
+const ROUNDS_AT_ONCE: u64 = 4;
+
+/// Files that were read through, in memory.
+pub struct Borrowed {
+    cache: Cache<FileRef, Segment, BySize, FixedState>,
+    /// In KiB: for the files that scans are fetching or reading.
+    room: Semaphore,
+    bytes: u64,
+}
+
+impl Borrowed {
+    pub fn new(bytes: u64) -> Self {
+        let bytes = bytes.clamp(KIB, u64::from(u32::MAX) * KIB);
+        // One shard, since no file larger than its shard is kept.
+        let options = OptionsBuilder::new().shards(1).estimated_items_capacity(1_024).weight_capacity(bytes).build();
+        let options = options.expect("both capacities are set");
+        let cache = Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default());
+        Self { cache, room: Semaphore::new((bytes / KIB) as usize), bytes }
+    }
+
+    /// How much one scan reads through at a time, unless a single file is larger.
+    pub fn round_bytes(&self) -> u64 {
+        self.bytes / ROUNDS_AT_ONCE
+    }
+
+    pub async fn reserve(&self, bytes: u64) -> SemaphorePermit<'_> {
+        self.room.acquire_many((bytes.min(self.bytes) / KIB) as u32).await.expect("it is never closed")
+    }
+}
+
+impl Server {
+    /// Opens this server's copy or, failing that, the one in deep storage if it may `read_through`.
+    pub(crate) async fn open(&self, file: FileRef, read_through: bool) -> Result<Source, String> {
+        let own = match self.shelf.opened(&file) {
+            Some(mapped) => Ok(mapped),
+            None => self.shelf.open(file).await,
+        };
+        if own.is_ok() || !read_through {
+            return own.map(Source::Disk);
+        }
+        // Those who want the same file share one fetch.
+        let fetched = self.borrowed.cache.get_or_insert_async(&file, self.deep.fetch(Wanted::Exactly(file))).await;
+        fetched.map(Source::Deep).map_err(|error| format!("deep storage: {error}"))
+    }
+
+    /// Whether nothing has written to the file since it was opened.
+    pub(crate) fn is_intact(&self, source: &Source) -> bool {
+        match source {
+            Source::Disk(mapped) => self.shelf.is_unchanged(mapped),
+            Source::Deep(_) => true,
+        }
+    }
+}
