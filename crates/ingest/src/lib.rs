@@ -1,1 +1,216 @@
-//! The ingester: log to tail, checkpoints and seals.
+//! The ingester: it turns partitions of the log into checkpoints and seals, and answers for their tails.
+//!
+//! ```text
+//! log ─► read ─► checkpoint ─► save ─┐  leader             ┌─► answer
+//!                                    ├───────► held ───────┼─► seal ─► save  (leader)
+//!           deep storage ─► follow ──┘  leader, follower   └─► upkeep: merge, drop
+//! ```
+//!
+//! `held` and `policy` decide, and do no I/O. An ingester has no catalog: the coordinator tells it about its own tails.
+
+mod answer;
+mod follow;
+mod held;
+mod lead;
+mod memory;
+mod policy;
+mod read;
+mod repair;
+mod save;
+mod seal;
+mod slot;
+mod write;
+
+use async_trait::async_trait;
+use baton_catalog::Node;
+use baton_holder::Deep;
+use baton_log::Log;
+use baton_scan::Pool;
+use baton_storage::Store;
+use baton_types::{Env, EnvExt, FileId, Partition, TableId, Version};
+use baton_wire::{
+    Assignments, CallError, Handler, Leader, Ping, Report, Request, RunScan, Transport, WatchTails, answer,
+};
+use bytes::Bytes;
+use parking_lot::RwLock;
+use slot::Slot;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+
+const WATCH_PATIENCE: Duration = Duration::from_secs(3);
+/// Between the attempts at something that has failed.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: Node,
+    pub coordinators: Vec<String>,
+    pub checkpoint_interval: Duration,
+    /// A checkpoint is made early once it has this many bytes of events.
+    pub checkpoint_bytes: usize,
+    /// A seal is made when this many rows are older than `seal_lag`, or the oldest is a chunk old.
+    pub seal_rows: u64,
+    /// How long rows normally stay in the tail, where caches read their deltas. At most half a chunk.
+    pub seal_lag: Duration,
+    /// Seals and merges that may be encoded at once.
+    pub seal_threads: usize,
+    /// Younger batches are not merged, since queries for the newest second can skip them.
+    pub merge_after: Duration,
+    /// How long rows outlive their handoff, for queries that were planned before it.
+    pub linger: Duration,
+    /// How long the built-in log keeps events after their handoff.
+    pub release_after: Duration,
+    /// Between two checks of a tail's files in deep storage.
+    pub scrub_interval: Duration,
+    /// For all tails, and the events on their way into them.
+    pub memory_bytes: usize,
+}
+
+impl Config {
+    pub fn new(node: Node, coordinators: Vec<String>) -> Self {
+        Self {
+            node,
+            coordinators,
+            checkpoint_interval: Duration::from_secs(1),
+            checkpoint_bytes: 32 << 20,
+            seal_rows: 500_000,
+            seal_lag: Duration::from_secs(30),
+            seal_threads: 4,
+            merge_after: Duration::from_secs(20),
+            linger: Duration::from_secs(3),
+            release_after: Duration::from_secs(120),
+            scrub_interval: Duration::from_secs(5),
+            memory_bytes: 2 << 30,
+        }
+    }
+}
+
+pub struct Ingester {
+    env: Arc<dyn Env>,
+    config: Config,
+    leader: Arc<Leader>,
+    deep: Deep,
+    log: Arc<dyn Log>,
+    pool: Arc<Pool>,
+    slots: RwLock<BTreeMap<(TableId, Partition), Arc<Slot>>>,
+    /// The catalog version that `slots` reflect.
+    version: AtomicU64,
+    /// Of events that have been read and are not yet in a tail.
+    unsaved_bytes: AtomicUsize,
+    encoders: Arc<Semaphore>,
+    started: Instant,
+}
+
+impl Ingester {
+    pub fn start(
+        env: Arc<dyn Env>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+        deep: Arc<dyn Store>,
+        log: Arc<dyn Log>,
+        pool: Arc<Pool>,
+    ) -> Arc<Self> {
+        let ingester = Arc::new_cyclic(|this: &Weak<Self>| {
+            let this = this.clone();
+            let report = move || this.upgrade().map(|this| this.report()).unwrap_or_default();
+            Self {
+                leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
+                deep: Deep::new(env.clone(), deep),
+                encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
+                env,
+                config,
+                log,
+                pool,
+                slots: RwLock::default(),
+                version: AtomicU64::default(),
+                unsaved_bytes: AtomicUsize::default(),
+                started: Instant::now(),
+            }
+        });
+        ingester.env.start(ingester.clone().watch_tails());
+        ingester
+    }
+
+    /// It knows its partitions, and holds their tails.
+    pub fn is_ready(&self) -> bool {
+        self.version.load(Relaxed) > 0 && self.leader.welcome().is_some_and(|welcome| welcome.caught_up)
+    }
+
+    fn report(&self) -> Report {
+        let slots = self.slots.read().clone();
+        let usage = self.usage();
+        metrics::gauge!("baton_ingest_memory_bytes").set((usage.led + usage.followed) as f64);
+        Report {
+            partitions: slots.values().map(|slot| slot.report()).collect(),
+            problem: slots.values().find_map(|slot| slot.problem()),
+        }
+    }
+
+    async fn watch_tails(self: Arc<Self>) {
+        loop {
+            let watch = WatchTails { node: self.config.node.name.clone(), after: Version(self.version.load(Relaxed)) };
+            match self.leader.call(watch, WATCH_PATIENCE).await {
+                Ok(assignments) if assignments.version.0 >= self.version.load(Relaxed) => self.assign(assignments),
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    fn assign(self: &Arc<Self>, Assignments { version, tables }: Assignments) {
+        self.version.store(version.0, Relaxed);
+        let (mut former, mut slots) = (self.slots.read().clone(), BTreeMap::new());
+        for table in tables {
+            for assigned in table.partitions {
+                let key = (table.id, assigned.partition);
+                let slot = former.remove(&key).unwrap_or_else(|| {
+                    let slot = Arc::new(Slot::new(table.id, assigned.partition, table.spec.clone()));
+                    self.env.start(self.clone().tend(slot.clone()));
+                    slot
+                });
+                slot.held.send_if_modified(|held| held.assign(&table.spec, &assigned, self.clock()));
+                slots.insert(key, slot);
+            }
+        }
+        *self.slots.write() = slots;
+        former.values().for_each(|slot| slot.closed.cancel());
+    }
+
+    /// All the work for one partition, for as long as this node leads or follows it.
+    async fn tend(self: Arc<Self>, slot: Arc<Slot>) {
+        let work = async { tokio::join!(self.lead(&slot), self.follow(&slot), self.upkeep(&slot), self.scrub(&slot)) };
+        tokio::select! {
+            biased;
+            () = slot.closed.cancelled() => {}
+            _ = work => {}
+        }
+    }
+
+    fn clock(&self) -> held::Clock {
+        held::Clock { steady: self.started.elapsed().as_millis() as i64, wall: self.env.now() }
+    }
+
+    fn new_file(&self) -> FileId {
+        self.env.new_file(Version(self.version.load(Relaxed)))
+    }
+}
+
+#[async_trait]
+impl Handler for Ingester {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        match request {
+            Request::Ping(_) => answer::<Ping>(()),
+            Request::RunScan(scan) => answer::<RunScan>(self.run_scan(scan).await?),
+            other => Err(other.misdirected()),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Fetches the stretches that others have saved. A leader does so too: after a restart, or when a rival's commit won.
+
+use crate::{Ingester, RETRY_PAUSE, held::Held, policy::Usage, slot::Slot};
+use baton_catalog::Stretch;
+use baton_holder::{FetchError, Wanted};
+use baton_types::FileRef;
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const FETCHES_AT_ONCE: usize = 8;
+/// Before a file that is damaged, and cannot be rebuilt, is tried again.
+const DAMAGED_PAUSE: Duration = Duration::from_secs(2);
+
+/// The files to fetch, newest first, since queries read those most.
+fn wanted(held: &Held, usage: Usage) -> impl Iterator<Item = (&Arc<Stretch>, FileRef)> {
+    let affordable = move |stretch: &&Arc<Stretch>| match held.epoch_led() {
+        // Without the unsealed rows a leader could never seal, and so never free memory.
+        Some(_) => usage.may_read() || stretch.offsets.start >= held.tail.sealed,
+        None => usage.may_follow(),
+    };
+    let files = held.missing().rev().filter(affordable).flat_map(|it| it.files.iter().map(move |file| (it, file.file)));
+    files.filter(|(_, file)| held.copy(file.id).is_none())
+}
+
+impl Ingester {
+    pub(crate) async fn follow(&self, slot: &Slot) {
+        let (mut changes, mut under_way, mut fetches) =
+            (slot.held.subscribe(), BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            let usage = self.usage();
+            let behind = {
+                let held = changes.borrow_and_update();
+                let room = FETCHES_AT_ONCE - fetches.len();
+                for (stretch, file) in wanted(&held, usage).filter(|(_, file)| under_way.insert(file.id)).take(room) {
+                    fetches.push(self.fetch(slot, stretch.clone(), file));
+                }
+                held.missing().next().is_some()
+            };
+            if fetches.is_empty() {
+                slot.status.lock().fetching = behind.then(|| "there is not enough memory to hold its tail".into());
+            }
+            tokio::select! {
+                biased;
+                Some(file) = fetches.next() => {
+                    under_way.remove(&file.id);
+                }
+                _ = changes.changed() => {}
+                // Other partitions free memory too.
+                () = sleep(RETRY_PAUSE), if behind => {}
+            }
+        }
+    }
+
+    async fn fetch(&self, slot: &Slot, stretch: Arc<Stretch>, file: FileRef) -> FileRef {
+        let (error, pause) = match self.fetch_or_repair(slot, &stretch, file).await {
+            Ok(()) => return file,
+            Err(error @ FetchError::Damaged(_)) => (error, DAMAGED_PAUSE),
+            Err(error) => (error, RETRY_PAUSE),
+        };
+        slot.status.lock().fetching = Some(format!("its tail cannot be fetched: {error}"));
+        sleep(pause).await;
+        file
+    }
+
+    /// Afterwards this node has a copy of the file, if the tail still lists it.
+    pub(crate) async fn fetch_or_repair(
+        &self,
+        slot: &Slot,
+        stretch: &Stretch,
+        file: FileRef,
+    ) -> Result<(), FetchError> {
+        let segment = match self.deep.fetch(Wanted::Exactly(file)).await {
+            Err(FetchError::Damaged(damage)) => self.repair(slot, stretch, file).await.map_err(|why| {
+                FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/failures.md"))
+            }),
+            fetched => fetched,
+        }?;
+        slot.held.send_modify(|held| held.supply(file.id, segment, self.clock()));
+        Ok(())
+    }
+}

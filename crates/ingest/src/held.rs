@@ -1,0 +1,253 @@
+//! The rows of one partition's tail that are in memory. Pure.
+//!
+//! Rows enter in one way only: the catalog's tail lists a file of which this node has a copy. So all that is held is
+//! saved, whoever wrote it and whatever became of this node's own commits.
+
+use baton_catalog::{Stretch, Tail};
+use baton_segment::Segment;
+use baton_types::{Epoch, FileId, Intervals, Millis, Offset, Offsets, PartFile, TableSpec};
+use baton_wire::AssignedPartition;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+/// Times that only policies look at.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    /// Since this node started.
+    pub steady: Millis,
+    pub wall: Millis,
+}
+
+/// Exactly the valid events of `offsets`: one stretch, or several merged. Its edges were once edges of stretches.
+#[derive(Debug)]
+pub struct Batch {
+    pub offsets: Offsets,
+    pub segments: Vec<Segment>,
+    pub spans: Intervals,
+    pub rows: u64,
+    /// When its oldest rows were saved, by [`Clock::steady`].
+    pub born: Millis,
+}
+
+impl Batch {
+    /// Whether it has offsets outside `wanted`.
+    pub fn exceeds(&self, wanted: &Offsets) -> bool {
+        self.offsets.start < wanted.start || wanted.end < self.offsets.end
+    }
+}
+
+/// The two things that a leader writes. It has at most one of each under way.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Checkpoint,
+    Seal,
+}
+
+/// Why a range of offsets cannot be answered for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Lack {
+    /// Rule 4: the rows before this are gone for good.
+    Dropped(Offset),
+    /// Rule 5: the rows from this on have not arrived.
+    NotYet(Offset),
+}
+
+pub struct Held {
+    pub spec: Arc<TableSpec>,
+    /// The newest that this node has heard of.
+    pub tail: Arc<Tail>,
+    /// The last epoch in which the catalog named this node the leader, unless it has since named another.
+    leads_in: Option<Epoch>,
+    /// Invariant: in order, without overlaps, and none beyond `tail.saved`. There may be gaps.
+    batches: Vec<Arc<Batch>>,
+    /// Invariant: at most `tail.cut`.
+    dropped: Offset,
+    /// Verified copies of files that the tail lists.
+    copies: BTreeMap<FileId, Segment>,
+    /// By [`Kind`]: files of ours whose commit may be under way.
+    offered: [Vec<(FileId, Segment)>; 2],
+    /// Where `cut` has been, and since when.
+    cuts: VecDeque<(Millis, Offset)>,
+    bytes: usize,
+}
+
+/// Of the positions of `cut`, one is remembered for each this many milliseconds, and at most [`CUTS_KEPT`].
+const CUT_GRAIN: Millis = 1_000;
+const CUTS_KEPT: usize = 4_096;
+
+impl Held {
+    pub fn new(spec: Arc<TableSpec>) -> Self {
+        Self {
+            spec,
+            tail: Arc::default(),
+            leads_in: None,
+            batches: Vec::new(),
+            dropped: Offset::default(),
+            copies: BTreeMap::new(),
+            offered: Default::default(),
+            cuts: VecDeque::new(),
+            bytes: 0,
+        }
+    }
+
+    pub fn epoch_led(&self) -> Option<Epoch> {
+        self.leads_in.filter(|epoch| *epoch == self.tail.epoch)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn copy(&self, file: FileId) -> Option<&Segment> {
+        self.copies.get(&file)
+    }
+
+    /// Returns whether anything changed.
+    pub fn assign(&mut self, spec: &Arc<TableSpec>, assigned: &AssignedPartition, now: Clock) -> bool {
+        let leads_in = assigned.leads.then_some(assigned.tail.epoch);
+        let changed = self.leads_in != leads_in || self.spec != *spec;
+        (self.leads_in, self.spec) = (leads_in, spec.clone());
+        self.learn(&assigned.tail, now) || changed
+    }
+
+    /// Takes note of a committed tail, unless a later one is known. Returns whether anything changed.
+    pub fn learn(&mut self, tail: &Arc<Tail>, now: Clock) -> bool {
+        // All four only rise, so they order any two versions of a tail.
+        let progress = |tail: &Tail| (tail.epoch, tail.saved, tail.sealed, tail.cut);
+        if progress(tail) <= progress(&self.tail) {
+            return false;
+        }
+        if self.cuts.is_empty() {
+            self.dropped = tail.cut;
+        }
+        self.note_cut(tail.cut, now.steady);
+        self.tail = tail.clone();
+        let listed: BTreeSet<_> = tail.stretches.iter().flat_map(|it| &it.files).map(|it| it.file.id).collect();
+        self.copies.retain(|id, _| listed.contains(id));
+        for offered in &mut self.offered {
+            self.copies.extend(offered.extract_if(.., |(id, _)| listed.contains(id)));
+        }
+        self.absorb(|_| now.steady);
+        true
+    }
+
+    fn note_cut(&mut self, cut: Offset, now: Millis) {
+        match self.cuts.back_mut() {
+            Some((_, last)) if *last == cut => {}
+            Some((since, last)) if now <= *since => *last = cut,
+            _ => self.cuts.push_back((now + CUT_GRAIN, cut)),
+        }
+        if self.cuts.len() > CUTS_KEPT {
+            self.cuts.pop_front();
+        }
+    }
+
+    /// An offset that `cut` had reached by `time`.
+    pub fn cut_at(&self, time: Millis) -> Offset {
+        let later = self.cuts.partition_point(|(since, _)| *since <= time);
+        later.checked_sub(1).map_or_else(Offset::default, |last| self.cuts[last].1)
+    }
+
+    /// Keeps files that are about to be committed, so that they need not be fetched if they are.
+    pub fn offer(&mut self, kind: Kind, files: Vec<(FileId, Segment)>) {
+        self.offered[kind as usize] = files;
+    }
+
+    /// Adds a verified copy of a file, if the tail still lists it.
+    pub fn supply(&mut self, id: FileId, segment: Segment, now: Clock) {
+        if self.tail.stretches.iter().flat_map(|it| &it.files).any(|it| it.file.id == id) {
+            self.copies.entry(id).or_insert(segment);
+            self.absorb(|stretch| now.steady - now.wall.saturating_sub(stretch.at).max(0));
+        }
+    }
+
+    /// The stretches that are not wholly in memory, oldest first.
+    pub fn missing(&self) -> impl DoubleEndedIterator<Item = &Arc<Stretch>> {
+        let whole = self.reach(self.tail.cut)..self.tail.saved;
+        self.tail.stretches_in(&whole).iter().filter(|stretch| self.select(&stretch.offsets).is_err())
+    }
+
+    /// Makes batches of the missing stretches whose files are all here.
+    fn absorb(&mut self, born: impl Fn(&Stretch) -> Millis) {
+        // A seal displaces the batches that it overlaps, which can uncover its neighbours. Each round adds a stretch.
+        loop {
+            let Some(batch) = self.missing().find_map(|stretch| self.batch_of(stretch, born(stretch))) else { break };
+            let overlapped = self.overlapping(&batch.offsets);
+            self.batches.splice(overlapped, [Arc::new(batch)]);
+        }
+        self.count_bytes();
+    }
+
+    fn batch_of(&self, Stretch { offsets, files, .. }: &Stretch, born: Millis) -> Option<Batch> {
+        Some(Batch {
+            offsets: offsets.clone(),
+            segments: files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?,
+            spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
+            rows: files.iter().map(PartFile::rows).sum(),
+            born,
+        })
+    }
+
+    fn overlapping(&self, offsets: &Offsets) -> std::ops::Range<usize> {
+        let first = self.batches.partition_point(|batch| batch.offsets.end <= offsets.start);
+        first..first + self.batches[first..].partition_point(|batch| batch.offsets.start < offsets.end)
+    }
+
+    /// The batches that follow on from `from` without a gap. The first may start before it.
+    pub fn run_from(&self, from: Offset) -> &[Arc<Batch>] {
+        unbroken(&self.batches[self.batches.partition_point(|batch| batch.offsets.end <= from)..], from)
+    }
+
+    /// Where the first gap after `from` is.
+    pub fn reach(&self, from: Offset) -> Offset {
+        self.run_from(from).last().map_or(from, |batch| batch.offsets.end)
+    }
+
+    /// The batches that hold all of `offsets`. The first and the last may hold more.
+    pub fn select(&self, offsets: &Offsets) -> Result<&[Arc<Batch>], Lack> {
+        if offsets.start < self.dropped {
+            return Err(Lack::Dropped(self.dropped));
+        }
+        let run = unbroken(&self.batches[self.overlapping(offsets)], offsets.start);
+        let reach = run.last().map_or(offsets.start, |batch| batch.offsets.end);
+        if reach < offsets.end {
+            return Err(Lack::NotYet(reach));
+        }
+        Ok(run)
+    }
+
+    /// Lets go of the rows that had been handed off by `time`. Returns whether there were any.
+    pub fn drop_handed_off(&mut self, time: Millis) -> bool {
+        let cut = self.cut_at(time);
+        if cut <= self.dropped {
+            return false;
+        }
+        self.dropped = cut;
+        self.batches.retain(|batch| batch.offsets.end > cut);
+        self.count_bytes();
+        true
+    }
+
+    /// Puts one batch in the place of those that it was made of, if they are all still there.
+    pub fn swap(&mut self, parts: &[Arc<Batch>], merged: Batch) {
+        let place = self.overlapping(&merged.offsets);
+        if self.batches[place.clone()].iter().map(Arc::as_ptr).eq(parts.iter().map(Arc::as_ptr)) {
+            self.batches.splice(place, [Arc::new(merged)]);
+            self.count_bytes();
+        }
+    }
+
+    fn count_bytes(&mut self) {
+        let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
+        let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.bytes().len())).collect();
+        self.bytes = distinct.values().sum();
+    }
+}
+
+fn unbroken(batches: &[Arc<Batch>], from: Offset) -> &[Arc<Batch>] {
+    let mut reach = from;
+    let joins = |batch: &&Arc<Batch>| batch.offsets.start <= std::mem::replace(&mut reach, batch.offsets.end);
+    &batches[..batches.iter().take_while(joins).count()]
+}

@@ -1,0 +1,111 @@
+//! A term as a partition's leader.
+//!
+//! Reading runs one checkpoint ahead of saving. When a checkpoint is not saved, for whatever reason, all that was read
+//! is thrown away and reading starts again at `saved`: the one way to recover, from a crash too.
+
+use crate::{
+    Ingester, RETRY_PAUSE,
+    held::{Held, Kind},
+    read::Unsaved,
+    slot::Slot,
+};
+use baton_catalog::{Checkpoint, TableOp};
+use baton_log::{LogError, Stream};
+use baton_types::{Epoch, Millis, Offset};
+use baton_wire::Ingestion;
+use metrics::counter;
+use std::time::Duration;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+
+/// How often a stopped partition asks the log again, to keep the offset that an operator can skip to up to date.
+const STOPPED_PAUSE: Duration = Duration::from_secs(2);
+const RELEASES_PER_DELAY: u32 = 8;
+
+impl Ingester {
+    pub(crate) async fn lead(&self, slot: &Slot) {
+        loop {
+            let epoch = slot.until(Held::epoch_led).await;
+            tracing::info!(table = %slot.table, partition = %slot.partition, %epoch, "leading");
+            let work = async { tokio::join!(self.ingest(slot, epoch), self.seal(slot, epoch), self.release(slot)) };
+            tokio::select! {
+                biased;
+                () = slot.until(|held| (held.epoch_led() != Some(epoch)).then_some(())) => {}
+                _ = work => {}
+            }
+            let mut status = slot.status.lock();
+            (status.reading, status.saving, status.sealing) = (None, None, None);
+        }
+    }
+
+    async fn ingest(&self, slot: &Slot, epoch: Epoch) {
+        loop {
+            let tail = slot.held.borrow().tail.clone();
+            let (made, mut to_save) = mpsc::channel(1);
+            let reading = async {
+                let lost = self.read(slot, &tail, &made).await;
+                // What the log gave before it failed is still saved.
+                drop(made);
+                lost
+            };
+            let saving = async {
+                while let Some(unsaved) = to_save.recv().await {
+                    self.save_checkpoint(slot, epoch, unsaved).await?;
+                }
+                Ok(())
+            };
+            match tokio::try_join!(biased; saving, async { Ok::<_, String>(reading.await) }) {
+                Ok(((), LogError::Lost { reason, resume, log })) if slot.held.borrow().tail.saved == tail.saved => {
+                    if tail.saved == Offset::default() && tail.log.is_none() {
+                        // Nothing of ours is lost: the table is younger than the start of its log.
+                        let skip = TableOp::Skip { partition: slot.partition, saved: tail.saved, resume, log };
+                        self.commit(slot, skip, |now| now.epoch != epoch).await;
+                    } else {
+                        let stopped = Ingestion::Stopped { reason: reason.clone(), resume, log };
+                        if slot.status.lock().reading.replace(stopped.clone()) != Some(stopped) {
+                            tracing::error!(table = %slot.table, partition = %slot.partition, reason, "stopped");
+                        }
+                        sleep(STOPPED_PAUSE).await;
+                    }
+                }
+                Ok(((), error)) => slot.status.lock().reading = Some(Ingestion::Slowed(error.to_string())),
+                Err(why) => tracing::warn!(table = %slot.table, partition = %slot.partition, why, "reading again"),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
+        let Unsaved { offsets, log, columns, file, rejected, charge: _until_saved } = unsaved;
+        let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
+        let (rejected, rejects) = (rejected.count, rejected.samples);
+        self.save(slot, Kind::Checkpoint, &offsets, Vec::from_iter(file), |mut files| {
+            let (offsets, file) = (offsets.clone(), files.pop());
+            TableOp::Checkpoint(Checkpoint { partition, epoch, offsets, file, log, columns, rejected, rejects })
+        })
+        .await?;
+        counter!("baton_ingest_checkpoints_total").increment(1);
+        counter!("baton_ingest_rows_total").increment(rows);
+        counter!("baton_ingest_rejected_total").increment(rejected);
+        Ok(())
+    }
+
+    /// Tells the log what it may forget, well behind `cut`.
+    async fn release(&self, slot: &Slot) {
+        let delay = self.config.release_after;
+        loop {
+            sleep(delay / RELEASES_PER_DELAY).await;
+            let (stream, offset) = {
+                let held = slot.held.borrow();
+                let cut = held.cut_at(self.clock().steady - delay.as_millis() as Millis);
+                (Stream::of(slot.table, &held.spec), held.tail.log_offset(cut))
+            };
+            // While reading fails, the log may be another one, in which this offset means something else.
+            if offset > Offset::default() && slot.status.lock().reading.is_none() {
+                _ = timeout(delay, self.log.release(&stream, slot.partition, offset)).await;
+            }
+        }
+    }
+}

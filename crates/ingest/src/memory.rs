@@ -1,0 +1,43 @@
+//! Counts the bytes that the policies bound.
+
+use crate::{Ingester, policy::Usage};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Bytes that count as unsaved until this is dropped.
+pub struct Charge<'a> {
+    total: &'a AtomicUsize,
+    bytes: usize,
+}
+
+impl Charge<'_> {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn set(&mut self, bytes: usize) {
+        self.total.fetch_add(bytes, Relaxed);
+        self.total.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
+    }
+}
+
+impl Drop for Charge<'_> {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+impl Ingester {
+    pub(crate) fn charge(&self) -> Charge<'_> {
+        Charge { total: &self.unsaved_bytes, bytes: 0 }
+    }
+
+    /// Do not call it while borrowing a slot's `held`.
+    pub(crate) fn usage(&self) -> Usage {
+        let mut usage = Usage { limit: self.config.memory_bytes, led: self.unsaved_bytes.load(Relaxed), followed: 0 };
+        for slot in self.slots.read().values() {
+            let held = slot.held.borrow();
+            *(if held.epoch_led().is_some() { &mut usage.led } else { &mut usage.followed }) += held.bytes();
+        }
+        usage
+    }
+}

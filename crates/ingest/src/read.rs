@@ -1,0 +1,161 @@
+//! From the log to checkpoints that are ready to be saved.
+
+use crate::{
+    Ingester, RETRY_PAUSE,
+    held::Kind,
+    memory::Charge,
+    slot::Slot,
+    write::{self, Rejected},
+};
+use baton_catalog::{LogIdentity, Tail};
+use baton_log::{LogError, Reader, Stream};
+use baton_segment::Segment;
+use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile};
+use baton_wire::Ingestion;
+use bytes::Bytes;
+use std::time::Duration;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Unsaved<'a> {
+    pub offsets: Offsets,
+    pub log: LogIdentity,
+    pub columns: u32,
+    pub file: Option<(PartFile, Segment)>,
+    pub rejected: Rejected,
+    pub charge: Charge<'a>,
+}
+
+/// Reads a partition in our own offsets.
+pub struct Cursor<'a> {
+    reader: Box<dyn Reader>,
+    tail: &'a Tail,
+    /// As of the last fetch.
+    log: Option<LogIdentity>,
+    pub position: Offset,
+    /// How far the log reaches.
+    end: Offset,
+}
+
+impl Cursor<'_> {
+    /// The records from `position` to where it is afterwards. It may be dropped unfinished.
+    pub async fn fetch(&mut self) -> Result<Vec<(Offset, Bytes)>, LogError> {
+        let fetched = timeout(FETCH_PATIENCE, self.reader.fetch()).await;
+        let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
+        if self.tail.our_offset(fetched.offsets.start) != self.position {
+            return Err(LogError::Invalid("the log's reader lost its place".into()));
+        }
+        self.log = Some(fetched.log);
+        (self.position, self.end) = (self.tail.our_offset(fetched.offsets.end), self.tail.our_offset(fetched.end));
+        fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
+        Ok(fetched.records)
+    }
+}
+
+impl Ingester {
+    pub(crate) fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset) -> Cursor<'a> {
+        let stream = Stream::of(slot.table, &slot.held.borrow().spec);
+        let reader = self.log.reader(&stream, slot.partition, tail.log_offset(from), tail.log);
+        Cursor { reader, tail, log: tail.log, position: from, end: from }
+    }
+
+    /// Makes checkpoints from `tail.saved` on, until reading cannot go on from where it is.
+    pub(crate) async fn read<'a>(&'a self, slot: &Slot, tail: &Tail, made: &mpsc::Sender<Unsaved<'a>>) -> LogError {
+        let mut cursor = self.cursor(slot, tail, tail.saved);
+        loop {
+            let (start, mut records, mut charge) = (cursor.position, Vec::new(), self.charge());
+            let ready = || made.capacity() > 0;
+            let gathered = self.gather(slot, &mut cursor, &mut records, &mut charge, ready).await;
+            if let Some(log) = cursor.log.filter(|_| cursor.position > start) {
+                match self.checkpoint(slot, start..cursor.position, log, records, charge).await {
+                    Ok(unsaved) => _ = made.send(unsaved).await,
+                    Err(error) => return LogError::Invalid(error.to_string()),
+                }
+            }
+            if let Err(error) = gathered {
+                return error;
+            }
+        }
+    }
+
+    /// Reads until a checkpoint is due: it is large, or a tick has come and the saver is `ready`.
+    async fn gather(
+        &self,
+        slot: &Slot,
+        cursor: &mut Cursor<'_>,
+        records: &mut Vec<(Offset, Bytes)>,
+        charge: &mut Charge<'_>,
+        ready: impl Fn() -> bool,
+    ) -> Result<(), LogError> {
+        let (start, mut tick) = (cursor.position, self.next_tick());
+        let slowed = |why: String| slot.status.lock().reading = Some(Ingestion::Slowed(why));
+        while charge.bytes() < self.config.checkpoint_bytes {
+            let has_some = cursor.position > start;
+            if Instant::now() >= tick {
+                if has_some && ready() {
+                    break;
+                }
+                tick = self.next_tick();
+            }
+            if !self.usage().may_read() {
+                if has_some {
+                    break;
+                }
+                slowed("the ingester's memory is full, until what it holds is sealed and handed to servers".into());
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_PATIENCE };
+            match timeout_at(deadline, cursor.fetch()).await {
+                Err(_) => {}
+                Ok(Ok(more)) => {
+                    let bytes: usize = more.iter().map(|record| size_of_val(record) + record.1.len()).sum();
+                    charge.set(charge.bytes() + bytes);
+                    records.extend(more);
+                    let mut status = slot.status.lock();
+                    (status.log_end, status.reading) = (cursor.end, None);
+                }
+                Ok(Err(LogError::Unavailable(why))) => {
+                    slowed(format!("the log cannot be read: {why}"));
+                    sleep(RETRY_PAUSE).await;
+                }
+                Ok(Err(error)) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Ticks fall on the wall clock's multiples of the interval, so that all partitions' checkpoints share commits.
+    fn next_tick(&self) -> Instant {
+        let interval = (self.config.checkpoint_interval.as_millis() as Millis).max(1);
+        let wait = interval - self.env.now().rem_euclid(interval);
+        // A timer that fired a little early by the wall clock must not tick twice.
+        Instant::now() + Duration::from_millis(if wait * 20 < interval { wait + interval } else { wait } as u64)
+    }
+
+    async fn checkpoint<'a>(
+        &self,
+        slot: &Slot,
+        offsets: Offsets,
+        log: LogIdentity,
+        records: Vec<(Offset, Bytes)>,
+        mut charge: Charge<'a>,
+    ) -> Result<Unsaved<'a>, baton_segment::Error> {
+        let (spec, partition) = (slot.held.borrow().spec.clone(), slot.partition);
+        let columns = spec.columns.len() as u32;
+        let encoded = self.env.compute(move || {
+            let (rows, rejected) = write::parse(&spec, partition, &records);
+            let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
+            let mut segments = write::encode(&rows, Kind::Checkpoint)?;
+            assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
+            Ok((segments.pop().map(described).transpose()?, rejected))
+        });
+        let (file, rejected) = encoded.await?;
+        charge.set(file.as_ref().map_or(0, |(file, _)| file.file.bytes as usize));
+        Ok(Unsaved { offsets, log, columns, file, rejected, charge })
+    }
+}

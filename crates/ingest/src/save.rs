@@ -1,0 +1,96 @@
+//! Writes a checkpoint's or a seal's files to deep storage, commits them, and finds out what became of that (rule 1).
+
+use crate::{Ingester, RETRY_PAUSE, held::Kind, slot::Slot};
+use baton_catalog::{Refusal, TableOp, Tail};
+use baton_segment::Segment;
+use baton_types::{Offsets, PartFile};
+use baton_wire::{CallError, Save};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
+/// After a refusal, how long to wait for the news that explains it.
+const NEWS_PATIENCE: Duration = Duration::from_secs(1);
+/// Saving that takes longer than this is reported.
+const SLOW: Duration = Duration::from_secs(3);
+
+impl Ingester {
+    /// `Ok` only if the tail has been seen to hold these very files for these offsets. Their ids are drawn here.
+    pub(crate) async fn save(
+        &self,
+        slot: &Slot,
+        kind: Kind,
+        offsets: &Offsets,
+        mut files: Vec<(PartFile, Segment)>,
+        op: impl FnOnce(Vec<PartFile>) -> TableOp,
+    ) -> Result<(), String> {
+        let say = |problem: Option<String>| match kind {
+            Kind::Checkpoint => slot.status.lock().saving = problem,
+            Kind::Seal => slot.status.lock().sealing = problem,
+        };
+        for (file, segment) in &mut files {
+            loop {
+                file.file.id = self.new_file();
+                let put = self.deep.put(file.file.id, segment);
+                let Err(error) = noting_delay(put, || say(Some("deep storage is slow".into()))).await else { break };
+                say(Some(format!("deep storage cannot be written: {error}")));
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        let (files, copies): (Vec<_>, _) = files.into_iter().map(|(it, copy)| (it.clone(), (it.file.id, copy))).unzip();
+        slot.held.send_modify(|held| held.offer(kind, copies));
+
+        let moved_on = |tail: &Tail| offsets.start < if kind == Kind::Seal { tail.sealed } else { tail.saved };
+        let commit = self.commit(slot, op(files.clone()), moved_on);
+        let refusal = noting_delay(commit, || say(Some("no coordinator commits".into()))).await;
+        say(None);
+        let tail = slot.held.borrow().tail.clone();
+        match tail.stretches_in(offsets) {
+            [stretch] if stretch.offsets == *offsets && stretch.files == files => Ok(()),
+            // A seal that has been handed off already is in the tail no more. Who wrote it makes no difference.
+            _ if kind == Kind::Seal && tail.cut >= offsets.end => Ok(()),
+            _ => Err(refusal.map_or_else(|| "another commit came first".into(), |refusal| refusal.to_string())),
+        }
+    }
+
+    /// Sends `op` until the tail has `moved_on`, by this op or another, or the op is refused. A refusal says little:
+    /// an earlier attempt may have been carried out.
+    pub(crate) async fn commit(&self, slot: &Slot, op: TableOp, moved_on: impl Fn(&Tail) -> bool) -> Option<Refusal> {
+        let news = || slot.until(|held| moved_on(&held.tail).then_some(()));
+        let save = Save { table: slot.table, partition: slot.partition, op };
+        loop {
+            let reply = tokio::select! {
+                biased;
+                () = news() => return None,
+                reply = self.leader.call(save.clone(), COMMIT_PATIENCE) => reply,
+            };
+            match reply {
+                Ok(tail) => {
+                    slot.held.send_if_modified(|held| held.learn(&tail, self.clock()));
+                    return None;
+                }
+                Err(CallError::Refused(Refusal::Fenced)) => {
+                    tracing::warn!(table = %slot.table, partition = %slot.partition, "fenced");
+                    // The news of the next epoch ends this term.
+                    return std::future::pending().await;
+                }
+                Err(CallError::Refused(refusal)) => {
+                    _ = timeout(NEWS_PATIENCE, news()).await;
+                    return Some(refusal);
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}
+
+async fn noting_delay<T>(work: impl Future<Output = T>, note: impl FnOnce()) -> T {
+    let mut work = std::pin::pin!(work);
+    match timeout(SLOW, &mut work).await {
+        Ok(done) => done,
+        Err(_) => {
+            note();
+            work.await
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The heavy, pure work: events into a segment, and batches into one. The same input gives the same bytes.
+
+use crate::held::{Batch, Kind};
+use baton_catalog::Checkpoint;
+use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
+use baton_types::{OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
+use bytes::Bytes;
+use std::sync::Arc;
+
+#[derive(Default)]
+pub struct Rejected {
+    pub count: u64,
+    pub samples: Vec<Reject>,
+}
+
+pub fn parse(spec: &TableSpec, partition: Partition, records: &[(Offset, Bytes)]) -> (Rows, Rejected) {
+    let (mut rows, mut rejected) = (Rows::with_offsets(spec), Rejected::default());
+    for (offset, record) in records {
+        let Err(error) = rows.push_json(record, *offset) else { continue };
+        rejected.count += 1;
+        if rejected.samples.len() < Checkpoint::MAX_REJECTS {
+            let sample = String::from_utf8_lossy(&record[..record.len().min(Reject::SAMPLE_BYTES)]).into_owned();
+            rejected.samples.push(Reject { partition, offset: *offset, reason: error.to_string(), sample });
+        }
+    }
+    (rows, rejected)
+}
+
+/// The rows of `batches` that lie in `offsets`.
+pub fn gather(spec: &TableSpec, batches: &[Arc<Batch>], offsets: &Offsets) -> Result<Rows, Error> {
+    let mut rows = Rows::with_offsets(spec);
+    for batch in batches {
+        for segment in &batch.segments {
+            let section = &segment.sections()[0];
+            // News of a checkpoint can outrun news of its new column, which must not be dropped.
+            if let Some((name, _)) = section.columns().find(|(name, _)| *name != OFFSET && spec.column(name).is_none())
+            {
+                return Err(Error::Input(format!("this node has not yet heard of the column {name}")));
+            }
+            let selection = batch.exceeds(offsets).then(|| rows_in(section, offsets)).transpose()?;
+            rows.push_section(segment, 0, selection)?;
+        }
+    }
+    Ok(rows)
+}
+
+fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
+    let offsets = section.column(OFFSET)?.ok_or_else(|| Error::Corrupt("its rows have no offsets".into()))?;
+    let mut rows = Vec::new();
+    for block in 0..offsets.blocks() {
+        let selected = offsets.block(block).between(&(wanted.start.0 as i64..=wanted.end.0 as i64 - 1));
+        selected.for_each(|row| rows.push((block * BLOCK + row) as u32));
+    }
+    Ok(rows)
+}
+
+/// A checkpoint is one file. A seal has a second for all its late and future rows, so that the first stays short in time.
+pub fn encode(rows: &Rows, kind: Kind) -> Result<Vec<Segment>, Error> {
+    rows.write(&Split { strays_apart: kind == Kind::Seal, ..Split::default() })
+}
+
+pub fn merge(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Batch, Error> {
+    let offsets = batches[0].offsets.start..batches[batches.len() - 1].offsets.end;
+    Ok(Batch {
+        segments: encode(&gather(spec, batches, &offsets)?, Kind::Checkpoint)?,
+        offsets,
+        spans: batches.iter().flat_map(|batch| batch.spans.iter()).collect(),
+        rows: batches.iter().map(|batch| batch.rows).sum(),
+        born: batches[0].born,
+    })
+}
