@@ -158,9 +158,18 @@ impl Cursor<'_> {
 
     #[inline]
     fn take(&mut self, byte: u8) -> bool {
-        let found = self.peek() == byte;
-        self.at += usize::from(found);
-        found
+        self.peek();
+        self.take_here(byte)
+    }
+
+    #[inline]
+    fn take_here(&mut self, byte: u8) -> bool {
+        // Do not add the comparison as a number: rustc 1.95 miscompiles that (rust-lang/rust#158206).
+        if self.byte() != byte {
+            return false;
+        }
+        self.at += 1;
+        true
     }
 
     #[inline]
@@ -234,21 +243,19 @@ impl Cursor<'_> {
     /// Reads any number, and gives its value if it is written as an integer and fits.
     #[inline]
     fn number(&mut self) -> Step<Option<i64>> {
-        let negative = self.byte() == b'-';
-        self.at += usize::from(negative);
+        let negative = self.take_here(b'-');
         let (start, first) = (self.at, self.byte());
         let size = self.digits()?;
         let end = self.at;
         if first == b'0' && end - start > 1 {
             return Err(Fault::Malformed);
         }
-        if self.byte() == b'.' {
-            self.at += 1;
+        if self.take_here(b'.') {
             self.digits()?;
         }
         if self.byte() | 0x20 == b'e' {
             self.at += 1;
-            self.at += usize::from(matches!(self.byte(), b'+' | b'-'));
+            _ = self.take_here(b'+') || self.take_here(b'-');
             self.digits()?;
         }
         let value = if negative { 0i64.checked_sub_unsigned(size) } else { size.try_into().ok() };
