@@ -4,6 +4,7 @@
 //! Its disk is only a cache: whatever is wrong there is thrown away and fetched again.
 
 mod answer;
+mod job;
 mod scrub;
 mod shelf;
 mod source;
@@ -15,7 +16,8 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, Epoch};
 use baton_wire::{
-    CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunScan, Transport, answer,
+    CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, RunScan, Transport,
+    answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -125,6 +127,7 @@ impl Handler for Server {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => answer::<RunScan>(self.run_scan(scan).await?),
+            Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { epoch, files }) => {
                 self.obey(epoch)?;
                 answer::<Hold>(for_all(files, |file| self.shelf.hold(Wanted::Exactly(file))).await?)

@@ -8,6 +8,7 @@ use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef};
 use foldhash::fast::FixedState;
+use futures::TryFutureExt;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use quick_cache::{
@@ -27,6 +28,7 @@ const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
 /// Each of them has its whole file in memory.
 const FETCHES_AT_ONCE: usize = 8;
 const LOCKS: usize = 256;
+const SPILLED: &str = "spilled";
 
 /// A copy that is open.
 pub struct Mapped {
@@ -74,7 +76,23 @@ impl Shelf {
                 Err(_) => sleep(LIST_PAUSE).await,
             }
         };
+        for left_by_a_crash in self.on_disk(self.disk.list(SPILLED)).await.unwrap_or_default() {
+            _ = self.on_disk(self.disk.delete(&left_by_a_crash)).await;
+        }
         _ = self.files.set(Mutex::new(paths.iter().filter_map(|path| path.parse().ok()).collect()));
+    }
+
+    /// The same file, mapped from the disk instead of held in memory. It has no name, so it goes with its last user.
+    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<Segment, String> {
+        let (this, bytes, (done, outcome)) = (self.clone(), segment.bytes().clone(), oneshot::channel());
+        self.env.start(async move {
+            let path = format!("{SPILLED}/{:016x}", this.env.random());
+            let mapped = this.disk.create(&path, bytes).and_then(|()| this.disk.get(&path)).await;
+            _ = this.on_disk(this.disk.delete(&path)).await;
+            _ = done.send(mapped);
+        });
+        let mapped = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
+        Segment::open(mapped, &file).map_err(|error| error.to_string())
     }
 
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {

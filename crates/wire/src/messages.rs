@@ -3,8 +3,8 @@
 use crate::{AppendLog, Call, CallError, FetchLog, LogReply, ReleaseLog};
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, TableOp, Tail, TailPiece};
 use baton_types::{
-    Epoch, FileId, FileRef, Interval, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId, SummaryId,
-    TableId, TableSpec, Version, scan::Scan,
+    Epoch, FileId, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
+    SummaryId, TableId, TableSpec, Version, scan::Scan,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -306,7 +306,7 @@ pub enum Job {
     /// Rewrites the visible rows of `inputs`. No output reaches across a bucket of `apart`.
     Compact { inputs: Vec<FilePiece>, file_rows: u64, apart: Option<Level> },
     /// Writes one file, with the sections that pay.
-    Summarise { sections: Vec<SectionSource> },
+    Summarise { sections: Vec<SectionSource>, spans: Intervals },
 }
 
 /// Where the rows for one summary at one level come from.

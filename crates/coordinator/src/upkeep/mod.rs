@@ -107,7 +107,11 @@ impl Task {
                 let inputs = parts.iter().filter_map(|part| table.rows_of(part, &retained)).collect();
                 Job::Compact { inputs, file_rows, apart }
             }
-            Work::Summarise { absorbs, .. } => Job::Summarise { sections: summarise::sources(table, &parts, absorbs) },
+            Work::Summarise { absorbs, .. } => {
+                let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
+                let sections = summarise::sources(table, &parts, absorbs, spans.hull());
+                Job::Summarise { sections, spans: spans.coarsen(PartFile::MAX_SPANS) }
+            }
         };
         RunJob { read_at: self.read_at, spec: table.spec.clone(), job }
     }

@@ -53,9 +53,8 @@ fn is_stale(table: &Table, part: &Part) -> bool {
 }
 
 /// For each summary and each level that tells the covered rows apart, coarsest first.
-pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId]) -> Vec<SectionSource> {
-    let spans: Intervals = covers.iter().flat_map(|part| part.file.spans.iter()).collect();
-    let is_one_bucket = |level: Level| level.grain().bucket(spans.hull().from).covers(spans.hull());
+pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId], hull: Interval) -> Vec<SectionSource> {
+    let is_one_bucket = |level: Level| level.grain().bucket(hull.from).covers(hull);
     let coarsest = Level::FINE_TO_COARSE.into_iter().find(|level| is_one_bucket(*level)).unwrap_or(Level::Month);
     // What will be below the new summary.
     let mut below = Vec::new();
