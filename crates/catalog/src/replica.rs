@@ -162,8 +162,8 @@ impl Replica {
         Ok(size)
     }
 
-    /// Oldest first.
-    async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
+    /// The versions that have a snapshot, oldest first.
+    pub async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
         let paths = patiently(self.store.list(SNAPSHOTS)).await?;
         Ok(paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok().map(Version)).collect())
     }

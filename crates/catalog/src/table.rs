@@ -5,10 +5,10 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, SummaryId, TableId,
-    TableSpec, Version,
+    FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, SummaryId,
+    TableId, TableSpec, Version,
 };
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -41,9 +41,19 @@ pub struct Table {
 pub struct Load {
     pub replace: Option<Interval>,
     pub fence: Vec<Offset>,
-    pub files: OrdMap<baton_types::FileId, PartFile>,
+    pub files: OrdMap<FileId, PartFile>,
     /// When it was last heard of.
     pub at: Millis,
+}
+
+impl Load {
+    /// The files that an earlier state of this load had not. The time it takes follows their number.
+    pub fn staged_since<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = FileId> + 'a {
+        earlier.files.diff(&self.files).filter_map(|change| match change {
+            DiffItem::Add(id, _) => Some(*id),
+            _ => None,
+        })
+    }
 }
 
 impl Table {

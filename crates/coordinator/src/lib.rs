@@ -1,3 +1,121 @@
-//! The coordinator: commits, assigns, places and schedules.
+//! The coordinator: the catalog's only writer. It commits, assigns, places and schedules; queries never pass through it.
+//!
+//! ```text
+//! heartbeats ─► members ─► election ─► term ─┬─ partitions   who reads which partition
+//!                                            ├─ handoff      seals ──────┐
+//!                                            ├─ loads        staged files ├─ copies ─► servers
+//!                                            ├─ jobs         outputs ────┘
+//!                                            ├─ repair       the moves that placement asks for
+//!                                            ├─ retention    expiry, tidying, snapshots
+//!                                            └─ garbage      rule 7
+//!                                  all of them ─► commit ─► the sequence
+//! ```
+//!
+//! Nothing here but `commit` and `garbage` can make an answer wrong: the catalog checks every op, and a deposed leader
+//! cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
+mod commit;
+mod config;
+mod copies;
+mod election;
+mod garbage;
+mod handoff;
+mod jobs;
+mod loads;
+mod members;
+mod partitions;
+pub mod placement;
+mod repair;
+mod retention;
+mod status;
+mod term;
 pub mod upkeep;
+
+pub use config::Config;
+pub use placement::Pace;
+
+use async_trait::async_trait;
+use baton_catalog::Replica;
+use baton_log::Log;
+use baton_storage::Store;
+use baton_types::{Env, EnvExt};
+use baton_wire::{
+    CallError, GetStatus, Handler, Heartbeat, Leader, Ping, Propose, Report, Request, Save, Transport, WatchTails,
+    answer,
+};
+use bytes::Bytes;
+use members::Members;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use term::Term;
+use tokio::time::Instant;
+
+/// What a coordinator has, whether or not it leads.
+struct Context {
+    env: Arc<dyn Env>,
+    config: Config,
+    transport: Arc<dyn Transport>,
+    replica: Arc<Replica>,
+    deep: Arc<dyn Store>,
+    log: Arc<dyn Log>,
+    members: Mutex<Members>,
+}
+
+pub struct Coordinator {
+    context: Arc<Context>,
+    leader: Arc<Leader>,
+    term: Mutex<Option<Arc<Term>>>,
+}
+
+impl Coordinator {
+    pub fn start(
+        env: Arc<dyn Env>,
+        config: Config,
+        transport: Arc<dyn Transport>,
+        replica: Arc<Replica>,
+        deep: Arc<dyn Store>,
+        log: Arc<dyn Log>,
+    ) -> Arc<Self> {
+        let mut coordinators = config.coordinators.clone();
+        if !coordinators.contains(&config.node.address) {
+            coordinators.push(config.node.address.clone());
+        }
+        let leader = Leader::start(&env, transport.clone(), coordinators, config.node.clone(), Report::default);
+        let members = Mutex::new(Members::new(config.node.name.clone(), config.repair_grace, Instant::now()));
+        let context = Arc::new(Context { env, config, transport, replica, deep, log, members });
+        let this = Arc::new(Self { context, leader, term: Mutex::default() });
+        this.context.env.start(election::run(this.clone()));
+        this
+    }
+
+    /// It leads and has indexed the catalog, or it stands by with a catalog as new as the leader's epoch.
+    pub fn is_ready(&self) -> bool {
+        match self.term() {
+            Ok(term) => term.is_placing(),
+            Err(_) => self.leader.welcome().is_some_and(|it| it.epoch <= self.context.replica.newest().epoch),
+        }
+    }
+
+    fn term(&self) -> Result<Arc<Term>, CallError> {
+        self.term.lock().clone().filter(|term| !term.is_over()).ok_or(CallError::NotLeader)
+    }
+}
+
+#[async_trait]
+impl Handler for Coordinator {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        match request {
+            Request::Ping(_) => answer::<Ping>(()),
+            Request::Heartbeat(beat) => {
+                let (name, incarnation) = (beat.node.name.clone(), beat.incarnation);
+                self.context.members.lock().hear(beat, Instant::now()).map_err(CallError::Failed)?;
+                answer::<Heartbeat>(self.term()?.welcome(&name, incarnation)?)
+            }
+            Request::WatchTails(watch) => answer::<WatchTails>(partitions::watch(&*self.term()?, watch).await?),
+            Request::Save(save) => answer::<Save>(self.term()?.save(save).await?),
+            Request::Propose(proposal) => answer::<Propose>(self.term()?.propose(proposal).await?),
+            Request::GetStatus(_) => answer::<GetStatus>(status::gather(&*self.term()?).await?),
+            other => Err(other.misdirected()),
+        }
+    }
+}

@@ -4,6 +4,7 @@ use crate::{Call, CallError, Heartbeat, Report, Transport, TransportExt, Welcome
 use baton_catalog::Node;
 use baton_types::{Env, EnvExt};
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
@@ -12,11 +13,14 @@ use tokio::{
 
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
 const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(600);
+/// A node that has had no welcome for this long asks for a new leader.
+const UNLED_AFTER: Duration = Duration::from_millis(1_100);
 
 pub struct Leader {
     transport: Arc<dyn Transport>,
     /// The address of the coordinator with the highest epoch that has welcomed this node, and its last welcome.
     found: watch::Sender<Option<(String, Welcome)>>,
+    welcomed: Mutex<Instant>,
 }
 
 impl Leader {
@@ -28,10 +32,13 @@ impl Leader {
         node: Node,
         report: impl Fn() -> Report + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let leader = Arc::new(Self { transport, found: watch::Sender::default() });
-        let (this, incarnation) = (leader.clone(), env.random());
-        let heartbeat = move || Heartbeat { node: node.clone(), incarnation, report: report() };
+        let leader = Arc::new(Self { transport, found: watch::Sender::default(), welcomed: Instant::now().into() });
+        let (this, incarnation, clock) = (leader.clone(), env.random(), env.clone());
         env.start(async move {
+            let heartbeat = || {
+                let unled = this.welcomed.lock().elapsed() > UNLED_AFTER;
+                Heartbeat { node: node.clone(), incarnation, unled, clock: clock.now(), report: report() }
+            };
             // Standbys hear from every node too, so that one which takes over knows at once who is alive.
             let mut beats: FuturesUnordered<_> = coordinators.iter().map(|to| this.beat(to, &heartbeat)).collect();
             beats.next().await;
@@ -46,6 +53,7 @@ impl Leader {
                 self.found.send_modify(|found| {
                     if found.as_ref().is_none_or(|(_, last)| last.epoch <= welcome.epoch) {
                         *found = Some((address.to_owned(), welcome));
+                        *self.welcomed.lock() = Instant::now();
                     }
                 });
             }

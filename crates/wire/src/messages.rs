@@ -74,6 +74,10 @@ pub struct Heartbeat {
     pub node: Node,
     /// Differs after each start.
     pub incarnation: u64,
+    /// No leader has welcomed it lately: its vote for a new one.
+    pub unled: bool,
+    /// Its wall clock, which the leader holds against its own before it lets anything expire.
+    pub clock: Millis,
     pub report: Report,
 }
 

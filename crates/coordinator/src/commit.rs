@@ -1,0 +1,146 @@
+//! Group commit: the one task that appends to the sequence.
+//!
+//! A refusal is judged on a draft, and told only once that draft has been committed, or, if it is empty, once its base
+//! has proved to be the head. So a deposed leader never refuses what its successor has accepted.
+
+use crate::term::Term;
+use baton_catalog::{Catalog, CatalogError, Draft, Op, Refusal, TableOp};
+use baton_wire::CallError;
+use parking_lot::Mutex;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{Instant, sleep, sleep_until},
+};
+
+/// Those who find the queue full wait.
+const QUEUE: usize = 4_096;
+/// A commit takes no more changes once it has this many bytes.
+const FULL_BYTES: usize = 256 << 10;
+/// With `FULL_BYTES`, this stays below what etcd takes in one request.
+const LARGEST_CHANGE_BYTES: usize = 1 << 20;
+/// A leader whose commit takes longer than this, and much longer than usual, lets the nodes look for another.
+const STALL: Duration = Duration::from_millis(1_500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Ops that are committed together or not at all.
+pub(crate) struct Change {
+    ops: Vec<Op>,
+    bytes: usize,
+    outcome: oneshot::Sender<Result<Arc<Catalog>, Refusal>>,
+}
+
+pub(crate) struct Committer {
+    queue: mpsc::Sender<Change>,
+    timing: Mutex<Timing>,
+}
+
+struct Timing {
+    busy_since: Option<Instant>,
+    usual: Duration,
+}
+
+impl Committer {
+    pub fn new(usual: Duration) -> (Self, mpsc::Receiver<Change>) {
+        let (queue, changes) = mpsc::channel(QUEUE);
+        (Self { queue, timing: Mutex::new(Timing { busy_since: None, usual }) }, changes)
+    }
+
+    /// Gives the version that has all of `ops`. If the call is dropped or the term ends, the outcome is unknown.
+    pub async fn commit(&self, ops: Vec<Op>) -> Result<Arc<Catalog>, CallError> {
+        let bytes = baton_catalog::encode(&ops).len();
+        if bytes > LARGEST_CHANGE_BYTES {
+            return Err(Refusal::Invalid(format!("a change of {bytes} bytes is too large; send it in parts")).into());
+        }
+        let (outcome, known) = oneshot::channel();
+        _ = self.queue.send(Change { ops, bytes, outcome }).await;
+        Ok(known.await.map_err(|_| CallError::NotLeader)??)
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        let timing = self.timing.lock();
+        timing.busy_since.is_some_and(|since| since.elapsed() > STALL.max(4 * timing.usual))
+    }
+}
+
+type Verdicts = Vec<(oneshot::Sender<Result<Arc<Catalog>, Refusal>>, Result<(), Refusal>)>;
+
+/// Takes changes from the front of `waiting`, and leaves there those that must wait for the next commit.
+fn fill(draft: &mut Draft, waiting: &mut VecDeque<Change>) -> Verdicts {
+    let (mut verdicts, mut deferred, mut bytes) = (Verdicts::new(), Vec::new(), 0);
+    while bytes < FULL_BYTES
+        && let Some(change) = waiting.pop_front()
+    {
+        if change.outcome.is_closed() {
+            continue;
+        }
+        match draft.add(change.ops.iter().cloned()) {
+            Err(Refusal::NextCommit) if !draft.ops().is_empty() => deferred.push(change),
+            verdict => {
+                bytes += change.bytes;
+                verdicts.push((change.outcome, verdict));
+            }
+        }
+    }
+    deferred.into_iter().rev().for_each(|change| waiting.push_front(change));
+    verdicts
+}
+
+/// Roughly how many parts a replica touches when it replays this.
+fn weight(op: &Op) -> u64 {
+    match op {
+        Op::Table(_, TableOp::Stage { files, .. }) => files.len() as u64,
+        Op::Table(_, TableOp::Summarise { covers: parts, .. } | TableOp::Compact { inputs: parts, .. }) => {
+            parts.len() as u64
+        }
+        _ => 1,
+    }
+}
+
+/// Returns when another coordinator has written.
+pub(crate) async fn run(term: Arc<Term>, mut changes: mpsc::Receiver<Change>) {
+    let (mut waiting, mut next) = (VecDeque::new(), Instant::now());
+    loop {
+        if waiting.is_empty() {
+            waiting.extend(changes.recv().await);
+        }
+        sleep_until(next).await;
+        let started = Instant::now();
+        next = started + term.config.commit_interval;
+        waiting.extend(std::iter::from_fn(|| changes.try_recv().ok()).take(QUEUE.saturating_sub(waiting.len())));
+
+        let base = term.catalog();
+        let mut draft = Draft::new(&base, term.env.now(), term.env.random());
+        let verdicts = fill(&mut draft, &mut waiting);
+        term.committer.timing.lock().busy_since = Some(Instant::now());
+        let outcome = if draft.ops().is_empty() { confirm(&term, base).await } else { append(&term, draft).await };
+        let Ok(catalog) = outcome else { return };
+        let mut timing = term.committer.timing.lock();
+        *timing = Timing { busy_since: None, usual: (3 * timing.usual + started.elapsed().min(2 * STALL)) / 4 };
+        for (outcome, verdict) in verdicts {
+            _ = outcome.send(verdict.map(|()| catalog.clone()));
+        }
+    }
+}
+
+async fn append(term: &Term, draft: Draft) -> Result<Arc<Catalog>, CatalogError> {
+    let (started, retired) = (Instant::now(), draft.retired().to_vec());
+    let (ops, weight) = (draft.ops().len(), draft.ops().iter().map(weight).sum());
+    let catalog = term.replica.commit(draft).await?;
+    term.publish(catalog.clone(), weight);
+    term.garbage.lock().condemn(retired.iter().map(|file| file.id), Instant::now());
+    metrics::counter!("baton_commits_total").increment(1);
+    metrics::counter!("baton_commit_ops_total").increment(ops as u64);
+    metrics::histogram!("baton_commit_seconds").record(started.elapsed());
+    Ok(catalog)
+}
+
+async fn confirm(term: &Term, base: Arc<Catalog>) -> Result<Arc<Catalog>, CatalogError> {
+    loop {
+        match term.replica.head().await {
+            Ok(head) if head.version > base.version => return Err(CatalogError::Superseded),
+            Ok(_) => return Ok(base),
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}

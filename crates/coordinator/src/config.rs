@@ -1,0 +1,50 @@
+//! What an operator may tune. None of it carries correctness.
+
+use crate::{Pace, upkeep::Policy};
+use baton_catalog::Node;
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub node: Node,
+    /// The addresses of all coordinators.
+    pub coordinators: Vec<String>,
+    /// The least time between the starts of two commits. What arrives meanwhile shares the next.
+    pub commit_interval: Duration,
+    /// How long a server may be silent before its parts are copied elsewhere. It doubles each time the server flaps.
+    pub repair_grace: Duration,
+    pub pace: Pace,
+    /// How long a server keeps a part that a commit has taken off it, for the queries that pinned an earlier version.
+    pub release_delay: Duration,
+    /// How long deep storage keeps a file that is no longer used, and how long a writer may take to commit a new one.
+    /// Keep it above the longest query deadline.
+    pub garbage_grace: Duration,
+    /// How long a replacement can be undone.
+    pub rollback_window: Duration,
+    /// A load that stages nothing for this long is aborted.
+    pub load_timeout: Duration,
+    /// Commits between snapshots of a small catalog. A large one gets them less often.
+    pub snapshot_every: u64,
+    /// Compaction and summary jobs that one server runs at once. Zero turns both off.
+    pub job_slots: usize,
+    pub policy: Policy,
+}
+
+impl Config {
+    pub fn new(node: Node, coordinators: Vec<String>) -> Self {
+        Self {
+            node,
+            coordinators,
+            commit_interval: Duration::from_millis(50),
+            repair_grace: Duration::from_secs(60),
+            pace: Pace::default(),
+            release_delay: Duration::from_secs(5),
+            garbage_grace: Duration::from_secs(600),
+            rollback_window: Duration::from_secs(3_600),
+            load_timeout: Duration::from_secs(600),
+            snapshot_every: 2_000,
+            job_slots: 2,
+            policy: Policy::default(),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Getting a new file onto servers before the commit that makes it a part. This is never paced.
+
+use crate::{placement::Key, term::Term};
+use baton_catalog::{Holders, TableOp};
+use baton_types::{FileRef, NodeId, PartFile, TableId};
+use baton_wire::{CallError, Hold};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::time::{Instant, timeout_at};
+
+/// How many servers may fail to load one file before we settle for what we have.
+const SPARE_TRIES: usize = 3;
+/// Once one server has the file, the others get this long, and as long again as the first took. Repair does the rest.
+const STRAGGLING: Duration = Duration::from_secs(2);
+
+/// Keeps the servers from being told to release the file, until it is dropped.
+pub(crate) struct Copies {
+    term: Weak<Term>,
+    key: Key,
+    bytes: u64,
+    asked: Holders,
+    holders: Holders,
+}
+
+impl Copies {
+    /// Makes as many copies as the table asks for and the servers allow, and at least one.
+    pub async fn make(term: &Arc<Term>, table: TableId, file: &PartFile) -> Result<Self, CallError> {
+        let (key, started) = (Key::of(table, file), Instant::now());
+        let (asked, holders) = Default::default();
+        let mut copies = Self { term: Arc::downgrade(term), key, bytes: file.file.bytes, asked, holders };
+        let wanted = term.catalog().tables.get(&table).map_or(1, |table| table.spec.replicas.into());
+        let (mut loading, mut hopeful) = (FuturesUnordered::new(), Holders::new());
+        let mut deadline = started + patience(file.file);
+        let mut failure = CallError::Failed("no server is up".into());
+        loop {
+            while hopeful.len() < wanted
+                && copies.asked.len() < wanted + SPARE_TRIES
+                && let Some(server) = term.placement().reserve(table, file, &hopeful, &copies.asked, Instant::now())
+            {
+                copies.asked.push(server);
+                hopeful.push(server);
+                loading.push(async move { (server, hold(term, server, file.file).await) });
+            }
+            match timeout_at(deadline, loading.next()).await {
+                Ok(Some((server, Ok(())))) => {
+                    copies.holders.push(server);
+                    deadline = deadline.min(Instant::now() + STRAGGLING + started.elapsed());
+                }
+                Ok(Some((server, Err(error)))) => {
+                    hopeful.retain(|it| *it != server);
+                    failure = error;
+                }
+                Ok(None) => break,
+                Err(_) => {
+                    let mut placement = term.placement();
+                    hopeful.retain(|it| !copies.holders.contains(it));
+                    hopeful.iter().for_each(|late| placement.shun(*late, Instant::now()));
+                    failure = CallError::Failed(format!("no server loaded {} in time", file.file.id));
+                    break;
+                }
+            }
+        }
+        // In the order in which they were chosen, not that in which they finished.
+        copies.holders = copies.asked.iter().copied().filter(|it| copies.holders.contains(it)).collect();
+        if copies.holders.is_empty() { Err(failure) } else { Ok(copies) }
+    }
+
+    pub fn place(&self) -> TableOp {
+        TableOp::Place { part: self.key.id, holders: self.holders.clone() }
+    }
+}
+
+impl Drop for Copies {
+    fn drop(&mut self) {
+        let Some(term) = self.term.upgrade().filter(|term| !term.is_over()) else { return };
+        let mut placement = term.placement();
+        self.asked.iter().for_each(|server| placement.unreserve(self.key, self.bytes, *server, Instant::now()));
+    }
+}
+
+/// Allows for a server that reads only a megabyte a second.
+fn patience(file: FileRef) -> Duration {
+    Duration::from_secs(20 + (file.bytes >> 20))
+}
+
+pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(), CallError> {
+    let held = term.call(server, Hold { epoch: term.epoch, files: vec![file] }, patience(file)).await;
+    if let Err(error) = &held {
+        tracing::debug!(%server, file = %file.id, %error, "a server could not load a file");
+        metrics::counter!("baton_failed_holds_total").increment(1);
+        term.placement().shun(server, Instant::now());
+    }
+    held
+}
+
+/// Has `files` loaded, and then commits `op` together with where they are.
+pub(crate) async fn load_and_commit(
+    term: &Arc<Term>,
+    table: TableId,
+    files: &[PartFile],
+    op: TableOp,
+) -> Result<(), CallError> {
+    let copies = futures::future::try_join_all(files.iter().map(|file| Copies::make(term, table, file))).await?;
+    term.commit(table, [op].into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
+}

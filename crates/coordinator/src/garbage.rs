@@ -1,0 +1,119 @@
+//! Deleting from deep storage (rule 7).
+//!
+//! A file is condemned only on the evidence of a *committed* version: either that commit let go of it, or the version
+//! does not refer to it and has a floor above its stamp. Both stay true for ever, so a leader that is deposed or paused
+//! at any point can do no harm. The grace period only lets queries on earlier versions finish.
+
+use crate::term::Term;
+use baton_catalog::{Catalog, Op};
+use baton_types::{EnvExt, FileId, Version};
+use futures::{StreamExt, stream};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+const PAUSE: Duration = Duration::from_millis(500);
+const DELETES_AT_ONCE: usize = 8;
+const DELETE_PATIENCE: Duration = Duration::from_secs(10);
+const LIST_PATIENCE: Duration = Duration::from_secs(600);
+/// Beyond this, files are left for a later sweep.
+const MOST_CONDEMNED: usize = 2_000_000;
+/// Each this many files in deep storage add half a grace period between sweeps.
+const FILES_A_STEP: usize = 100_000;
+/// With no file waiting for it, the floor is raised only to forget old requests, once it is this far behind.
+const FLOOR_LAG: u64 = 1_000;
+
+pub(crate) struct Garbage {
+    grace: Duration,
+    /// With when they were condemned, oldest first. Invariant: the same files as in `known`.
+    condemned: VecDeque<(Instant, FileId)>,
+    known: BTreeSet<FileId>,
+    /// Versions and when they were the head, from the last that is a grace period old.
+    heads: VecDeque<(Instant, Version)>,
+}
+
+impl Garbage {
+    pub fn new(grace: Duration) -> Self {
+        Self { grace, condemned: VecDeque::new(), known: BTreeSet::new(), heads: VecDeque::new() }
+    }
+
+    pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, now: Instant) {
+        for file in files {
+            if self.known.len() < MOST_CONDEMNED && self.known.insert(file) {
+                self.condemned.push_back((now, file));
+            }
+        }
+    }
+
+    fn take_due(&mut self, now: Instant) -> Vec<FileId> {
+        let due = self.condemned.partition_point(|(since, _)| now - *since >= self.grace);
+        self.condemned.drain(..due).map(|(_, file)| file).inspect(|file| _ = self.known.remove(file)).collect()
+    }
+
+    fn note_head(&mut self, version: Version, now: Instant) {
+        self.heads.push_back((now, version));
+        let old = self.heads.partition_point(|(at, _)| now - *at >= self.grace);
+        self.heads.drain(..old.saturating_sub(1));
+    }
+
+    /// The highest floor that refuses no file which was begun within the grace period.
+    fn safe_floor(&self, now: Instant) -> Option<Version> {
+        self.heads.front().filter(|(at, _)| now - *at >= self.grace).map(|(_, head)| *head)
+    }
+}
+
+/// The files among `paths` that `catalog` does not refer to. Anything that is not one of our files is left alone.
+fn unreferenced(catalog: &Catalog, paths: Vec<String>) -> Vec<FileId> {
+    let mut used: Vec<_> = catalog.files().map(|file| file.id).collect();
+    used.sort_unstable();
+    paths.into_iter().filter_map(|path| path.parse().ok()).filter(|id| used.binary_search(id).is_err()).collect()
+}
+
+/// A delete that fails is not repeated: a sweep finds the file again.
+pub(crate) async fn delete(term: Arc<Term>) {
+    loop {
+        let due = {
+            let mut garbage = term.garbage.lock();
+            garbage.note_head(term.catalog().version, Instant::now());
+            metrics::gauge!("baton_garbage_files").set(garbage.condemned.len() as f64);
+            garbage.take_due(Instant::now())
+        };
+        let delete = async |file: FileId| match timeout(DELETE_PATIENCE, term.deep.delete(&file.path())).await {
+            Ok(Ok(())) => metrics::counter!("baton_deleted_files_total").increment(1),
+            failed => tracing::debug!(%file, ?failed, "cannot delete a file"),
+        };
+        stream::iter(due).for_each_concurrent(DELETES_AT_ONCE, delete).await;
+        sleep(PAUSE).await;
+    }
+}
+
+/// Finds what was written but never committed, and what an earlier leader had not yet deleted.
+pub(crate) async fn sweep(term: Arc<Term>) {
+    let step = (term.config.garbage_grace / 2).max(PAUSE);
+    let mut steps = 1;
+    loop {
+        sleep(step * steps).await;
+        let Ok(Ok(paths)) = timeout(LIST_PATIENCE, term.deep.list(FileId::FOLDER)).await else {
+            tracing::warn!("cannot list deep storage");
+            continue;
+        };
+        steps = 1 + (paths.len() / FILES_A_STEP) as u32;
+        let catalog = term.catalog();
+        let (floor, version) = (catalog.floor, catalog.version);
+        let strays = term.env.background(move || unreferenced(&catalog, paths)).await;
+        let (waiting, safe) = {
+            let mut garbage = term.garbage.lock();
+            garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), Instant::now());
+            let waits = |file: &FileId| file.stamp <= version && !garbage.known.contains(file);
+            (strays.iter().any(waits), garbage.safe_floor(Instant::now()))
+        };
+        let safe = safe.map(|safe| term.jobs.lock().oldest_stamp().map_or(safe, |stamp| stamp.min(safe)));
+        // Even to where it is: that makes the version above the last one's stamps, for the floor to rise to later.
+        if let Some(safe) = safe.filter(|safe| waiting || safe.0 > floor.0 + FLOOR_LAG) {
+            _ = term.committer.commit(vec![Op::RaiseFloor(safe.max(floor))]).await;
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! From published to served: servers load a seal's files, and one commit then moves `cut` past them.
+
+use crate::{copies::load_and_commit, term::Term};
+use baton_catalog::{TableOp, Tail};
+use baton_types::{Partition, TableId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// A partition that is behind hands off this many seals at a time.
+const SEALS_AT_ONCE: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run(term: Arc<Term>) {
+    let (mut busy, mut running) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        let catalog = term.catalog();
+        for table in catalog.tables.values() {
+            for (partition, tail) in table.partitions() {
+                if tail.cut < tail.sealed && busy.insert((table.id, partition)) {
+                    running.push(hand_off(&term, table.id, partition, tail.clone()));
+                }
+            }
+        }
+        tokio::select! {
+            biased;
+            Some(done) = running.next() => drop(busy.remove(&done)),
+            () = term.advance(catalog.version, Duration::MAX) => {}
+        }
+    }
+}
+
+async fn hand_off(term: &Arc<Term>, table: TableId, partition: Partition, tail: Arc<Tail>) -> (TableId, Partition) {
+    let started = Instant::now();
+    let seals = tail.stretches_in(&(tail.cut..tail.sealed));
+    let seals = &seals[..seals.len().min(SEALS_AT_ONCE)];
+    let to = seals.last().map_or(tail.sealed, |seal| seal.offsets.end);
+    let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
+    match load_and_commit(term, table, &files, TableOp::Handoff { partition, to }).await {
+        Ok(()) => {
+            term.report(table, "handoff", None);
+            metrics::histogram!("baton_handoff_seconds").record(started.elapsed());
+        }
+        Err(error) => {
+            term.report(table, "handoff", Some(format!("partition {partition} cannot be handed off: {error}")));
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+    (table, partition)
+}

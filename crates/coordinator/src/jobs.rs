@@ -1,0 +1,276 @@
+//! Runs the compactions and summaries that [`crate::upkeep`] finds due: plan, run on a server, load, commit.
+
+use crate::{
+    copies::load_and_commit,
+    members::Member,
+    term::{TICK, Term},
+    upkeep::{self, Task},
+};
+use baton_catalog::{Part, Refusal, Role, Table};
+use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
+use baton_wire::{CallError, Job, JobStatus, RunJob};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+/// A job on a server that goes on sending heartbeats is given up after this.
+const PATIENCE: Duration = Duration::from_secs(3_600);
+/// After a failure a job's parts are left alone for this long, doubling up to `MOST_DOUBLINGS` times.
+const BACK_OFF: Duration = Duration::from_millis(250);
+const MOST_DOUBLINGS: u32 = 9;
+const ENDED_KEPT: usize = 100;
+/// Time alone makes work due, so all of a table is looked at this often: once more for each `SMALL_TABLE` parts.
+const REVIEW_EVERY: Duration = Duration::from_secs(10);
+/// Up to this many parts, every look is at the whole table.
+const SMALL_TABLE: usize = 20_000;
+
+#[derive(Default)]
+pub(crate) struct Jobs {
+    tables: BTreeMap<TableId, Backlog>,
+    /// By the first of their locks.
+    running: BTreeMap<(TableId, FileId), Running>,
+    ended: VecDeque<JobStatus>,
+}
+
+/// Invariant: outside `windows` and `planning`, nothing was due in `seen` that is not `busy`.
+struct Backlog {
+    seen: Arc<Table>,
+    windows: Intervals,
+    planning: bool,
+    reviewed: Instant,
+    /// How many tasks the last look found and could not start.
+    waiting: u64,
+    /// The locks of the jobs that run or are backing off.
+    busy: BTreeSet<FileId>,
+    /// By the first lock of the job: how often it has failed, and where it last did.
+    failures: BTreeMap<FileId, (u32, NodeId)>,
+}
+
+struct Running {
+    server: NodeId,
+    read_at: Version,
+    status: JobStatus,
+}
+
+/// Whether what is due differs for a reason other than the parts.
+fn rules_differ(before: &Table, after: &Table) -> bool {
+    before.spec != after.spec
+        || before.masks != after.masks
+        || !before.loads.keys().eq(after.loads.keys())
+        || before.expired_before != after.expired_before
+}
+
+/// The months in which work may have become due.
+fn changed(before: &Table, after: &Table) -> Intervals {
+    if rules_differ(before, after) {
+        return Intervals::all();
+    }
+    let only_moved = |old: &Part, new: &Part| old.parent == new.parent && old.file == new.file;
+    let changes = before.timeline.diff(&after.timeline);
+    let parts = changes.filter(|(old, new)| !old.zip(*new).is_some_and(|(old, new)| only_moved(old, new)));
+    let spans: Intervals = parts.flat_map(|(old, new)| new.or(old)).flat_map(|part| part.file.spans.iter()).collect();
+    spans.widen(&Level::Month.grain())
+}
+
+impl Backlog {
+    fn revisit(&mut self, intervals: impl Iterator<Item = Interval>) {
+        self.windows = self.windows.union(&intervals.collect::<Intervals>().widen(&Level::Month.grain()));
+    }
+
+    fn observe(&mut self, table: &Arc<Table>) {
+        self.windows = self.windows.union(&changed(&self.seen, table));
+        self.seen = table.clone();
+        self.failures.retain(|part, _| table.timeline.get(*part).is_some());
+    }
+}
+
+impl Jobs {
+    fn backlog(&mut self, table: &Arc<Table>) -> &mut Backlog {
+        let backlog = self.tables.entry(table.id).or_insert_with(|| Backlog {
+            seen: table.clone(),
+            windows: Intervals::all(),
+            planning: false,
+            reviewed: Instant::now(),
+            waiting: 0,
+            busy: BTreeSet::new(),
+            failures: BTreeMap::new(),
+        });
+        backlog.observe(table);
+        backlog
+    }
+
+    pub fn is_settled(&self, table: &Table) -> bool {
+        self.tables.get(&table.id).is_some_and(|it| {
+            it.windows.is_empty() && !it.planning && it.busy.is_empty() && changed(&it.seen, table).is_empty()
+        })
+    }
+
+    /// Running or waiting.
+    pub fn due(&self, table: TableId) -> u64 {
+        let running = self.running.keys().filter(|(its, _)| *its == table).count() as u64;
+        running + self.tables.get(&table).map_or(0, |backlog| backlog.waiting)
+    }
+
+    pub fn statuses(&self) -> Vec<JobStatus> {
+        self.running.values().map(|job| &job.status).chain(self.ended.iter().rev()).cloned().collect()
+    }
+
+    /// The lowest stamp on a file that a job may yet commit.
+    pub fn oldest_stamp(&self) -> Option<Version> {
+        self.running.values().map(|job| job.read_at).min()
+    }
+
+    /// The servers that have room for a job, with how much.
+    fn vacancies<'a>(&self, servers: &'a [Member], slots: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
+        let available = servers.iter().filter(|it| it.is_available());
+        let mut vacancies: BTreeMap<_, _> = available.map(|it| (it.id, (slots, it))).collect();
+        for job in self.running.values() {
+            vacancies.entry(job.server).and_modify(|(free, _)| *free = free.saturating_sub(1));
+        }
+        vacancies.retain(|_, (free, _)| *free > 0);
+        vacancies
+    }
+}
+
+pub(crate) async fn run(term: Arc<Term>) {
+    for round in 0.. {
+        let started = Instant::now();
+        let mut tables: Vec<_> = term.catalog().tables.keys().copied().collect();
+        term.jobs.lock().tables.retain(|id, _| tables.contains(id));
+        // Each table is first in turn.
+        let first = round % tables.len().max(1);
+        tables.rotate_left(first);
+        for table in tables {
+            plan(&term, table).await;
+        }
+        // Planning takes at most a fifth of one core.
+        sleep((4 * started.elapsed()).clamp(TICK, REVIEW_EVERY)).await;
+    }
+}
+
+async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
+    let servers = term.members(Role::Server);
+    let (table, version, windows, busy, room) = {
+        let mut jobs = term.jobs.lock();
+        let room: usize = jobs.vacancies(&servers, term.config.job_slots).values().map(|(free, _)| free).sum();
+        // Read under the lock: a job gives up its locks only after its commit.
+        let catalog = term.catalog();
+        let table = catalog.tables.get(&id)?.clone();
+        let backlog = jobs.backlog(&table);
+        let size = table.timeline.len() / SMALL_TABLE;
+        let review = backlog.reviewed.elapsed() >= REVIEW_EVERY * (1 + size as u32);
+        if table.timeline.is_empty() {
+            (backlog.windows, backlog.waiting) = Default::default();
+            return None;
+        }
+        if room == 0 || backlog.windows.is_empty() && !review {
+            return None;
+        }
+        let mut windows = std::mem::take(&mut backlog.windows);
+        backlog.planning = !windows.is_empty();
+        if review || size == 0 || windows == Intervals::all() {
+            (windows, backlog.reviewed) = (Intervals::all(), Instant::now());
+        }
+        (table, catalog.version, windows, backlog.busy.clone(), room)
+    };
+
+    let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.clone());
+    let planning = term.env.compute(move || {
+        let (mut busy, mut tasks) = (busy, Vec::new());
+        for window in windows.iter().rev() {
+            let due = upkeep::due(&planned_from, version, now, window, &busy, &policy);
+            busy.extend(due.iter().flat_map(|task| &task.locks));
+            tasks.extend(due);
+        }
+        let waiting = tasks.split_off(room.min(tasks.len()));
+        (tasks.into_iter().map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
+    });
+    let (starting, waiting) = planning.await;
+
+    let mut jobs = term.jobs.lock();
+    for (job, task) in starting {
+        let failed_on = jobs.tables[&id].failures.get(&task.locks[0]).map(|(_, server)| *server);
+        let held = bytes_held(&table, &job);
+        let vacancies = jobs.vacancies(&servers, term.config.job_slots).into_values();
+        let fitness =
+            |(free, it): &(usize, &Member)| (Some(it.id) != failed_on, held.get(&it.id), *free, Reverse(it.id));
+        let (_, server) = vacancies.max_by_key(fitness).expect("only this task fills vacancies");
+        let status = JobStatus {
+            table: id,
+            kind: task.kind.into(),
+            interval: task.interval,
+            node: server.node.name.clone(),
+            inputs: task.locks.len() as u64,
+            rows: task.rows,
+            started: term.env.now(),
+            ended: None,
+            error: None,
+        };
+        jobs.running.insert((id, task.locks[0]), Running { server: server.id, read_at: version, status });
+        jobs.tables.get_mut(&id)?.busy.extend(&task.locks);
+        term.spawn(perform(term.clone(), id, server.id, task, job));
+    }
+    let backlog = jobs.tables.get_mut(&id)?;
+    backlog.revisit(waiting.iter().map(|task| task.interval));
+    (backlog.planning, backlog.waiting) = (false, waiting.len() as u64);
+    Some(())
+}
+
+/// How many of the job's input bytes each server has on its disk.
+fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
+    let inputs: BTreeSet<_> = match &job.job {
+        Job::Compact { inputs, .. } => inputs.iter().map(|piece| piece.file).collect(),
+        Job::Summarise { sections, .. } => sections.iter().flat_map(|it| &it.inputs).map(|piece| piece.file).collect(),
+    };
+    let mut held = BTreeMap::new();
+    for part in inputs.iter().filter_map(|file| table.timeline.get(file.id)) {
+        part.holders.iter().for_each(|holder| *held.entry(*holder).or_default() += part.file.file.bytes);
+    }
+    held
+}
+
+/// What a job that fails or is refused has written, the sweep for garbage finds.
+async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: RunJob) {
+    let (started, first) = (Instant::now(), task.locks[0]);
+    let outcome = async {
+        let outputs = term.call(server, job, PATIENCE).await?;
+        load_and_commit(&term, table, &outputs, task.op(outputs.clone())).await
+    };
+    let outcome = outcome.await;
+    let result = match &outcome {
+        Ok(()) => "done",
+        Err(CallError::Refused(Refusal::Stale(_) | Refusal::NotFound(_))) => "overtaken",
+        Err(_) => "failed",
+    };
+    metrics::counter!("baton_jobs_total", "kind" => task.kind, "result" => result).increment(1);
+    metrics::counter!("baton_job_rows_total", "kind" => task.kind, "result" => result).increment(task.rows);
+    metrics::histogram!("baton_job_seconds", "kind" => task.kind).record(started.elapsed());
+    let error = outcome.err().map(|error| error.to_string());
+    let problem = error.as_ref().filter(|_| result == "failed");
+    term.report(table, "jobs", problem.map(|error| format!("a job ({}) failed: {error}", task.kind)));
+
+    let back_off = {
+        let mut jobs = term.jobs.lock();
+        let status = jobs.running.remove(&(table, first)).expect("it was running").status;
+        jobs.ended.push_back(JobStatus { ended: Some(term.env.now()), error: error.clone(), ..status });
+        if jobs.ended.len() > ENDED_KEPT {
+            jobs.ended.pop_front();
+        }
+        jobs.tables.get_mut(&table).filter(|_| error.is_some()).map(|backlog| {
+            let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MOST_DOUBLINGS));
+            backlog.failures.insert(first, (doublings, server));
+            BACK_OFF * (1 << doublings)
+        })
+    };
+    if let Some(back_off) = back_off {
+        sleep(back_off).await;
+    }
+    if let Some(backlog) = term.jobs.lock().tables.get_mut(&table) {
+        task.locks.iter().for_each(|part| _ = backlog.busy.remove(part));
+        backlog.revisit([task.interval].into_iter());
+    }
+}

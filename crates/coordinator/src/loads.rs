@@ -1,0 +1,164 @@
+//! Loads of files: servers fetch them while they are being staged, and the finishing commit says where they are.
+
+use crate::{
+    copies::Copies,
+    term::{TICK, Term},
+};
+use baton_catalog::{Catalog, Load, Op, Role, TableOp};
+use baton_types::{FileId, LoadId, PartFile, TableId};
+use baton_wire::CallError;
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+
+/// Files on their way at once, for each server. Few, so that a handoff never queues behind many.
+const FILES_A_SERVER: usize = 4;
+/// The files of a larger load are placed over several commits. Until then queries read the rest from deep storage.
+const PLACES_A_COMMIT: usize = 8_192;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const POLL: Duration = Duration::from_millis(10);
+
+type Name = (TableId, LoadId);
+
+#[derive(Default)]
+pub(crate) struct Loads(BTreeMap<Name, Staging>);
+
+struct Staging {
+    seen: Load,
+    heard: Instant,
+    waiting: VecDeque<FileId>,
+    /// Shared with the task that commits them.
+    loaded: Arc<Vec<Arc<Copies>>>,
+}
+
+impl Loads {
+    /// Returns the loads that have ended, to be dropped outside the lock.
+    fn observe(&mut self, catalog: &Catalog) -> Vec<(Name, Staging)> {
+        for table in catalog.tables.values() {
+            for (id, load) in &table.loads {
+                let staging = self.0.entry((table.id, *id)).or_insert_with(|| Staging {
+                    seen: Load { files: Default::default(), ..load.clone() },
+                    heard: Instant::now(),
+                    waiting: VecDeque::new(),
+                    loaded: Arc::default(),
+                });
+                if staging.seen.at != load.at || staging.seen.files.len() != load.files.len() {
+                    staging.waiting.extend(load.staged_since(&staging.seen));
+                    (staging.seen, staging.heard) = (load.clone(), Instant::now());
+                }
+            }
+        }
+        self.0.extract_if(.., |name, _| find(catalog, *name).is_none()).collect()
+    }
+
+    /// From the load that is nearest to its end, so that a small one passes a large one.
+    fn next_file(&mut self) -> Option<(Name, PartFile)> {
+        let unfinished = self.0.iter_mut().filter(|(_, staging)| !staging.waiting.is_empty());
+        let (name, staging) = unfinished.min_by_key(|(_, staging)| staging.waiting.len())?;
+        Some((*name, staging.seen.files.get(&staging.waiting.pop_front()?)?.clone()))
+    }
+}
+
+fn find(catalog: &Catalog, (table, load): Name) -> Option<&Load> {
+    catalog.tables.get(&table)?.loads.get(&load)
+}
+
+pub(crate) async fn run(term: Arc<Term>) {
+    let mut running = FuturesUnordered::new();
+    let (mut room, mut looked) = (0, None);
+    loop {
+        let catalog = term.catalog();
+        if looked.is_none_or(|(version, at): (_, Instant)| version < catalog.version || at.elapsed() >= TICK) {
+            looked = Some((catalog.version, Instant::now()));
+            room = FILES_A_SERVER * term.members(Role::Server).iter().filter(|it| it.is_available()).count();
+            let ended = term.loads.lock().observe(&catalog);
+            drop(ended);
+            abort_abandoned(&term);
+        }
+        while running.len() < room
+            && let Some((name, file)) = term.loads.lock().next_file()
+        {
+            running.push(fetch(&term, name, file));
+        }
+        tokio::select! {
+            biased;
+            Some(()) = running.next() => {}
+            () = term.advance(catalog.version, TICK) => {}
+        }
+    }
+}
+
+fn abort_abandoned(term: &Arc<Term>) {
+    for (&(table, load), staging) in &mut term.loads.lock().0 {
+        if staging.heard.elapsed() > term.config.load_timeout {
+            tracing::warn!(%table, %load, "aborting a load that has been abandoned");
+            staging.heard = Instant::now();
+            let this = term.clone();
+            term.spawn(async move { drop(this.commit(table, vec![TableOp::AbortLoad(load)]).await) });
+        }
+    }
+}
+
+async fn fetch(term: &Arc<Term>, name: Name, file: PartFile) {
+    let copies = Copies::make(term, name.0, &file).await;
+    term.report(name.0, "load", copies.as_ref().err().map(|error| format!("a load is held up: {error}")));
+    if copies.is_err() {
+        sleep(RETRY_PAUSE).await;
+    }
+    if let Some(staging) = term.loads.lock().0.get_mut(&name) {
+        match copies {
+            Ok(copies) => Arc::make_mut(&mut staging.loaded).push(Arc::new(copies)),
+            Err(_) => staging.waiting.push_back(file.file.id),
+        }
+    }
+}
+
+/// Waits until servers have every staged file, and commits the load.
+pub(crate) async fn finish(
+    term: &Arc<Term>,
+    once: Op,
+    table: TableId,
+    load: LoadId,
+    files: u64,
+) -> Result<Arc<Catalog>, CallError> {
+    let mut ops = vec![once, Op::Table(table, TableOp::FinishLoad { load, files })];
+    let loaded = loop {
+        // If the load is not as its client thinks, the catalog says why.
+        if find(&term.catalog(), (table, load)).is_none_or(|load| load.files.len() as u64 != files) {
+            return term.committer.commit(ops).await;
+        }
+        if let Some(staging) = term.loads.lock().0.get_mut(&(table, load)) {
+            staging.heard = Instant::now();
+            if staging.loaded.len() as u64 == files {
+                break staging.loaded.clone();
+            }
+        }
+        sleep(POLL).await;
+    };
+    // In a task of its own: the client may leave between two commits.
+    let ((done, outcome), this) = (oneshot::channel(), term.clone());
+    term.spawn(async move {
+        let places: Vec<_> = loaded.iter().map(|copies| Op::Table(table, copies.place())).collect();
+        let mut places = places.into_iter().peekable();
+        ops.extend(places.by_ref().take(PLACES_A_COMMIT));
+        let outcome = this.committer.commit(ops).await;
+        while outcome.is_ok() && places.peek().is_some() {
+            let catalog = this.catalog();
+            let is_current = |op: &Op| match (op, catalog.tables.get(&table)) {
+                (Op::Table(_, TableOp::Place { part, .. }), Some(table)) => table.timeline.get(*part).is_some(),
+                _ => false,
+            };
+            // If this is refused, repair places those parts.
+            _ = this.committer.commit(places.by_ref().take(PLACES_A_COMMIT).filter(is_current).collect()).await;
+        }
+        _ = done.send(outcome);
+    });
+    outcome.await.map_err(|_| CallError::NotLeader)?
+}

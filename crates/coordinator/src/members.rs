@@ -1,0 +1,159 @@
+//! Who is alive, judged from heartbeats. Pure: the time is passed in.
+//!
+//! Silence is measured on a clock that only other nodes' heartbeats move. So a coordinator that was paused or cut off
+//! from everybody has, by its own account, lost a quarter of a second, and takes nobody for dead.
+
+use crate::election::Poll;
+use baton_catalog::{Catalog, Node, Role};
+use baton_types::{Millis, NodeId};
+use baton_wire::Heartbeat;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// A node that has not been heard for this long is routed around.
+const SILENCE: Duration = Duration::from_millis(1_500);
+/// The most that one heartbeat moves the clock.
+const LONGEST_STEP: Duration = Duration::from_millis(250);
+/// On the real clock: how long a heartbeat speaks for its sender's vote, clock and address.
+const FRESH: Duration = Duration::from_secs(1);
+/// A node's grace period doubles at most this often. A calm of as many grace periods again forgives its flaps.
+const MOST_DOUBLINGS: u32 = 4;
+/// Beyond this, silent nodes are forgotten, and then new ones refused.
+const MOST_NODES: usize = 20_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Up,
+    /// Not heard since this coordinator started, which was only a moment ago.
+    Awaited,
+    /// Silent, within its grace period.
+    Away,
+    Lost,
+}
+
+/// A registered node, as it stands.
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub id: NodeId,
+    pub node: Arc<Node>,
+    pub standing: Standing,
+    pub draining: bool,
+    /// It has been up for long enough, given its record, to be handed others' work for the sake of balance.
+    pub steady: bool,
+    pub incarnation: u64,
+}
+
+impl Member {
+    /// Whether it may be given anything new.
+    pub fn is_available(&self) -> bool {
+        self.standing == Standing::Up && !self.draining
+    }
+}
+
+struct Heard {
+    beat: Arc<Heartbeat>,
+    when: Instant,
+    /// This and `since` are on [`Members::clock`].
+    at: Duration,
+    since: Duration,
+    flaps: u32,
+}
+
+pub struct Members {
+    own_name: String,
+    grace: Duration,
+    clock: Duration,
+    moved: Instant,
+    heard: BTreeMap<String, Heard>,
+}
+
+impl Members {
+    pub fn new(own_name: String, grace: Duration, now: Instant) -> Self {
+        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard: BTreeMap::new() }
+    }
+
+    pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), String> {
+        let name = beat.node.name.clone();
+        if name != self.own_name {
+            self.clock += (now - self.moved).min(LONGEST_STEP);
+            self.moved = now;
+        }
+        let clock = self.clock;
+        let (since, flaps) = match self.heard.get(&name) {
+            Some(last) if last.beat.node.address != beat.node.address && now - last.when < FRESH => {
+                return Err(format!("the node at {} is called {name} already", last.beat.node.address));
+            }
+            Some(last) if clock - last.at >= SILENCE => (clock, (last.flaps + 1).min(MOST_DOUBLINGS)),
+            Some(last) if clock - last.since > self.grace * (1 << MOST_DOUBLINGS) => (last.since, 0),
+            Some(last) => (last.since, last.flaps),
+            None => {
+                if self.heard.len() >= MOST_NODES {
+                    self.heard.retain(|_, heard| clock - heard.at < SILENCE);
+                }
+                if self.heard.len() >= MOST_NODES {
+                    return Err(format!("a cluster has at most {MOST_NODES} nodes"));
+                }
+                (clock, 0)
+            }
+        };
+        self.heard.insert(name, Heard { beat: Arc::new(beat), when: now, at: clock, since, flaps });
+        Ok(())
+    }
+
+    pub fn member(&self, catalog: &Catalog, id: NodeId) -> Option<Member> {
+        let node = catalog.nodes.get(&id)?.clone();
+        let heard = self.heard.get(&node.name);
+        let (at, since, flaps) = heard.map_or_else(Default::default, |it| (it.at, it.since, it.flaps));
+        let grace = self.grace * (1 << flaps);
+        let standing = match self.clock - at {
+            silent if silent >= SILENCE + grace => Standing::Lost,
+            silent if silent >= SILENCE => Standing::Away,
+            _ if heard.is_none() => Standing::Awaited,
+            _ => Standing::Up,
+        };
+        let steady = standing == Standing::Up && (flaps == 0 || self.clock - since >= grace / 8);
+        let incarnation = heard.map_or(0, |it| it.beat.incarnation);
+        Some(Member { id, node, standing, draining: catalog.draining.contains(&id), steady, incarnation })
+    }
+
+    /// In the order of their ids.
+    pub fn with_role(&self, catalog: &Catalog, role: Role) -> Vec<Member> {
+        let ids = catalog.nodes.iter().filter(|(_, node)| node.role == role);
+        ids.filter_map(|(id, _)| self.member(catalog, *id)).collect()
+    }
+
+    /// The last heartbeat of a node that is up.
+    pub fn beat(&self, name: &str) -> Option<&Arc<Heartbeat>> {
+        self.heard.get(name).filter(|it| self.clock - it.at < SILENCE).map(|it| &it.beat)
+    }
+
+    fn fresh(&self, now: Instant) -> impl Iterator<Item = &Heard> {
+        self.heard.values().filter(move |it| now - it.when < FRESH)
+    }
+
+    /// The nodes that are heard and that the catalog lacks, or knows otherwise.
+    pub fn unregistered(&self, catalog: &Catalog, now: Instant) -> Vec<Node> {
+        let known: BTreeMap<_, _> = catalog.nodes.values().map(|node| (&node.name, &**node)).collect();
+        let heard = self.fresh(now).map(|it| &it.beat.node);
+        heard.filter(|node| known.get(&node.name) != Some(node)).cloned().collect()
+    }
+
+    pub fn poll(&self, catalog: &Catalog, now: Instant) -> Poll {
+        let others = || self.fresh(now).map(|it| &it.beat).filter(|beat| beat.node.name != self.own_name);
+        let is_rival = |node: &Node| node.role == Role::Coordinator && catalog.leader.as_ref() != Some(&node.address);
+        Poll {
+            registered: catalog.nodes.values().filter(|node| node.name != self.own_name).count(),
+            heard: others().count(),
+            unled: others().filter(|beat| beat.unled).count(),
+            rank: others().filter(|beat| is_rival(&beat.node) && beat.node.name < self.own_name).count() as u32,
+        }
+    }
+
+    /// A time that has passed on our own clock and on most of the others'. What cannot be undone goes by this.
+    pub fn agreed_time(&self, own: Millis, now: Instant) -> Option<Millis> {
+        let others = self.fresh(now).filter(|it| it.beat.node.name != self.own_name);
+        let mut clocks: Vec<_> = others.map(|it| it.beat.clock).collect();
+        clocks.sort_unstable();
+        Some(own.min(clocks[clocks.len().checked_sub(1)? / 2]))
+    }
+}

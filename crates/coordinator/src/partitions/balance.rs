@@ -1,0 +1,153 @@
+//! Which ingester leads and which follows each partition. Pure, and it starts from the present assignment.
+//!
+//! A live leader gives way only to a follower that is level with it, so balancing and draining never stall a partition.
+
+use crate::members::{Member, Standing};
+use baton_types::{NodeId, Partition, TableId};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Slot {
+    pub table: TableId,
+    pub partition: Partition,
+    pub leader: Option<NodeId>,
+    pub follower: Option<NodeId>,
+    /// The follower holds the tail.
+    pub warm: bool,
+}
+
+/// How many partitions each ingester leads, or follows.
+#[derive(Default)]
+struct Tally {
+    by_table: BTreeMap<(NodeId, TableId), i64>,
+    in_all: BTreeMap<NodeId, i64>,
+}
+
+impl Tally {
+    fn add(&mut self, node: Option<NodeId>, table: TableId, count: i64) {
+        if let Some(node) = node {
+            *self.by_table.entry((node, table)).or_default() += count;
+            *self.in_all.entry(node).or_default() += count;
+        }
+    }
+
+    /// Tables differ in their traffic, so each is spread by itself, and the total only breaks ties.
+    fn of(&self, node: NodeId, table: TableId) -> (i64, i64) {
+        (self.by_table.get(&(node, table)).copied().unwrap_or(0), self.in_all.get(&node).copied().unwrap_or(0))
+    }
+
+    /// Whether moving one of the table's partitions makes things more even.
+    fn gains(&self, table: TableId, from: NodeId, to: NodeId) -> bool {
+        let (from, to) = (self.of(from, table), self.of(to, table));
+        (from.0 - to.0, from.1 - to.1) >= (1, 2)
+    }
+}
+
+struct Balance<'a> {
+    ingesters: BTreeMap<NodeId, &'a Member>,
+    leads: Tally,
+    follows: Tally,
+    /// Those that are fetching a tail. They are asked to fetch no other for the sake of balance.
+    warming: BTreeSet<NodeId>,
+}
+
+/// The slots that should change now. Called again and again, it comes to an even assignment and stays there.
+pub fn changes(slots: &[Slot], ingesters: &[Member]) -> Vec<Slot> {
+    let mut balance = Balance {
+        ingesters: ingesters.iter().map(|it| (it.id, it)).collect(),
+        leads: Tally::default(),
+        follows: Tally::default(),
+        warming: slots.iter().filter(|slot| !slot.warm).filter_map(|slot| slot.follower).collect(),
+    };
+    slots.iter().for_each(|slot| balance.count(slot, 1));
+    let calm = ingesters.iter().all(|it| it.standing != Standing::Awaited);
+    let mut next = slots.to_vec();
+    balance.revise(&mut next, Balance::replace_leader);
+    balance.revise(&mut next, Balance::replace_follower);
+    if calm && next == slots {
+        balance.revise(&mut next, Balance::promote);
+    }
+    if calm && next == slots {
+        balance.revise(&mut next, Balance::invite);
+    }
+    next.into_iter().zip(slots).filter(|(next, was)| next != *was).map(|(next, _)| next).collect()
+}
+
+impl Balance<'_> {
+    fn count(&mut self, slot: &Slot, count: i64) {
+        self.leads.add(slot.leader, slot.table, count);
+        self.follows.add(slot.follower, slot.table, count);
+    }
+
+    fn revise(&mut self, slots: &mut [Slot], rule: impl Fn(&Self, Slot) -> Option<Slot>) {
+        for slot in slots {
+            if let Some(next) = rule(self, *slot) {
+                self.count(slot, -1);
+                self.count(&next, 1);
+                self.warming.extend(next.follower.filter(|_| !next.warm));
+                *slot = next;
+            }
+        }
+    }
+
+    /// The ingester, unless it has fallen silent or been forgotten.
+    fn present(&self, node: Option<NodeId>) -> Option<&Member> {
+        self.ingesters.get(&node?).copied().filter(|it| matches!(it.standing, Standing::Up | Standing::Awaited))
+    }
+
+    fn available(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
+        self.ingesters.values().copied().filter(move |it| it.is_available() && Some(it.id) != except)
+    }
+
+    /// What is wrong with `node` as the slot's follower, worst first.
+    fn as_follower(&self, slot: Slot, node: &Member) -> (bool, (i64, i64)) {
+        let zone = self.present(slot.leader).map(|leader| &leader.node.zone);
+        (zone == Some(&node.node.zone), self.follows.of(node.id, slot.table))
+    }
+
+    fn replace_leader(&self, slot: Slot) -> Option<Slot> {
+        let (leader, follower) = (self.present(slot.leader), self.present(slot.follower));
+        let heir = match leader {
+            Some(leader) if leader.draining => follower.filter(|it| it.is_available() && slot.warm),
+            Some(_) => None,
+            None => follower.or_else(|| self.available(None).min_by_key(|it| self.leads.of(it.id, slot.table))),
+        };
+        Some(Slot { leader: Some(heir?.id), follower: None, warm: false, ..slot })
+    }
+
+    fn replace_follower(&self, slot: Slot) -> Option<Slot> {
+        if self.present(slot.follower).is_some_and(|it| !it.draining) || self.present(slot.leader).is_none() {
+            return None;
+        }
+        let follower = self.available(slot.leader).min_by_key(|it| self.as_follower(slot, it)).map(|it| it.id);
+        (follower != slot.follower).then_some(Slot { follower, warm: false, ..slot })
+    }
+
+    /// Whether the follower is to take over as soon as it can.
+    fn is_heir(&self, slot: Slot) -> bool {
+        let pair = slot.leader.zip(self.present(slot.follower).filter(|it| it.steady));
+        pair.is_some_and(|(leader, follower)| self.leads.gains(slot.table, leader, follower.id))
+    }
+
+    fn promote(&self, slot: Slot) -> Option<Slot> {
+        (slot.warm && self.is_heir(slot)).then_some(Slot { leader: slot.follower, follower: slot.leader, ..slot })
+    }
+
+    /// Changes a follower: to one that leads too little and will take over, or to one that is better placed.
+    fn invite(&self, slot: Slot) -> Option<Slot> {
+        let (leader, follower) = (self.present(slot.leader)?, self.present(slot.follower)?);
+        if !slot.warm || leader.draining {
+            return None;
+        }
+        let free = || self.available(slot.leader).filter(|it| it.steady && !self.warming.contains(&it.id));
+        let heir = free().filter(|it| self.leads.gains(slot.table, leader.id, it.id));
+        let heir = heir.min_by_key(|it| self.leads.of(it.id, slot.table));
+        let better = || {
+            let best = free().min_by_key(|it| self.as_follower(slot, it))?;
+            let (near, was_near) = (self.as_follower(slot, best).0, self.as_follower(slot, follower).0);
+            (near == was_near && self.follows.gains(slot.table, follower.id, best.id) || was_near && !near)
+                .then_some(best)
+        };
+        Some(Slot { follower: Some(heir.or_else(better)?.id), warm: false, ..slot })
+    }
+}

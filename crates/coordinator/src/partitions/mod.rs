@@ -1,0 +1,135 @@
+//! The log's partitions: finding them, giving each a leader and a follower, and telling the ingesters.
+
+mod balance;
+
+use crate::term::{TICK, Term};
+use balance::Slot;
+use baton_catalog::{Catalog, Op, Role, TableOp};
+use baton_log::Stream;
+use baton_types::{NodeId, Offset, Partition, TableId};
+use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
+use futures::future::join_all;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const DISCOVER_EVERY: Duration = Duration::from_secs(1);
+const DISCOVER_PATIENCE: Duration = Duration::from_secs(5);
+const LONG_POLL: Duration = Duration::from_secs(1);
+/// An ingester is level with a partition if it holds what was saved between this long ago and twice that.
+const LEVEL_WITHIN: Duration = Duration::from_secs(1);
+/// Keeps a commit small. The rest follow at once.
+const CHANGES_AT_ONCE: usize = 4_096;
+
+pub(crate) async fn assign(term: Arc<Term>) {
+    let (mut earlier, mut lately, mut since) = (term.catalog(), term.catalog(), Instant::now());
+    loop {
+        let (catalog, ingesters) = (term.catalog(), term.members(Role::Ingester));
+        if since.elapsed() >= LEVEL_WITHIN {
+            (earlier, since) = (std::mem::replace(&mut lately, catalog.clone()), Instant::now());
+        }
+        let mut held = BTreeMap::new();
+        for ingester in &ingesters {
+            let beat = term.members.lock().beat(&ingester.node.name).cloned();
+            let reports = beat.iter().flat_map(|beat| &beat.report.partitions);
+            held.extend(reports.map(|it| ((ingester.id, it.table, it.partition), it.held)));
+        }
+        let is_level = |node: NodeId, table: TableId, partition: Partition| {
+            let tail = earlier.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
+            held.get(&(node, table, partition)).is_some_and(|held| *held >= tail.map_or(Offset(0), |it| it.saved))
+        };
+
+        let mut current: BTreeMap<_, _> = ingesters.iter().map(|it| (it.id, it.incarnation)).collect();
+        let mut slots = Vec::new();
+        for table in catalog.tables.values() {
+            for (partition, tail) in table.partitions() {
+                let (table, leader, follower) = (table.id, tail.leader, tail.follower);
+                let behind = leader.into_iter().chain(follower).filter(|node| !is_level(*node, table, partition));
+                behind.for_each(|node| _ = current.remove(&node));
+                let warm = follower.is_some_and(|node| is_level(node, table, partition));
+                slots.push(Slot { table, partition, leader, follower, warm });
+            }
+        }
+        term.caught_up.lock().extend(current);
+
+        let changes = balance::changes(&slots, &ingesters).into_iter().take(CHANGES_AT_ONCE);
+        let ops: Vec<_> = changes
+            .map(|Slot { table, partition, leader, follower, .. }| {
+                tracing::debug!(%table, %partition, ?leader, ?follower, "assigning a partition");
+                Op::Table(table, TableOp::Assign { partition, leader, follower })
+            })
+            .collect();
+        if ops.is_empty() {
+            sleep(TICK).await;
+        } else {
+            metrics::counter!("baton_partition_assignments_total").increment(ops.len() as u64);
+            _ = term.committer.commit(ops).await;
+        }
+    }
+}
+
+pub(crate) async fn discover(term: Arc<Term>) {
+    loop {
+        let catalog = term.catalog();
+        term.problems.lock().retain(|(table, _), _| catalog.tables.contains_key(table));
+        let on_kafka = catalog.tables.values().filter(|table| table.spec.source.kafka.is_some());
+        let counts =
+            on_kafka.map(|table| recount(&term, table.id, Stream::of(table.id, &table.spec), table.tails.len()));
+        join_all(counts).await;
+        sleep(DISCOVER_EVERY).await;
+    }
+}
+
+async fn recount(term: &Term, table: TableId, stream: Stream, known: usize) {
+    let problem = match timeout(DISCOVER_PATIENCE, term.log.partitions(&stream)).await {
+        Ok(Ok(count)) if count as usize > known => {
+            term.commit(table, vec![TableOp::Partitions(count)]).await.err().map(|error| error.to_string())
+        }
+        Ok(Ok(count)) if (count as usize) < known => Some(format!("the topic had {known} partitions, and has {count}")),
+        Ok(Ok(_)) => None,
+        Ok(Err(error)) => Some(format!("cannot learn the topic's partitions: {error}")),
+        Err(_) => Some("cannot learn the topic's partitions: Kafka does not answer".into()),
+    };
+    term.report(table, "source", problem);
+}
+
+/// What each ingester was told last, so that it is not woken by commits about other partitions.
+#[derive(Default)]
+pub(crate) struct Watchers(BTreeMap<NodeId, Assignments>);
+
+fn assignments(catalog: &Catalog, node: Option<NodeId>) -> Assignments {
+    let tables = catalog.tables.values().filter_map(|table| {
+        let own = table.partitions().filter(|(_, tail)| node.is_some() && [tail.leader, tail.follower].contains(&node));
+        let assigned =
+            own.map(|(partition, it)| AssignedPartition { partition, leads: it.leader == node, tail: it.clone() });
+        let partitions: Vec<_> = assigned.collect();
+        (!partitions.is_empty()).then(|| AssignedTable { id: table.id, spec: table.spec.clone(), partitions })
+    });
+    Assignments { version: catalog.version, tables: tables.collect() }
+}
+
+fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
+    let identities = |assignments: &Assignments| -> Vec<_> {
+        let of = |table: &AssignedTable, it: &AssignedPartition| {
+            (table.id, Arc::as_ptr(&table.spec), it.partition, Arc::as_ptr(&it.tail))
+        };
+        assignments.tables.iter().flat_map(|table| table.partitions.iter().map(move |it| of(table, it))).collect()
+    };
+    identities(one) == identities(other)
+}
+
+pub(crate) async fn watch(term: &Term, WatchTails { node, after }: WatchTails) -> Result<Assignments, CallError> {
+    let deadline = Instant::now() + LONG_POLL;
+    loop {
+        let catalog = term.catalog();
+        let id = catalog.node(&node).map(|(id, _)| id);
+        let now = assignments(&catalog, id);
+        let is_known = |told: &Assignments| told.version == after && says_the_same(told, &now);
+        let is_news =
+            now.version > after && !id.is_some_and(|id| term.watchers.lock().0.get(&id).is_some_and(is_known));
+        if is_news || Instant::now() >= deadline {
+            term.watchers.lock().0.extend(id.map(|id| (id, now.clone())));
+            return Ok(now);
+        }
+        term.during(term.advance(catalog.version, deadline - Instant::now())).await?;
+    }
+}

@@ -1,0 +1,39 @@
+//! Picking a server for a copy: in another zone, away from its neighbours in time, and not a full one.
+
+use super::{Key, Placement, Server};
+use baton_types::{FileId, NodeId, PartFile, TableId};
+use std::cmp::Reverse;
+
+/// Only so many servers are compared. That keeps a choice cheap, gives each server many different partners, and stops
+/// an empty newcomer from drawing all the newest data, which is the most queried.
+const SAMPLE: usize = 8;
+/// A prime: steps of this length visit each of fewer servers once.
+const STRIDE: usize = 1_000_003;
+/// A server with this many neighbours of a part is as crowded as any.
+const CROWD: usize = 16;
+
+impl Placement {
+    /// Whether a copy on `server` would be as far from those on `others` as the zones allow.
+    pub(super) fn apart<'a>(&'a self, others: &'a [NodeId]) -> impl Fn(&Server) -> bool + 'a {
+        let used: Vec<_> = others.iter().filter_map(|id| Some(self.server(*id)?.zone)).collect();
+        let zone_is_free = self.usable_zones.iter().any(|zone| !used.contains(zone));
+        move |server| !(others.contains(&server.id) || zone_is_free && used.contains(&server.zone))
+    }
+
+    pub(super) fn choose(&self, file: &PartFile, others: &[NodeId], may: impl Fn(&Server) -> bool) -> Option<NodeId> {
+        let (count, apart) = (self.servers.len(), self.apart(others));
+        let mixed = (file.file.id.nonce ^ (others.len() as u64) << 20).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let walk = (0..count).map(|step| &self.servers[((mixed >> 33) as usize + step * (STRIDE % count)) % count]);
+        let mut sample: Vec<_> = walk.filter(|it| it.is_available() && apart(it) && may(it)).take(SAMPLE).collect();
+        sample.sort_by_key(|server| server.load());
+        let middling = sample.get(sample.len().checked_sub(1)? / 2)?.load();
+        let full = middling + middling / 32 + file.file.bytes;
+
+        let span = file.spans.hull();
+        let key = |end| Key { end: Reverse(end), table: TableId(0), id: FileId::default() };
+        let near = key(span.to + span.length())..key(span.from - 1);
+        let crowd =
+            |it: &Server| it.parts.range(near.clone()).chain(it.incoming.range(near.clone())).take(CROWD).count();
+        sample.into_iter().filter(|it| it.load() <= full).min_by_key(|it| crowd(it)).map(|it| it.id)
+    }
+}

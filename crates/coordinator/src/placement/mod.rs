@@ -1,0 +1,462 @@
+//! Which servers hold which parts. Pure: the catalog, the membership and the time go in, and a few moves come out.
+//!
+//! The catalog is the placement. This is an index of it by server, kept current from the difference between versions,
+//! so the work follows the size of a change and an idle cluster costs nothing.
+
+mod choose;
+mod moves;
+mod pace;
+
+pub use crate::members::{Member, Standing};
+pub use moves::{Cause, Move};
+pub use pace::Pace;
+
+use baton_catalog::{Catalog, Part, Table, Timeline};
+use baton_types::{FileId, Millis, NodeId, PartFile, TableId};
+use pace::Budget;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::Instant;
+
+/// A server that has failed to load a file is avoided for this long.
+const SHUNNED: Duration = Duration::from_secs(3);
+const RELEASES_AT_ONCE: usize = 20_000;
+
+/// Names a part, and orders the newest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key {
+    end: Reverse<Millis>,
+    pub table: TableId,
+    pub id: FileId,
+}
+
+impl Key {
+    pub fn of(table: TableId, file: &PartFile) -> Self {
+        Self { end: Reverse(file.spans.hull().to), table, id: file.file.id }
+    }
+}
+
+struct Server {
+    id: NodeId,
+    /// An index into [`Placement::zones`].
+    zone: usize,
+    standing: Standing,
+    draining: bool,
+    steady: bool,
+    incarnation: u64,
+    /// What the catalog says it holds.
+    parts: BTreeSet<Key>,
+    bytes: u64,
+    /// What it has been asked to load, ahead of a commit.
+    incoming: BTreeSet<Key>,
+    /// What the reservations and moves under way will add to `bytes`.
+    expected: i64,
+    /// Those of `parts` that are not on its disk.
+    missing: BTreeSet<FileId>,
+    /// Whether `missing` is known for this incarnation.
+    audited: bool,
+    /// Copies to delete, and when. A file that is wanted there again is taken off.
+    surplus: BTreeMap<FileId, Instant>,
+    shunned_until: Instant,
+    budget: Budget,
+    /// The last part that balancing looked at.
+    cursor: Option<Key>,
+}
+
+impl Server {
+    fn load(&self) -> u64 {
+        self.bytes.saturating_add_signed(self.expected)
+    }
+
+    fn is_present(&self) -> bool {
+        matches!(self.standing, Standing::Up | Standing::Awaited)
+    }
+
+    fn is_available(&self) -> bool {
+        self.standing == Standing::Up && !self.draining
+    }
+
+    /// Whether its copies need no replacement.
+    fn counts(&self) -> bool {
+        self.standing != Standing::Lost && !self.draining
+    }
+
+    fn serves(&self, part: FileId) -> bool {
+        self.is_present() && !self.missing.contains(&part)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Holding {
+    pub parts: u64,
+    pub bytes: u64,
+    /// Nothing is there or on its way.
+    pub is_empty: bool,
+}
+
+/// Invariant: a part that is not where it should be is in `unchecked`, `needy`, `stuck`, `resting` or `reserved`.
+pub struct Placement {
+    catalog: Arc<Catalog>,
+    pace: Pace,
+    release_delay: Duration,
+    /// Ordered by id. Those that the catalog has forgotten are `Lost`.
+    servers: Vec<Server>,
+    zones: Vec<String>,
+    /// The zones that have servers which count.
+    usable_zones: BTreeSet<usize>,
+    /// Parts that something has happened to.
+    unchecked: VecDeque<Key>,
+    needy: BTreeSet<Key>,
+    /// Needy, but no server will do until the membership changes.
+    stuck: BTreeSet<Key>,
+    /// Their moves failed; with when to try again.
+    resting: VecDeque<(Instant, Key)>,
+    /// How many reservations and moves each part has under way.
+    reserved: BTreeMap<FileId, u32>,
+    /// The parts with fewer live copies than their table asks for.
+    short: BTreeMap<TableId, BTreeSet<FileId>>,
+    /// When to look at the servers' `surplus`, in order.
+    releases: VecDeque<(Instant, NodeId, FileId)>,
+    budget: Budget,
+    balance: moves::Balance,
+    /// Its own clock, for servers that it meets between calls.
+    now: Instant,
+}
+
+impl Placement {
+    pub fn new(catalog: Arc<Catalog>, servers: &[Member], pace: Pace, release_delay: Duration, now: Instant) -> Self {
+        let mut this = Self {
+            catalog: catalog.clone(),
+            pace,
+            release_delay,
+            servers: Vec::new(),
+            zones: Vec::new(),
+            usable_zones: BTreeSet::new(),
+            unchecked: VecDeque::new(),
+            needy: BTreeSet::new(),
+            stuck: BTreeSet::new(),
+            resting: VecDeque::new(),
+            reserved: BTreeMap::new(),
+            short: BTreeMap::new(),
+            releases: VecDeque::new(),
+            budget: Budget::new(now),
+            balance: moves::Balance::Unknown,
+            now,
+        };
+        this.update_servers(servers);
+        let mut held: BTreeMap<NodeId, (Vec<Key>, u64)> = BTreeMap::new();
+        for table in catalog.tables.values() {
+            for part in table.timeline.iter() {
+                let key = Key::of(table.id, &part.file);
+                this.check(key, table, part);
+                for holder in &part.holders {
+                    let (keys, bytes) = held.entry(*holder).or_default();
+                    keys.push(key);
+                    *bytes += part.file.file.bytes;
+                }
+            }
+        }
+        for (id, (keys, bytes)) in held {
+            let server = this.server_mut(id);
+            (server.parts, server.bytes) = (keys.into_iter().collect(), bytes);
+        }
+        this
+    }
+
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.catalog
+    }
+
+    fn server(&self, id: NodeId) -> Option<&Server> {
+        self.servers.binary_search_by_key(&id, |it| it.id).ok().map(|index| &self.servers[index])
+    }
+
+    fn server_mut(&mut self, id: NodeId) -> &mut Server {
+        let index = self.servers.binary_search_by_key(&id, |it| it.id).unwrap_or_else(|index| {
+            let server = Server {
+                id,
+                zone: usize::MAX,
+                standing: Standing::Lost,
+                draining: false,
+                steady: false,
+                incarnation: 0,
+                parts: BTreeSet::new(),
+                bytes: 0,
+                incoming: BTreeSet::new(),
+                expected: 0,
+                missing: BTreeSet::new(),
+                audited: false,
+                surplus: BTreeMap::new(),
+                shunned_until: self.now,
+                budget: Budget::new(self.now),
+                cursor: None,
+            };
+            self.servers.insert(index, server);
+            index
+        });
+        &mut self.servers[index]
+    }
+
+    /// Follows the catalog to a later version.
+    pub fn observe(&mut self, catalog: Arc<Catalog>, now: Instant) {
+        self.now = now;
+        if catalog.version <= self.catalog.version {
+            return;
+        }
+        let (before, none) = (std::mem::replace(&mut self.catalog, catalog.clone()), Timeline::default());
+        for table in before.tables.values().filter(|table| !catalog.tables.contains_key(&table.id)) {
+            table.timeline.iter().for_each(|part| self.forget(table.id, part));
+            self.short.remove(&table.id);
+        }
+        for table in catalog.tables.values() {
+            let was = before.tables.get(&table.id);
+            for (old, new) in was.map_or(&none, |it| &it.timeline).diff(&table.timeline) {
+                if let Some((old, new)) = old.zip(new)
+                    && old.holders == new.holders
+                    && old.file.spans == new.file.spans
+                {
+                    continue;
+                }
+                let lacking: Vec<_> = old.iter().flat_map(|old| self.lacking(old)).collect();
+                old.inspect(|old| self.forget(table.id, old));
+                new.inspect(|new| self.index(table, new, &lacking));
+            }
+            if was.is_some_and(|was| was.spec.replicas != table.spec.replicas) {
+                self.recheck(table);
+            }
+        }
+    }
+
+    /// The holders that do not have the part on their disks.
+    fn lacking(&self, part: &Part) -> impl Iterator<Item = NodeId> {
+        part.holders.iter().copied().filter(|it| self.server(*it).is_some_and(|it| it.missing.contains(&part.id())))
+    }
+
+    fn index(&mut self, table: &Table, part: &Part, lacking: &[NodeId]) {
+        let key = Key::of(table.id, &part.file);
+        for holder in &part.holders {
+            let server = self.server_mut(*holder);
+            server.parts.insert(key);
+            server.bytes += part.file.file.bytes;
+            server.surplus.remove(&key.id);
+            server.missing.extend(lacking.contains(holder).then_some(key.id));
+        }
+        self.balance.disturb();
+        self.check(key, table, part);
+    }
+
+    fn forget(&mut self, table: TableId, part: &Part) {
+        let key = Key::of(table, &part.file);
+        for holder in &part.holders {
+            let server = self.server_mut(*holder);
+            server.parts.remove(&key);
+            server.bytes -= part.file.file.bytes;
+            server.missing.remove(&key.id);
+            if !server.incoming.contains(&key) {
+                self.release_later(*holder, key.id);
+            }
+        }
+        self.balance.disturb();
+        self.needy.remove(&key);
+        self.stuck.remove(&key);
+        self.short.entry(table).or_default().remove(&key.id);
+    }
+
+    fn recheck(&mut self, table: &Table) {
+        self.unchecked.extend(table.timeline.iter().map(|part| Key::of(table.id, &part.file)));
+    }
+
+    /// Takes all the registered servers, in the order of their ids.
+    pub fn set_servers(&mut self, members: &[Member]) {
+        if self.update_servers(members) {
+            self.catalog.clone().tables.values().for_each(|table| self.recheck(table));
+        }
+    }
+
+    /// Returns whether there is a new zone to spread over, which may concern any part.
+    fn update_servers(&mut self, members: &[Member]) -> bool {
+        let mut changed = false;
+        for member in members {
+            let zone = self.zones.iter().position(|zone| *zone == member.node.zone).unwrap_or_else(|| {
+                self.zones.push(member.node.zone.clone());
+                self.zones.len() - 1
+            });
+            let server = self.server_mut(member.id);
+            server.audited &= server.incarnation == member.incarnation;
+            changed |= server.steady != member.steady;
+            (server.steady, server.incarnation) = (member.steady, member.incarnation);
+            changed |= self.set_server(member.id, member.standing, member.draining, zone);
+        }
+        let is_member = |id: NodeId| members.binary_search_by_key(&id, |it| it.id).is_ok();
+        let forgotten: Vec<_> = self.servers.iter().filter(|it| !is_member(it.id)).map(|it| (it.id, it.zone)).collect();
+        for (id, zone) in forgotten {
+            changed |= self.set_server(id, Standing::Lost, false, zone);
+        }
+        self.servers.retain(|it| is_member(it.id) || !it.parts.is_empty() || !it.incoming.is_empty());
+        if !changed {
+            return false;
+        }
+        self.balance.disturb();
+        self.needy.append(&mut self.stuck);
+        let had = self.usable_zones.len();
+        self.usable_zones = self.servers.iter().filter(|it| it.counts()).map(|it| it.zone).collect();
+        let most_copies = self.catalog.tables.values().map(|table| table.spec.replicas).max().unwrap_or(0);
+        had < self.usable_zones.len().min(most_copies.into())
+    }
+
+    fn set_server(&mut self, id: NodeId, standing: Standing, draining: bool, zone: usize) -> bool {
+        let server = self.server_mut(id);
+        let changed = (server.standing, server.draining, server.zone) != (standing, draining, zone);
+        let was = (server.is_present(), server.counts(), server.zone);
+        (server.standing, server.draining, server.zone) = (standing, draining, zone);
+        if was != (server.is_present(), server.counts(), zone) {
+            let parts: Vec<_> = server.parts.iter().copied().collect();
+            self.unchecked.extend(parts);
+        }
+        changed
+    }
+
+    /// Picks a server for one more copy of a new file, apart from those that `have` one and not among those `tried`.
+    pub fn reserve(
+        &mut self,
+        table: TableId,
+        file: &PartFile,
+        have: &[NodeId],
+        tried: &[NodeId],
+        now: Instant,
+    ) -> Option<NodeId> {
+        let untried = |server: &Server| !tried.contains(&server.id);
+        let server = self
+            .choose(file, have, |it| untried(it) && it.shunned_until <= now)
+            .or_else(|| self.choose(file, have, untried))
+            .or_else(|| self.choose(file, &[], untried))?;
+        self.expect(Key::of(table, file), file.file.bytes, server);
+        Some(server)
+    }
+
+    fn expect(&mut self, key: Key, bytes: u64, server: NodeId) {
+        *self.reserved.entry(key.id).or_default() += 1;
+        let server = self.server_mut(server);
+        server.incoming.insert(key);
+        server.expected += bytes as i64;
+        server.surplus.remove(&key.id);
+    }
+
+    /// Ends a reservation. Unless the catalog has the copy by now, it will be released.
+    pub fn unreserve(&mut self, key: Key, bytes: u64, id: NodeId, now: Instant) {
+        self.now = now;
+        let server = self.server_mut(id);
+        server.incoming.remove(&key);
+        server.expected -= bytes as i64;
+        if !self.part(key).is_some_and(|(_, part)| part.holders.contains(&id)) {
+            self.release_later(id, key.id);
+        }
+        self.let_go(key);
+    }
+
+    fn let_go(&mut self, key: Key) {
+        if let Some(count) = self.reserved.remove(&key.id).filter(|count| *count > 1) {
+            self.reserved.insert(key.id, count - 1);
+        }
+        self.check_key(key);
+    }
+
+    fn part(&self, key: Key) -> Option<(&Table, &Arc<Part>)> {
+        let table = self.catalog.tables.get(&key.table)?;
+        Some((table, table.timeline.get(key.id)?))
+    }
+
+    pub fn shun(&mut self, server: NodeId, now: Instant) {
+        self.server_mut(server).shunned_until = now + SHUNNED;
+    }
+
+    fn release_later(&mut self, server: NodeId, file: FileId) {
+        let due = self.now + self.release_delay;
+        self.server_mut(server).surplus.insert(file, due);
+        self.releases.push_back((due, server, file));
+    }
+
+    /// The copies that servers should delete now.
+    pub fn releases(&mut self, now: Instant) -> BTreeMap<NodeId, Vec<FileId>> {
+        let mut releases: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for _ in 0..RELEASES_AT_ONCE {
+            let Some((due, id, file)) = self.releases.pop_front_if(|(due, ..)| *due <= now) else { break };
+            let server = self.server_mut(id);
+            if server.surplus.get(&file) == Some(&due) {
+                server.surplus.remove(&file);
+                releases.entry(id).or_default().push(file);
+            }
+        }
+        releases
+    }
+
+    /// Compares the files on a server's disk with what it should hold, and returns how many it lacks. It was asked
+    /// for them at the version `asked_at`, so parts that it was given later prove nothing.
+    pub fn reconcile(
+        &mut self,
+        id: NodeId,
+        incarnation: u64,
+        mut files: Vec<FileId>,
+        asked_at: &Catalog,
+        now: Instant,
+    ) -> usize {
+        self.now = now;
+        files.sort_unstable();
+        let server = self.server_mut(id);
+        let was_due = |key: &Key| {
+            let part = asked_at.tables.get(&key.table).and_then(|table| table.timeline.get(key.id));
+            part.is_some_and(|part| part.holders.contains(&id))
+        };
+        let lacks = |key: &Key| files.binary_search(&key.id).is_err() && was_due(key);
+        let missing: BTreeSet<_> = server.parts.iter().filter(|key| lacks(key)).map(|key| key.id).collect();
+        let differs = |key: &&Key| missing.contains(&key.id) != server.missing.contains(&key.id);
+        let changed: Vec<_> = server.parts.iter().filter(differs).copied().collect();
+        let mut wanted: Vec<_> = server.parts.iter().chain(&server.incoming).map(|key| key.id).collect();
+        wanted.sort_unstable();
+        files.retain(|file| wanted.binary_search(file).is_err() && !server.surplus.contains_key(file));
+        let lacking = missing.len();
+        (server.missing, server.audited) = (missing, server.incarnation == incarnation);
+        self.unchecked.extend(changed);
+        files.into_iter().for_each(|file| self.release_later(id, file));
+        lacking
+    }
+
+    /// Whether the server is known to have all that it should.
+    pub fn is_complete(&self, server: NodeId) -> bool {
+        self.server(server).is_some_and(|it| it.audited && it.missing.is_empty())
+    }
+
+    pub fn holding(&self, server: NodeId) -> Holding {
+        let (parts, bytes, incoming) =
+            self.server(server).map_or((0, 0, 0), |it| (it.parts.len(), it.bytes, it.incoming.len()));
+        Holding { parts: parts as u64, bytes, is_empty: parts + incoming == 0 }
+    }
+
+    pub fn under_replicated(&self, table: TableId) -> u64 {
+        self.short.get(&table).map_or(0, |parts| parts.len() as u64)
+    }
+
+    /// Whether [`Self::moves`] has parts left to look at, and should be called again without a pause.
+    pub fn is_behind(&self) -> bool {
+        !self.unchecked.is_empty()
+    }
+
+    /// Nothing is moving, and nothing will unless the catalog or the membership changes.
+    pub fn is_settled(&self) -> bool {
+        let is_known = |it: &Server| match it.standing {
+            Standing::Up => it.audited,
+            Standing::Awaited | Standing::Away => it.parts.is_empty(),
+            Standing::Lost => true,
+        };
+        self.unchecked.is_empty()
+            && self.needy.is_empty()
+            && self.resting.is_empty()
+            && self.reserved.is_empty()
+            && self.balance == moves::Balance::Even
+            && self.servers.iter().all(is_known)
+    }
+}

@@ -1,0 +1,290 @@
+//! From what is amiss to the next few moves: first repair, newest data first, and when that is done, balance.
+
+use super::{Key, Placement, Server, Standing};
+use baton_catalog::{Holders, Part, Table};
+use baton_types::{FileRef, NodeId};
+use std::{ops::Bound, time::Duration};
+use tokio::time::Instant;
+
+/// How many parts one call looks at. A handoff may have to wait for that long.
+const CHECKS_AT_ONCE: usize = 2_000;
+/// A call gives up after this many parts whose servers were all out of budget.
+const PASSES_AT_ONCE: usize = 256;
+const MOVES_A_SERVER: usize = 16;
+const MOVES_IN_ALL: usize = 1_024;
+const REST: Duration = Duration::from_secs(3);
+/// Balancing starts when a server is this far from the mean, and goes on until all are within the second.
+const UNEVEN: f64 = 0.07;
+const EVEN: f64 = 0.03;
+/// How many parts of a server balancing tries, before it concludes that none can move.
+const TRIES: usize = 16;
+
+#[derive(Clone, Debug)]
+pub struct Move {
+    pub key: Key,
+    pub file: FileRef,
+    pub cause: Cause,
+    /// The server that loads the file first.
+    pub to: Option<NodeId>,
+    from: Option<NodeId>,
+    /// What to commit then, if they change.
+    pub holders: Option<Holders>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Cause {
+    Repair,
+    Balance,
+}
+
+impl Cause {
+    pub fn name(self) -> &'static str {
+        ["repair", "balance"][self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Balance {
+    Unknown,
+    Evening,
+    /// Or as even as the zones, the sizes of the parts and the servers' state allow.
+    Even,
+}
+
+impl Balance {
+    pub fn disturb(&mut self) {
+        if *self == Self::Even {
+            *self = Self::Unknown;
+        }
+    }
+}
+
+enum Need {
+    /// A holder has lost its copy.
+    Restore(NodeId),
+    /// One more copy, apart from those that stay, and perhaps in place of another.
+    Copy {
+        staying: Holders,
+        instead_of: Option<NodeId>,
+    },
+    Drop(NodeId),
+    /// Its other copies are away.
+    Wait,
+}
+
+impl Placement {
+    fn need(&self, table: &Table, part: &Part) -> Option<Need> {
+        let wanted = usize::from(table.spec.replicas);
+        let counted = || part.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts());
+        let staying = |but: Option<NodeId>| counted().map(|it| it.id).filter(|id| Some(*id) != but).collect();
+        let (copies, live) = (counted().count(), counted().filter(|it| it.serves(part.id())).count());
+        let leaving = part.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts));
+        let shares_zone = |it: &Server| counted().any(|other| other.id != it.id && other.zone == it.zone);
+
+        if copies > wanted {
+            let worst = counted().max_by_key(|it| (!it.serves(part.id()), shares_zone(it), it.load()));
+            return worst.map(|it| Need::Drop(it.id));
+        }
+        if let Some(server) = counted().find(|it| it.standing == Standing::Up && it.missing.contains(&part.id())) {
+            return Some(Need::Restore(server.id));
+        }
+        if copies < wanted {
+            return Some(Need::Copy { staying: staying(None), instead_of: leaving });
+        }
+        if let Some(leaving) = leaving {
+            return Some(if live == wanted { Need::Drop(leaving) } else { Need::Wait });
+        }
+        let crowded = counted().filter(|it| shares_zone(it)).max_by_key(|it| it.load())?;
+        let zone_is_free = self.usable_zones.iter().any(|zone| counted().all(|it| it.zone != *zone));
+        zone_is_free.then(|| Need::Copy { staying: staying(Some(crowded.id)), instead_of: Some(crowded.id) })
+    }
+
+    pub(super) fn check(&mut self, key: Key, table: &Table, part: &Part) {
+        let live = part.holders.iter().filter(|id| self.server(**id).is_some_and(|it| it.serves(key.id))).count();
+        let short = self.short.entry(table.id).or_default();
+        _ = if live < table.spec.replicas.into() { short.insert(key.id) } else { short.remove(&key.id) };
+        self.stuck.remove(&key);
+        _ = if self.need(table, part).is_some() { self.needy.insert(key) } else { self.needy.remove(&key) };
+    }
+
+    pub(super) fn check_key(&mut self, key: Key) {
+        let catalog = self.catalog.clone();
+        if let Some(table) = catalog.tables.get(&key.table)
+            && let Some(part) = table.timeline.get(key.id)
+        {
+            self.check(Key::of(key.table, &part.file), table, part);
+        }
+    }
+
+    fn is_open(&self, server: &Server) -> bool {
+        server.shunned_until <= self.now && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_A_SERVER, self.now)
+    }
+
+    fn has_budget(&self) -> bool {
+        self.budget.is_open(self.pace.total_bytes_per_s, MOVES_IN_ALL, self.now)
+    }
+
+    /// The moves to start now. Each must be reported to [`Self::finish`].
+    pub fn moves(&mut self, now: Instant) -> Vec<Move> {
+        self.now = now;
+        while let Some((_, key)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
+            self.unchecked.push_back(key);
+        }
+        for _ in 0..self.unchecked.len().min(CHECKS_AT_ONCE) {
+            let key = self.unchecked.pop_front().expect("counted");
+            self.check_key(key);
+        }
+        let mut moves = Vec::new();
+        // Only when all the needs are known can the newest go first.
+        if self.unchecked.is_empty() {
+            self.repair(&mut moves);
+            if self.needy.is_empty() {
+                self.even_out(&mut moves);
+            }
+        }
+        moves
+    }
+
+    fn repair(&mut self, moves: &mut Vec<Move>) {
+        let mut passed = Vec::new();
+        for _ in 0..CHECKS_AT_ONCE {
+            if passed.len() == PASSES_AT_ONCE || !self.has_budget() {
+                break;
+            }
+            let Some(key) = self.needy.pop_first() else { break };
+            // A part that is under way is checked again when that ends.
+            let Some((table, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
+            let Some(need) = self.need(table, part) else { continue };
+            let (to, from) = match need {
+                Need::Drop(server) => (None, Some(server)),
+                Need::Restore(server) if self.server(server).is_some_and(|it| self.is_open(it)) => (Some(server), None),
+                Need::Restore(_) => {
+                    passed.push(key);
+                    continue;
+                }
+                Need::Copy { staying, instead_of } => {
+                    let is_new = |it: &Server| !part.holders.contains(&it.id);
+                    if let Some(to) = self.choose(&part.file, &staying, |it| is_new(it) && self.is_open(it)) {
+                        (Some(to), instead_of)
+                    } else if self.choose(&part.file, &staying, is_new).is_some() {
+                        passed.push(key);
+                        continue;
+                    } else if self.may_do_without(part, &staying, instead_of) {
+                        (None, instead_of)
+                    } else {
+                        self.stuck.insert(key);
+                        continue;
+                    }
+                }
+                Need::Wait => {
+                    self.stuck.insert(key);
+                    continue;
+                }
+            };
+            moves.push(self.start(key, Cause::Repair, to, from));
+        }
+        self.needy.extend(passed);
+    }
+
+    /// A drain ends with fewer copies if there is no server left to take them, but never with none.
+    fn may_do_without(&self, part: &Part, staying: &[NodeId], leaving: Option<NodeId>) -> bool {
+        leaving.and_then(|id| self.server(id)).is_some_and(|it| it.draining)
+            && staying.iter().any(|id| self.server(*id).is_some_and(|it| it.serves(part.id())))
+            && self.servers.iter().all(|it| !it.counts() || staying.contains(&it.id))
+    }
+
+    fn start(&mut self, key: Key, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
+        let (_, part) = self.part(key).expect("it was just looked at");
+        let (file, mut holders) = (part.file.file, part.holders.clone());
+        let newcomer = to.filter(|to| !holders.contains(to));
+        holders.retain(|it| Some(*it) != from);
+        holders.extend(newcomer);
+        let (now, pace, bytes) = (self.now, self.pace, to.map_or(0, |_| file.bytes));
+        self.budget.start(bytes, pace.total_bytes_per_s, now);
+        *self.reserved.entry(key.id).or_default() += 1;
+        if let Some(to) = to {
+            self.expect(key, file.bytes, to);
+            self.server_mut(to).budget.start(bytes, pace.node_bytes_per_s, now);
+        }
+        if let Some(from) = from {
+            self.server_mut(from).expected -= file.bytes as i64;
+        }
+        Move { key, file, cause, to, from, holders: newcomer.or(from).map(|_| holders) }
+    }
+
+    /// Call it after observing the version that has the move, if it was `done`.
+    pub fn finish(&mut self, step: &Move, done: bool, now: Instant) {
+        let Move { key, file, to, from, .. } = *step;
+        self.budget.end(to.map_or(0, |_| file.bytes));
+        if let Some(from) = from {
+            self.server_mut(from).expected += file.bytes as i64;
+        }
+        if let Some(to) = to {
+            let server = self.server_mut(to);
+            server.budget.end(file.bytes);
+            if done {
+                server.missing.remove(&key.id);
+            }
+            self.unreserve(key, file.bytes, to, now);
+        }
+        self.let_go(key);
+        self.balance.disturb();
+        if !done && self.needy.remove(&key) {
+            self.resting.push_back((now + REST, key));
+        }
+    }
+
+    /// Moves parts from the fullest servers to those below the mean. Each move narrows a gap, so this ends.
+    fn even_out(&mut self, moves: &mut Vec<Move>) {
+        if self.balance == Balance::Even {
+            return;
+        }
+        // While a server is away or has only just come back, nobody knows what the mean will be.
+        let counted = || self.servers.iter().filter(|it| it.counts());
+        let mean = counted().map(Server::load).sum::<u64>() as f64 / counted().count().max(1) as f64;
+        let within = if self.balance == Balance::Evening { EVEN } else { UNEVEN };
+        let is_off = |server: &Server, share: f64| (server.load() as f64 - mean).abs() > share * mean;
+        if !counted().all(|it| it.steady) || !counted().any(|it| is_off(it, within)) {
+            self.balance = Balance::Even;
+            return;
+        }
+        let mut donors: std::collections::BinaryHeap<_> = counted().map(|it| (it.load(), it.id)).collect();
+        let mut waits = false;
+        while let Some((load, donor)) = donors.pop().filter(|(load, _)| *load as f64 > mean) {
+            let urgent = load as f64 > (1.0 + EVEN) * mean;
+            let is_taker = |it: &Server| it.counts() && (it.load() as f64) < mean && (urgent || is_off(it, EVEN));
+            if !self.servers.iter().any(is_taker) {
+                break;
+            }
+            if !self.has_budget() || !self.servers.iter().any(|it| is_taker(it) && self.is_open(it)) {
+                waits = true;
+                break;
+            }
+            // Every so-manyth part, so that what leaves is an even slice of all time.
+            let stride = (load as f64 / (load as f64 - mean)).min(32.0) as usize;
+            for _ in 0..TRIES {
+                let Some(key) = self.next_part(donor, stride) else { break };
+                let Some((_, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
+                let (bytes, mut staying) = (part.file.file.bytes, part.holders.clone());
+                staying.retain(|it| *it != donor);
+                let gains = |it: &Server| is_taker(it) && it.load() + bytes + bytes / 2 < load;
+                if let Some(to) = self.choose(&part.file, &staying, |it| gains(it) && self.is_open(it)) {
+                    moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
+                    donors.push((load.saturating_sub(bytes), donor));
+                    break;
+                }
+                waits = waits || self.choose(&part.file, &staying, gains).is_some();
+            }
+        }
+        self.balance = if waits || !moves.is_empty() { Balance::Evening } else { Balance::Even };
+    }
+
+    fn next_part(&mut self, id: NodeId, stride: usize) -> Option<Key> {
+        let server = self.server_mut(id);
+        let after = server.cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        let stride = if server.parts.len() > TRIES { stride } else { 1 };
+        let mut round = server.parts.range((after, Bound::Unbounded)).chain(server.parts.iter().cycle());
+        server.cursor = round.nth(stride.saturating_sub(1)).copied();
+        server.cursor
+    }
+}

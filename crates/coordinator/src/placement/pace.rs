@@ -1,0 +1,53 @@
+//! How fast repair and balancing may copy. Handoffs, loads and jobs are not held to it.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Opening, verifying and syncing a file costs about as much as this many bytes.
+const LEAST_BYTES: u64 = 64 << 10;
+/// How much unused time a budget keeps.
+const BURST: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// Into any one server.
+    pub node_bytes_per_s: u64,
+    /// Out of deep storage.
+    pub total_bytes_per_s: u64,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { node_bytes_per_s: 50 << 20, total_bytes_per_s: 2 << 30 }
+    }
+}
+
+/// A rate limit that lets a file of any size through, and then waits until it has been paid for.
+pub(super) struct Budget {
+    paid_until: Instant,
+    moves: usize,
+    bytes: u64,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        Self { paid_until: now, moves: 0, bytes: 0 }
+    }
+
+    /// What is under way counts too, so that no queue builds up in front of a slow disk.
+    pub fn is_open(&self, bytes_per_s: u64, most_moves: usize, now: Instant) -> bool {
+        self.paid_until <= now + BURST && self.moves < most_moves && self.bytes <= bytes_per_s.saturating_mul(4)
+    }
+
+    pub fn start(&mut self, bytes: u64, bytes_per_s: u64, now: Instant) {
+        let seconds = bytes.max(LEAST_BYTES) as f64 / bytes_per_s.max(1) as f64;
+        self.paid_until = self.paid_until.max(now) + Duration::from_secs_f64(seconds.min(1e6));
+        self.moves += 1;
+        self.bytes += bytes;
+    }
+
+    pub fn end(&mut self, bytes: u64) {
+        self.moves = self.moves.saturating_sub(1);
+        self.bytes = self.bytes.saturating_sub(bytes);
+    }
+}

@@ -1,0 +1,100 @@
+//! Carries out what [`crate::placement`] asks for: moves, releases, and comparing the servers' disks with the catalog.
+
+use crate::{
+    copies::hold,
+    members::{Member, Standing},
+    placement::Move,
+    term::{TICK, Term},
+};
+use baton_catalog::{Role, TableOp};
+use baton_types::{FileId, NodeId};
+use baton_wire::{Inventory, Release};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// The pause while placement has parts left to look at. It lets handoffs at the lock.
+const BREATH: Duration = Duration::from_millis(2);
+const PATIENCE: Duration = Duration::from_secs(20);
+const RETRY_PAUSE: Duration = Duration::from_millis(300);
+/// A server is asked again what it has after this, plus a little for each part: files get damaged, and releases lost.
+const INVENTORY_EVERY: Duration = Duration::from_secs(10);
+const INVENTORY_A_PART: Duration = Duration::from_millis(20);
+
+pub(crate) async fn run(term: Arc<Term>) {
+    let mut audits = BTreeMap::<(NodeId, u64), DropGuard>::new();
+    loop {
+        let (servers, now) = (term.members(Role::Server), Instant::now());
+        let (moves, releases, behind) = {
+            let mut placement = term.placement();
+            placement.set_servers(&servers);
+            let current = |server: &&Member| server.standing == Standing::Up && placement.is_complete(server.id);
+            term.caught_up.lock().extend(servers.iter().filter(current).map(|it| (it.id, it.incarnation)));
+            (placement.moves(now), placement.releases(now), placement.is_behind())
+        };
+        moves.into_iter().for_each(|step| term.spawn(carry_out(term.clone(), step)));
+        releases.into_iter().for_each(|(server, files)| term.spawn(release(term.clone(), server, files)));
+
+        // One audit for each spell that a server is up.
+        let mut last = std::mem::take(&mut audits);
+        for spell in servers.iter().filter(|it| it.standing == Standing::Up).map(|it| (it.id, it.incarnation)) {
+            let audit = last.remove(&spell).unwrap_or_else(|| {
+                let over = CancellationToken::new();
+                let audit = over.clone().run_until_cancelled_owned(audit(term.clone(), spell.0, spell.1));
+                term.spawn(async { _ = audit.await });
+                over.drop_guard()
+            });
+            audits.insert(spell, audit);
+        }
+        drop(last);
+        sleep(if behind { BREATH } else { TICK }).await;
+    }
+}
+
+/// Load before drop: the commit that takes a part off one server puts it on another that has it already.
+async fn carry_out(term: Arc<Term>, step: Move) {
+    let outcome = async {
+        if let Some(server) = step.to {
+            hold(&term, server, step.file).await?;
+            metrics::counter!("baton_moved_bytes_total", "cause" => step.cause.name()).increment(step.file.bytes);
+        }
+        match step.holders.clone() {
+            Some(holders) => {
+                term.commit(step.key.table, vec![TableOp::Place { part: step.key.id, holders }]).await.map(drop)
+            }
+            None => Ok(()),
+        }
+    };
+    let done = outcome.await.is_ok();
+    term.placement().finish(&step, done, Instant::now());
+}
+
+/// If this fails, the next inventory finds the files again.
+async fn release(term: Arc<Term>, server: NodeId, files: Vec<FileId>) {
+    _ = term.call(server, Release { epoch: term.epoch, files }, PATIENCE).await;
+}
+
+async fn audit(term: Arc<Term>, server: NodeId, incarnation: u64) {
+    loop {
+        let before = term.catalog();
+        let Ok(files) = term.call(server, Inventory { epoch: term.epoch }, PATIENCE).await else {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        };
+        let pause = INVENTORY_EVERY + INVENTORY_A_PART * files.len() as u32;
+        let missing = term.placement().reconcile(server, incarnation, files, &before, Instant::now());
+        if missing > 0 {
+            tracing::warn!(%server, missing, "a server lacks parts that it should hold");
+        }
+        drop(before);
+        // A new problem may be a damaged file.
+        let problem = || {
+            let name = term.catalog().nodes.get(&server)?.name.clone();
+            term.members.lock().beat(&name)?.report.problem.clone()
+        };
+        let (known, since) = (problem(), Instant::now());
+        while since.elapsed() < pause && problem() == known {
+            sleep(10 * TICK).await;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! What only the leader knows, for operators. The cost follows the number of nodes and partitions, not of parts.
+
+use crate::{
+    members::{Member, Standing},
+    placement::Holding,
+    retention,
+    term::Term,
+};
+use baton_catalog::{Role, Table};
+use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, Status, TableStatus};
+
+pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
+    term.placing().await?;
+    let (servers, now) = (term.members(Role::Server), term.agreed_time());
+    let mut placement = term.placement();
+    placement.set_servers(&servers);
+    let catalog = placement.catalog().clone();
+    let (members, caught_up, jobs) = (term.members.lock(), term.caught_up.lock(), term.jobs.lock());
+
+    let node = |member: Member| {
+        let holding = placement.holding(member.id);
+        let mut tails = catalog.tables.values().flat_map(|table| &table.tails);
+        let is_empty = holding.is_empty && !tails.any(|it| [it.leader, it.follower].contains(&Some(member.id)));
+        let holds_data = matches!(member.node.role, Role::Server | Role::Ingester);
+        let state = match member.standing {
+            _ if member.draining && is_empty => NodeState::Drained,
+            Standing::Lost => NodeState::Lost,
+            Standing::Away | Standing::Awaited => NodeState::Away,
+            Standing::Up if member.draining => NodeState::Draining,
+            Standing::Up if holds_data && caught_up.get(&member.id) != Some(&member.incarnation) => {
+                NodeState::CatchingUp
+            }
+            Standing::Up => NodeState::Up,
+        };
+        let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
+        let Holding { parts, bytes, .. } = holding;
+        NodeStatus { id: member.id, node: (*member.node).clone(), state, parts, bytes, problem }
+    };
+    let nodes = catalog.nodes.keys().filter_map(|id| members.member(&catalog, *id)).map(node).collect();
+
+    let table = |table: &Table| {
+        let partitions = table.partitions().map(|(partition, tail)| {
+            let leader = tail.leader.and_then(|id| members.beat(&catalog.nodes.get(&id)?.name));
+            let mut reports = leader.iter().flat_map(|beat| &beat.report.partitions);
+            reports.find(|it| (it.table, it.partition) == (table.id, partition)).cloned().unwrap_or_else(|| {
+                let state = Ingestion::Slowed("no ingester reads it at the moment".into());
+                PartitionReport { table: table.id, partition, held: tail.saved, lag: 0, state }
+            })
+        });
+        let problems = term.problems.lock();
+        let problems: Vec<_> = problems.iter().filter(|((id, _), _)| *id == table.id).map(|(_, it)| &**it).collect();
+        TableStatus {
+            id: table.id,
+            under_replicated: placement.under_replicated(table.id),
+            jobs_due: jobs.due(table.id),
+            partitions: partitions.collect(),
+            problem: (!problems.is_empty()).then(|| problems.join("; ")),
+        }
+    };
+    let tables = catalog.tables.values().map(|it| table(it)).collect();
+
+    let is_quiet = |table: &Table| {
+        table.loads.is_empty()
+            && (term.config.job_slots == 0 || jobs.is_settled(table))
+            && table.tails.iter().all(|tail| tail.cut == tail.sealed)
+            && now.and_then(|now| retention::expiry(table, now)).is_none()
+    };
+    let settled = placement.is_settled() && catalog.tables.values().all(|it| is_quiet(it));
+    Ok(Status { version: catalog.version, nodes, tables, jobs: jobs.statuses(), settled })
+}

@@ -1,0 +1,260 @@
+//! One spell of leadership: its tasks and what they share. When it ends, all of it is dropped.
+
+use crate::{
+    Context,
+    commit::{self, Committer},
+    garbage::{self, Garbage},
+    handoff,
+    jobs::{self, Jobs},
+    loads::{self, Loads},
+    members::{Member, Standing},
+    partitions::{self, Watchers},
+    placement::Placement,
+    repair, retention,
+};
+use baton_catalog::{Catalog, Op, Refusal, Role, TableOp, Tail};
+use baton_types::{EnvExt, Epoch, Millis, NodeId, TableId, Version};
+use baton_wire::{Call, CallError, Propose, Save, TransportExt, Welcome};
+use parking_lot::{Mutex, MutexGuard};
+use std::{
+    collections::BTreeMap,
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::{SetOnce, watch},
+    time::{Instant, sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+
+/// How often a task looks at what no commit announces, such as a node's silence.
+pub(crate) const TICK: Duration = Duration::from_millis(100);
+
+pub(crate) struct Term {
+    context: Arc<Context>,
+    pub epoch: Epoch,
+    over: CancellationToken,
+    /// The last version that this term has committed.
+    catalog: watch::Sender<Arc<Catalog>>,
+    pub committer: Committer,
+    /// The work of replaying the commits since the last snapshot, in parts touched.
+    pub unsnapshotted: AtomicU64,
+    /// Indexing a large catalog takes a moment, for which checkpoints do not wait.
+    placement: SetOnce<Mutex<Placement>>,
+    /// The incarnations that have caught up.
+    pub caught_up: Mutex<BTreeMap<NodeId, u64>>,
+    pub watchers: Mutex<Watchers>,
+    pub loads: Mutex<Loads>,
+    pub jobs: Mutex<Jobs>,
+    pub garbage: Mutex<Garbage>,
+    /// By table and by what has the problem.
+    pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
+}
+
+impl Deref for Term {
+    type Target = Context;
+
+    fn deref(&self) -> &Context {
+        &self.context
+    }
+}
+
+impl Term {
+    /// `catalog` is the version of the claim, which took `claiming` to commit.
+    pub fn begin(context: Arc<Context>, catalog: Arc<Catalog>, claiming: Duration) -> Arc<Self> {
+        let (committer, changes) = Committer::new(claiming);
+        let term = Arc::new(Self {
+            epoch: catalog.epoch,
+            over: CancellationToken::new(),
+            catalog: watch::Sender::new(catalog),
+            committer,
+            unsnapshotted: AtomicU64::new(0),
+            placement: SetOnce::new(),
+            caught_up: Mutex::default(),
+            watchers: Mutex::default(),
+            loads: Mutex::default(),
+            jobs: Mutex::default(),
+            garbage: Mutex::new(Garbage::new(context.config.garbage_grace)),
+            problems: Mutex::default(),
+            context,
+        });
+        let this = term.clone();
+        term.spawn(async move {
+            let mut seen = this.replica.watch();
+            tokio::select! {
+                biased;
+                _ = seen.wait_for(|catalog| catalog.epoch > this.epoch) => {}
+                () = commit::run(this.clone(), changes) => {}
+            }
+            this.over.cancel();
+        });
+        term.spawn(term.clone().register());
+        term.spawn(partitions::assign(term.clone()));
+        term.spawn(partitions::discover(term.clone()));
+        term.spawn(retention::expire(term.clone()));
+        term.spawn(retention::snapshot(term.clone()));
+        term.spawn(garbage::delete(term.clone()));
+        term.spawn(garbage::sweep(term.clone()));
+        term.spawn(term.clone().place());
+        term
+    }
+
+    async fn register(self: Arc<Self>) {
+        loop {
+            let nodes = self.members.lock().unregistered(&self.catalog(), Instant::now());
+            if !nodes.is_empty() {
+                nodes.iter().for_each(|node| tracing::info!(node.name, node.address, %node.role, "a node joins"));
+                _ = self.committer.commit(nodes.into_iter().map(Op::Register).collect()).await;
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    async fn place(self: Arc<Self>) {
+        let (catalog, pace, delay, now) = (self.catalog(), self.config.pace, self.config.release_delay, Instant::now());
+        let servers = self.members(Role::Server);
+        let placement = self.env.compute(move || Placement::new(catalog, &servers, pace, delay, now)).await;
+        _ = self.placement.set(Mutex::new(placement));
+        self.spawn(repair::run(self.clone()));
+        self.spawn(handoff::run(self.clone()));
+        self.spawn(loads::run(self.clone()));
+        if self.config.job_slots > 0 {
+            self.spawn(jobs::run(self.clone()));
+        }
+    }
+
+    /// Starts a task that ends with the term.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.over.clone().run_until_cancelled_owned(task);
+        self.env.start(async { _ = task.await });
+    }
+
+    /// For handlers, which are not among the term's tasks.
+    pub async fn during<T>(&self, work: impl Future<Output = T>) -> Result<T, CallError> {
+        self.over.run_until_cancelled(work).await.ok_or(CallError::NotLeader)
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.over.is_cancelled()
+    }
+
+    pub async fn ended(&self) {
+        self.over.cancelled().await;
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
+    pub fn publish(&self, catalog: Arc<Catalog>, weight: u64) {
+        self.unsnapshotted.fetch_add(weight, Ordering::Relaxed);
+        self.catalog.send_replace(catalog);
+    }
+
+    /// Waits for a version after `seen`, but no longer than `patience`.
+    pub async fn advance(&self, seen: Version, patience: Duration) {
+        _ = timeout(patience, self.catalog.subscribe().wait_for(|catalog| catalog.version > seen)).await;
+    }
+
+    pub fn is_placing(&self) -> bool {
+        self.placement.initialized()
+    }
+
+    pub async fn placing(&self) -> Result<(), CallError> {
+        self.during(self.placement.wait()).await.map(drop)
+    }
+
+    /// Up to date with the catalog. Only for the tasks that `place` starts, and for those who have awaited `placing`.
+    pub fn placement(&self) -> MutexGuard<'_, Placement> {
+        let mut placement = self.placement.get().expect("the catalog has been indexed").lock();
+        placement.observe(self.catalog(), Instant::now());
+        placement
+    }
+
+    pub fn members(&self, role: Role) -> Vec<Member> {
+        self.members.lock().with_role(&self.catalog(), role)
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<Member> {
+        self.members.lock().member(&self.catalog(), id)
+    }
+
+    pub fn agreed_time(&self) -> Option<Millis> {
+        self.members.lock().agreed_time(self.env.now(), Instant::now())
+    }
+
+    /// Calls a node, and gives up as soon as it falls silent or starts again.
+    pub async fn call<C: Call>(&self, id: NodeId, call: C, patience: Duration) -> Result<C::Reply, CallError> {
+        let silent = || CallError::Unreachable(format!("node {id} has fallen silent"));
+        let up = || self.member(id).filter(|member| member.standing == Standing::Up);
+        let callee = up().ok_or_else(silent)?;
+        let gone = async {
+            while up().is_some_and(|member| member.incarnation == callee.incarnation) {
+                sleep(TICK).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.transport.call(&callee.node.address, call, patience) => reply,
+            () = gone => Err(silent()),
+        }
+    }
+
+    pub async fn commit(&self, table: TableId, ops: Vec<TableOp>) -> Result<Arc<Catalog>, CallError> {
+        self.committer.commit(ops.into_iter().map(|op| Op::Table(table, op)).collect()).await
+    }
+
+    pub fn report(&self, table: TableId, source: &'static str, problem: Option<String>) {
+        let mut problems = self.problems.lock();
+        match problem {
+            Some(problem) if problems.insert((table, source), problem.clone()).is_none() => {
+                tracing::warn!(%table, source, problem);
+            }
+            Some(_) => {}
+            None => drop(problems.remove(&(table, source))),
+        }
+    }
+
+    pub fn welcome(&self, name: &str, incarnation: u64) -> Result<Welcome, CallError> {
+        if self.committer.is_stalled() {
+            return Err(CallError::Failed("this coordinator cannot reach the catalog".into()));
+        }
+        let catalog = self.catalog();
+        let caught_up = catalog.node(name).is_some_and(|(id, node)| {
+            !matches!(node.role, Role::Server | Role::Ingester) || self.caught_up.lock().get(&id) == Some(&incarnation)
+        });
+        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up })
+    }
+
+    pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {
+        match &op {
+            TableOp::Checkpoint(checkpoint) if checkpoint.partition == partition => {}
+            TableOp::Seal { partition: its, .. } | TableOp::Skip { partition: its, .. } if *its == partition => {}
+            _ => return Err(Refusal::Invalid("only a partition's own checkpoint, seal or skip is saved".into()).into()),
+        }
+        let catalog = self.commit(table, vec![op]).await?;
+        let tail = catalog.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
+        Ok(tail.ok_or_else(|| Refusal::NotFound("the table has been dropped".into()))?.clone())
+    }
+
+    pub async fn propose(self: Arc<Self>, Propose { stamp, id, op }: Propose) -> Result<Version, CallError> {
+        let once = Op::Once { stamp, id };
+        let outcome = match op {
+            Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } => {
+                return Err(Refusal::Invalid("only a coordinator does that".into()).into());
+            }
+            Op::Table(table, TableOp::FinishLoad { load, files }) => {
+                self.during(loads::finish(&self, once, table, load, files)).await?
+            }
+            op => self.committer.commit(vec![once, op]).await,
+        };
+        match outcome {
+            Err(CallError::Refused(Refusal::Repeated)) => Ok(self.catalog().version),
+            outcome => outcome.map(|catalog| catalog.version),
+        }
+    }
+}
