@@ -18,11 +18,21 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
         view.task(kind, parts, Work::Compact { file_rows: policy.file_rows, apart })
     };
 
-    let small = raw().filter(|part| policy.compaction && part.rows() < full && part.rewrites() < MOST_REWRITES);
-    let merged = tier(small.collect(), |count, rows, largest| {
-        let grows_manyfold = count >= policy.fan_in && rows >= largest * (policy.fan_in as u64).div_ceil(2);
-        grows_manyfold || rows >= full
-    });
+    let ripe = |fan_in: usize, rewrites: u8| {
+        let small = raw().filter(|part| policy.compaction && part.rows() < full && part.rewrites() < rewrites);
+        tier(small.collect(), |count, rows, largest| {
+            let grows_manyfold = count >= fan_in && rows >= largest * (fan_in as u64).div_ceil(2);
+            grows_manyfold || rows >= full
+        })
+    };
+    // Where little more will arrive, a few files are merged too, as long as that leaves rewrites for the years ahead.
+    let eager_rewrites = match home {
+        _ if home.is_open() => 0,
+        Home::Calendar { level: Level::Hour, .. } => 2,
+        _ => 3,
+    };
+    let merged = [ripe(policy.fan_in, MOST_REWRITES), ripe(policy.fan_in.min(3), eager_rewrites)];
+    let merged = merged.into_iter().find(|parts| parts.len() > 1).unwrap_or_default();
     let merges = runs(&merged, 2 * policy.file_rows).filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 

@@ -1,7 +1,7 @@
 //! The stretch of the calendar within which parts are merged. It widens as they age, which rolls old chunks into
 //! longer ones.
 
-use baton_types::{Interval, Level, Millis, time::MINUTE};
+use baton_types::{FileId, Interval, Level, Millis, time::MINUTE};
 
 /// How long after its end, and before its start, an hour, day or month is taken to be filling.
 const OPEN_MARGIN: Millis = 15 * MINUTE;
@@ -15,6 +15,8 @@ pub(super) enum Home {
     },
     /// Late or future events from several months.
     Scattered,
+    /// Below a summary, where nothing new arrives.
+    Under(FileId),
 }
 
 impl Home {

@@ -73,24 +73,24 @@ pub fn due(
     policy: &Policy,
 ) -> Vec<Task> {
     let view = View { table, version, policy };
-    let mut families = BTreeMap::<(Option<FileId>, Home), Vec<&Part>>::new();
+    let mut families = BTreeMap::<Home, Vec<&Part>>::new();
     let mut working = BTreeSet::new();
     for part in table.timeline.descendants(None, window) {
-        let family = (part.parent, Home::of(part.file.spans.hull(), now));
+        let home = part.parent.map_or_else(|| Home::of(part.file.spans.hull(), now), Home::Under);
         if busy.contains(&part.id()) {
-            working.insert(family);
+            working.insert(home);
         } else {
-            families.entry(family).or_default().push(part);
+            families.entry(home).or_default().push(part);
         }
     }
     let mut tasks = Vec::new();
-    for (family @ (parent, home), parts) in families {
+    for (home, parts) in families {
         let mut own = compact::due(&view, home, &parts);
         // In a home that is no longer filling, let its files settle first, and summarise them together.
-        let settling = !home.is_open() && (!own.is_empty() || working.contains(&family));
+        let settling = !home.is_open() && (!own.is_empty() || working.contains(&home));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
         let rest: Vec<_> = parts.into_iter().filter(|part| !taken.contains(&part.id())).collect();
-        own.extend(summarise::due(&view, &rest, parent.is_none() && !settling));
+        own.extend(summarise::due(&view, home, &rest, settling));
         tasks.extend(own);
     }
     tasks.sort_by_key(|task| std::cmp::Reverse(task.interval.to.min(now)));

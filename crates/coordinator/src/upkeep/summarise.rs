@@ -1,6 +1,6 @@
 //! When summaries are built, merged and brought up to date, and what they are built from.
 
-use super::{Task, View, Work, runs, tier};
+use super::{Task, View, Work, home::Home, runs, tier};
 use baton_catalog::{Origin, Part, PlannedPart, Table};
 use baton_types::{
     FileId, Interval, Intervals, Level,
@@ -9,7 +9,7 @@ use baton_types::{
 use baton_wire::SectionSource;
 use std::sync::Arc;
 
-/// How many summaries of like size are merged at once.
+/// How many summaries of like size are merged at once while more are to come.
 const FAN_IN: usize = 4;
 /// One summary is built from at most this many files' worth of raw rows.
 const FILES_A_JOB: u64 = 16;
@@ -17,7 +17,7 @@ const FILES_A_JOB: u64 = 16;
 const ABSORBED_BYTES: u64 = 256 << 20;
 
 /// Only among roots are new summaries made. Anywhere, old ones are renewed.
-pub(super) fn due(view: &View, siblings: &[&Part], build: bool) -> Vec<Task> {
+pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -> Vec<Task> {
     let View { table, policy, .. } = *view;
     let task = |kind, parts: &[&Part], absorb: bool| {
         let absorbs = parts.iter().filter(|part| absorb && part.is_summary()).map(|part| part.id()).collect();
@@ -30,7 +30,7 @@ pub(super) fn due(view: &View, siblings: &[&Part], build: bool) -> Vec<Task> {
     let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
     let mut tasks: Vec<_> = ready.map(|part| task("renew summary", &[part], true)).collect();
-    if !build || table.summary_ids.is_empty() {
+    if settling || matches!(home, Home::Under(_)) || table.summary_ids.is_empty() {
         return tasks;
     }
 
@@ -38,7 +38,10 @@ pub(super) fn due(view: &View, siblings: &[&Part], build: bool) -> Vec<Task> {
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         tasks.extend(runs(&raw, FILES_A_JOB * policy.file_rows).map(|run| task("summarise", run, false)));
     }
-    let merged = tier(fresh, |count, rows, largest| count >= FAN_IN && rows >= 2 * largest);
+    let merged = tier(fresh, |count, rows, largest| match home.is_open() {
+        true => count >= FAN_IN && rows >= 2 * largest,
+        false => rows >= largest + largest / 4,
+    });
     for run in merged.chunks(64).filter(|run| run.len() > 1) {
         let bytes: u64 = run.iter().map(|part| part.file.file.bytes).sum();
         tasks.push(task("merge summaries", run, bytes <= ABSORBED_BYTES));

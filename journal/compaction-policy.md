@@ -1,0 +1,35 @@
+# Which files are merged, and when
+
+## The problem
+
+Forty partitions that seal every few minutes make millions of files a year, and late events land in any month. Merging
+must keep the count of files near rows ÷ 8 million, rewrite no row more than five times, and never make a trickle of
+late events wait for, or undo, work on the large files.
+
+## The policy (`crates/coordinator/src/upkeep`)
+
+Each part has a *home*: the hour that it starts in while that hour is filling, then its day, then its month. Seals
+with rows from many months share one more home, "scattered", and are split into months only once there are a million
+rows. The children of a summary are a home of their own, so compaction never costs a summary.
+
+Within a home the smallest files are merged when there are ten that together are five times the largest, or when they
+fill half a file. Summaries are built over 200,000 rows or more, and merged in fours. Above 256 MiB they are not merged
+but get a parent with coarser levels only, which keeps every file and every job bounded at any density.
+
+A summary job tries levels from coarse to fine, and keeps one only if it has five times fewer rows than a query would
+read without it. So nobody declares levels: a thin table ends up with days and months, a dense one with minutes.
+
+## What was wrong at first
+
+`crates/coordinator/tests/upkeep.rs` runs the policy over two days of seals (3,600 of them, a fifth scattered).
+
+| Policy | Files left for 18 million rows |
+|---|---|
+| Ten at a time, everywhere | 444 |
+| Also: one home for all children of a summary, merged in threes; summaries in closed homes merged in twos | 275 |
+| Also: threes in closed hours, days and months, for rows that have been rewritten less than two or three times | 111 |
+
+The first guess was that size tiers alone would do, since each leaves at most nine files. But the leftovers multiply:
+nine a tier, in each of 24 hours and 30 days, under each summary. Merging in threes everywhere is no answer either: five
+rewrites would then be spent after 243 seals. Eagerness has to be limited to where nothing more is expected, and to the
+first few rewrites.
