@@ -1,0 +1,215 @@
+//! Generated scans over generated files must agree with a row-by-row reference, however they are split, merged and sent.
+//! `SEEDS=1000` runs more of them.
+
+mod draw;
+mod reference;
+
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
+use arrow_schema::DataType;
+use baton_scan::{Input, Limits, Partial, Pool, run_here, summary, visible_rows};
+use baton_segment::SummaryWriter;
+use baton_types::{
+    Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
+    scan::{Expr, Function, Output, Scan},
+};
+use draw::Draw;
+use reference::{Failure, Row, long, number};
+use std::sync::Arc;
+
+fn for_each_seed(test: impl Fn(u64) + Sync) {
+    let seeds = std::env::var("SEEDS").map_or(48, |seeds| seeds.parse().unwrap());
+    std::thread::scope(|scope| {
+        for first in 0..8 {
+            let test = &test;
+            scope.spawn(move || (first..seeds).step_by(8).for_each(test));
+        }
+    });
+}
+
+fn lines(batch: &RecordBatch) -> Vec<Vec<Value>> {
+    let value = |array: &dyn Array, row| match array.data_type() {
+        _ if array.is_null(row) => Value::Null,
+        DataType::Utf8 => Value::String(array.as_string::<i32>().value(row).into()),
+        DataType::Int64 => Value::Long(array.as_primitive::<Int64Type>().value(row)),
+        DataType::Float64 => Value::Double(array.as_primitive::<Float64Type>().value(row)),
+        DataType::Boolean => Value::Boolean(array.as_boolean().value(row)),
+        _ => Value::Long(array.as_primitive::<TimestampMillisecondType>().value(row)),
+    };
+    (0..batch.num_rows()).map(|row| batch.columns().iter().map(|array| value(array, row)).collect()).collect()
+}
+
+fn is_visible(input: &Input, row: &Row) -> bool {
+    let (time, offset) = (long(row, TIME), Offset(long(row, OFFSET) as u64));
+    let mut hiding =
+        input.hidden.iter().filter(|it| it.interval.contains(time) && it.below.is_none_or(|it| offset < it));
+    input.intervals.contains(time)
+        && input.offsets.as_ref().is_none_or(|offsets| offsets.contains(&offset))
+        && !hiding.any(|hidden| reference::holds(&hidden.filter, row).unwrap())
+}
+
+/// Scans each input by itself, and merges the partials in a random order, some over the wire.
+fn run_apart(draw: &mut Draw, scan: &Scan, inputs: &[Input]) -> Result<Partial, QueryError> {
+    let mut partials = vec![Partial::empty(scan)];
+    for input in inputs {
+        partials.push(run_here(scan, std::slice::from_ref(input), Limits::default())?.0);
+    }
+    loop {
+        let mut one = partials.swap_remove(draw.below(partials.len()));
+        if draw.below(2) == 0 {
+            one = Partial::decode(scan, one.encode()).unwrap();
+        }
+        let into = draw.below(partials.len().max(1));
+        match partials.get_mut(into) {
+            None => return Ok(one),
+            Some(other) if draw.below(2) == 0 => other.merge(scan, &one),
+            Some(other) => other.absorb(scan, one),
+        }
+    }
+}
+
+/// Returns the result before `top`, sorted, if it is of groups and did not fail.
+fn check(seed: u64, scan: &Scan, rows: &[&Row], partial: Result<Partial, QueryError>) -> Option<Vec<Vec<Value>>> {
+    let context = format!("seed {seed}: {scan:?}");
+    let of_rows = matches!(scan.output, Output::Rows(_));
+    let outcome = partial.and_then(|it| Ok((it.finish(scan)?, it.finish(&Scan { top: None, ..scan.clone() })?)));
+    let (expected, cut, mut all) = match (reference::run(scan, rows), outcome) {
+        (Ok(expected), Ok((cut, all))) => (expected, lines(&cut), lines(&all)),
+        (Err(_), Err(QueryError::Invalid(_))) | (Err(Failure::Possible), Ok(_)) => return None,
+        (Err(_), Ok(_)) if of_rows && scan.top.is_some() => return None,
+        (expected, outcome) => panic!("expected {:?}, got {:?}; {context}", expected.err(), outcome.err()),
+    };
+    all.sort();
+    if of_rows && scan.top.is_some() {
+        all = expected.iter().map(|line| line.iter().map(|it| it.0.clone()).collect()).collect();
+    }
+    assert_eq!(all.len(), expected.len(), "{context}");
+    for (got, (wanted, slack)) in all.iter().flatten().zip(expected.iter().flatten()) {
+        let near = *slack > 0.0 && slack.is_finite() && (number(got) - number(wanted)).abs() <= *slack;
+        assert!(got == wanted || near, "{got} is not {wanted}; {context}");
+    }
+    if let Some(top) = &scan.top {
+        let mut sorted = all.clone();
+        sorted.sort_by(|a, b| reference::order(top, a, b));
+        sorted.truncate(top.limit.unwrap_or(u64::MAX) as usize);
+        assert_eq!(cut.len(), sorted.len(), "{context}");
+        for (got, wanted) in cut.iter().zip(&sorted) {
+            assert!(reference::order(top, got, wanted).is_eq() && all.binary_search(got).is_ok(), "{got:?}; {context}");
+        }
+    }
+    (!of_rows).then_some(all)
+}
+
+/// Estimates may differ from the truth, but not from each other.
+fn assert_same_estimates(scan: &Scan, results: [Option<Vec<Vec<Value>>>; 2]) {
+    let (Output::Groups { keys, aggregates }, [Some(a), Some(b)]) = (&scan.output, results) else { return };
+    for (column, aggregate) in (keys.len()..).zip(aggregates) {
+        if matches!(aggregate.function, Function::ApproxDistinct(_) | Function::ApproxQuantile(..)) {
+            assert!(a.iter().zip(&b).all(|(a, b)| a[column] == b[column]), "{scan:?}");
+        }
+    }
+}
+
+fn files(draw: &mut Draw, spec: &TableSpec) -> Vec<(Input, Vec<Row>)> {
+    [3, 200, 2_500, 5_000].map(|most| draw.file(spec, most)).into()
+}
+
+#[test]
+fn raw_rows_agree_with_the_reference() {
+    let pool = Pool::new(3, 1 << 30);
+    for_each_seed(|seed| {
+        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+        let spec = draw.table();
+        let files = files(&mut draw, &spec);
+        for _ in 0..60 {
+            let scan = Arc::new(draw.scan(&[]));
+            let (mut inputs, mut rows) = (Vec::new(), Vec::new());
+            for (whole, all) in &files {
+                let (input, before) = (draw.part_of(whole), rows.len());
+                rows.extend(all.iter().filter(|row| is_visible(&input, row)));
+                assert_eq!(visible_rows(&input).unwrap().map_or(all.len(), |it| it.len()), rows.len() - before);
+                inputs.push(input);
+            }
+            let apart = check(seed, &scan, &rows, run_apart(&mut draw, &scan, &inputs));
+            let pooled = runtime.block_on(pool.run(scan.clone(), inputs, Limits::default()));
+            assert_same_estimates(&scan, [apart, check(seed, &scan, &rows, pooled.map(|it| it.0).map_err(Into::into))]);
+        }
+    });
+}
+
+/// The input itself if its sums do not fit.
+fn summarise(spec: &TableSpec, definition: &Summary, level: Level, input: Input) -> Input {
+    let scan = summary::scan(spec, definition, level);
+    assert!(summary::answers(definition, &scan));
+    let (partial, _) = run_here(&scan, std::slice::from_ref(&input), Limits::default()).unwrap();
+    let mut file = SummaryWriter::default();
+    match summary::section(&mut file, spec, definition, level, &partial).unwrap() {
+        true => Input::whole(file.finish(&Intervals::all()).unwrap(), 0),
+        false => input,
+    }
+}
+
+fn suits(scan: &Scan, level: Level, window: Interval) -> bool {
+    let Output::Groups { keys, aggregates } = &scan.output else { return false };
+    let mut suits = true;
+    let visit = &mut |it: &Expr| suits &= !matches!(it, Expr::TimeFloor(grain) if !grain.is_made_of(level, window));
+    keys.iter()
+        .chain(aggregates.iter().filter_map(|it| it.function.argument()))
+        .for_each(|it| it.for_each_input(visit));
+    aggregates.iter().map(|it| &it.filter).chain([&scan.filter]).for_each(|it| it.for_each_input(visit));
+    suits
+}
+
+#[test]
+fn summaries_agree_with_their_rows() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let (spec, (definition, level)) = (draw.table(), draw.summary());
+        let files = files(&mut draw, &spec);
+        let rows: Vec<_> = files.iter().flat_map(|file| &file.1).collect();
+        let times = || rows.iter().map(|row| long(row, TIME));
+        let window = Intervals::from(Interval::new(times().min().unwrap(), times().max().unwrap() + 1));
+        let raw: Vec<_> = files.iter().map(|file| file.0.clone()).collect();
+        // Each file stays raw, or is summarised directly, or by way of the finest level.
+        let mut build = |input: &Input| {
+            let levels = &[Level::Minute, level][draw.pick(&[0, 0, 1, 1, 2])..];
+            levels.iter().fold(input.clone(), |input, &level| summarise(&spec, &definition, level, input))
+        };
+        let mixed: Vec<_> = raw.iter().map(&mut build).collect();
+        let measured = definition.aggregates.iter().filter_map(|it| spec.column(it.column()?).cloned());
+        let measured: Vec<_> = measured.collect();
+        draw.columns.retain(|column| definition.by.contains(&column.name));
+        let window = window.widen(&level.grain()).hull();
+        let scans: Vec<_> = (0..200).map(|_| draw.scan(&measured)).collect();
+        for scan in scans.iter().filter(|it| summary::answers(&definition, it) && suits(it, level, window)).take(50) {
+            let results = [&raw, &mixed].map(|inputs| check(seed, scan, &rows, run_apart(&mut draw, scan, inputs)));
+            assert_same_estimates(scan, results);
+        }
+    });
+}
+
+/// Even with its checksum made to fit, a changed partial is refused or is usable, and nothing panics.
+#[test]
+fn damaged_partials_are_refused() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let (input, _) = draw.file(&spec, 20);
+        for _ in 0..40 {
+            let scan = draw.scan(&[]);
+            let Ok((sound, _)) = run_here(&scan, std::slice::from_ref(&input), Limits::default()) else { continue };
+            for _ in 0..40 {
+                let mut bytes = sound.encode().to_vec();
+                let (end, byte) = (bytes.len() - 8, draw.below(bytes.len() - 8));
+                bytes[byte] ^= draw.pick(&[1, 2, 0x80, 0xff]);
+                assert!(Partial::decode(&scan, bytes.clone().into()).is_err());
+                let checksum = xxhash_rust::xxh3::xxh3_64(&bytes[..end]);
+                bytes[end..].copy_from_slice(&checksum.to_le_bytes());
+                let Ok(mut damaged) = Partial::decode(&scan, bytes.into()) else { continue };
+                let _ = damaged.finish(&scan);
+                sound.clone().merge(&scan, &damaged);
+                damaged.merge(&scan, &sound);
+                let _ = damaged.finish(&scan);
+            }
+        }
+    });
+}

@@ -1,0 +1,173 @@
+//! What a scan means, one row at a time.
+
+use baton_types::{
+    ColumnType, TIME, Value,
+    scan::{Aggregate, Expr, Filter, Function, Operator, Output, Scan, Top},
+};
+use std::{
+    cmp::Ordering,
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeBounds,
+};
+
+pub type Row = BTreeMap<&'static str, Value>;
+
+#[derive(Debug, PartialEq)]
+pub enum Failure {
+    Certain,
+    /// Inside a filter, whose other conditions the engine may look at first.
+    Possible,
+}
+
+/// A value, and how far from it a number may be.
+pub type Expected = (Value, f64);
+
+pub fn double(value: f64) -> Value {
+    Value::Double(if value.is_nan() { f64::NAN } else { value + 0.0 })
+}
+
+pub fn number(value: &Value) -> f64 {
+    match value {
+        Value::Long(it) => *it as f64,
+        Value::Double(it) => *it,
+        _ => f64::NAN,
+    }
+}
+
+pub fn long(row: &Row, name: &str) -> i64 {
+    let Value::Long(value) = row[name] else { panic!("{name} is not a long") };
+    value
+}
+
+fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
+    Ok(match expr {
+        Expr::Column(column) => row.get(column.name.as_str()).cloned().unwrap_or(Value::Null),
+        Expr::Literal(value, _) => value.clone(),
+        Expr::TimeFloor(grain) => Value::Long(grain.floor(long(row, TIME))),
+        Expr::ToDouble(inner) => match value(inner, row)? {
+            Value::Null => Value::Null,
+            long => double(number(&long)),
+        },
+        Expr::Arithmetic(left, operator, right) => match (value(left, row)?, value(right, row)?) {
+            (Value::Long(a), Value::Long(b)) => {
+                let (a, b) = (i128::from(a), i128::from(b));
+                let all = [Some(a + b), Some(a - b), Some(a * b), a.checked_div(b), a.checked_rem(b)];
+                Value::Long(all[position(*operator)].and_then(|it| it.try_into().ok()).ok_or(Failure::Certain)?)
+            }
+            (Value::Double(a), Value::Double(b)) => double([a + b, a - b, a * b, a / b, a % b][position(*operator)]),
+            _ => Value::Null,
+        },
+        Expr::Case(branches, otherwise) => {
+            for (when, then) in branches {
+                if holds(when, row)? {
+                    return value(then, row);
+                }
+            }
+            value(otherwise, row)?
+        }
+    })
+}
+
+pub const OPERATORS: [Operator; 5] =
+    [Operator::Add, Operator::Subtract, Operator::Multiply, Operator::Divide, Operator::Remainder];
+
+fn position(operator: Operator) -> usize {
+    OPERATORS.iter().position(|&it| it == operator).unwrap()
+}
+
+fn like(pattern: &[char], text: &[char]) -> bool {
+    match pattern {
+        [] => text.is_empty(),
+        ['%', rest @ ..] => (0..=text.len()).any(|skip| like(rest, &text[skip..])),
+        ['_', rest @ ..] => !text.is_empty() && like(rest, &text[1..]),
+        ['\\', c, rest @ ..] | [c, rest @ ..] => text.first() == Some(c) && like(rest, &text[1..]),
+    }
+}
+
+pub fn holds(filter: &Filter, row: &Row) -> Result<bool, Failure> {
+    let of = |expr| value(expr, row).map(|it| Some(it).filter(|it| *it != Value::Null)).map_err(|_| Failure::Possible);
+    let first = |parts: &[Filter], wanted: bool| parts.iter().map(|it| holds(it, row)).find(|it| *it != Ok(!wanted));
+    Ok(match filter {
+        Filter::All(parts) => first(parts, false).unwrap_or(Ok(true))?,
+        Filter::Any(parts) => first(parts, true).unwrap_or(Ok(false))?,
+        Filter::Not(inner) => !holds(inner, row)?,
+        Filter::IsNull(expr) => of(expr)?.is_none(),
+        Filter::In(expr, values) => of(expr)?.is_some_and(|it| values.contains(&it)),
+        Filter::Range(expr, low, high) => of(expr)?.is_some_and(|it| (low.as_ref(), high.as_ref()).contains(&it)),
+        Filter::Like { value, pattern, ignore_case } => {
+            let chars = |it: &str| if *ignore_case { it.to_lowercase() } else { it.into() }.chars().collect::<Vec<_>>();
+            matches!(of(value)?, Some(Value::String(text)) if like(&chars(pattern), &chars(&text)))
+        }
+        Filter::Equal(left, right) => of(left)?.zip(of(right)?).is_some_and(|(a, b)| a == b),
+        Filter::Less(left, right) => of(left)?.zip(of(right)?).is_some_and(|(a, b)| a < b),
+    })
+}
+
+fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Result<Expected, Failure> {
+    let mut values = Vec::new();
+    for row in rows {
+        if holds(filter, row)? {
+            values.push(function.argument().map_or(Ok(Value::Long(1)), |it| value(it, row))?);
+        }
+    }
+    values.retain(|it| *it != Value::Null);
+    values.sort();
+    let (count, distinct) = (values.len(), values.iter().collect::<BTreeSet<_>>().len());
+    let total = |divisor: f64| {
+        let slack = values.iter().map(|it| number(it).abs()).sum::<f64>() * 1e-12;
+        (double(values.iter().map(number).sum::<f64>() / divisor), slack / divisor)
+    };
+    let exact = || values.iter().map(|it| if let Value::Long(it) = it { i128::from(*it) } else { 0 }).sum::<i128>();
+    Ok(match function {
+        Function::Rows | Function::Count(_) => (Value::Long(count as i64), 0.0),
+        Function::CountDistinct(_) => (Value::Long(distinct as i64), 0.0),
+        Function::ApproxDistinct(_) => (Value::Long(distinct as i64), distinct as f64 * 0.04),
+        _ if count == 0 => (Value::Null, 0.0),
+        Function::Sum(it) if it.kind() == ColumnType::Double => total(1.0),
+        Function::Avg(it) if it.kind() == ColumnType::Double => total(count as f64),
+        Function::Sum(_) => (Value::Long(exact().try_into().map_err(|_| Failure::Certain)?), 0.0),
+        Function::Avg(_) => (double(exact() as f64 / count as f64), 0.0),
+        Function::Min(_) => (values[0].clone(), 0.0),
+        Function::Max(_) => (values[count - 1].clone(), 0.0),
+        Function::ApproxQuantile(_, millionths) => {
+            let at = number(&values[(count * *millionths as usize).div_ceil(1_000_000).max(1) - 1]);
+            (double(at), at.abs() * 0.008)
+        }
+    })
+}
+
+/// The result before `top`, sorted by its keys, or by all columns if it is of rows.
+pub fn run(scan: &Scan, rows: &[&Row]) -> Result<Vec<Vec<Expected>>, Failure> {
+    let (keys, aggregates) = match &scan.output {
+        Output::Groups { keys, aggregates } => (keys, Some(aggregates)),
+        Output::Rows(values) => (values, None),
+    };
+    let mut groups: BTreeMap<Vec<Value>, Vec<&Row>> = BTreeMap::new();
+    if keys.is_empty() {
+        groups.insert(Vec::new(), Vec::new());
+    }
+    for row in rows {
+        if holds(&scan.filter, row)? {
+            groups.entry(keys.iter().map(|key| value(key, row)).collect::<Result<_, _>>()?).or_default().push(row);
+        }
+    }
+    let mut result = Vec::new();
+    for (key, rows) in groups {
+        let mut line: Vec<_> = key.into_iter().map(|it| (it, 0.0)).collect();
+        for it in aggregates.into_iter().flatten() {
+            line.push(aggregate(it, &rows)?);
+        }
+        result.extend(std::iter::repeat_n(line, if aggregates.is_some() { 1 } else { rows.len() }));
+    }
+    Ok(result)
+}
+
+pub fn order(top: &Top, a: &[Value], b: &[Value]) -> Ordering {
+    let each = top.order.iter().map(|it| match (&a[it.column], &b[it.column]) {
+        (a @ Value::Null, b) | (a, b @ Value::Null) if it.nulls_first => a.cmp(b),
+        (a @ Value::Null, b) | (a, b @ Value::Null) => b.cmp(a),
+        (a, b) if it.descending => b.cmp(a),
+        (a, b) => a.cmp(b),
+    });
+    each.fold(Ordering::Equal, Ordering::then)
+}
