@@ -30,7 +30,7 @@ pub struct Tail {
     pub skips: Vec<Skip>,
 }
 
-/// Changes when a log loses its contents and starts over. Zero if the log cannot tell.
+/// Says which history an offset belongs to. Only the log can tell whether one continues another. Zero if unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogIdentity(pub u64);
 
@@ -143,12 +143,12 @@ impl Table {
         // An overlap would count events twice, and a gap would lose them.
         require!(offsets.start == tail.saved, Stale, "a checkpoint must start at offset {}", tail.saved);
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
-        require!(*tail.log.get_or_insert(log) == log, Stale, "the events come from another log");
         require!(columns as usize == current_columns, Stale, "the table has new columns; parse the events again");
         step.admit(&file)?;
         raw_rows(&file)?;
         let spans = file.as_ref().map(|file| file.spans.clone());
         tail.extend(offsets.end, file, step.at);
+        tail.log = Some(log);
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets);
         }

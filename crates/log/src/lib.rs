@@ -1,5 +1,12 @@
 //! The replayable event log: Kafka, or the built-in stand-in.
 
+mod builtin;
+mod kafka;
+mod logs;
+
+pub use builtin::node::LogNode;
+pub use logs::Logs;
+
 use async_trait::async_trait;
 use baton_catalog::LogIdentity;
 use baton_types::{Offset, Offsets, Partition, TableId, TableSpec};
@@ -36,6 +43,7 @@ pub enum LogError {
 /// All the committed records in `offsets`, which start where the last fetch ended and may be empty.
 #[derive(Clone, Debug)]
 pub struct Fetched {
+    /// Keep it with `offsets.end`, to pass as `expected`. It may change from fetch to fetch with nothing lost.
     pub log: LogIdentity,
     pub offsets: Offsets,
     pub records: Vec<(Offset, Bytes)>,
@@ -67,6 +75,7 @@ pub trait Log: Send + Sync + 'static {
     ) -> Result<Offsets, LogError>;
 
     /// Tells the built-in log that the records before `offset` are not needed any more. Kafka is left alone.
+    /// Repeat it now and then: a log that restarts may forget. `Offset(u64::MAX)` says that the table is gone.
     async fn release(&self, stream: &Stream, partition: Partition, offset: Offset) -> Result<(), LogError>;
 }
 

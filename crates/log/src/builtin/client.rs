@@ -1,0 +1,86 @@
+//! Calls the log node.
+
+use super::{format, node::APPEND_BYTES};
+use crate::{Fetched, LogError, Reader};
+use async_trait::async_trait;
+use baton_catalog::LogIdentity;
+use baton_types::{Offset, Offsets, Partition, TableId};
+use baton_wire::{AppendLog, Call, FetchLog, LogReply, ReleaseLog, Transport, TransportExt};
+use bytes::Bytes;
+use std::{sync::Arc, time::Duration};
+
+const APPEND_PATIENCE: Duration = Duration::from_secs(20);
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Client {
+    pub transport: Arc<dyn Transport>,
+    pub address: Option<String>,
+}
+
+impl Client {
+    async fn call<C: Call>(&self, call: C, patience: Duration) -> Result<C::Reply, LogError> {
+        let none = || LogError::Invalid("this node was given no built-in log; name one, or read from Kafka".into());
+        let reply = self.transport.call(self.address.as_ref().ok_or_else(none)?, call, patience).await;
+        reply.map_err(|error| LogError::Unavailable(format!("the built-in log is unavailable: {error}")))
+    }
+
+    pub async fn append(
+        &self,
+        table: TableId,
+        partition: Partition,
+        once: Option<(String, u64)>,
+        records: &[Bytes],
+    ) -> Result<Offsets, LogError> {
+        let records = format::pack(records);
+        if records.len() > APPEND_BYTES {
+            return Err(LogError::Invalid(format!("send at most {} MiB of events at once", APPEND_BYTES >> 20)));
+        }
+        self.call(AppendLog { table, partition, once, records }, APPEND_PATIENCE).await?.map_err(LogError::Invalid)
+    }
+
+    pub async fn release(&self, table: TableId, partition: Partition, before: Offset) -> Result<(), LogError> {
+        self.call(ReleaseLog { table, partition, before }, PATIENCE).await
+    }
+
+    pub fn reader(
+        &self,
+        table: TableId,
+        partition: Partition,
+        from: Offset,
+        expected: Option<LogIdentity>,
+    ) -> Box<dyn Reader> {
+        Box::new(BuiltinReader { client: self.clone(), next: FetchLog { table, partition, from, expected } })
+    }
+}
+
+struct BuiltinReader {
+    client: Client,
+    next: FetchLog,
+}
+
+#[async_trait]
+impl Reader for BuiltinReader {
+    async fn fetch(&mut self) -> Result<Fetched, LogError> {
+        let (log, mut next, batches, end) = match self.client.call(self.next.clone(), PATIENCE).await? {
+            LogReply::Batches { log, first, batches, end } => (log, first, batches, end),
+            LogReply::Lost { log, reason, resume } => return Err(LogError::Lost { reason, resume, log }),
+        };
+        let (from, mut records) = (self.next.from, Vec::new());
+        let mut sound = next <= from;
+        for batch in &batches {
+            let unpacked = format::unpack(batch, |record| {
+                if next >= from {
+                    records.push((next, batch.slice_ref(record)));
+                }
+                next.0 += 1;
+            });
+            sound &= unpacked.is_some();
+        }
+        if !sound || next < from {
+            return Err(LogError::Unavailable("the built-in log gave a malformed reply".into()));
+        }
+        (self.next.from, self.next.expected) = (next, Some(log));
+        Ok(Fetched { log, offsets: from..next, records, end })
+    }
+}

@@ -1,0 +1,173 @@
+//! The built-in log's files: how they are written, recovered, read and deleted.
+//!
+//! ```text
+//! log/N.group           the Nth group of appends
+//! log/N-RUN.snapshot    the index of the groups before N
+//! ```
+//!
+//! Invariant: every group from the newest snapshot's N on exists. Older ones go when nothing in them is needed.
+
+use super::{
+    format,
+    index::{Group, Index, Stored},
+};
+use baton_storage::{Store, StoreError};
+use baton_types::Env;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
+
+/// One folder for both kinds, so that writing a snapshot makes durable the names of the groups that it covers.
+const FOLDER: &str = "log";
+/// The files last written or read stay in memory up to this size, as each is wanted by the readers of many partitions.
+const CACHE_BYTES: usize = 64 << 20;
+
+pub struct Disk {
+    store: Arc<dyn Store>,
+    pub index: Mutex<Index>,
+    cache: Mutex<Cache>,
+}
+
+#[derive(Default)]
+struct Cache {
+    files: BTreeMap<u64, Bytes>,
+    oldest_first: VecDeque<u64>,
+    bytes: usize,
+}
+
+impl Disk {
+    /// Reads the newest snapshot and the groups after it, and durably begins a new run.
+    pub async fn recover(env: &dyn Env, store: Arc<dyn Store>) -> Result<Self, StoreError> {
+        let paths = store.list(FOLDER).await?;
+        let disk = Self { store, index: Mutex::default(), cache: Mutex::default() };
+        let mut damaged = None;
+        if let Some(path) = paths.iter().rfind(|path| snapshot_number(path).is_some()) {
+            match format::decode(&disk.store.get(path).await?) {
+                Some((index, _)) => *disk.index.lock() = index,
+                None => damaged = snapshot_number(path),
+            }
+        }
+        let covered = disk.index.lock().next_file;
+        for file in paths.iter().filter_map(|path| group_number(path)).filter(|file| *file >= covered) {
+            disk.adopt(file).await?;
+        }
+        if let Some(number) = damaged {
+            tracing::error!("the log's snapshot is damaged; recovered what its groups hold");
+            // One number is left out, so that the next snapshot is the newest by name whatever its run.
+            let mut index = disk.index.lock();
+            let file = index.next_file.max(number) + 1;
+            index.lose_files_before(file);
+        }
+        disk.index.lock().begin_run(env.now(), env.random());
+        disk.snapshot().await?;
+        Ok(disk)
+    }
+
+    /// Takes in a group that is already on the disk.
+    async fn adopt(&self, file: u64) -> Result<(), StoreError> {
+        let decoded = format::decode(&self.store.get(&group_path(file)).await?);
+        let mut index = self.index.lock();
+        let whole_from = if decoded.is_some() { file } else { file + 1 };
+        if index.next_file < whole_from {
+            tracing::error!("the log's groups from {} to {whole_from} are missing or unreadable", index.next_file);
+            index.lose_files_before(whole_from);
+        }
+        decoded.into_iter().for_each(|(group, at)| index.add_file(group, at));
+        Ok(())
+    }
+
+    /// Only one call runs at a time. `Exists` means that an earlier write of unknown outcome had succeeded: it is in
+    /// the index now, and this group must be planned again.
+    pub async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
+        let (file, bytes) = (self.index.lock().next_file, format::encode(&group, batches));
+        let created = self.store.create(&group_path(file), bytes.clone()).await;
+        match created {
+            Ok(()) => {
+                let heads = bytes.len() - batches.iter().map(Bytes::len).sum::<usize>();
+                self.cache.lock().keep(file, bytes);
+                self.index.lock().add_file(group, heads / 2);
+            }
+            Err(StoreError::Exists(_)) => self.adopt(file).await?,
+            Err(_) => {}
+        }
+        created
+    }
+
+    /// `None` if the batch is damaged or its file is gone.
+    pub async fn read(&self, Stored { batch, file, at }: Stored) -> Result<Option<Bytes>, StoreError> {
+        let within = |whole: &Bytes| {
+            let bytes = whole.get(at..at + batch.bytes as usize)?;
+            (format::checksum(bytes) == batch.checksum).then(|| whole.slice_ref(bytes))
+        };
+        let cached = self.cache.lock().files.get(&file).cloned();
+        if let Some(bytes) = cached.as_ref().and_then(within) {
+            return Ok(Some(bytes));
+        }
+        let whole = match self.store.get(&group_path(file)).await {
+            Err(StoreError::NotFound(_)) => return Ok(None),
+            whole => whole?,
+        };
+        Ok(within(&whole).inspect(|_| self.cache.lock().keep(file, whole)))
+    }
+
+    pub async fn snapshot(&self) -> Result<(), StoreError> {
+        let (path, bytes) = {
+            let index = self.index.lock();
+            (format!("{FOLDER}/{:016}-{:016x}.snapshot", index.next_file, index.run.0), format::encode(&*index, &[]))
+        };
+        self.store.create(&path, bytes).await
+    }
+
+    /// Deletes what is not needed, and says whether a snapshot would free more. It writes nothing, so it can empty a
+    /// full disk.
+    pub async fn sweep(&self) -> Result<bool, StoreError> {
+        let paths = self.store.list(FOLDER).await?;
+        let Some(newest) = paths.iter().rfind(|path| snapshot_number(path).is_some()) else { return Ok(true) };
+        let (covered, in_use) = (snapshot_number(newest), self.index.lock().files_in_use());
+        let unneeded = |path: &&String| match group_number(path) {
+            Some(file) => Some(file) < covered && !in_use.contains(&file),
+            None => snapshot_number(path).is_some() && *path < newest,
+        };
+        // A snapshot whose write failed may show without being durable. Creating it again makes sure that it is.
+        if paths.iter().any(|path| unneeded(&path)) {
+            match self.store.create(newest, self.store.get(newest).await?).await {
+                Ok(()) | Err(StoreError::Exists(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        for path in paths.iter().filter(unneeded) {
+            self.store.delete(path).await?;
+        }
+        Ok(Some(self.index.lock().next_file) > covered)
+    }
+}
+
+impl Cache {
+    fn keep(&mut self, file: u64, bytes: Bytes) {
+        self.bytes += bytes.len();
+        match self.files.insert(file, bytes) {
+            Some(replaced) => self.bytes -= replaced.len(),
+            None => self.oldest_first.push_back(file),
+        }
+        while self.bytes > CACHE_BYTES
+            && let Some(oldest) = self.oldest_first.pop_front()
+        {
+            self.bytes -= self.files.remove(&oldest).map_or(0, |bytes| bytes.len());
+        }
+    }
+}
+
+fn group_path(file: u64) -> String {
+    format!("{FOLDER}/{file:016}.group")
+}
+
+fn group_number(path: &str) -> Option<u64> {
+    path.rsplit('/').next()?.strip_suffix(".group")?.parse().ok()
+}
+
+fn snapshot_number(path: &str) -> Option<u64> {
+    path.rsplit('/').next()?.strip_suffix(".snapshot")?.split_once('-')?.0.parse().ok()
+}

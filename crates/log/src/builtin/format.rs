@@ -1,0 +1,65 @@
+//! The bytes of the built-in log. Numbers are little-endian, and checksums are XXH3.
+//!
+//! ```text
+//! batch     for each record:  length: u32, bytes
+//! checked   length: u64, postcard, length: u64, checksum of the postcard: u64     (found from either end)
+//! group     checked(Group), its batches, checked(Group) again
+//! snapshot  checked(Index), twice
+//! ```
+//!
+//! What a file holds is written twice, so that damage costs at most the batches that it hits, and names them.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Seeds the checksums, so that files of another version do not verify.
+const FORMAT: u64 = 1;
+
+pub fn checksum(bytes: &[u8]) -> u64 {
+    xxh3_64_with_seed(bytes, FORMAT)
+}
+
+pub fn pack(records: &[Bytes]) -> Bytes {
+    let mut batch = Vec::with_capacity(records.iter().map(|record| 4 + record.len()).sum());
+    for record in records {
+        batch.put_u32_le(record.len() as u32);
+        batch.put_slice(record);
+    }
+    batch.into()
+}
+
+/// Hands over each record, and counts them. `None` if this is no batch.
+pub fn unpack(mut batch: &[u8], mut each: impl FnMut(&[u8])) -> Option<u32> {
+    let mut count = 0;
+    while !batch.is_empty() {
+        let length = batch.try_get_u32_le().ok()?;
+        each(batch.split_off(..length as usize)?);
+        count += 1;
+    }
+    Some(count)
+}
+
+/// A group file, or without batches a snapshot.
+pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
+    let head = postcard::to_stdvec(head).expect("it is serialisable");
+    let length = (head.len() as u64).to_le_bytes();
+    let checked = [&length[..], &head, &length, &checksum(&head).to_le_bytes()].concat();
+    let parts = [&checked[..]].into_iter().chain(batches.iter().map(|batch| &batch[..])).chain([&checked[..]]);
+    parts.collect::<Vec<_>>().concat().into()
+}
+
+/// A file's head, and where its batches start. `None` if both copies are damaged.
+pub fn decode<T: DeserializeOwned>(file: &[u8]) -> Option<(T, usize)> {
+    let checked_at = |start: usize| {
+        let mut rest = file.get(start..)?;
+        let length = usize::try_from(rest.try_get_u64_le().ok()?).ok()?;
+        let head = rest.split_off(..length)?;
+        let (_, stated) = (rest.try_get_u64_le().ok()?, rest.try_get_u64_le().ok()?);
+        (stated == checksum(head)).then(|| postcard::from_bytes(head).ok().map(|head| (head, length + 24)))?
+    };
+    checked_at(0).or_else(|| {
+        let length = usize::try_from((&file.last_chunk::<16>()?[..]).get_u64_le()).ok()?;
+        checked_at(file.len().checked_sub(length)?.checked_sub(24)?)
+    })
+}

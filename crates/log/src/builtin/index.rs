@@ -1,0 +1,176 @@
+//! What the built-in log holds, and where. No I/O. It only ever learns of durable files, so that is all readers see.
+//!
+//! Each start of the node is a *run*, with an identity of its own. A reader shows the identity that came with its
+//! offset. If that run is unknown here, or ended below the offset, the disk was wiped or rolled back, and the same
+//! offsets may now name other records.
+
+use super::receipts::{Once, Receipts};
+use baton_catalog::LogIdentity;
+use baton_types::{Millis, Offset, Partition, TableId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// A reader that has saved nothing for this many runs is told that the log is lost, and to resume where it is.
+const RUNS_KEPT: usize = 4096;
+/// An identity is a random lineage, which lasts as long as the disk, above these bits for the time of the start.
+const TIME_BITS: u32 = 42;
+
+/// A partition of a table.
+pub type Lane = (TableId, Partition);
+
+/// The head of a group file.
+#[derive(Serialize, Deserialize)]
+pub struct Group {
+    pub run: LogIdentity,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Entry {
+    pub lane: Lane,
+    pub once: Option<Once>,
+    pub batch: Batch,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Batch {
+    pub first: Offset,
+    pub records: u32,
+    pub bytes: u32,
+    pub checksum: u64,
+}
+
+impl Batch {
+    pub fn end(&self) -> Offset {
+        Offset(self.first.0 + u64::from(self.records))
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stored {
+    pub batch: Batch,
+    pub file: u64,
+    pub at: usize,
+}
+
+pub struct Loss {
+    pub reason: String,
+    pub resume: Offset,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Index {
+    pub next_file: u64,
+    pub run: LogIdentity,
+    pub receipts: Receipts,
+    /// The runs whose offsets still mean what they did. Ascending.
+    runs: VecDeque<LogIdentity>,
+    lanes: BTreeMap<Lane, LaneIndex>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct LaneIndex {
+    /// Ascending. There is a gap only where a file was lost.
+    batches: VecDeque<Stored>,
+    end: Offset,
+    /// The runs that have appended here, and where each began.
+    runs: VecDeque<(LogIdentity, Offset)>,
+    /// The highest offset that a reader has asked for in this run, and rightly so.
+    #[serde(skip)]
+    asked: Offset,
+}
+
+impl LaneIndex {
+    fn start(&self) -> Offset {
+        self.batches.front().map_or(self.end, |stored| stored.batch.first)
+    }
+
+    fn end_of(&self, run: LogIdentity) -> Offset {
+        self.runs.iter().find(|(later, _)| later.0 > run.0).map_or(self.end, |(_, began)| *began)
+    }
+}
+
+impl Index {
+    /// The clock only orders runs, to advise where to resume after a loss.
+    pub fn begin_run(&mut self, now: Millis, random: u64) {
+        let lineage = if self.run.0 == 0 { random } else { self.run.0 } >> TIME_BITS << TIME_BITS;
+        self.run = LogIdentity((lineage | (now as u64 % (1 << TIME_BITS))).max(self.run.0 + 1));
+        self.runs.push_back(self.run);
+        self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
+    }
+
+    /// Takes in the next file, whose batches start at byte `at`.
+    pub fn add_file(&mut self, group: Group, mut at: usize) {
+        self.run.0 = self.run.0.max(group.run.0);
+        for Entry { lane, once, batch } in group.entries {
+            let lane = self.lanes.entry(lane).or_default();
+            if lane.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {
+                lane.runs.push_back((group.run, lane.end));
+                lane.runs.drain(..lane.runs.len().saturating_sub(RUNS_KEPT));
+            }
+            if batch.records > 0 {
+                lane.batches.push_back(Stored { batch, file: self.next_file, at });
+            }
+            (lane.end, at) = (batch.end(), at + batch.bytes as usize);
+            once.into_iter().for_each(|once| self.receipts.note(once, batch.first..batch.end()));
+        }
+        self.next_file += 1;
+    }
+
+    /// Goes on at `file`. Nobody knows whose records the files before it held, so every reader must hear of it.
+    pub fn lose_files_before(&mut self, file: u64) {
+        self.runs.clear();
+        self.next_file = file;
+    }
+
+    pub fn end(&self, lane: Lane) -> Offset {
+        self.lanes.get(&lane).map_or(Offset(0), |lane| lane.end)
+    }
+
+    /// The consecutive batches from the one that holds `from`, until they pass `bytes`. None at the end.
+    pub fn locate(
+        &mut self,
+        lane: Lane,
+        from: Offset,
+        expected: Option<LogIdentity>,
+        mut bytes: usize,
+    ) -> Result<Vec<Stored>, Loss> {
+        let lane = self.lanes.entry(lane).or_default();
+        let (run, start) = (expected.unwrap_or(self.run), lane.start());
+        let loss = |reason: String, resume| Err(Loss { reason: format!("the built-in log {reason}"), resume });
+        if run.0 >> TIME_BITS != self.run.0 >> TIME_BITS {
+            return loss(format!("has started over on an empty disk since offset {from} was read"), start);
+        }
+        if run != self.run && !self.runs.contains(&run) || from > lane.end_of(run) {
+            let reason = format!("has lost files, or gone back to an older disk, since offset {from} was read");
+            return loss(reason, from.min(lane.end_of(run)).max(start));
+        }
+        lane.asked = lane.asked.max(from);
+        let (mut found, mut next) = (Vec::new(), from);
+        for stored in lane.batches.range(lane.batches.partition_point(|stored| stored.batch.end() <= from)..) {
+            if stored.batch.first > next || bytes == 0 {
+                break;
+            }
+            (next, bytes) = (stored.batch.end(), bytes.saturating_sub(stored.batch.bytes as usize));
+            found.push(*stored);
+        }
+        if found.is_empty() && from < lane.end {
+            let resume = lane.batches.iter().map(|stored| stored.batch.first).find(|first| *first > from);
+            let resume = resume.unwrap_or(lane.end);
+            return loss(format!("no longer has offsets {from} to {resume}"), resume);
+        }
+        Ok(found)
+    }
+
+    /// A release that was meant for a lost history must not delete records of this one, so it counts only as far as
+    /// a reader of this one has come.
+    pub fn release(&mut self, lane: Lane, before: Offset) {
+        let Some(lane) = self.lanes.get_mut(&lane) else { return };
+        let before = if before.0 == u64::MAX { before } else { before.min(lane.asked) };
+        lane.batches.drain(..lane.batches.partition_point(|stored| stored.batch.end() <= before));
+    }
+
+    pub fn files_in_use(&self) -> BTreeSet<u64> {
+        self.lanes.values().flat_map(|lane| &lane.batches).map(|stored| stored.file).collect()
+    }
+}

@@ -1,0 +1,193 @@
+//! The log node: commits appends in groups, and answers fetches.
+
+use super::{
+    disk::Disk,
+    format,
+    index::{Batch, Entry, Group, Index, Lane, Loss},
+    receipts::{Once, Seen},
+};
+use async_trait::async_trait;
+use baton_storage::{Store, StoreError};
+use baton_types::{Env, EnvExt, Offsets};
+use baton_wire::{AppendLog, CallError, FetchLog, Handler, LogReply, Ping, ReleaseLog, Request, answer};
+use bytes::Bytes;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
+    time::{Instant, sleep, sleep_until, timeout_at},
+};
+
+/// The largest append.
+pub const APPEND_BYTES: usize = 128 << 20;
+/// Of the appends that wait for the disk. Further ones are refused.
+const QUEUE_BYTES: usize = 2 * APPEND_BYTES;
+/// What an append counts for in the queue beyond its records.
+const APPEND_OVERHEAD: usize = 1024;
+/// A group, or a fetch, ends with the batch that passes this size.
+const GROUP_BYTES: usize = 16 << 20;
+const FETCH_BYTES: usize = 2 << 20;
+/// The least time from one group to the next. It bounds the number of files.
+const GROUP_PACE: Duration = Duration::from_millis(4);
+const LONG_POLL: Duration = Duration::from_millis(100);
+/// Also bounds how much a restart must read.
+const TIDY_EVERY: Duration = Duration::from_secs(10);
+
+pub struct LogNode {
+    disk: Disk,
+    /// Bounded by `room`.
+    queue: mpsc::UnboundedSender<Queued>,
+    room: Arc<Semaphore>,
+    grown: watch::Sender<()>,
+}
+
+/// The inner error is final.
+type Outcome = Result<Result<Offsets, String>, CallError>;
+
+struct Queued {
+    append: Append,
+    reply: oneshot::Sender<Outcome>,
+    _room: OwnedSemaphorePermit,
+}
+
+struct Append {
+    lane: Lane,
+    once: Option<Once>,
+    records: u32,
+    batch: Bytes,
+}
+
+impl LogNode {
+    /// `store` is the node's own disk.
+    pub async fn start(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
+        let (disk, (queue, queued)) = (Disk::recover(&*env, store).await?, mpsc::unbounded_channel());
+        let node = Arc::new(Self { disk, queue, room: Semaphore::new(QUEUE_BYTES).into(), grown: Default::default() });
+        env.start(node.clone().commit_groups(queued));
+        env.start(node.clone().tidy());
+        Ok(node)
+    }
+
+    async fn append(&self, AppendLog { table, partition, once, records: batch }: AppendLog) -> Outcome {
+        let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= APPEND_BYTES) else {
+            return Ok(Err("the batch of events is malformed or too large".into()));
+        };
+        let _room = self.room.clone().try_acquire_many_owned((batch.len() + APPEND_OVERHEAD) as u32);
+        let _room = _room.map_err(|_| CallError::Failed("the log's disk cannot keep up; send more slowly".into()))?;
+        let (lane, (reply, replied)) = ((table, partition), oneshot::channel());
+        let once = once.map(|(producer, sequence)| Once::new(lane, &producer, sequence));
+        _ = self.queue.send(Queued { append: Append { lane, once, records, batch }, reply, _room });
+        replied.await.map_err(|_| CallError::Failed("the log is stopping".into()))?
+    }
+
+    async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
+        while let Some(first) = queue.recv().await {
+            let (next_at, mut bytes, mut waiting) =
+                (Instant::now() + GROUP_PACE, first.append.batch.len(), vec![first]);
+            while bytes < GROUP_BYTES
+                && let Ok(queued) = queue.try_recv()
+            {
+                bytes += queued.append.batch.len();
+                waiting.push(queued);
+            }
+            let (outcomes, written) = loop {
+                let (group, batches, outcomes) = plan(&self.disk.index.lock(), waiting.iter().map(|it| &it.append));
+                match if batches.is_empty() { Ok(()) } else { self.disk.write(group, &batches).await } {
+                    Err(StoreError::Exists(_)) => {}
+                    written => break (outcomes, written.map_err(failed)),
+                }
+            };
+            self.grown.send_replace(());
+            for (queued, outcome) in waiting.into_iter().zip(outcomes) {
+                _ = queued.reply.send(written.clone().map(|()| outcome));
+            }
+            sleep_until(next_at).await;
+        }
+    }
+
+    async fn fetch(&self, FetchLog { table, partition, from, expected }: FetchLog) -> Result<LogReply, CallError> {
+        let (lane, until, mut grown) = ((table, partition), Instant::now() + LONG_POLL, self.grown.subscribe());
+        let (log, end, located) = loop {
+            let (log, end, located) = {
+                let mut index = self.disk.index.lock();
+                (index.run, index.end(lane), index.locate(lane, from, expected, FETCH_BYTES))
+            };
+            match located {
+                Err(Loss { reason, resume }) => return Ok(LogReply::Lost { log, reason, resume }),
+                Ok(located) if located.is_empty() && timeout_at(until, grown.changed()).await.is_ok() => {}
+                Ok(located) => break (log, end, located),
+            }
+        };
+        let mut batches = Vec::new();
+        for stored in &located {
+            match self.disk.read(*stored).await.map_err(failed)? {
+                Some(batch) => batches.push(batch),
+                None if batches.is_empty() => {
+                    let resume = stored.batch.end();
+                    let reason = format!("offsets {from} to {resume} are damaged or gone on the built-in log's disk");
+                    return Ok(LogReply::Lost { log, reason, resume });
+                }
+                None => break,
+            }
+        }
+        Ok(LogReply::Batches { log, first: located.first().map_or(from, |stored| stored.batch.first), batches, end })
+    }
+
+    async fn tidy(self: Arc<Self>) {
+        loop {
+            sleep(TIDY_EVERY).await;
+            let tidied = match self.disk.sweep().await {
+                Ok(true) => self.disk.snapshot().await,
+                swept => swept.map(drop),
+            };
+            if let Err(error) = tidied {
+                tracing::warn!(%error, "cannot tidy the log's disk");
+            }
+        }
+    }
+}
+
+/// Gives offsets to the appends that are new. The outcomes hold once the group is durable.
+fn plan<'a>(
+    index: &Index,
+    appends: impl Iterator<Item = &'a Append>,
+) -> (Group, Vec<Bytes>, Vec<Result<Offsets, String>>) {
+    let (mut entries, mut batches, mut ends, mut planned) = (Vec::new(), Vec::new(), BTreeMap::new(), BTreeMap::new());
+    let outcomes = appends.map(|&Append { lane, once, records, batch: ref bytes }| {
+        let seen = |once| planned.get(&once).cloned().map_or_else(|| index.receipts.seen(once), Seen::At);
+        match once.map_or(Seen::Never, seen) {
+            Seen::At(offsets) => Ok(offsets),
+            Seen::TooLongAgo => Err("this producer's sequence is too old to tell whether it was appended".into()),
+            Seen::Never => {
+                let end = ends.entry(lane).or_insert_with(|| index.end(lane));
+                let batch =
+                    Batch { first: *end, records, bytes: bytes.len() as u32, checksum: format::checksum(bytes) };
+                *end = batch.end();
+                planned.extend(once.map(|once| (once, batch.first..batch.end())));
+                entries.push(Entry { lane, once, batch });
+                batches.push(bytes.clone());
+                Ok(batch.first..batch.end())
+            }
+        }
+    });
+    let outcomes = outcomes.collect();
+    (Group { run: index.run, entries }, batches, outcomes)
+}
+
+fn failed(error: StoreError) -> CallError {
+    CallError::Failed(format!("the log's disk failed: {error}"))
+}
+
+#[async_trait]
+impl Handler for LogNode {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        match request {
+            Request::AppendLog(append) => answer::<AppendLog>(self.append(append).await?),
+            Request::FetchLog(fetch) => answer::<FetchLog>(self.fetch(fetch).await?),
+            Request::ReleaseLog(ReleaseLog { table, partition, before }) => {
+                self.disk.index.lock().release((table, partition), before);
+                answer::<ReleaseLog>(())
+            }
+            Request::Ping(_) => answer::<Ping>(()),
+            other => Err(other.misdirected()),
+        }
+    }
+}

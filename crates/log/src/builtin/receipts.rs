@@ -1,0 +1,75 @@
+//! What makes appends idempotent: the offsets that each recent producer and sequence got.
+
+use super::index::Lane;
+use baton_types::Offsets;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use xxhash_rust::xxh3::xxh3_128;
+
+/// At least this many of the newest appends are remembered, and at most twice as many.
+const RECEIPTS: usize = if cfg!(test) { 4 } else { 1 << 17 };
+
+/// A producer in one partition, by a hash, and its sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Once(u128, u64);
+
+impl Once {
+    pub fn new((table, partition): Lane, producer: &str, sequence: u64) -> Self {
+        Self(xxh3_128(format!("{table}/{partition}/{producer}").as_bytes()), sequence)
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Seen {
+    Never,
+    At(Offsets),
+    /// It may have been appended. To append it again could count it twice.
+    TooLongAgo,
+}
+
+/// Both have two generations, the newer first. When that is full, the older is dropped.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Receipts {
+    offsets: [BTreeMap<Once, Offsets>; 2],
+    /// Each producer's highest sequence whose receipt has been dropped.
+    dropped: [BTreeMap<u128, u64>; 2],
+}
+
+impl Receipts {
+    pub fn seen(&self, once: Once) -> Seen {
+        match self.offsets.iter().find_map(|offsets| offsets.get(&once)) {
+            Some(offsets) => Seen::At(offsets.clone()),
+            None if self.dropped.iter().any(|dropped| dropped.get(&once.0) >= Some(&once.1)) => Seen::TooLongAgo,
+            None => Seen::Never,
+        }
+    }
+
+    pub fn note(&mut self, once: Once, offsets: Offsets) {
+        for Once(producer, sequence) in age(&mut self.offsets).into_keys() {
+            age(&mut self.dropped);
+            let highest = self.dropped[0].entry(producer).or_default();
+            *highest = sequence.max(*highest);
+        }
+        self.offsets[0].insert(once, offsets);
+    }
+}
+
+/// Makes room in the newer generation, and returns what is dropped for it.
+fn age<K, V>([newer, older]: &mut [BTreeMap<K, V>; 2]) -> BTreeMap<K, V> {
+    if newer.len() < RECEIPTS { BTreeMap::new() } else { std::mem::replace(older, std::mem::take(newer)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::Offset;
+
+    #[test]
+    fn a_forgotten_sequence_is_refused_and_not_taken_for_new() {
+        let (mut receipts, once) = (Receipts::default(), |sequence| Once::new(Lane::default(), "p", sequence));
+        (0..100).for_each(|n| receipts.note(once(n), Offset(n)..Offset(n + 1)));
+        let seen = [0, 96, 100].map(|n| receipts.seen(once(n)));
+        assert_eq!(seen, [Seen::TooLongAgo, Seen::At(Offset(96)..Offset(97)), Seen::Never]);
+        assert!(receipts.offsets.iter().all(|generation| generation.len() <= RECEIPTS));
+    }
+}

@@ -1,0 +1,55 @@
+//! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
+//!
+//! `topic` asks what a topic is, `reader` decides what can be handed on, and `native` holds the unsafe calls.
+
+mod native;
+mod reader;
+mod topic;
+
+use crate::{LogError, Reader};
+use baton_catalog::LogIdentity;
+use baton_types::{Offset, Partition};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use topic::Topic;
+
+/// A topic's connections are closed when nobody has used it for this long.
+const UNUSED: Duration = Duration::from_secs(120);
+
+/// By servers and name, with the time of the last use.
+type Known = BTreeMap<(String, String), (Arc<Topic>, Instant)>;
+
+#[derive(Default)]
+pub struct Topics(Mutex<Known>);
+
+impl Topics {
+    fn get(&self, servers: &str, name: &str) -> Arc<Topic> {
+        let (mut topics, now) = (self.0.lock(), Instant::now());
+        topics.retain(|_, (topic, used)| now - *used < UNUSED || Arc::strong_count(topic) > 1);
+        let entry = topics.entry((servers.into(), name.into()));
+        let (topic, used) = entry.or_insert_with(|| (Arc::new(Topic::new(servers, name)), now));
+        *used = now;
+        topic.clone()
+    }
+
+    pub async fn partitions(&self, servers: &str, name: &str) -> Result<u32, LogError> {
+        let (topic, now) = (self.get(servers, name), Instant::now());
+        let described = tokio::task::spawn_blocking(move || topic.describe(now, Duration::ZERO)).await;
+        Ok(described.map_err(|error| LogError::Unavailable(error.to_string()))??.partitions)
+    }
+
+    pub fn reader(
+        &self,
+        servers: &str,
+        name: &str,
+        partition: Partition,
+        from: Offset,
+        expected: Option<LogIdentity>,
+    ) -> Box<dyn Reader> {
+        Box::new(reader::start(self.get(servers, name), partition, from, expected))
+    }
+}

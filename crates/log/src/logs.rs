@@ -1,0 +1,62 @@
+//! Sends each stream to its log.
+
+use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
+use async_trait::async_trait;
+use baton_catalog::LogIdentity;
+use baton_types::{Offset, Offsets, Partition, TableId};
+use baton_wire::Transport;
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub struct Logs {
+    builtin: Client,
+    kafka: Topics,
+}
+
+impl Logs {
+    /// `builtin` is the address of the log node, if the cluster has one. Nothing is connected until it is used.
+    pub fn new(transport: Arc<dyn Transport>, builtin: Option<String>) -> Self {
+        Self { builtin: Client { transport, address: builtin }, kafka: Topics::default() }
+    }
+}
+
+#[async_trait]
+impl Log for Logs {
+    async fn partitions(&self, stream: &Stream) -> Result<u32, LogError> {
+        match stream {
+            Stream::Builtin(_) => Err(LogError::Invalid("the table says how many partitions it has".into())),
+            Stream::Kafka { servers, topic } => self.kafka.partitions(servers, topic).await,
+        }
+    }
+
+    fn reader(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        from: Offset,
+        expected: Option<LogIdentity>,
+    ) -> Box<dyn Reader> {
+        let expected = expected.filter(|log| *log != LogIdentity::default());
+        match stream {
+            Stream::Builtin(table) => self.builtin.reader(*table, partition, from, expected),
+            Stream::Kafka { servers, topic } => self.kafka.reader(servers, topic, partition, from, expected),
+        }
+    }
+
+    async fn append(
+        &self,
+        table: TableId,
+        partition: Partition,
+        once: Option<(String, u64)>,
+        records: Vec<Bytes>,
+    ) -> Result<Offsets, LogError> {
+        self.builtin.append(table, partition, once, &records).await
+    }
+
+    async fn release(&self, stream: &Stream, partition: Partition, offset: Offset) -> Result<(), LogError> {
+        match stream {
+            Stream::Builtin(table) => self.builtin.release(*table, partition, offset).await,
+            Stream::Kafka { .. } => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,298 @@
+//! The node runs on a paused clock, behind a transport that calls it directly.
+
+use super::*;
+use baton_log::{LogNode, Logs};
+use baton_storage::{DirStore, MemoryStore, Store, StoreError};
+use baton_types::{Env, Millis, Offsets, SystemEnv, TableId};
+use baton_wire::{CallError, Handler, Transport};
+use futures::future::{BoxFuture, join_all};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, AtomicU64, Ordering},
+    },
+};
+use tokio::task::JoinSet;
+
+const TABLE: TableId = TableId(7);
+
+#[derive(Default)]
+struct Machine {
+    node: Mutex<Option<Arc<dyn Handler>>>,
+    tasks: Mutex<JoinSet<()>>,
+    clock: AtomicI64,
+}
+
+impl Env for Machine {
+    fn now(&self) -> Millis {
+        self.clock.fetch_add(1_000, Ordering::Relaxed)
+    }
+
+    fn random(&self) -> u64 {
+        SystemEnv.random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.tasks.lock().spawn(task);
+    }
+
+    fn spawn_compute(&self, _: bool, work: Box<dyn FnOnce() + Send>) {
+        work();
+    }
+}
+
+#[async_trait]
+impl Transport for Machine {
+    async fn exchange(&self, _: &str, request: Bytes) -> Result<Bytes, CallError> {
+        let node = self.node.lock().clone().ok_or(CallError::Unreachable("it is down".into()))?;
+        Ok(node.respond(&request).await)
+    }
+}
+
+struct Builtin {
+    machine: Arc<Machine>,
+    disk: Arc<dyn Store>,
+    logs: Logs,
+}
+
+impl Builtin {
+    async fn on(disk: Arc<dyn Store>) -> Self {
+        let machine = Arc::new(Machine::default());
+        let mut builtin = Self { logs: Logs::new(machine.clone(), Some("log".into())), machine, disk };
+        builtin.crash_and_restart().await;
+        builtin
+    }
+
+    async fn start() -> Self {
+        Self::on(Arc::new(MemoryStore::default())).await
+    }
+
+    async fn append(&self, partition: u32, sequence: u64, records: Vec<Bytes>) -> Result<Offsets, LogError> {
+        self.logs.append(TABLE, Partition(partition), Some(("producer".into(), sequence)), records).await
+    }
+
+    async fn files(&self, kind: &str) -> Vec<String> {
+        self.disk.list("log").await.unwrap().into_iter().filter(|path| path.ends_with(kind)).collect()
+    }
+
+    async fn copy_of_disk(&self) -> Arc<dyn Store> {
+        let copy = MemoryStore::default();
+        for path in self.files("").await {
+            copy.create(&path, self.disk.get(&path).await.unwrap()).await.unwrap();
+        }
+        Arc::new(copy)
+    }
+
+    async fn damage(&self, path: &str, how: impl FnOnce(&mut Vec<u8>)) {
+        let mut bytes = self.disk.get(path).await.unwrap().to_vec();
+        how(&mut bytes);
+        self.disk.delete(path).await.unwrap();
+        self.disk.create(path, bytes.into()).await.unwrap();
+    }
+}
+
+#[async_trait]
+impl Subject for Builtin {
+    fn log(&self) -> &dyn Log {
+        &self.logs
+    }
+
+    fn stream(&self) -> Stream {
+        Stream::Builtin(TABLE)
+    }
+
+    async fn produce(&self, partition: u32, records: Vec<Bytes>) -> Records {
+        let mut sent = Vec::new();
+        for batch in records.chunks(1_000) {
+            let offsets = self.logs.append(TABLE, Partition(partition), None, batch.to_vec()).await.unwrap();
+            sent.extend((offsets.start.0..offsets.end.0).map(Offset).zip(batch.to_vec()));
+        }
+        sent
+    }
+
+    async fn drop_before(&self, partition: u32, offset: Offset) {
+        fetch(&mut *self.reader(partition, offset.0, None)).await.unwrap();
+        self.logs.release(&self.stream(), Partition(partition), offset).await.unwrap();
+    }
+
+    async fn crash_and_restart(&mut self) {
+        self.machine.node.lock().take();
+        let mut tasks = std::mem::take(&mut *self.machine.tasks.lock());
+        tasks.shutdown().await;
+        let node = loop {
+            if let Ok(node) = LogNode::start(self.machine.clone(), self.disk.clone()).await {
+                break node;
+            }
+        };
+        *self.machine.node.lock() = Some(node);
+    }
+
+    async fn start_over(&mut self) {
+        self.disk = Arc::new(MemoryStore::default());
+        self.crash_and_restart().await;
+    }
+}
+
+#[tokio::test]
+async fn keeps_the_common_promises_on_a_real_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    common_promises(&mut Builtin::on(Arc::new(DirStore::shared(&dir).unwrap())).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_gets_the_same_offsets_even_after_a_trim_and_a_restart() {
+    let mut log = Builtin::start().await;
+    let twice = join_all([2, 2, 1].map(|sequence| log.append(0, sequence, events(0..3)))).await;
+    assert_eq!(twice, [0, 0, 3].map(|first| Ok(Offset(first)..Offset(first + 3))));
+    assert_eq!(log.append(1, 1, events(0..1)).await, Ok(Offset(0)..Offset(1)));
+    assert_eq!(log.append(1, 2, Vec::new()).await, Ok(Offset(1)..Offset(1)));
+
+    log.drop_before(0, Offset(6)).await;
+    log.logs.release(&log.stream(), Partition(1), Offset(u64::MAX)).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(log.files("").await.len(), 1, "only a snapshot is left");
+    log.crash_and_restart().await;
+    assert_eq!(log.append(0, 1, events(0..3)).await, twice[2]);
+    assert_eq!(log.append(0, 3, events(0..1)).await, Ok(Offset(6)..Offset(7)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_is_a_loss_even_when_its_offsets_have_been_used_again() {
+    for restarted_since_the_copy in [false, true] {
+        let mut log = Builtin::start().await;
+        log.produce(0, events(0..10)).await;
+        let old = log.copy_of_disk().await;
+        if restarted_since_the_copy {
+            log.crash_and_restart().await;
+        }
+        log.produce(0, events(10..20)).await;
+        let mut reader = log.reader(0, 0, None);
+        read(&mut *reader, 0..20).await;
+
+        log.disk = old;
+        log.crash_and_restart().await;
+        let new = log.produce(0, events(100..130)).await;
+        let (resume, identity) = lost(&mut *reader).await;
+        log.logs.release(&log.stream(), Partition(0), Offset(40)).await.unwrap();
+        assert!(read(&mut *log.reader(0, resume, Some(identity)), 10..40).await.0 == new);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_anywhere_is_harmless_or_reported() {
+    let mut log = Builtin::start().await;
+    let identity = fetch(&mut *log.reader(0, 0, None)).await.unwrap().log;
+    let mut sent = log.produce(0, events(0..2)).await;
+    log.crash_and_restart().await;
+    sent.extend(log.produce(0, events(2..4)).await);
+    sent.extend(log.produce(0, events(4..6)).await);
+    // A copy, which the running node does not tidy.
+    log.disk = log.copy_of_disk().await;
+    let (mut harmless, mut reported) = (0, 0);
+    for path in log.files("").await {
+        let length = log.disk.get(&path).await.unwrap().len();
+        for (at, cut) in (0..length).flat_map(|at| [(at, false), (at, true)]) {
+            let mut damaged = Builtin { disk: log.copy_of_disk().await, ..Builtin::start().await };
+            damaged.damage(&path, |bytes| if cut { bytes.truncate(at) } else { bytes[at] ^= 4 }).await;
+            damaged.crash_and_restart().await;
+            let all = [sent.clone(), damaged.produce(0, events(6..20)).await].concat();
+            let (mut reader, mut seen) = (damaged.reader(0, 0, Some(identity)), Vec::new());
+            while let Ok(fetched) = reader.fetch().await.inspect_err(|_| reported += 1) {
+                seen.extend(fetched.records);
+                if fetched.offsets.is_empty() {
+                    assert!(seen == all, "{path} at {at}: a loss was not reported");
+                    harmless += 1;
+                    break;
+                }
+            }
+            assert!(all.starts_with(&seen), "{path} at {at}: wrong records");
+        }
+    }
+    assert!(harmless > 0 && reported > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_lost_its_snapshot_says_so_once_and_then_works() {
+    let mut log = Builtin::start().await;
+    log.produce(0, events(0..5)).await;
+    let mut reader = log.reader(0, 0, None);
+    read(&mut *reader, 0..5).await;
+    log.drop_before(0, Offset(5)).await;
+    sleep(Duration::from_secs(60)).await;
+    log.damage(&log.files("snapshot").await[0], Vec::clear).await;
+    log.crash_and_restart().await;
+    let (resume, identity) = lost(&mut *reader).await;
+    let sent = log.produce(0, events(5..8)).await;
+    sleep(Duration::from_secs(60)).await;
+    log.crash_and_restart().await;
+    assert!(read(&mut *log.reader(0, resume, Some(identity)), 0..3).await.0 == sent);
+}
+
+/// Fails two writes in five, one of them after it has happened.
+#[derive(Default)]
+struct FailingDisk(MemoryStore, AtomicU64);
+
+#[async_trait]
+impl Store for FailingDisk {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        sleep(Duration::from_millis(3)).await;
+        match self.1.fetch_add(1, Ordering::Relaxed) % 5 {
+            1 => {}
+            3 => drop(self.0.create(path, bytes).await),
+            _ => return self.0.create(path, bytes).await,
+        }
+        Err(StoreError::Failed("on purpose".into()))
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        self.0.get(path).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        self.0.delete(path).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_once() {
+    let mut log = Builtin::on(Arc::new(FailingDisk::default())).await;
+    let (client, mut reader) = (Logs::new(log.machine.clone(), Some("log".into())), log.reader(0, 0, None));
+    let producer = async |name: u64| {
+        let mut sent = Vec::new();
+        for sequence in 0..2_000 {
+            let (once, records) =
+                ((name.to_string(), sequence), events(name * 10_000 + sequence..name * 10_000 + sequence + 2));
+            let offsets = loop {
+                match client.append(TABLE, Partition(0), Some(once.clone()), records.clone()).await {
+                    Ok(offsets) => break offsets,
+                    Err(_) => sleep(Duration::from_millis(name + 1)).await,
+                }
+            };
+            sent.extend((offsets.start.0..offsets.end.0).map(Offset).zip(records));
+        }
+        sent
+    };
+    let consumer = async {
+        let mut seen = Vec::new();
+        while seen.len() < 8 * 4_000 {
+            let fetched = fetch(&mut *reader).await.unwrap();
+            _ = client.release(&Stream::Builtin(TABLE), Partition(0), fetched.offsets.end).await;
+            seen.extend(fetched.records);
+        }
+        seen
+    };
+    let crashes = async {
+        for gap in [7, 100, 11_003, 13, 1_500, 21_001, 2, 901] {
+            sleep(Duration::from_millis(gap)).await;
+            log.crash_and_restart().await;
+        }
+    };
+    let (sent, seen, ()) = tokio::join!(join_all((0..8).map(producer)), consumer, crashes);
+    assert!(Vec::from_iter(BTreeMap::from_iter(sent.concat())) == seen);
+}

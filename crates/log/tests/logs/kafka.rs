@@ -1,0 +1,102 @@
+use super::*;
+use baton_log::Logs;
+use baton_testkit::Kafka;
+use baton_wire::TcpTransport;
+use std::sync::Arc;
+use tokio::task::block_in_place;
+
+struct Broker {
+    kafka: Kafka,
+    logs: Logs,
+    topic: &'static str,
+}
+
+impl Broker {
+    fn start(topic: &'static str) -> Self {
+        let kafka = Kafka::start();
+        kafka.create_topic(topic, 3);
+        Self { kafka, logs: Logs::new(Arc::new(TcpTransport::default()), None), topic }
+    }
+
+    fn send(&self, producer: &baton_testkit::Producer, partition: u32, records: Vec<Bytes>) -> Records {
+        producer.send(self.topic, partition, &records).into_iter().map(Offset).zip(records).collect()
+    }
+}
+
+#[async_trait]
+impl Subject for Broker {
+    fn log(&self) -> &dyn Log {
+        &self.logs
+    }
+
+    fn stream(&self) -> Stream {
+        Stream::Kafka { servers: self.kafka.address(), topic: self.topic.into() }
+    }
+
+    async fn produce(&self, partition: u32, records: Vec<Bytes>) -> Records {
+        block_in_place(|| self.send(&self.kafka.producer(&[]), partition, records))
+    }
+
+    async fn drop_before(&self, partition: u32, offset: Offset) {
+        self.kafka.delete_records_before(self.topic, partition, offset.0);
+    }
+
+    async fn crash_and_restart(&mut self) {
+        self.kafka.restart();
+    }
+
+    async fn start_over(&mut self) {
+        self.kafka.delete_topic(self.topic);
+        self.kafka.create_topic(self.topic, 3);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_the_common_promises() {
+    common_promises(&mut Broker::start("common")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_every_kind_of_producer_and_new_partitions() {
+    let broker = Broker::start("kinds");
+
+    let mut sent = Vec::new();
+    for codec in ["none", "gzip", "snappy", "lz4", "zstd"] {
+        sent.extend(broker.send(&broker.kafka.producer(&[("compression.type", codec)]), 0, events(0..2_000)));
+    }
+    assert!(read(&mut *broker.reader(0, 1_001, None), 1_001..10_000).await.0 == sent[1_001..]);
+
+    // Each transaction ends with a marker, which takes an offset.
+    let (producer, mut reader) = (broker.kafka.producer(&[("transactional.id", "t")]), broker.reader(1, 0, None));
+    let transaction = |numbers| {
+        producer.begin();
+        broker.send(&producer, 1, events(numbers))
+    };
+    let first = transaction(0..5);
+    producer.commit();
+    assert!(read(&mut *reader, 0..6).await.0 == first);
+    transaction(5..10);
+    producer.abort();
+    assert!(read(&mut *reader, 6..12).await.0.is_empty());
+    let open = transaction(10..15);
+    let behind = broker.produce(1, events(15..16)).await;
+    for _ in 0..10 {
+        assert!(fetch(&mut *reader).await.unwrap().offsets.is_empty());
+    }
+    producer.commit();
+    let last = [open, behind].concat();
+    assert!(read(&mut *reader, 12..19).await.0 == last);
+    assert!(read(&mut *broker.reader(1, 0, None), 0..19).await.0 == [first, last.clone()].concat());
+    assert!(read(&mut *broker.reader(1, 8, None), 8..19).await.0 == last);
+
+    assert_eq!(broker.logs.partitions(&broker.stream()).await, Ok(3));
+    let mut early = broker.reader(4, 0, None);
+    assert!(matches!(early.fetch().await, Err(LogError::Unavailable(_))));
+    broker.kafka.grow_topic(broker.topic, 5);
+    assert_eq!(broker.logs.partitions(&broker.stream()).await, Ok(5));
+    let added = broker.produce(4, events(0..3)).await;
+    assert!(read(&mut *early, 0..3).await.0 == added);
+
+    let absent = Stream::Kafka { servers: broker.kafka.address(), topic: "absent".into() };
+    assert!(broker.logs.partitions(&absent).await.unwrap_err().to_string().contains("Unknown topic"));
+}
