@@ -246,6 +246,10 @@ impl Store for FailingDisk {
         Err(StoreError::Failed("on purpose".into()))
     }
 
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.restore(path, bytes).await
+    }
+
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
         self.0.get(path).await
     }

@@ -80,16 +80,18 @@ impl FileSequence {
         .map(drop)
     }
 
+    /// Whether the sequence is known to reach `position`, whatever has become of the files there.
+    async fn was_passed(&self, position: Version) -> Result<bool, StoreError> {
+        Ok(self.is_claimed(position) || self.file(&commit_path(position.next())).await?.is_some())
+    }
+
     /// The commit at `position`, or `None` at the head. Neither means anything at or below the floor.
     async fn commit(&self, position: Version) -> Result<Option<Bytes>, StoreError> {
         let published = self.file(&commit_path(position)).await?;
         if let Some(commit) = published.as_ref().and_then(|stored| checksum::verify(position, stored)) {
             return Ok(Some(commit));
         }
-        if published.is_none()
-            && !self.is_claimed(position)
-            && self.file(&commit_path(position.next())).await?.is_none()
-        {
+        if published.is_none() && !self.was_passed(position).await? {
             return Ok(None);
         }
         let stored = self.file(&claim_path(position)).await?.unwrap_or_default();
@@ -99,8 +101,8 @@ impl FileSequence {
             ))
         })?;
         if published.is_some() {
-            // The damaged copy stays: without it, other readers would take this position for the head.
-            tracing::warn!("{} is damaged; using its second copy", commit_path(position));
+            let restored = self.store.restore(&commit_path(position), stored).await;
+            tracing::warn!(?restored, "{} was damaged; its claim is intact", commit_path(position));
         } else {
             // The claim's writer may have stopped before it synced the folder. Creating it again does that.
             created(self.store.create(&claim_path(position), stored.clone()).await)?;
@@ -135,7 +137,7 @@ impl Sequence for FileSequence {
     async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
         let stored = checksum::add(position, &commit);
         // Asking first keeps a stale writer from filling the place of a claim that the disk has lost.
-        let free = !self.is_claimed(position) && self.file(&commit_path(position)).await?.is_none();
+        let free = !self.was_passed(position).await? && self.file(&commit_path(position)).await?.is_none();
         let ours = free && created(self.store.create(&claim_path(position), stored.clone()).await)?;
         self.note_claimed(position);
         // Whoever won, readers must see the commit before the caller hears that the position is filled.

@@ -1,0 +1,105 @@
+//! What every store promises, and then what each must do on its own.
+
+use baton_storage::*;
+use baton_testkit::{ConditionalPuts, S3};
+use bytes::Bytes;
+use std::{fs, time::SystemTime};
+use tempfile::tempdir;
+
+async fn common_promises(store: &dyn Store) {
+    let large: Bytes = (0..20_000_000u32).map(|at| (at % 251) as u8).collect();
+    for (path, bytes) in [("a/2", large), ("a/1", Bytes::new()), ("a/b/3", "x".into()), ("ab/4", "y".into())] {
+        assert_eq!(store.get(path).await, Err(StoreError::NotFound(path.into())));
+        store.create(path, bytes.clone()).await.unwrap();
+        assert_eq!(store.create(path, "other".into()).await, Err(StoreError::Exists(path.into())));
+        assert!(store.get(path).await.unwrap() == bytes);
+    }
+    assert_eq!(store.list("a").await.unwrap(), ["a/1", "a/2"]);
+    assert!(store.list("none").await.unwrap().is_empty());
+
+    let held = store.get("a/b/3").await.unwrap();
+    for path in ["a/b/3", "a/b/3", "none/1"] {
+        store.delete(path).await.unwrap();
+    }
+    assert!(held == "x" && store.list("a/b").await.unwrap().is_empty());
+
+    for path in ["a/1", "missing/1"] {
+        store.restore(path, "mended".into()).await.unwrap();
+        assert_eq!(store.get(path).await.unwrap(), "mended");
+    }
+
+    require_atomic_create(store).await.unwrap();
+    assert_eq!(store.list("probe").await.unwrap(), ["probe/passed"]);
+}
+
+#[tokio::test]
+async fn memory() {
+    common_promises(&MemoryStore::default()).await;
+}
+
+#[tokio::test]
+async fn directories() {
+    let dir = tempdir().unwrap();
+    common_promises(&DirStore::shared(dir.path().join("new/shared")).unwrap()).await;
+    common_promises(&DirStore::mapped(dir.path().join("own")).unwrap()).await;
+    assert_eq!(fs::read_dir(dir.path().join("own/.tmp")).unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn s3() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    let store = S3Store::open(S3::BUCKET, "some/prefix", s3.variables()).await.unwrap();
+    common_promises(&store).await;
+
+    // More than one page of a listing.
+    let paths: Vec<_> = (0..1_001).map(|n| format!("many/{n:04}")).collect();
+    for some in paths.chunks(50) {
+        futures::future::try_join_all(some.iter().map(|path| store.create(path, Bytes::new()))).await.unwrap();
+    }
+    assert!(store.list("many").await.unwrap() == paths);
+
+    let refusal = S3Store::open("absent", "", s3.variables()).await.err().unwrap();
+    assert!(refusal.to_string().contains("check that the bucket exists"));
+}
+
+#[tokio::test]
+async fn a_store_where_racing_writers_both_win_is_refused_for_the_catalog() {
+    let s3 = S3::start(ConditionalPuts::Racy);
+    let store = S3Store::open(S3::BUCKET, "", s3.variables()).await.unwrap();
+    assert!(require_atomic_create(&store).await.unwrap_err().to_string().contains("--etcd"));
+    assert!(store.list("probe").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn deep_storage_that_is_gone_fails_and_is_not_taken_for_empty() {
+    let dir = tempdir().unwrap();
+    let (root, away) = (dir.path().join("deep"), dir.path().join("away"));
+    let store = DirStore::shared(&root).unwrap();
+    store.create("a/1", "x".into()).await.unwrap();
+    fs::rename(&root, &away).unwrap();
+    assert!(matches!(store.get("a/1").await, Err(StoreError::Failed(_))));
+    assert!(store.list("a").await.is_err() && store.create("a/2", "x".into()).await.is_err());
+    fs::rename(&away, &root).unwrap();
+    store.create("a/2", "x".into()).await.unwrap();
+    assert!(store.create("../outside", "x".into()).await.is_err());
+}
+
+#[test]
+fn only_stale_temporary_files_are_swept_from_a_shared_directory() {
+    let dir = tempdir().unwrap();
+    let [stale, fresh] = ["stale", "fresh"].map(|name| dir.path().join(".tmp").join(name));
+    fs::create_dir(dir.path().join(".tmp")).unwrap();
+    fs::File::create(&stale).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    fs::File::create(&fresh).unwrap();
+    DirStore::shared(&dir).unwrap();
+    assert!(!stale.exists() && fresh.exists());
+    DirStore::mapped(&dir).unwrap();
+    assert!(!fresh.exists());
+}
+
+#[test]
+fn locations() {
+    assert_eq!("s3://b/p/q/".parse(), Ok(Location::S3 { bucket: "b".into(), prefix: "p/q".into() }));
+    assert_eq!("data/deep".parse(), Ok(Location::Dir("data/deep".into())));
+    assert!(["", "s3://", "gs://b"].iter().all(|text| text.parse::<Location>().is_err()));
+}
