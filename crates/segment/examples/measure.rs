@@ -113,7 +113,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut batches = Vec::new();
     for path in paths {
         let reader = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(path)?)?;
-        batches.extend(reader.with_batch_size(CHECKPOINT_ROWS).build()?.collect::<Result<Vec<_>, _>>()?);
+        for batch in reader.with_batch_size(CHECKPOINT_ROWS).build()? {
+            let batch = batch?;
+            let cast = |it: &baton_types::Column| {
+                Some((it.name.clone(), arrow_cast::cast(batch.column_by_name(&it.name)?, &it.kind.arrow()).ok()?))
+            };
+            batches.push(RecordBatch::try_from_iter(spec.columns.iter().filter_map(cast))?);
+        }
     }
     ingest(&spec, &batches);
 

@@ -6,7 +6,7 @@ use crate::{
     pack::{Packed, SLACK, bytes_for},
 };
 use bytes::Bytes;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 /// Codes run from 1 to [`Self::len`]. The code 0 stands for null, and reads as empty.
 #[derive(Default)]
@@ -52,9 +52,15 @@ impl Dictionary {
 
     #[inline]
     pub fn bytes(&self, code: u32) -> &[u8] {
+        let (values, range) = self.locate(code);
+        &values[range]
+    }
+
+    #[inline]
+    pub(crate) fn locate(&self, code: u32) -> (&[u8], Range<usize>) {
         assert!(code <= self.len);
         let starts = Packed::new(&self.starts, self.len() + 2, self.width).expect("checked when opened");
-        &self.values[starts.get(code as usize) as usize..starts.get(code as usize + 1) as usize]
+        (&self.values, starts.get(code as usize) as usize..starts.get(code as usize + 1) as usize)
     }
 
     /// Only for a column of strings.

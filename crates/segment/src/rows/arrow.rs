@@ -3,10 +3,11 @@
 use super::{Cells, Field, Rows};
 use crate::{Error, Kind, Result, double};
 use arrow_array::{
-    Array, RecordBatch,
+    Array, GenericByteArray, RecordBatch,
     cast::AsArray,
-    types::{Float64Type, Int64Type, TimestampMillisecondType},
+    types::{ByteArrayType, Float64Type, Int64Type, TimestampMillisecondType},
 };
+use arrow_buffer::ArrowNativeType;
 use arrow_schema::{DataType, Schema, TimeUnit};
 use baton_types::{Interval, TIME};
 
@@ -63,12 +64,21 @@ impl Rows {
 }
 
 impl Cells {
+    fn extend_bytes<T: ByteArrayType>(&mut self, array: &GenericByteArray<T>) {
+        for (i, &[start, end]) in array.value_offsets().array_windows().enumerate() {
+            self.push_bytes(array.value_data(), array.is_valid(i).then(|| start.as_usize()..end.as_usize()));
+        }
+    }
+
     fn extend(&mut self, array: &dyn Array) {
         match array.data_type() {
-            DataType::Utf8 => array.as_string::<i32>().iter().for_each(|it| self.push_bytes(it.map(str::as_bytes))),
-            DataType::Utf8View => array.as_string_view().iter().for_each(|it| self.push_bytes(it.map(str::as_bytes))),
-            DataType::Binary => array.as_binary::<i32>().iter().for_each(|it| self.push_bytes(it)),
-            DataType::LargeBinary => array.as_binary::<i64>().iter().for_each(|it| self.push_bytes(it)),
+            DataType::Utf8 => self.extend_bytes(array.as_string::<i32>()),
+            DataType::Utf8View => array
+                .as_string_view()
+                .iter()
+                .for_each(|it| self.push_bytes(it.unwrap_or("").as_bytes(), it.map(|it| 0..it.len()))),
+            DataType::Binary => self.extend_bytes(array.as_binary::<i32>()),
+            DataType::LargeBinary => self.extend_bytes(array.as_binary::<i64>()),
             DataType::Boolean => array.as_boolean().iter().for_each(|it| self.push_number(it.map(i64::from))),
             DataType::Float64 => {
                 array.as_primitive::<Float64Type>().iter().for_each(|it| self.push_number(it.map(double::key)));

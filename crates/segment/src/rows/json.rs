@@ -1,9 +1,12 @@
 //! Rows from JSON events. A record is read in one pass, and reaches the columns only once all of it has been accepted.
 
-use super::{Field, Rows};
-use crate::{Error, Kind, Result, double};
-use baton_types::{Interval, OFFSET, Offset, TIME};
-use std::ops::Range;
+use super::{
+    Field, Rows,
+    cursor::{Cell, Cursor, Fault, Step, Text},
+    words::Head,
+};
+use crate::{Error, Kind, Result};
+use baton_types::{OFFSET, Offset, TIME, TableSpec};
 
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// How deep the fields that are ignored may nest.
@@ -14,42 +17,21 @@ pub(super) struct Parser {
     positions: hashbrown::HashMap<Box<[u8]>, usize>,
     time: Option<usize>,
     offset: Option<usize>,
+    /// By position in the record. Producers rarely change their order, so names are rarely parsed or looked up.
+    leads: Vec<Lead>,
     /// The current record's values, by field.
     values: Vec<(usize, Cell)>,
     /// The current record's strings that had escapes.
     unescaped: Vec<u8>,
 }
 
-enum Cell {
-    Null,
-    Number(i64),
-    Text(Text),
+/// The bytes that led up to a member's value in an earlier record, such as `,"name":`, and the field that they name.
+struct Lead {
+    /// Matches nothing if `len` is 0, as it is for long names.
+    bytes: Head,
+    len: usize,
+    field: Option<usize>,
 }
-
-enum Text {
-    InRecord(Range<usize>),
-    Unescaped(Range<usize>),
-}
-
-impl Text {
-    #[inline]
-    fn get<'a>(&self, record: &'a [u8], unescaped: &'a [u8]) -> &'a [u8] {
-        match self {
-            Self::InRecord(range) => &record[range.clone()],
-            Self::Unescaped(range) => &unescaped[range.clone()],
-        }
-    }
-}
-
-/// Why a value was refused.
-#[derive(Clone, Copy)]
-enum Fault {
-    Malformed,
-    Expected(&'static str),
-    TooDeep,
-}
-
-type Step<T> = Result<T, Fault>;
 
 impl Rows {
     /// Adds one event. `offset` is kept if these rows have `__offset`. The error's text is the reason to record.
@@ -64,7 +46,10 @@ impl Rows {
             match value {
                 Cell::Null => {}
                 Cell::Number(key) => cells.push_number(Some(*key)),
-                Cell::Text(text) => cells.push_bytes(Some(text.get(record, &parser.unescaped))),
+                Cell::Text(text) => {
+                    let (buffer, range) = text.locate(record, &parser.unescaped);
+                    cells.push_bytes(buffer, Some(range));
+                }
             }
         }
         self.own_rows += 1;
@@ -80,6 +65,7 @@ impl Parser {
             positions: settable.map(|(field, i)| (field.name.as_bytes().into(), i)).collect(),
             time: position(TIME),
             offset: position(OFFSET),
+            leads: Vec::new(),
             values: Vec::new(),
             unescaped: Vec::new(),
         }
@@ -97,8 +83,9 @@ impl Parser {
         {
             return Err(format!("invalid UTF-8 at byte {}", error.valid_up_to()));
         }
-        let mut name = None;
-        self.object(&mut cursor, fields, &mut name).map_err(|fault| {
+        let mut lead = None;
+        self.object(&mut cursor, fields, &mut lead).map_err(|fault| {
+            let name = lead.and_then(|at| self.name(&mut Cursor { record, at }).ok()?);
             let name = name.map(|name| String::from_utf8_lossy(name.get(record, &self.unescaped)));
             let place = name.map_or(String::new(), |name| format!("{name:.128}: "));
             match fault {
@@ -111,277 +98,56 @@ impl Parser {
         if timed { Ok(()) } else { Err(format!("{TIME}: missing")) }
     }
 
-    /// Reads the whole record. While it reads a value, `name` is that of its field.
-    fn object(&mut self, cursor: &mut Cursor<'_>, fields: &[Field], name: &mut Option<Text>) -> Step<()> {
-        cursor.expect(b'{').map_err(|_| Fault::Expected("a JSON object"))?;
-        let mut more = !cursor.take(b'}');
-        while more {
-            let key = name.insert(cursor.key(&mut self.unescaped)?).get(cursor.record, &self.unescaped);
-            match self.positions.get(key).copied() {
-                Some(field) => {
-                    let value = match Some(field) == self.time {
-                        true => Cell::Number(cursor.time(&mut self.unescaped)?),
-                        false => cursor.value(fields[field].kind, &mut self.unescaped)?,
-                    };
-                    self.values.push((field, value));
+    /// Reads the whole record. While it reads a value, `lead` is where the bytes that lead up to it start.
+    #[inline(always)]
+    fn object(&mut self, cursor: &mut Cursor<'_>, fields: &[Field], lead: &mut Option<usize>) -> Step<()> {
+        for member in 0.. {
+            let (start, rest) = (cursor.at, &cursor.record[cursor.at..]);
+            let known = self.leads.get(member).filter(|it| (1..=rest.len()).contains(&it.len));
+            let field = match known.filter(|it| it.bytes.equals(Head::of(rest, it.len))) {
+                Some(known) => {
+                    cursor.at += known.len;
+                    known.field
                 }
+                None => match self.learn(cursor, member)? {
+                    Some(field) => field,
+                    None => break,
+                },
+            };
+            *lead = Some(start);
+            match field {
                 None => cursor.skip(MAX_DEPTH)?,
+                Some(i) if field == self.time => self.values.push((i, Cell::Number(cursor.time(&mut self.unescaped)?))),
+                Some(i) => self.values.push((i, cursor.value(fields[i].kind, &mut self.unescaped)?)),
             }
-            more = cursor.more(b'}')?;
-            *name = None;
+            *lead = None;
         }
         cursor.peek();
         if cursor.at == cursor.record.len() { Ok(()) } else { Err(Fault::Malformed) }
     }
-}
 
-struct Cursor<'a> {
-    record: &'a [u8],
-    at: usize,
-}
-
-impl Cursor<'_> {
-    /// The byte here, or 0 at the end.
-    #[inline]
-    fn byte(&self) -> u8 {
-        self.record.get(self.at).copied().unwrap_or(0)
-    }
-
-    /// Skips white space.
-    #[inline]
-    fn peek(&mut self) -> u8 {
-        while self.byte() <= b' ' && matches!(self.byte(), b' ' | b'\t' | b'\n' | b'\r') {
-            self.at += 1;
+    /// Reads up to a member's value, and gives its field if it has one. `None` at the end of the object.
+    fn learn(&mut self, cursor: &mut Cursor<'_>, member: usize) -> Step<Option<Option<usize>>> {
+        let start = cursor.at;
+        let Some(name) = self.name(cursor)? else { return Ok(None) };
+        let field = self.positions.get(name.get(cursor.record, &self.unescaped)).copied();
+        let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES).unwrap_or(0);
+        let lead = Lead { bytes: Head::of(&cursor.record[start..], len), len, field };
+        match self.leads.get_mut(member) {
+            Some(old) => *old = lead,
+            None => self.leads.extend((member < TableSpec::MAX_COLUMNS).then_some(lead)),
         }
-        self.byte()
+        Ok(Some(field))
     }
 
-    #[inline]
-    fn take(&mut self, byte: u8) -> bool {
-        self.peek();
-        self.take_here(byte)
-    }
-
-    #[inline]
-    fn take_here(&mut self, byte: u8) -> bool {
-        // Do not add the comparison as a number: rustc 1.95 miscompiles that (rust-lang/rust#158206).
-        if self.byte() != byte {
-            return false;
-        }
-        self.at += 1;
-        true
-    }
-
-    #[inline]
-    fn expect(&mut self, byte: u8) -> Step<()> {
-        if self.take(byte) { Ok(()) } else { Err(Fault::Malformed) }
-    }
-
-    /// Takes a comma, or the end of an object or array.
-    #[inline]
-    fn more(&mut self, end: u8) -> Step<bool> {
-        if self.take(b',') { Ok(true) } else { self.expect(end).map(|()| false) }
-    }
-
-    #[inline]
-    fn literal(&mut self, text: &[u8]) -> Step<()> {
-        if !self.record[self.at..].starts_with(text) {
-            return Err(Fault::Malformed);
-        }
-        self.at += text.len();
-        Ok(())
-    }
-
-    #[inline]
-    fn key(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
-        let key = self.string(unescaped)?;
-        self.expect(b':').map(|()| key)
-    }
-
-    #[inline]
-    fn value(&mut self, kind: Kind, unescaped: &mut Vec<u8>) -> Step<Cell> {
-        match (kind, self.peek()) {
-            (Kind::String, b'"') => self.string(unescaped).map(Cell::Text),
-            (Kind::Long, b'-' | b'0'..=b'9') => self.long().map(Cell::Number),
-            (Kind::Double, b'-' | b'0'..=b'9') => self.double().map(|value| Cell::Number(double::key(value))),
-            (Kind::Boolean, b't') => self.literal(b"true").map(|()| Cell::Number(1)),
-            (Kind::Boolean, b'f') => self.literal(b"false").map(|()| Cell::Number(0)),
-            (_, b'n') => self.literal(b"null").map(|()| Cell::Null),
-            (Kind::String, _) => Err(Fault::Expected("a string")),
-            (Kind::Long, _) => Err(Fault::Expected("a whole number")),
-            (Kind::Double, _) => Err(Fault::Expected("a number")),
-            (Kind::Boolean, _) => Err(Fault::Expected("true or false")),
-            (Kind::Binary, _) => Err(Fault::Expected("null")),
-        }
-    }
-
-    #[inline]
-    fn time(&mut self, unescaped: &mut Vec<u8>) -> Step<i64> {
-        let time = match self.peek() {
-            b'-' | b'0'..=b'9' => Some(self.long()?),
-            b'"' => {
-                let text = str::from_utf8(self.string(unescaped)?.get(self.record, unescaped)).ok();
-                text.and_then(|text| chrono::DateTime::parse_from_rfc3339(text).ok()).map(|it| it.timestamp_millis())
-            }
-            _ => None,
+    /// Reads from the record's start, or a value's end, up to the next value.
+    fn name(&mut self, cursor: &mut Cursor<'_>) -> Step<Option<Text>> {
+        let more = if cursor.at == 0 {
+            cursor.expect(b'{').map_err(|_| Fault::Expected("a JSON object"))?;
+            !cursor.take(b'}')
+        } else {
+            cursor.more(b'}')?
         };
-        let time = time.ok_or(Fault::Expected("milliseconds since 1970, or an RFC 3339 time"))?;
-        if Interval::ALL.contains(time) { Ok(time) } else { Err(Fault::Expected("a time in the years 1 to 9999")) }
-    }
-
-    /// Reads at least one digit, and gives their value modulo 2^64.
-    #[inline]
-    fn digits(&mut self) -> Step<u64> {
-        let (start, mut value) = (self.at, 0u64);
-        while let digit @ b'0'..=b'9' = self.byte() {
-            value = value.wrapping_mul(10).wrapping_add(u64::from(digit - b'0'));
-            self.at += 1;
-        }
-        if self.at > start { Ok(value) } else { Err(Fault::Malformed) }
-    }
-
-    /// Reads any number, and gives its value if it is written as an integer and fits.
-    #[inline]
-    fn number(&mut self) -> Step<Option<i64>> {
-        let negative = self.take_here(b'-');
-        let (start, first) = (self.at, self.byte());
-        let size = self.digits()?;
-        let end = self.at;
-        if first == b'0' && end - start > 1 {
-            return Err(Fault::Malformed);
-        }
-        if self.take_here(b'.') {
-            self.digits()?;
-        }
-        if self.byte() | 0x20 == b'e' {
-            self.at += 1;
-            _ = self.take_here(b'+') || self.take_here(b'-');
-            self.digits()?;
-        }
-        let value = if negative { 0i64.checked_sub_unsigned(size) } else { size.try_into().ok() };
-        Ok(value.filter(|_| self.at == end && end - start <= 19))
-    }
-
-    #[inline]
-    fn long(&mut self) -> Step<i64> {
-        self.number()?.ok_or(Fault::Expected("a whole number within 64 bits, without a fraction or an exponent"))
-    }
-
-    fn double(&mut self) -> Step<f64> {
-        let start = self.at;
-        let value = match self.number()? {
-            Some(whole) => Some(whole as f64),
-            None => str::from_utf8(&self.record[start..self.at]).ok().and_then(|text| text.parse().ok()),
-        };
-        value.filter(|value| value.is_finite()).ok_or(Fault::Expected("a number within the range of a double"))
-    }
-
-    /// Moves to the next quote, backslash or control character, or to the end.
-    #[inline]
-    fn skip_plain(&mut self) {
-        const ONES: u64 = u64::from_le_bytes([1; 8]);
-        while let Some(bytes) = self.record[self.at..].first_chunk() {
-            let word = u64::from_le_bytes(*bytes);
-            // The lowest byte that is below `limit` gets its top bit set.
-            let below = |word: u64, limit: u8| word.wrapping_sub(ONES * u64::from(limit)) & !word & (ONES << 7);
-            let equal = |byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
-            let stops = equal(b'"') | equal(b'\\') | below(word, b' ');
-            if stops != 0 {
-                self.at += stops.trailing_zeros() as usize / 8;
-                return;
-            }
-            self.at += 8;
-        }
-        while !matches!(self.byte(), b'"' | b'\\' | ..b' ') {
-            self.at += 1;
-        }
-    }
-
-    #[inline]
-    fn string(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
-        self.expect(b'"')?;
-        let start = self.at;
-        self.skip_plain();
-        if self.byte() != b'"' {
-            return self.escaped_string(start, unescaped);
-        }
-        self.at += 1;
-        Ok(Text::InRecord(start..self.at - 1))
-    }
-
-    #[cold]
-    fn escaped_string(&mut self, mut plain: usize, unescaped: &mut Vec<u8>) -> Step<Text> {
-        let start = unescaped.len();
-        loop {
-            unescaped.extend_from_slice(&self.record[plain..self.at]);
-            if self.literal(b"\"").is_ok() {
-                return Ok(Text::Unescaped(start..unescaped.len()));
-            }
-            unescaped.extend_from_slice(self.escape()?.encode_utf8(&mut [0; 4]).as_bytes());
-            plain = self.at;
-            self.skip_plain();
-        }
-    }
-
-    fn escape(&mut self) -> Step<char> {
-        self.literal(b"\\")?;
-        if let Some(i) = b"\"\\/bfnrt".iter().position(|&letter| letter == self.byte()) {
-            self.at += 1;
-            return Ok(b"\"\\/\x08\x0c\n\r\t"[i].into());
-        }
-        let mut units = [self.code_unit(b"u")?, 0];
-        if (0xd800..0xdc00).contains(&units[0]) {
-            units[1] = self.code_unit(b"\\u")?;
-        }
-        char::decode_utf16(units).next().and_then(Result::ok).ok_or(Fault::Malformed)
-    }
-
-    fn code_unit(&mut self, prefix: &[u8]) -> Step<u16> {
-        self.literal(prefix)?;
-        (0..4).try_fold(0, |unit, _| {
-            let digit = char::from(self.byte()).to_digit(16).ok_or(Fault::Malformed)?;
-            self.at += 1;
-            Ok(unit << 4 | digit as u16)
-        })
-    }
-
-    /// Half a surrogate pair is let through: a text that is not kept must not cost its event.
-    fn skip_string(&mut self) -> Step<()> {
-        self.expect(b'"')?;
-        self.skip_plain();
-        while self.literal(b"\"").is_err() {
-            if self.record[self.at..].starts_with(b"\\u") {
-                _ = self.code_unit(b"\\u")?
-            } else {
-                _ = self.escape()?
-            }
-            self.skip_plain();
-        }
-        Ok(())
-    }
-
-    /// Checks a value of any type, and drops it.
-    fn skip(&mut self, depth: usize) -> Step<()> {
-        let end = match self.peek() {
-            b'"' => return self.skip_string(),
-            b't' => return self.literal(b"true"),
-            b'f' => return self.literal(b"false"),
-            b'n' => return self.literal(b"null"),
-            b'{' => b'}',
-            b'[' => b']',
-            _ => return self.number().map(drop),
-        };
-        let depth = depth.checked_sub(1).ok_or(Fault::TooDeep)?;
-        self.at += 1;
-        let mut more = !self.take(end);
-        while more {
-            if end == b'}' {
-                self.skip_string()?;
-                self.expect(b':')?;
-            }
-            self.skip(depth)?;
-            more = self.more(end)?;
-        }
-        Ok(())
+        more.then(|| cursor.key(&mut self.unescaped)).transpose()
     }
 }

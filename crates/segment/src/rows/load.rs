@@ -88,6 +88,7 @@ impl Rows {
                     extend(&mut codes, &buffer[..block.rows()], rows);
                 });
                 let (dictionary, words) = (column.dictionary(), words.to_mut());
+                words.reserve(dictionary.len().min(part.rows()));
                 numbers.clear();
                 numbers.resize(dictionary.len() + 1, u32::from(part.selection.is_none()));
                 if part.selection.is_some() {
@@ -95,7 +96,8 @@ impl Rows {
                 }
                 numbers[0] = 0;
                 for (code, number) in numbers.iter_mut().enumerate().filter(|(_, used)| **used != 0) {
-                    *number = words.intern(dictionary.bytes(code as u32));
+                    let (values, range) = dictionary.locate(code as u32);
+                    *number = words.intern(values, range);
                 }
                 codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
             }

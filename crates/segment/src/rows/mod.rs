@@ -1,6 +1,7 @@
 //! Rows on their way into a file: unsorted, and gathered from events, Arrow batches and older files.
 
 mod arrow;
+mod cursor;
 mod json;
 mod load;
 mod words;
@@ -10,6 +11,7 @@ pub(crate) use load::{Keys, Loaded};
 
 use crate::{Error, Kind, Result, Segment};
 use baton_types::{OFFSET, TIME, TableSpec};
+use std::ops::Range;
 use words::Words;
 
 /// Row numbers are 32 bits wide.
@@ -177,10 +179,14 @@ impl Cells {
         valid.push(key.is_some());
     }
 
-    #[inline]
-    fn push_bytes(&mut self, value: Option<&[u8]>) {
+    /// Takes a range of a buffer, since [`Words`] is faster if it can read beyond a value.
+    #[inline(always)]
+    fn push_bytes(&mut self, buffer: &[u8], range: Option<Range<usize>>) {
         let Self::Coded { codes, words } = self else { unreachable!("its kind was checked") };
-        codes.push(value.map_or(0, |value| words.intern(value)));
+        codes.push(match range {
+            Some(range) => words.intern(buffer, range),
+            None => 0,
+        });
     }
 }
 

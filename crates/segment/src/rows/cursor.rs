@@ -1,0 +1,308 @@
+//! JSON's tokens, read from a record that is known to be UTF-8.
+
+use crate::{Kind, double};
+use baton_types::Interval;
+use std::ops::Range;
+
+const ONES: u64 = u64::from_le_bytes([1; 8]);
+
+pub enum Cell {
+    Null,
+    Number(i64),
+    Text(Text),
+}
+
+pub enum Text {
+    InRecord(Range<usize>),
+    Unescaped(Range<usize>),
+}
+
+impl Text {
+    #[inline(always)]
+    pub fn locate<'a>(&self, record: &'a [u8], unescaped: &'a [u8]) -> (&'a [u8], Range<usize>) {
+        match self {
+            Self::InRecord(range) => (record, range.clone()),
+            Self::Unescaped(range) => (unescaped, range.clone()),
+        }
+    }
+
+    pub fn get<'a>(&self, record: &'a [u8], unescaped: &'a [u8]) -> &'a [u8] {
+        let (buffer, range) = self.locate(record, unescaped);
+        &buffer[range]
+    }
+}
+
+/// Why a value was refused.
+#[derive(Clone, Copy)]
+pub enum Fault {
+    Malformed,
+    Expected(&'static str),
+    TooDeep,
+}
+
+pub type Step<T> = Result<T, Fault>;
+
+pub struct Cursor<'a> {
+    pub record: &'a [u8],
+    pub at: usize,
+}
+
+impl Cursor<'_> {
+    /// The byte here, or 0 at the end.
+    #[inline(always)]
+    fn byte(&self) -> u8 {
+        self.record.get(self.at).copied().unwrap_or(0)
+    }
+
+    /// Skips white space.
+    #[inline(always)]
+    pub fn peek(&mut self) -> u8 {
+        while self.byte() <= b' ' && matches!(self.byte(), b' ' | b'\t' | b'\n' | b'\r') {
+            self.at += 1;
+        }
+        self.byte()
+    }
+
+    #[inline(always)]
+    pub fn take(&mut self, byte: u8) -> bool {
+        self.peek();
+        self.take_here(byte)
+    }
+
+    #[inline(always)]
+    fn take_here(&mut self, byte: u8) -> bool {
+        // Do not add the comparison as a number: rustc 1.95 miscompiles that (rust-lang/rust#158206).
+        if self.byte() != byte {
+            return false;
+        }
+        self.at += 1;
+        true
+    }
+
+    #[inline(always)]
+    pub fn expect(&mut self, byte: u8) -> Step<()> {
+        if self.take(byte) { Ok(()) } else { Err(Fault::Malformed) }
+    }
+
+    /// Takes a comma, or the end of an object or array.
+    #[inline(always)]
+    pub fn more(&mut self, end: u8) -> Step<bool> {
+        if self.take(b',') { Ok(true) } else { self.expect(end).map(|()| false) }
+    }
+
+    #[inline(always)]
+    fn literal(&mut self, text: &[u8]) -> Step<()> {
+        if !self.record[self.at..].starts_with(text) {
+            return Err(Fault::Malformed);
+        }
+        self.at += text.len();
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn key(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
+        let key = self.string(unescaped)?;
+        self.expect(b':').map(|()| key)
+    }
+
+    #[inline(always)]
+    pub fn value(&mut self, kind: Kind, unescaped: &mut Vec<u8>) -> Step<Cell> {
+        match (kind, self.peek()) {
+            (Kind::String, b'"') => self.string(unescaped).map(Cell::Text),
+            (Kind::Long, b'-' | b'0'..=b'9') => self.long().map(Cell::Number),
+            (Kind::Double, b'-' | b'0'..=b'9') => self.double().map(|value| Cell::Number(double::key(value))),
+            (Kind::Boolean, b't') => self.literal(b"true").map(|()| Cell::Number(1)),
+            (Kind::Boolean, b'f') => self.literal(b"false").map(|()| Cell::Number(0)),
+            (_, b'n') => self.literal(b"null").map(|()| Cell::Null),
+            (Kind::String, _) => Err(Fault::Expected("a string")),
+            (Kind::Long, _) => Err(Fault::Expected("a whole number")),
+            (Kind::Double, _) => Err(Fault::Expected("a number")),
+            (Kind::Boolean, _) => Err(Fault::Expected("true or false")),
+            (Kind::Binary, _) => Err(Fault::Expected("null")),
+        }
+    }
+
+    #[inline(always)]
+    pub fn time(&mut self, unescaped: &mut Vec<u8>) -> Step<i64> {
+        let time = match self.peek() {
+            b'-' | b'0'..=b'9' => Some(self.long()?),
+            b'"' => {
+                let text = str::from_utf8(self.string(unescaped)?.get(self.record, unescaped)).ok();
+                text.and_then(|text| chrono::DateTime::parse_from_rfc3339(text).ok()).map(|it| it.timestamp_millis())
+            }
+            _ => None,
+        };
+        let time = time.ok_or(Fault::Expected("milliseconds since 1970, or an RFC 3339 time"))?;
+        if Interval::ALL.contains(time) { Ok(time) } else { Err(Fault::Expected("a time in the years 1 to 9999")) }
+    }
+
+    /// Reads at least one digit, and gives their value modulo 2^64.
+    #[inline(always)]
+    fn digits(&mut self) -> Step<u64> {
+        let (start, mut value) = (self.at, 0u64);
+        while let Some(bytes) = self.record[self.at..].first_chunk() {
+            let digits = u64::from_le_bytes(*bytes) ^ (ONES * u64::from(b'0'));
+            let count = ((digits.wrapping_add(ONES * 0x76) | digits) & (ONES << 7)).trailing_zeros() / 8;
+            // Move the digits to the top, then join neighbours: pairs, fours, all eight.
+            let mut joined = digits.unbounded_shl(64 - 8 * count);
+            joined = (joined * 10 + (joined >> 8)) & 0x00ff_00ff_00ff_00ff;
+            joined = (joined * 100 + (joined >> 16)) & 0x0000_ffff_0000_ffff;
+            joined = (joined.wrapping_mul(10_000) + (joined >> 32)) & 0xffff_ffff;
+            const POWERS: [u64; 9] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
+            value = value.wrapping_mul(POWERS[count as usize]).wrapping_add(joined);
+            self.at += count as usize;
+            if !self.byte().is_ascii_digit() {
+                break;
+            }
+        }
+        while let digit @ b'0'..=b'9' = self.byte() {
+            value = value.wrapping_mul(10).wrapping_add(u64::from(digit - b'0'));
+            self.at += 1;
+        }
+        if self.at > start { Ok(value) } else { Err(Fault::Malformed) }
+    }
+
+    /// Reads any number, and gives its value if it is written as an integer and fits.
+    #[inline(always)]
+    fn number(&mut self) -> Step<Option<i64>> {
+        let negative = self.take_here(b'-');
+        let (start, first) = (self.at, self.byte());
+        let size = self.digits()?;
+        let end = self.at;
+        if first == b'0' && end - start > 1 {
+            return Err(Fault::Malformed);
+        }
+        if self.take_here(b'.') {
+            self.digits()?;
+        }
+        if self.byte() | 0x20 == b'e' {
+            self.at += 1;
+            _ = self.take_here(b'+') || self.take_here(b'-');
+            self.digits()?;
+        }
+        let value = if negative { 0i64.checked_sub_unsigned(size) } else { size.try_into().ok() };
+        Ok(value.filter(|_| self.at == end && end - start <= 19))
+    }
+
+    #[inline(always)]
+    fn long(&mut self) -> Step<i64> {
+        self.number()?.ok_or(Fault::Expected("a whole number within 64 bits, without a fraction or an exponent"))
+    }
+
+    fn double(&mut self) -> Step<f64> {
+        let start = self.at;
+        let value = match self.number()? {
+            Some(whole) => Some(whole as f64),
+            None => str::from_utf8(&self.record[start..self.at]).ok().and_then(|text| text.parse().ok()),
+        };
+        value.filter(|value| value.is_finite()).ok_or(Fault::Expected("a number within the range of a double"))
+    }
+
+    /// Moves to the next quote, backslash or control character, or to the end.
+    #[inline(always)]
+    fn skip_plain(&mut self) {
+        while let Some(bytes) = self.record[self.at..].first_chunk() {
+            let word = u64::from_le_bytes(*bytes);
+            // The lowest byte that is below `limit` gets its top bit set.
+            let below = |word: u64, limit: u8| word.wrapping_sub(ONES * u64::from(limit)) & !word & (ONES << 7);
+            let equal = |byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
+            let stops = equal(b'"') | equal(b'\\') | below(word, b' ');
+            if stops != 0 {
+                self.at += stops.trailing_zeros() as usize / 8;
+                return;
+            }
+            self.at += 8;
+        }
+        while !matches!(self.byte(), b'"' | b'\\' | ..b' ') {
+            self.at += 1;
+        }
+    }
+
+    #[inline(always)]
+    fn string(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
+        self.expect(b'"')?;
+        let start = self.at;
+        self.skip_plain();
+        if self.byte() != b'"' {
+            return self.escaped_string(start, unescaped);
+        }
+        self.at += 1;
+        Ok(Text::InRecord(start..self.at - 1))
+    }
+
+    #[cold]
+    fn escaped_string(&mut self, mut plain: usize, unescaped: &mut Vec<u8>) -> Step<Text> {
+        let start = unescaped.len();
+        loop {
+            unescaped.extend_from_slice(&self.record[plain..self.at]);
+            if self.literal(b"\"").is_ok() {
+                return Ok(Text::Unescaped(start..unescaped.len()));
+            }
+            unescaped.extend_from_slice(self.escape()?.encode_utf8(&mut [0; 4]).as_bytes());
+            plain = self.at;
+            self.skip_plain();
+        }
+    }
+
+    fn escape(&mut self) -> Step<char> {
+        self.literal(b"\\")?;
+        if let Some(i) = b"\"\\/bfnrt".iter().position(|&letter| letter == self.byte()) {
+            self.at += 1;
+            return Ok(b"\"\\/\x08\x0c\n\r\t"[i].into());
+        }
+        let mut units = [self.code_unit(b"u")?, 0];
+        if (0xd800..0xdc00).contains(&units[0]) {
+            units[1] = self.code_unit(b"\\u")?;
+        }
+        char::decode_utf16(units).next().and_then(Result::ok).ok_or(Fault::Malformed)
+    }
+
+    fn code_unit(&mut self, prefix: &[u8]) -> Step<u16> {
+        self.literal(prefix)?;
+        (0..4).try_fold(0, |unit, _| {
+            let digit = char::from(self.byte()).to_digit(16).ok_or(Fault::Malformed)?;
+            self.at += 1;
+            Ok(unit << 4 | digit as u16)
+        })
+    }
+
+    /// Half a surrogate pair is let through: a text that is not kept must not cost its event.
+    fn skip_string(&mut self) -> Step<()> {
+        self.expect(b'"')?;
+        self.skip_plain();
+        while self.literal(b"\"").is_err() {
+            if self.record[self.at..].starts_with(b"\\u") {
+                _ = self.code_unit(b"\\u")?
+            } else {
+                _ = self.escape()?
+            }
+            self.skip_plain();
+        }
+        Ok(())
+    }
+
+    /// Checks a value of any type, and drops it.
+    pub fn skip(&mut self, depth: usize) -> Step<()> {
+        let end = match self.peek() {
+            b'"' => return self.skip_string(),
+            b't' => return self.literal(b"true"),
+            b'f' => return self.literal(b"false"),
+            b'n' => return self.literal(b"null"),
+            b'{' => b'}',
+            b'[' => b']',
+            _ => return self.number().map(drop),
+        };
+        let depth = depth.checked_sub(1).ok_or(Fault::TooDeep)?;
+        self.at += 1;
+        let mut more = !self.take(end);
+        while more {
+            if end == b'}' {
+                self.skip_string()?;
+                self.expect(b':')?;
+            }
+            self.skip(depth)?;
+            more = self.more(end)?;
+        }
+        Ok(())
+    }
+}
