@@ -131,7 +131,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     });
     let file = report("write them, a row", count, || write(&rows));
     let open = || Segment::from_bytes(file.bytes().clone()).unwrap();
-    report("open", 1, open);
+    report("open", 100, || (0..100).for_each(|_| drop(open())));
     report("describe, a row", count, || open().describe(FileId::default()).unwrap());
     report("verify, a row", count, || open().verify().unwrap());
     println!("{count} rows, {:.2} bytes a row", file.bytes().len() as f64 / count as f64);

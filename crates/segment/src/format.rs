@@ -11,7 +11,7 @@ pub(crate) const MAGIC: [u8; 4] = *b"BSEG";
 pub(crate) const VERSION: u32 = 1;
 /// The footer's length and checksum, the version, and the magic.
 pub(crate) const TRAILER_BYTES: usize = 20;
-pub(crate) const MAX_FOOTER_BYTES: usize = 64 << 20;
+pub(crate) const MAX_FOOTER_BYTES: usize = 16 << 20;
 pub(crate) const MASK_BYTES: usize = BLOCK / 8;
 
 pub(crate) fn checksum(bytes: &[u8]) -> u64 {
@@ -80,6 +80,12 @@ pub(crate) struct ColumnEntry {
     pub blocks: Extent,
     pub dictionary: Option<Extent>,
     pub index: Option<Extent>,
+}
+
+impl ColumnEntry {
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        [Some(self.blocks), self.dictionary, self.index].into_iter().flatten()
+    }
 }
 
 /// A checksummed stretch of the file.

@@ -22,7 +22,7 @@ pub struct Column {
     rows: usize,
     constant: Option<i64>,
     bytes: Bytes,
-    /// The least and greatest key of each [`ZONE`].
+    /// The least and greatest key of each [`ZONE`]. A constant column needs none.
     zones: Vec<(i64, i64)>,
     min: i64,
     max: i64,
@@ -43,28 +43,36 @@ impl Column {
             rows,
             constant,
             bytes: fetch(body, entry.blocks)?,
-            zones: vec![(i64::MAX, i64::MIN); rows.div_ceil(BLOCK * ZONE)],
+            zones: Vec::new(),
             min: i64::MAX,
             max: i64::MIN,
             has_nulls: false,
             dictionary: dictionary.unwrap_or_default(),
             index: entry.index.map(|extent| (body.clone(), extent, OnceLock::new())),
         };
-        let directory = if constant.is_some() { 0 } else { column.blocks() * BlockEntry::BYTES };
-        check!(directory as u64 <= entry.blocks.bytes, "its directory is cut off");
-        for i in 0..column.blocks() {
-            let block = column.try_block(i).filter(Block::is_sound);
-            let block = block.ok_or_else(|| crate::Error::Corrupt(format!("block {i} is malformed")))?;
-            let (min, max, has_nulls) = (block.min(), block.max(), block.has_nulls());
-            let zone = &mut column.zones[i / ZONE];
-            *zone = (zone.0.min(min), zone.1.max(max));
-            (column.min, column.max) = (column.min.min(min), column.max.max(max));
-            column.has_nulls |= has_nulls;
+        match constant {
+            Some(key) => (column.min, column.max, column.has_nulls) = (key, key, kind.is_coded() && key == 0),
+            None => column.check_blocks()?,
         }
         let (least, most) = column.possible_keys().into_inner();
         let least = if kind.is_coded() { 0 } else { least };
         check!(least <= column.min && column.min <= column.max && column.max <= most, "keys are out of range");
         Ok(column)
+    }
+
+    fn check_blocks(&mut self) -> Result<()> {
+        check!(self.blocks() * BlockEntry::BYTES <= self.bytes.len(), "its directory is cut off");
+        self.zones = vec![(i64::MAX, i64::MIN); self.blocks().div_ceil(ZONE)];
+        for i in 0..self.blocks() {
+            let block = self.try_block(i).filter(Block::is_sound);
+            let block = block.ok_or_else(|| crate::Error::Corrupt(format!("block {i} is malformed")))?;
+            let (min, max, has_nulls) = (block.min(), block.max(), block.has_nulls());
+            let zone = &mut self.zones[i / ZONE];
+            *zone = (zone.0.min(min), zone.1.max(max));
+            (self.min, self.max) = (self.min.min(min), self.max.max(max));
+            self.has_nulls |= has_nulls;
+        }
+        Ok(())
     }
 
     #[inline]
@@ -153,10 +161,22 @@ impl Column {
     pub fn prune(&self, keys: &RangeInclusive<i64>, blocks: Range<usize>, mut visit: impl FnMut(usize)) {
         let meets = |min: i64, max: i64| min.max(*keys.start()) <= max.min(*keys.end());
         let end = blocks.end.min(self.blocks());
+        if !meets(self.min, self.max) {
+            return;
+        }
+        if self.constant.is_some() {
+            return (blocks.start..end).for_each(visit);
+        }
+        let directory = self.bytes.as_chunks().0;
         for (zone, &(min, max)) in self.zones[..end.div_ceil(ZONE)].iter().enumerate().skip(blocks.start / ZONE) {
             if meets(min, max) {
                 let near = blocks.start.max(zone * ZONE)..end.min((zone + 1) * ZONE);
-                near.filter(|&i| meets(self.entry(i).min, self.entry(i).max)).for_each(&mut visit);
+                for (entry, i) in directory.get(near.clone()).unwrap_or_default().iter().zip(near) {
+                    let BlockEntry { min, max, .. } = BlockEntry::read(entry);
+                    if meets(min, max) {
+                        visit(i);
+                    }
+                }
             }
         }
     }
@@ -225,11 +245,11 @@ impl Column {
                 self.dictionary.partition_point(|it| before(it.cmp(text.as_bytes()))).into()
             }
             (Kind::Double, Value::Double(value)) => {
-                let (wanted, keys) = (double::value(double::key(*value), None), self.possible_keys());
+                let keys = self.possible_keys();
                 let (mut from, mut to) = (i128::from(*keys.start()), i128::from(*keys.end()) + 1);
                 while from < to {
                     let middle = (from + to) >> 1;
-                    if before(self.double(middle as i64).total_cmp(&wanted)) { from = middle + 1 } else { to = middle }
+                    if before(self.double(middle as i64).total_cmp(value)) { from = middle + 1 } else { to = middle }
                 }
                 from
             }

@@ -52,15 +52,19 @@ impl Dictionary {
 
     #[inline]
     pub fn bytes(&self, code: u32) -> &[u8] {
-        let (values, range) = self.locate(code);
-        &values[range]
+        &self.values[self.locate(code)]
+    }
+
+    /// All values, one after another.
+    pub(crate) fn values(&self) -> &[u8] {
+        &self.values
     }
 
     #[inline]
-    pub(crate) fn locate(&self, code: u32) -> (&[u8], Range<usize>) {
+    pub(crate) fn locate(&self, code: u32) -> Range<usize> {
         assert!(code <= self.len);
         let starts = Packed::new(&self.starts, self.len() + 2, self.width).expect("checked when opened");
-        (&self.values, starts.get(code as usize) as usize..starts.get(code as usize + 1) as usize)
+        starts.get(code as usize) as usize..starts.get(code as usize + 1) as usize
     }
 
     /// Only for a column of strings.

@@ -5,10 +5,9 @@ use crate::{
     BLOCK, Error, Result, check,
     format::{RowList, word},
     pack::{Packed, SLACK, bytes_for, vectorized},
-    write,
 };
 use bytes::Bytes;
-use std::ops::Range;
+use std::{hash::BuildHasher, ops::Range};
 
 const HEADER_BYTES: usize = 15;
 /// The bits that one unaligned load is sure to give.
@@ -45,19 +44,32 @@ impl Index {
         Ok(index)
     }
 
+    /// Compares the pairs of key and row in the lists with those in the column, by a sum of freshly seeded hashes.
     pub(super) fn verify(&self, column: &Column) -> Result<()> {
-        let (mut keys, mut valid) = (vec![[0; BLOCK]; column.blocks()], Vec::new());
-        let masked = column.has_nulls() && !column.kind().is_coded();
-        for (i, keys) in keys.iter_mut().enumerate() {
-            column.block(i).unpack(keys);
-            if masked {
-                let mask = column.block(i).valid();
-                valid.extend((0..BLOCK).map(|row| mask.contains(row)));
+        let Tables { least, keys, counts, .. } = self.tables().expect("checked when opened");
+        let (hasher, mut sum) = (foldhash::quality::RandomState::default(), 0u64);
+        let (mut common, mut rows, mut previous, mut total) = (Vec::new(), Vec::new(), None, 0u64);
+        for i in 0..keys.len() {
+            let key = least.checked_add_unsigned(keys.get(i));
+            total = total.saturating_add(counts.get(i));
+            check!(key > previous && total <= self.section_rows as u64, "an index is malformed");
+            previous = key;
+            let key = key.expect("above none");
+            rows.clear();
+            if self.rows(key, 0..usize::MAX, &mut rows) {
+                check!(rows.len() as u64 == counts.get(i), "an index's list is malformed");
+                sum = rows.iter().fold(sum, |sum, &row| sum.wrapping_add(hasher.hash_one((key, row))));
+            } else {
+                common.push(key);
             }
         }
-        let mut expected = Vec::new();
-        write::index::write(&keys.as_flattened()[..column.rows()], masked.then_some(&valid), &mut expected);
-        check!(self.bytes[..self.bytes.len() - SLACK] == expected, "an index does not match its column");
+        let mut keys = [0; BLOCK];
+        for (i, block) in (0..column.blocks()).map(|i| column.block(i)).enumerate() {
+            let listed = block.between(&(i64::MIN..=i64::MAX)).without(&block.any_of(&common));
+            block.unpack(&mut keys);
+            listed.for_each(|row| sum = sum.wrapping_sub(hasher.hash_one((keys[row], (i * BLOCK + row) as u32))));
+        }
+        check!(sum == 0, "an index does not match its column");
         Ok(())
     }
 

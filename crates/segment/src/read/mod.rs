@@ -60,6 +60,10 @@ impl Segment {
         let raw = matches!(holds, Holds::Rows { .. });
         check!(!raw || sections.len() == 1, "raw rows come in one section");
         check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");
+        // Else columns could share their bytes, and checking a small file take any amount of work.
+        let extents = sections.iter().flat_map(|section| &section.columns).flat_map(ColumnEntry::extents);
+        let claimed = extents.fold(0, |sum, extent| extent.bytes.saturating_add(sum));
+        check!(claimed <= end as u64, "its columns are larger than the file");
         let body = bytes.slice(..end - length);
         let sections = sections.into_iter().map(|entry| Section::new(entry, body.clone())).collect::<Result<_>>()?;
         Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections })))

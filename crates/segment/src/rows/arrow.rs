@@ -65,9 +65,11 @@ impl Rows {
 
 impl Cells {
     fn extend_bytes<T: ByteArrayType>(&mut self, array: &GenericByteArray<T>) {
-        for (i, &[start, end]) in array.value_offsets().array_windows().enumerate() {
-            self.push_bytes(array.value_data(), array.is_valid(i).then(|| start.as_usize()..end.as_usize()));
-        }
+        let (Self::Coded { codes, words }, starts) = (self, array.value_offsets()) else {
+            unreachable!("its kind was checked")
+        };
+        let range = |i: usize| array.is_valid(i).then(|| starts[i].as_usize()..starts[i + 1].as_usize());
+        words.intern_all(array.value_data(), array.len(), range, codes);
     }
 
     fn extend(&mut self, array: &dyn Array) {

@@ -88,17 +88,15 @@ impl Rows {
                     extend(&mut codes, &buffer[..block.rows()], rows);
                 });
                 let (dictionary, words) = (column.dictionary(), words.to_mut());
-                words.reserve(dictionary.len().min(part.rows()));
-                numbers.clear();
-                numbers.resize(dictionary.len() + 1, u32::from(part.selection.is_none()));
+                let mut used = vec![part.selection.is_none(); dictionary.len() + 1];
                 if part.selection.is_some() {
-                    codes[start..].iter().for_each(|&code| numbers[code as usize] = 1);
+                    codes[start..].iter().for_each(|&code| used[code as usize] = true);
                 }
-                numbers[0] = 0;
-                for (code, number) in numbers.iter_mut().enumerate().filter(|(_, used)| **used != 0) {
-                    let (values, range) = dictionary.locate(code as u32);
-                    *number = words.intern(values, range);
-                }
+                used[0] = false;
+                numbers.clear();
+                words.reserve(dictionary.len().min(part.rows()));
+                let range = |code: usize| used[code].then(|| dictionary.locate(code as u32));
+                words.intern_all(dictionary.values(), used.len(), range, &mut numbers);
                 codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
             }
             codes.resize(start + part.rows(), 0);

@@ -1,7 +1,10 @@
 //! The distinct values of a coded column, numbered from 1 as they arrive.
 
-use hashbrown::HashTable;
-use std::{hash::BuildHasher, ops::Range};
+use std::{
+    hash::{BuildHasher, Hasher},
+    hint::black_box,
+    ops::Range,
+};
 
 /// The first 32 bytes of a value, padded with zeros. Most values are hashed and compared by it alone, with no branch
 /// on their length.
@@ -16,17 +19,17 @@ impl Head {
     pub fn of(bytes: &[u8], len: usize) -> Self {
         static MASKS: [[u8; Head::BYTES]; 2] = [[0xff; Head::BYTES], [0; Head::BYTES]];
         let len = len.min(Self::BYTES);
-        let bytes = bytes.first_chunk().copied().unwrap_or_else(|| Self::pad(bytes));
+        let Some(bytes) = bytes.first_chunk::<{ Self::BYTES }>() else { return Self::of_short(&bytes[..len]) };
         let half = |bytes: &[u8], i: usize| u128::from_le_bytes(bytes.as_chunks().0[i]);
         let mask = &MASKS.as_flattened()[Self::BYTES - len..][..Self::BYTES];
-        Self([half(&bytes, 0) & half(mask, 0), half(&bytes, 1) & half(mask, 1)])
+        Self([half(bytes, 0) & half(mask, 0), half(bytes, 1) & half(mask, 1)])
     }
 
     #[cold]
-    fn pad(short: &[u8]) -> [u8; Self::BYTES] {
+    fn of_short(value: &[u8]) -> Self {
         let mut padded = [0; Self::BYTES];
-        padded[..short.len()].copy_from_slice(short);
-        padded
+        padded[..value.len()].copy_from_slice(value);
+        Self::of(&padded, Self::BYTES)
     }
 
     #[inline(always)]
@@ -35,32 +38,34 @@ impl Head {
     }
 }
 
-#[derive(Clone, Copy)]
+/// Empty if `code` is 0.
+#[derive(Clone, Copy, Default)]
 struct Slot {
-    start: usize,
-    len: u32,
+    hash: u32,
     code: u32,
 }
 
+/// A hash table of its own, so that many look-ups can wait for memory at once: see [`Self::intern_all`].
 #[derive(Clone)]
 pub struct Words {
     /// The values, and then [`Head::BYTES`] zeros.
     bytes: Vec<u8>,
     /// Where each code's value ends, from code 0.
     ends: Vec<usize>,
-    slots: HashTable<Slot>,
+    /// Probed linearly. Invariant: a power of two of them, at most half in use.
+    slots: Vec<Slot>,
     hasher: foldhash::fast::RandomState,
 }
 
 impl Default for Words {
     fn default() -> Self {
-        Self { bytes: vec![0; Head::BYTES], ends: vec![0], slots: HashTable::new(), hasher: Default::default() }
+        Self {
+            bytes: vec![0; Head::BYTES],
+            ends: vec![0],
+            slots: vec![Slot::default(); 64],
+            hasher: Default::default(),
+        }
     }
-}
-
-#[inline(always)]
-fn hash(hasher: &impl BuildHasher, head: Head, value: &[u8]) -> u64 {
-    if value.len() > Head::BYTES { hasher.hash_one(value) } else { hasher.hash_one((head.0[0], head.0[1])) }
 }
 
 impl Words {
@@ -69,19 +74,32 @@ impl Words {
     }
 
     pub fn memory(&self) -> usize {
-        self.ends[self.len()] + self.len() * (size_of::<usize>() + 2 * size_of::<Slot>())
+        self.ends[self.len()] + self.len() * (size_of::<usize>() + 4 * size_of::<Slot>())
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.resize(Head::BYTES, 0);
         self.ends.truncate(1);
-        self.slots.clear();
+        self.slots.fill(Slot::default());
     }
 
+    #[inline]
     pub fn reserve(&mut self, more: usize) {
-        let Self { bytes, slots, hasher, .. } = self;
-        slots.reserve(more, |slot| slot.hash(hasher, bytes));
+        let wanted = 2 * (self.len() + more);
+        if wanted > self.slots.len() {
+            let old = std::mem::replace(&mut self.slots, vec![Slot::default(); wanted.next_power_of_two()]);
+            old.into_iter().filter(|slot| slot.code != 0).for_each(|slot| self.place(slot));
+        }
+    }
+
+    #[inline]
+    fn place(&mut self, slot: Slot) {
+        let (last, mut at) = (self.slots.len() - 1, slot.hash as usize);
+        while self.slots[at & last].code != 0 {
+            at += 1;
+        }
+        self.slots[at & last] = slot;
     }
 
     #[inline]
@@ -89,37 +107,83 @@ impl Words {
         &self.bytes[self.ends[code as usize - 1]..self.ends[code as usize]]
     }
 
-    /// The code of `buffer[range]`.
+    #[inline(always)]
+    fn hash(&self, buffer: &[u8], range: Range<usize>) -> u32 {
+        if range.len() > Head::BYTES {
+            return self.hasher.hash_one(&buffer[range]) as u32;
+        }
+        let Head([first, second]) = Head::of(&buffer[range.start..], range.len());
+        let mut hasher = self.hasher.build_hasher();
+        hasher.write_u128(first);
+        hasher.write_u128(second);
+        hasher.finish() as u32
+    }
+
+    /// The code of `buffer[range]`. It is faster if the buffer goes on after the value.
     #[inline(always)]
     pub fn intern(&mut self, buffer: &[u8], range: Range<usize>) -> u32 {
+        self.find_or_add(self.hash(buffer, range.clone()), buffer, range)
+    }
+
+    /// Appends the code of `buffer[range(i)]` for each `i` below `count`, or 0 where there is no range.
+    #[inline]
+    pub fn intern_all(
+        &mut self,
+        buffer: &[u8],
+        count: usize,
+        range: impl Fn(usize) -> Option<Range<usize>>,
+        to: &mut Vec<u32>,
+    ) {
+        const GROUP: usize = 64;
+        for first in (0..count).step_by(GROUP) {
+            let (group, mut hashes) = (first..count.min(first + GROUP), [0; GROUP]);
+            for i in group.clone() {
+                hashes[i % GROUP] = range(i).map_or(0, |range| self.hash(buffer, range));
+            }
+            if self.len() > 4_096 {
+                // Touch what the look-ups will need. These loads do not wait for each other, as the look-ups' would.
+                let codes = hashes.map(|hash| self.slots[hash as usize & (self.slots.len() - 1)].code);
+                let ends = codes.map(|code| self.ends[code as usize]);
+                black_box(ends.map(|end| self.bytes[end.saturating_sub(8)]));
+            }
+            for i in group {
+                to.push(range(i).map_or(0, |range| self.find_or_add(hashes[i % GROUP], buffer, range)));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn find_or_add(&mut self, hash: u32, buffer: &[u8], range: Range<usize>) -> u32 {
         let (head, value) = (Head::of(&buffer[range.start..], range.len()), &buffer[range]);
-        let same = |slot: &Slot| {
-            let stored = &self.bytes[slot.start..];
-            (slot.len as usize == value.len()) & head.equals(Head::of(stored, value.len()))
-                && (value.len() <= Head::BYTES || stored.starts_with(value))
-        };
-        let hash = hash(&self.hasher, head, value);
-        match self.slots.find(hash, same) {
-            Some(slot) => slot.code,
-            None => self.add(hash, head, value),
+        let mut at = hash as usize;
+        loop {
+            let slot = self.slots[at & (self.slots.len() - 1)];
+            if slot.code == 0 {
+                return self.add(hash, value);
+            }
+            if slot.hash == hash {
+                let (start, end) = (self.ends[slot.code as usize - 1], self.ends[slot.code as usize]);
+                if end - start == value.len()
+                    && head.equals(Head::of(&self.bytes[start..], value.len()))
+                    && (value.len() <= Head::BYTES || self.bytes[start..end] == *value)
+                {
+                    return slot.code;
+                }
+            }
+            at += 1;
         }
     }
 
     #[inline(never)]
-    fn add(&mut self, hash: u64, head: Head, value: &[u8]) -> u32 {
-        let Self { bytes, ends, slots, hasher } = self;
-        let slot = Slot { start: bytes.len() - Head::BYTES, len: value.len() as u32, code: ends.len() as u32 };
-        bytes.truncate(slot.start);
-        if value.len() <= Head::BYTES {
-            bytes.extend_from_slice(head.0.map(u128::to_le_bytes).as_flattened());
-            bytes.truncate(slot.start + value.len());
-        } else {
-            bytes.extend_from_slice(value);
-        }
-        ends.push(bytes.len());
-        bytes.extend_from_slice(&[0; Head::BYTES]);
-        slots.insert_unique(hash, slot, |slot| slot.hash(hasher, bytes));
-        slot.code
+    fn add(&mut self, hash: u32, value: &[u8]) -> u32 {
+        self.reserve(1);
+        self.bytes.truncate(self.bytes.len() - Head::BYTES);
+        self.bytes.extend_from_slice(value);
+        self.ends.push(self.bytes.len());
+        self.bytes.extend_from_slice(&[0; Head::BYTES]);
+        let code = self.len() as u32;
+        self.place(Slot { hash, code });
+        code
     }
 
     /// The codes, in the order of their values.
@@ -141,12 +205,5 @@ impl Words {
             ties.sort_unstable_by_key(|&key| self.get(key as u32));
         }
         keys.iter().map(|&key| key as u32).collect()
-    }
-}
-
-impl Slot {
-    fn hash(&self, hasher: &impl BuildHasher, bytes: &[u8]) -> u64 {
-        let (rest, len) = (&bytes[self.start..], self.len as usize);
-        hash(hasher, Head::of(rest, len), &rest[..len])
     }
 }

@@ -1,7 +1,7 @@
 //! Sorts rows, cuts them into files, and encodes those a column at a time. The same rows give the same bytes.
 
 mod encode;
-pub(crate) mod index;
+mod index;
 mod sort;
 mod split;
 
