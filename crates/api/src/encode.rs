@@ -1,0 +1,224 @@
+//! Writes results as JSON or CSV, straight from their Arrow columns.
+
+use crate::{ApiError, error::Code};
+use arrow_array::{
+    Array, BooleanArray, StringArray,
+    cast::AsArray,
+    types::{Float64Type, Int64Type, TimestampMillisecondType},
+};
+use arrow_schema::DataType;
+use baton_sql::Rows;
+use baton_types::{ColumnType, Interval, Millis, time};
+use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
+use chrono_tz::Tz;
+use std::{fmt, io::Write};
+
+/// A reply is built whole before its status is sent, so that a 200 is never followed by a failure.
+const MAX_REPLY_BYTES: usize = 512 << 20;
+/// A result with more values is written away from the threads that take requests.
+const INLINE_VALUES: usize = 20_000;
+
+/// How one row is written.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shape {
+    Array,
+    Object,
+    Csv,
+}
+
+pub struct Layout {
+    pub shape: Shape,
+    /// Goes after every row.
+    pub separator: u8,
+    pub zone: Option<Tz>,
+}
+
+pub fn column_type(arrow: &DataType) -> ColumnType {
+    match arrow {
+        DataType::Timestamp(..) => ColumnType::Timestamp,
+        DataType::Int64 => ColumnType::Long,
+        DataType::Float64 => ColumnType::Double,
+        DataType::Boolean => ColumnType::Boolean,
+        _ => ColumnType::String,
+    }
+}
+
+/// Calls `write` with a buffer of about the right size, on another thread if there is much to write.
+pub async fn reply(
+    rows: Rows,
+    write: impl FnOnce(&Rows, &mut Vec<u8>) -> Result<(), ApiError> + Send + 'static,
+) -> Result<Vec<u8>, ApiError> {
+    let values: usize = rows.batches.iter().map(|batch| batch.num_rows() * batch.num_columns()).sum();
+    let work = move || {
+        let mut out = Vec::with_capacity(512 + values.min(INLINE_VALUES) * 16);
+        write(&rows, &mut out).map(|()| out)
+    };
+    if values <= INLINE_VALUES {
+        return work();
+    }
+    tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))?
+}
+
+pub fn rows(rows: &Rows, layout: &Layout, out: &mut Vec<u8>) -> Result<(), ApiError> {
+    let key = |field: &arrow_schema::FieldRef| {
+        let mut key = Vec::new();
+        json_string(field.name(), &mut key);
+        key.push(b':');
+        key
+    };
+    let (open, close, keys): (&[u8], &[u8], Vec<_>) = match layout.shape {
+        Shape::Array => (b"[", b"]", Vec::new()),
+        Shape::Object => (b"{", b"}", rows.schema.fields().iter().map(key).collect()),
+        Shape::Csv => (b"", b"", Vec::new()),
+    };
+    for batch in &rows.batches {
+        let columns = batch.columns().iter().map(|array| Ok((array.nulls(), Values::of(array)?)));
+        let columns = columns.collect::<Result<Vec<_>, ApiError>>()?;
+        for row in 0..batch.num_rows() {
+            out.extend_from_slice(open);
+            for (i, (nulls, values)) in columns.iter().enumerate() {
+                if i > 0 {
+                    out.push(b',');
+                }
+                out.extend_from_slice(keys.get(i).map_or(&[], |key| &key[..]));
+                match (nulls.is_some_and(|nulls| nulls.is_null(row)), layout.shape) {
+                    (false, _) => values.write(row, layout, out),
+                    // A lone empty field would be an empty line, which marks the end.
+                    (true, Shape::Csv) => out.extend_from_slice(if columns.len() == 1 { b"\"\"" } else { b"" }),
+                    (true, _) => out.extend_from_slice(b"null"),
+                }
+            }
+            out.extend_from_slice(close);
+            out.push(layout.separator);
+            if out.len() > MAX_REPLY_BYTES {
+                let limit = MAX_REPLY_BYTES >> 20;
+                return Err(Code::TooLarge.because(format!("the result is larger than {limit} MiB; add a LIMIT")));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Ends a JSON list or object whose every item was followed by a comma.
+pub fn close(bracket: u8, out: &mut Vec<u8>) {
+    out.pop_if(|last| *last == b',');
+    out.push(bracket);
+}
+
+enum Values<'a> {
+    Times(&'a [Millis]),
+    Longs(&'a [i64]),
+    Doubles(&'a [f64]),
+    Booleans(&'a BooleanArray),
+    Strings(&'a StringArray),
+}
+
+impl<'a> Values<'a> {
+    fn of(array: &'a dyn Array) -> Result<Self, ApiError> {
+        let values = match column_type(array.data_type()) {
+            ColumnType::Timestamp => {
+                array.as_primitive_opt::<TimestampMillisecondType>().map(|it| Self::Times(it.values()))
+            }
+            ColumnType::Long => Some(Self::Longs(array.as_primitive::<Int64Type>().values())),
+            ColumnType::Double => Some(Self::Doubles(array.as_primitive::<Float64Type>().values())),
+            ColumnType::Boolean => Some(Self::Booleans(array.as_boolean())),
+            ColumnType::String => array.as_string_opt().map(Self::Strings),
+        };
+        values.ok_or_else(|| Code::Internal.because(format!("a result has the type {}", array.data_type())))
+    }
+
+    fn write(&self, row: usize, layout: &Layout, out: &mut Vec<u8>) {
+        let string = if layout.shape == Shape::Csv { csv_string } else { json_string };
+        match self {
+            Self::Times(times) => match (layout.zone, DateTime::from_timestamp_millis(times[row])) {
+                (Some(zone), Some(at)) if Interval::ALL.contains(times[row]) => {
+                    string(&at.with_timezone(&zone).to_rfc3339_opts(SecondsFormat::Millis, true), out);
+                }
+                _ if layout.shape == Shape::Csv => utc(times[row], out),
+                _ => json_time(times[row], out),
+            },
+            Self::Longs(longs) => out.extend_from_slice(itoa::Buffer::new().format(longs[row]).as_bytes()),
+            Self::Doubles(doubles) => match doubles[row] {
+                value if value.is_finite() => out.extend_from_slice(ryu::Buffer::new().format_finite(value).as_bytes()),
+                value if value.is_nan() => string("NaN", out),
+                value => string(if value > 0.0 { "Infinity" } else { "-Infinity" }, out),
+            },
+            Self::Booleans(booleans) => out.extend_from_slice(if booleans.value(row) { b"true" } else { b"false" }),
+            Self::Strings(strings) => string(strings.value(row), out),
+        }
+    }
+}
+
+pub fn formatted(text: fmt::Arguments, out: &mut Vec<u8>) {
+    out.write_fmt(text).expect("a vector takes all");
+}
+
+pub fn json_time(at: Millis, out: &mut Vec<u8>) {
+    out.push(b'"');
+    utc(at, out);
+    out.push(b'"');
+}
+
+/// What [`time::format`] gives, without allocating: a time series has one in every row.
+fn utc(at: Millis, out: &mut Vec<u8>) {
+    let Some(it) = DateTime::from_timestamp_millis(at).filter(|_| Interval::ALL.contains(at)) else {
+        return out.extend_from_slice(time::format(at).as_bytes());
+    };
+    let (it, mut text) = (it.naive_utc(), *b"0000-00-00T00:00:00.000Z");
+    let date = [(0..4, it.year() as u32), (5..7, it.month()), (8..10, it.day())];
+    let clock = [(11..13, it.hour()), (14..16, it.minute()), (17..19, it.second())];
+    for (place, mut value) in date.into_iter().chain(clock).chain([(20..23, it.nanosecond() / 1_000_000)]) {
+        for digit in text[place].iter_mut().rev() {
+            (*digit, value) = (b'0' + (value % 10) as u8, value / 10);
+        }
+    }
+    out.extend_from_slice(&text);
+}
+
+/// A backslash is written as `\u005c`, because pydruid drops the rows from a string that ends in `\\` on.
+pub fn json_string(text: &str, out: &mut Vec<u8>) {
+    out.push(b'"');
+    let mut rest = text.as_bytes();
+    while let Some(at) = rest.iter().position(|&byte| byte < 0x20 || byte == b'"' || byte == b'\\') {
+        out.extend_from_slice(&rest[..at]);
+        let hex = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+        match rest[at] {
+            b'"' => out.extend_from_slice(b"\\\""),
+            b'\n' => out.extend_from_slice(b"\\n"),
+            byte => out.extend_from_slice(&[b'\\', b'u', b'0', b'0', hex(byte >> 4), hex(byte & 15)]),
+        }
+        rest = &rest[at + 1..];
+    }
+    out.extend_from_slice(rest);
+    out.push(b'"');
+}
+
+/// The empty string is quoted, which tells it from null.
+pub fn csv_string(text: &str, out: &mut Vec<u8>) {
+    if text.is_empty() || text.contains([',', '"', '\n', '\r']) {
+        out.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
+    } else {
+        out.extend_from_slice(text.as_bytes());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn strings_read_back(text in "(\\PC|[\\x00-\\x1f\"\\\\])*") {
+            let mut out = Vec::new();
+            json_string(&text, &mut out);
+            assert_eq!(serde_json::from_slice::<String>(&out).unwrap(), text);
+        }
+
+        #[test]
+        fn times_are_written_as_everywhere_else(at in 2 * Interval::ALL.from..2 * Interval::ALL.to) {
+            let mut out = Vec::new();
+            utc(at, &mut out);
+            assert_eq!(out, time::format(at).as_bytes());
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! The changes that destroy data. With `?dry_run=true` each says how much, and changes nothing.
+
+use super::message::{self, Json, Named, Options, Reply};
+use crate::{ApiError, Code, Query};
+use arrow_array::{cast::AsArray, types::Int64Type};
+use baton_broker::QueryOptions;
+use baton_catalog::{Cause, Op, TableOp};
+use baton_types::{
+    Interval, Partition, TableScan, Version,
+    scan::{Aggregate, Filter, Function, Output, Scan},
+};
+use baton_wire::Ingestion;
+use serde::Deserialize;
+use serde_json::json;
+use std::sync::Arc;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Mode {
+    #[serde(default)]
+    dry_run: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Delete {
+    interval: Option<String>,
+    #[serde(rename = "where")]
+    condition: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rollback {
+    version: Version,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Skip {
+    partition: Partition,
+}
+
+async fn count(Named { service, table }: &Named, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
+    let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
+    let scan = Arc::new(Scan { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None });
+    let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan };
+    let mut query = Query::new("the count for a dry run");
+    query.options.timeout = QueryOptions::LONGEST;
+    let counted = service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
+    Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
+}
+
+pub async fn drop(named: Named, Options(mode): Options<Mode>) -> Reply {
+    if mode.dry_run {
+        // From the catalog, so that a table whose files are lost can still be dropped.
+        let tails = named.table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
+        let rows = named.table.timeline.rows() + tails.map(|file| file.rows()).sum::<u64>();
+        return Ok(json!({"rows": rows}).into());
+    }
+    message::commit(&named.service, Op::DropTable(named.table.id)).await
+}
+
+pub async fn delete(named: Named, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {
+    if what.interval.is_none() && what.condition.is_none() {
+        return Err(Code::BadRequest.because("say which rows to delete, with an interval, a condition or both"));
+    }
+    let interval = what.interval.as_deref().map_or(Ok(Interval::ALL), message::interval)?;
+    let filter =
+        what.condition.map_or(Ok(Filter::TRUE), |text| named.service.engine.filter(&text, &named.table.spec))?;
+    if mode.dry_run {
+        return Ok(json!({"rows": count(&named, interval, filter).await?}).into());
+    }
+    named.change(TableOp::Delete { interval, filter }).await
+}
+
+pub async fn rollback(named: Named, Options(mode): Options<Mode>, Json(Rollback { version }): Json<Rollback>) -> Reply {
+    if !mode.dry_run {
+        return named.change(TableOp::Rollback(version)).await;
+    }
+    let mask = named.table.masks.iter().find(|mask| mask.version == version);
+    let Some((Cause::Restorable { added }, interval)) = mask.map(|mask| (&mask.cause, mask.interval)) else {
+        let why = format!("version {version} is no replacement that can still be undone; `baton status` lists those");
+        return Err(Code::NotFound.because(why));
+    };
+    let rows: u64 = added.iter().filter_map(|id| named.table.timeline.get(*id)).map(|part| part.file.rows()).sum();
+    Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
+}
+
+pub async fn skip(named: Named, Options(mode): Options<Mode>, Json(Skip { partition }): Json<Skip>) -> Reply {
+    let status = super::cluster::leader_status(&named.service).await?;
+    let reports = status.tables.iter().filter(|table| table.id == named.table.id).flat_map(|table| &table.partitions);
+    let state = reports.filter(|report| report.partition == partition).map(|report| &report.state).next();
+    let (Some(Ingestion::Stopped { reason, resume, log }), Some(tail)) =
+        (state, named.table.tails.get(partition.0 as usize))
+    else {
+        return Err(Code::Conflict.because(format!("partition {partition} has not stopped; see `baton status`")));
+    };
+    if mode.dry_run {
+        return Ok(json!({"from": tail.log_offset(tail.saved), "to": resume, "reason": reason}).into());
+    }
+    named.change(TableOp::Skip { partition, saved: tail.saved, resume: *resume, log: *log }).await
+}

@@ -1,0 +1,255 @@
+//! Druid's SQL endpoint. Its clients cannot show that an answer is partial, so here missing data is always an error.
+
+use super::{
+    Shared,
+    message::{self, MAX_JSON_BYTES},
+    sql,
+};
+use crate::{
+    ApiError, Code, Query, Service,
+    encode::{self, Layout, Shape},
+};
+use axum::{
+    body::Body,
+    http::{HeaderName, HeaderValue},
+    response::Response,
+};
+use baton_sql::{Parameter, Rows};
+use baton_types::{ColumnType, Value, time};
+use chrono_tz::Tz;
+use serde::Deserialize;
+use serde_json::{Value as Json, json};
+use std::{borrow::Cow, time::Duration};
+
+/// The release of Druid whose behaviour these routes follow. Clients choose features by it.
+const DRUID_VERSION: &str = "33.0.0";
+const QUERY_ID: HeaderName = HeaderName::from_static("x-druid-sql-query-id");
+const HEADER_INCLUDED: HeaderName = HeaderName::from_static("x-druid-sql-header-included");
+
+/// Unknown fields are ignored, as Druid ignores them: clients send some.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Request<'a> {
+    #[serde(borrow)]
+    query: Cow<'a, str>,
+    #[serde(borrow)]
+    result_format: Option<Text<'a>>,
+    header: Option<bool>,
+    types_header: Option<bool>,
+    sql_types_header: Option<bool>,
+    parameters: Option<Vec<Option<Typed>>>,
+    context: Option<Context>,
+}
+
+#[derive(Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+#[derive(Deserialize)]
+struct Typed {
+    #[serde(rename = "type")]
+    kind: String,
+    #[serde(default)]
+    value: Json,
+}
+
+/// Druid takes each of these as a string too.
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Context {
+    use_cache: Option<Json>,
+    use_summaries: Option<Json>,
+    timeout: Option<Json>,
+    sql_time_zone: Option<String>,
+    #[serde(alias = "queryId")]
+    sql_query_id: Option<String>,
+}
+
+impl Context {
+    pub fn apply<'a>(&'a self, query: &mut Query<'a>) -> Result<(), ApiError> {
+        query.options.cache = setting("useCache", &self.use_cache)?.unwrap_or(true);
+        query.options.summaries = setting("useSummaries", &self.use_summaries)?.unwrap_or(true);
+        query.options.timeout = match setting("timeout", &self.timeout)? {
+            Some(0) => Duration::MAX,
+            given => given.map_or(query.options.timeout, Duration::from_millis),
+        };
+        query.time_zone = self.sql_time_zone.as_deref().map(zone).transpose()?.filter(|zone| *zone != Tz::UTC);
+        query.label = self.sql_query_id.as_deref();
+        Ok(())
+    }
+}
+
+fn lenient<T: serde::de::DeserializeOwned>(value: &Json) -> Option<T> {
+    T::deserialize(value).ok().or_else(|| serde_json::from_str(&value.as_str()?.to_lowercase()).ok())
+}
+
+fn setting<T: serde::de::DeserializeOwned>(name: &str, value: &Option<Json>) -> Result<Option<T>, ApiError> {
+    let refusal = |value| Code::BadRequest.because(format!("context.{name} cannot be {value}"));
+    value.as_ref().map(|value| lenient(value).ok_or_else(|| refusal(value))).transpose()
+}
+
+/// A zone's name, or an offset of whole hours.
+fn zone(name: &str) -> Result<Tz, ApiError> {
+    let hours = name.strip_suffix(":00").and_then(|hours| hours.parse::<i8>().ok());
+    let zone = hours.map_or_else(|| name.parse(), |hours| format!("Etc/GMT{:+}", -i16::from(hours)).parse());
+    zone.map_err(|_| Code::BadRequest.because(format!("{name:?} is no time zone; name one, like Asia/Kolkata")))
+}
+
+fn parameter((i, typed): (usize, &Option<Typed>)) -> Result<Parameter, ApiError> {
+    let Some(Typed { kind, value }) = typed.as_ref().filter(|typed| !typed.value.is_null()) else {
+        return Ok(Parameter::Value(Value::Null));
+    };
+    let plain = |value: Option<Value>| value.map(Parameter::Value);
+    let parameter = match kind.to_uppercase().as_str() {
+        "CHAR" | "VARCHAR" => plain(Some(Value::String(value.as_str().map_or_else(|| value.to_string(), Into::into)))),
+        "TINYINT" | "SMALLINT" | "INTEGER" | "BIGINT" => plain(lenient(value).map(Value::Long)),
+        "FLOAT" | "REAL" | "DOUBLE" | "DECIMAL" => plain(lenient(value).map(Value::Double)),
+        "BOOLEAN" => plain(lenient(value).map(Value::Boolean)),
+        "TIMESTAMP" | "DATE" => value.as_i64().or_else(|| time::parse(value.as_str()?)).map(Parameter::Timestamp),
+        "OTHER" => return sql::parameter(value),
+        _ => return Err(Code::Unsupported.because(format!("parameters[{i}]: the type {kind} is not supported"))),
+    };
+    parameter.ok_or_else(|| Code::BadRequest.because(format!("parameters[{i}]: {value} is not a {kind}")))
+}
+
+#[derive(Clone, Copy)]
+struct Format {
+    shape: Shape,
+    /// A row on each line, and an empty line at the end.
+    lines: bool,
+    header: bool,
+    types: bool,
+    sql_types: bool,
+}
+
+impl Format {
+    fn of(request: &Request) -> Result<Self, ApiError> {
+        let formats = [
+            ("array", Shape::Array, false),
+            ("object", Shape::Object, false),
+            ("arrayLines", Shape::Array, true),
+            ("objectLines", Shape::Object, true),
+            ("csv", Shape::Csv, true),
+        ];
+        let name = request.result_format.as_ref().map_or("object", |name| &name.0);
+        let (_, shape, lines) = formats.into_iter().find(|it| it.0.eq_ignore_ascii_case(name)).ok_or_else(|| {
+            Code::BadRequest.because(format!("resultFormat: use one of {}", formats.map(|it| it.0).join(", ")))
+        })?;
+        let [header, types, sql_types] =
+            [request.header, request.types_header, request.sql_types_header].map(Option::unwrap_or_default);
+        if !header && (types || sql_types) {
+            return Err(Code::BadRequest.because("typesHeader and sqlTypesHeader need header: true"));
+        }
+        Ok(Self { shape, lines, header, types, sql_types })
+    }
+
+    fn content_type(self) -> &'static str {
+        match (self.shape, self.lines) {
+            (Shape::Csv, _) => "text/csv; charset=utf-8",
+            (_, true) => "text/plain; charset=utf-8",
+            (_, false) => "application/json",
+        }
+    }
+
+    fn write(self, rows: &Rows, zone: Option<Tz>, out: &mut Vec<u8>) -> Result<(), ApiError> {
+        let layout = Layout { shape: self.shape, separator: if self.lines { b'\n' } else { b',' }, zone };
+        out.extend((!self.lines).then_some(b'['));
+        if self.header {
+            self.write_header(rows, layout.separator, out);
+        }
+        encode::rows(rows, &layout, out)?;
+        if !self.lines {
+            encode::close(b']', out);
+        }
+        out.push(b'\n');
+        Ok(())
+    }
+
+    fn write_header(self, rows: &Rows, separator: u8, out: &mut Vec<u8>) {
+        let column = |field: &arrow_schema::FieldRef| match encode::column_type(field.data_type()) {
+            ColumnType::Timestamp => ["LONG", "TIMESTAMP"],
+            ColumnType::String => ["STRING", "VARCHAR"],
+            ColumnType::Long => ["LONG", "BIGINT"],
+            ColumnType::Double => ["DOUBLE", "DOUBLE"],
+            ColumnType::Boolean => ["LONG", "BOOLEAN"],
+        };
+        let types = [(self.types, "type"), (self.sql_types, "sqlType")].into_iter().enumerate();
+        let types = || types.clone().filter(|(_, (wanted, _))| *wanted).map(|(i, (_, key))| (i, key));
+        let fields = rows.schema.fields();
+        if self.shape == Shape::Object {
+            out.push(b'{');
+            for field in fields {
+                let about: Json = types().map(|(i, key)| (key, column(field)[i])).collect();
+                encode::json_string(field.name(), out);
+                encode::formatted(
+                    format_args!(":{},", if self.types || self.sql_types { about } else { Json::Null }),
+                    out,
+                );
+            }
+            encode::close(b'}', out);
+            return out.push(separator);
+        }
+        for line in [None].into_iter().chain(types().map(Some)) {
+            out.extend((self.shape == Shape::Array).then_some(b'['));
+            for (n, field) in fields.iter().enumerate() {
+                out.extend((n > 0).then_some(b','));
+                let text = line.map_or(field.name().as_str(), |(i, _)| column(field)[i]);
+                if self.shape == Shape::Csv { encode::csv_string(text, out) } else { encode::json_string(text, out) }
+            }
+            out.extend((self.shape == Shape::Array).then_some(b']'));
+            out.push(separator);
+        }
+    }
+}
+
+pub async fn query(service: Shared, body: Body) -> Response {
+    answer(&service, body).await.unwrap_or_else(failure)
+}
+
+async fn answer(service: &Service, body: Body) -> Result<Response, ApiError> {
+    let body = message::read(body, MAX_JSON_BYTES).await?;
+    let request: Request = message::parse(&body)?;
+    let (format, mut query) = (Format::of(&request)?, Query::new(&request.query));
+    if let Some(context) = &request.context {
+        context.apply(&mut query)?;
+    }
+    let parameters = request.parameters.iter().flatten().enumerate().map(parameter).collect::<Result<Vec<_>, _>>()?;
+    let (rows, zone) = (service.sql(&query, &parameters).await?.value, query.time_zone);
+    let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
+
+    let mut response = message::respond(format.content_type(), body);
+    let label = query.label.and_then(|label| HeaderValue::from_str(label).ok());
+    response.headers_mut().insert(QUERY_ID, label.unwrap_or_else(|| query.options.id.0.into()));
+    if format.header {
+        response.headers_mut().insert(HEADER_INCLUDED, HeaderValue::from_static("yes"));
+    }
+    Ok(response)
+}
+
+/// Clients decide by these exact words whether to try again.
+pub fn failure(error: ApiError) -> Response {
+    let (words, class, category) = match error.code {
+        Code::Syntax => ("SQL parse failed", "sql.SqlPlanningException", "INVALID_INPUT"),
+        Code::InvalidQuery => ("Plan validation failed", "sql.SqlPlanningException", "INVALID_INPUT"),
+        Code::Unsupported => ("Unsupported operation", "query.QueryUnsupportedException", "UNSUPPORTED"),
+        Code::TooLarge => ("Resource limit exceeded", "query.ResourceLimitExceededException", "INVALID_INPUT"),
+        Code::Cancelled => ("Query cancelled", "query.QueryInterruptedException", "CANCELED"),
+        Code::Overloaded => ("Query capacity exceeded", "query.QueryCapacityExceededException", "CAPACITY_EXCEEDED"),
+        Code::Deadline => ("Query timeout", "query.QueryTimeoutException", "TIMEOUT"),
+        Code::Unauthenticated | Code::Forbidden => ("Unauthorized request", "query.QueryException", "FORBIDDEN"),
+        Code::MissingData | Code::Unavailable => ("Data unavailable", "query.QueryException", "RUNTIME_FAILURE"),
+        Code::BadRequest => ("Unknown exception", "query.BadQueryException", "INVALID_INPUT"),
+        _ => ("Unknown exception", "query.QueryException", "UNCATEGORIZED"),
+    };
+    let (class, unsupported) = (format!("org.apache.druid.{class}"), error.code == Code::Unsupported);
+    let fields =
+        json!({"error": words, "errorMessage": error.message, "errorClass": class, "category": category, "host": null});
+    let mut response = error.respond_with(fields);
+    if unsupported {
+        *response.status_mut() = axum::http::StatusCode::NOT_IMPLEMENTED;
+    }
+    response
+}
+
+pub async fn status() -> axum::Json<Json> {
+    json!({"version": DRUID_VERSION, "modules": [], "baton": env!("CARGO_PKG_VERSION")}).into()
+}

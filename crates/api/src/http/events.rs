@@ -1,0 +1,46 @@
+//! Appends to the built-in log. Events are not looked at here: the ingester rejects the bad ones, by offset.
+
+use super::message::{self, Named, Options, Reply};
+use crate::Code;
+use axum::body::Body;
+use baton_types::{Env, Partition, SystemEnv};
+use serde::Deserialize;
+use serde_json::json;
+
+const MAX_BODY_BYTES: usize = 32 << 20;
+const MAX_EVENTS: usize = 500_000;
+const MAX_PRODUCER_BYTES: usize = 128;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Target {
+    partition: Option<u32>,
+    producer: Option<String>,
+    sequence: Option<u64>,
+}
+
+pub async fn append(Named { service, table }: Named, Options(target): Options<Target>, body: Body) -> Reply {
+    let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
+    let Some(count) = table.spec.source.builtin_partitions() else {
+        return refuse(format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
+    };
+    let once = match (target.producer, target.sequence, target.partition) {
+        (None, None, _) => None,
+        (Some(id), Some(sequence), Some(_)) if (1..=MAX_PRODUCER_BYTES).contains(&id.len()) => Some((id, sequence)),
+        _ => {
+            return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes), sequence and partition together"));
+        }
+    };
+    let partition = target.partition.unwrap_or_else(|| SystemEnv.random() as u32 % count);
+    if partition >= count {
+        return refuse(format!("partition: table {name} has partitions 0 to {}, not {partition}", count - 1));
+    }
+    let body = message::read(body, MAX_BODY_BYTES).await?;
+    let lines = body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
+    let events: Vec<_> = lines.take(MAX_EVENTS + 1).map(|line| body.slice_ref(line)).collect();
+    if events.len() > MAX_EVENTS {
+        return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
+    }
+    let offsets = service.log.append(table.id, Partition(partition), once, events).await?;
+    Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
+}

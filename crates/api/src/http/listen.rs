@@ -1,0 +1,61 @@
+//! Connections: how many, how slow, and what a panic or a stop does to them.
+
+use crate::Code;
+use axum::{
+    Router,
+    response::{IntoResponse, Response},
+};
+use futures::FutureExt;
+use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+};
+use tokio_util::sync::CancellationToken;
+use tower_service::Service;
+
+/// Further clients wait in the kernel's backlog.
+const MAX_CONNECTIONS: u32 = 30_000;
+/// A connection that sends no whole request head for this long is closed. Clients' pools keep idle ones for less.
+const HEAD_PATIENCE: Duration = Duration::from_secs(120);
+const MAX_HEAD_BYTES: usize = 128 << 10;
+
+/// Serves until `stop`, and returns when the requests then in flight have been answered.
+pub async fn serve(listener: TcpListener, router: Router, stop: CancellationToken) {
+    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
+    let next = async || (room.clone().acquire_owned().await, listener.accept().await);
+    while let Some((place, accepted)) = stop.run_until_cancelled(next()).await {
+        match accepted {
+            Ok((stream, _)) => {
+                let conversation = converse(stream, router.clone(), stop.child_token());
+                tokio::spawn(async move { (conversation.await, drop(place)) });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+    drop(listener);
+    _ = room.acquire_many(MAX_CONNECTIONS).await;
+}
+
+async fn respond(mut router: Router, request: Request<Incoming>) -> Result<Response, Infallible> {
+    let response = AssertUnwindSafe(router.call(request)).catch_unwind().await;
+    response.unwrap_or_else(|_| Ok(Code::Internal.because("a bug; the node's log says where").into_response()))
+}
+
+/// When the client leaves, hyper drops the request's future, and that cancels its query.
+async fn converse(stream: TcpStream, router: Router, stop: CancellationToken) {
+    _ = stream.set_nodelay(true);
+    let answer = service_fn(move |request| respond(router.clone(), request));
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), answer));
+    if stop.run_until_cancelled(connection.as_mut()).await.is_none() {
+        connection.as_mut().graceful_shutdown();
+        _ = connection.await;
+    }
+}

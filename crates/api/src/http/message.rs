@@ -1,0 +1,160 @@
+//! Reads requests, within bounds and with our own errors, and writes replies.
+
+use crate::{ApiError, Code, Service};
+use axum::{
+    body::{Body, HttpBody},
+    extract::{FromRequest, FromRequestParts, Query, RawPathParams, Request},
+    http::{HeaderValue, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use baton_catalog::{Op, Table, TableOp};
+use baton_types::{Interval, Millis, Missing, time};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
+
+pub const MAX_JSON_BYTES: usize = 2 << 20;
+/// A body may take this long, and a second more for each `SLOWEST_BYTES` that have come.
+const BODY_PATIENCE: Duration = Duration::from_secs(20);
+const SLOWEST_BYTES: usize = 256 << 10;
+
+pub type Reply = Result<axum::Json<Value>, ApiError>;
+
+pub async fn read(mut body: Body, limit: usize) -> Result<Bytes, ApiError> {
+    let too_large = || Code::TooLarge.because(format!("the body is over {} MiB; send less at once", limit >> 20));
+    if body.size_hint().lower() > limit as u64 {
+        return Err(too_large());
+    }
+    let (started, mut all) = (Instant::now(), Vec::new());
+    loop {
+        let deadline = started + BODY_PATIENCE + Duration::from_secs((all.len() / SLOWEST_BYTES) as u64);
+        let frame = timeout_at(deadline, body.frame()).await;
+        let Some(frame) = frame.map_err(|_| Code::BadRequest.because("the body came too slowly"))? else {
+            return Ok(all.into());
+        };
+        let frame = frame.map_err(|error| Code::BadRequest.because(format!("the body broke off: {error}")))?;
+        let data = frame.into_data().unwrap_or_default();
+        if all.len() + data.len() > limit {
+            return Err(too_large());
+        }
+        if all.is_empty() && body.is_end_stream() {
+            return Ok(data);
+        }
+        all.extend_from_slice(&data);
+    }
+}
+
+pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+        .map_err(|error| Code::BadRequest.because(format!("the body will not do: {error}")))
+}
+
+/// A JSON body, whatever its declared type.
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
+    type Rejection = ApiError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
+        parse(&read(request.into_body(), MAX_JSON_BYTES).await?).map(Self)
+    }
+}
+
+/// What follows the `?`.
+pub struct Options<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Query::try_from_uri(&parts.uri).map(|it| Self(it.0)).map_err(|it| Code::BadRequest.because(it.body_text()))
+    }
+}
+
+/// The last variable of the path.
+pub struct Name(pub String);
+
+async fn variables(parts: &mut Parts) -> Result<Vec<String>, ApiError> {
+    let variables = RawPathParams::from_request_parts(parts, &()).await;
+    let variables = variables.map_err(|error| Code::BadRequest.because(error.body_text()))?;
+    Ok(variables.iter().map(|(_, value)| value.to_owned()).collect())
+}
+
+impl<S: Sync> FromRequestParts<S> for Name {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
+        Ok(Self(variables(parts).await?.pop().expect("the route has a variable")))
+    }
+}
+
+/// The table that the path names, as of the catalog's head.
+pub struct Named {
+    pub service: Arc<Service>,
+    pub table: Arc<Table>,
+}
+
+impl FromRequestParts<Arc<Service>> for Named {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let name = variables(parts).await?.swap_remove(0);
+        let table = service.broker.head().await?.table(&name).cloned().ok_or_else(|| {
+            Code::NotFound
+                .because(format!("there is no table {name:?}; see `baton table list` or `baton table create`"))
+        })?;
+        Ok(Self { service: service.clone(), table })
+    }
+}
+
+impl Named {
+    pub async fn change(&self, op: TableOp) -> Reply {
+        commit(&self.service, Op::Table(self.table.id, op)).await
+    }
+}
+
+pub async fn commit(service: &Service, op: Op) -> Reply {
+    Ok(json!({"version": service.broker.propose(op).await?}).into())
+}
+
+/// Reads `FROM/TO`.
+pub fn interval(text: &str) -> Result<Interval, ApiError> {
+    let instant = |text: &str| time::parse(text).or_else(|| text.parse::<Millis>().ok());
+    let interval = text.split_once('/').and_then(|(from, to)| Some(Interval::new(instant(from)?, instant(to)?)));
+    interval.filter(|interval| !interval.is_empty()).ok_or_else(|| {
+        Code::BadRequest.because(format!(
+            "{text:?} is not an interval; write FROM/TO, the earlier first, like 2027-01-04/2027-01-04T12:00:00Z"
+        ))
+    })
+}
+
+pub fn missing(missing: &[Missing]) -> Value {
+    let one = |Missing { table, interval, reason }: &Missing| json!({"from": time::format(interval.from), "to": time::format(interval.to), "reason": reason, "table": table});
+    missing.iter().map(one).collect()
+}
+
+pub fn respond(content_type: &'static str, body: Vec<u8>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+impl ApiError {
+    /// With `fields` beside its own.
+    pub(super) fn respond_with(self, mut fields: Value) -> Response {
+        (fields["code"], fields["message"]) = (self.code.name().into(), self.message.into());
+        if !self.missing.is_empty() {
+            fields["missing"] = missing(&self.missing);
+        }
+        (StatusCode::from_u16(self.code.http_status()).expect("a status"), axum::Json(fields)).into_response()
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        self.respond_with(json!({}))
+    }
+}

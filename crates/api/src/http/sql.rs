@@ -1,0 +1,103 @@
+//! `/v1/sql`: an answer that says how complete and how fresh it is.
+
+use super::{
+    Shared,
+    message::{self, MAX_JSON_BYTES, Name},
+};
+use crate::{
+    ApiError, Code, Query,
+    encode::{self, Layout, Shape},
+};
+use axum::{body::Body, http::StatusCode, response::Response};
+use baton_broker::{Answer, AsOf, Stats};
+use baton_sql::Parameter;
+use baton_types::Value;
+use chrono_tz::Tz;
+use serde::Deserialize;
+use std::{borrow::Cow, time::Duration};
+
+/// An unknown field is refused: a misspelt `allow_partial` or `cache` must not pass unnoticed.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Request<'a> {
+    #[serde(borrow)]
+    query: Cow<'a, str>,
+    #[serde(default)]
+    parameters: Vec<serde_json::Value>,
+    #[serde(default)]
+    allow_partial: bool,
+    timeout_ms: Option<u64>,
+    cache: Option<bool>,
+    summaries: Option<bool>,
+    time_zone: Option<Tz>,
+    label: Option<String>,
+}
+
+pub async fn query(service: Shared, body: Body) -> Result<Response, ApiError> {
+    let body = message::read(body, MAX_JSON_BYTES).await?;
+    let request: Request = message::parse(&body)?;
+    let mut query = Query::new(&request.query);
+    (query.label, query.time_zone) = (request.label.as_deref(), request.time_zone);
+    query.options.allow_partial = request.allow_partial;
+    query.options.timeout = request.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
+    query.options.cache = request.cache.unwrap_or(true);
+    query.options.summaries = request.summaries.unwrap_or(true);
+    let parameters = request.parameters.iter().map(parameter).collect::<Result<Vec<_>, _>>()?;
+
+    let Answer { value, missing, as_of, stats } = service.sql(&query, &parameters).await?;
+    let id = query.options.id;
+    let body = encode::reply(value, move |rows, out| {
+        out.extend_from_slice(br#"{"columns":["#);
+        for field in rows.schema.fields() {
+            out.extend_from_slice(br#"{"name":"#);
+            encode::json_string(field.name(), out);
+            encode::formatted(format_args!(r#","type":"{}"}},"#, encode::column_type(field.data_type())), out);
+        }
+        encode::close(b']', out);
+        out.extend_from_slice(br#","rows":["#);
+        encode::rows(rows, &Layout { shape: Shape::Array, separator: b',', zone: None }, out)?;
+        encode::close(b']', out);
+        let (complete, missing) = (missing.is_empty(), message::missing(&missing));
+        encode::formatted(format_args!(r#","complete":{complete},"missing":{missing},"as_of":"#), out);
+        write_as_of(&as_of, out);
+        let Stats { rows_read, pieces, nodes } = stats;
+        let stats = format_args!(r#"{{"rows_read":{rows_read},"pieces":{pieces},"nodes":{nodes}}}"#);
+        encode::formatted(format_args!(r#","stats":{stats},"query_id":"{id}"}}"#), out);
+        Ok(())
+    });
+    Ok(message::respond("application/json", body.await?))
+}
+
+fn write_as_of(AsOf { now, catalog, tables }: &AsOf, out: &mut Vec<u8>) {
+    encode::formatted(format_args!(r#"{{"version":{},"now":"#, catalog.version), out);
+    encode::json_time(*now, out);
+    out.extend_from_slice(br#","offsets":{"#);
+    for table in tables.iter().filter_map(|id| catalog.tables.get(id)) {
+        encode::json_string(&table.spec.name, out);
+        out.extend_from_slice(b":{");
+        for (partition, tail) in table.partitions() {
+            encode::formatted(format_args!(r#""{partition}":{},"#, tail.log_offset(tail.saved)), out);
+        }
+        encode::close(b'}', out);
+        out.push(b',');
+    }
+    encode::close(b'}', out);
+    out.push(b'}');
+}
+
+pub fn parameter(value: &serde_json::Value) -> Result<Parameter, ApiError> {
+    let value = match value {
+        serde_json::Value::Null => Some(Value::Null),
+        serde_json::Value::Bool(value) => Some(Value::Boolean(*value)),
+        serde_json::Value::Number(number) if number.is_f64() => number.as_f64().map(Value::Double),
+        serde_json::Value::Number(number) => number.as_i64().map(Value::Long),
+        serde_json::Value::String(text) => Some(Value::String(text.clone())),
+        _ => None,
+    };
+    let refusal = || Code::BadRequest.because("a parameter must be null, a boolean, a string, a long or a double");
+    value.map(Parameter::Value).ok_or_else(refusal)
+}
+
+pub async fn cancel(service: Shared, Name(name): Name) -> Result<StatusCode, ApiError> {
+    service.cancel(&name).map(|()| StatusCode::ACCEPTED)
+}

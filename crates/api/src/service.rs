@@ -1,0 +1,96 @@
+//! Runs a query of any protocol: on one pinned version, listed, measured and cancellable.
+
+use crate::{
+    ApiError, Code,
+    running::{Record, Registry},
+    view::View,
+};
+use baton_broker::{Answer, Broker, QueryOptions};
+use baton_log::Log;
+use baton_sql::{Engine, Parameter, Rows};
+use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
+use chrono_tz::Tz;
+use futures::future::Abortable;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// A query that takes longer is logged.
+const SLOW: Duration = Duration::from_secs(2);
+
+pub struct Service {
+    pub broker: Arc<Broker>,
+    pub engine: Engine,
+    pub log: Arc<dyn Log>,
+    registry: Arc<Registry>,
+    /// Looked up once: every query records here.
+    seconds: metrics::Histogram,
+    complete: metrics::Counter,
+}
+
+pub struct Query<'a> {
+    /// What `sys.queries` shows.
+    pub text: &'a str,
+    /// The client's own name for it, by which it can be cancelled.
+    pub label: Option<&'a str>,
+    pub time_zone: Option<Tz>,
+    pub options: QueryOptions,
+}
+
+impl<'a> Query<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self { text, label: None, time_zone: None, options: QueryOptions::new(QueryId(SystemEnv.random())) }
+    }
+}
+
+impl Service {
+    pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>) -> Arc<Self> {
+        let seconds = metrics::histogram!("baton_query_seconds");
+        let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
+        Arc::new(Self { broker, engine, log, registry: Arc::default(), seconds, complete })
+    }
+
+    pub async fn sql(&self, query: &Query<'_>, parameters: &[Parameter]) -> Result<Answer<Rows>, ApiError> {
+        let options = baton_sql::Options { time_zone: query.time_zone, plan_cache: query.options.cache };
+        self.run(query, |snapshot| self.engine.run(query.text, parameters, options, snapshot)).await
+    }
+
+    /// `work` may be called again, for a partial answer. Dropping the future cancels the query on every node.
+    pub async fn run<T, F: Future<Output = Result<T, QueryError>>>(
+        &self,
+        query: &Query<'_>,
+        work: impl Fn(Arc<dyn Snapshot>) -> F,
+    ) -> Result<Answer<T>, ApiError> {
+        let (id, started, text) = (query.options.id, Instant::now(), Record::shorten(query.text));
+        let (label, at) = (query.label.map(Record::shorten), SystemEnv.now());
+        let (mut entry, cancelled) =
+            self.registry.enter(Record { id, label, user: None, text: text.clone(), at, started, end: None });
+        let work = |pinned| work(Arc::new(View { pinned, registry: self.registry.clone() }));
+        let answer = Abortable::new(self.broker.query(query.options, work), cancelled).await;
+        let answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(ApiError::from);
+        entry.outcome = answer.as_ref().map(|answer| answer.stats.rows_read).map_err(|error| error.code);
+
+        let took = started.elapsed();
+        self.seconds.record(took);
+        let count = |outcome| metrics::counter!("baton_queries_total", "outcome" => outcome).increment(1);
+        match &answer {
+            Ok(answer) if answer.missing.is_empty() => self.complete.increment(1),
+            Ok(_) => count("partial"),
+            Err(error) => count(error.code.name()),
+        }
+        let (query, ms) = (id.0, took.as_millis() as u64);
+        match &answer {
+            Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
+            _ if took >= SLOW => tracing::info!(query, ms, text = &*text, "a slow query"),
+            _ => tracing::debug!(query, ms, text = &*text, "a query"),
+        }
+        answer
+    }
+
+    /// By its id or its label.
+    pub fn cancel(&self, name: &str) -> Result<(), ApiError> {
+        let unknown = || Code::NotFound.because(format!("this broker is running no query {name:?}; see sys.queries"));
+        self.registry.cancel(name, |_| true).then_some(()).ok_or_else(unknown)
+    }
+}
