@@ -1,0 +1,109 @@
+//! The commands' way to a broker.
+
+use anyhow::Context;
+use reqwest::{Method, RequestBuilder, Url};
+use serde_json::Value;
+use std::time::Duration;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connection {
+    /// Any broker
+    #[arg(long, env = "BATON_URL", default_value = "http://127.0.0.1:8888", value_parser = parse_url, global = true)]
+    pub url: Url,
+}
+
+fn parse_url(text: &str) -> Result<Url, String> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| "write it like http://127.0.0.1:8888".into())
+}
+
+/// Why a request failed, sorted by what its sender may conclude.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    /// Nothing happened, and asking again will not help.
+    #[error("{message}")]
+    Refused { code: String, message: String },
+    /// Nothing happened; ask again.
+    #[error("{0}")]
+    Busy(String),
+    /// It may have been carried out.
+    #[error("{0}")]
+    Unknown(String),
+}
+
+/// Longer than any broker takes to give up by itself.
+const PATIENCE: Duration = Duration::from_secs(900);
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    url: Url,
+}
+
+impl Client {
+    pub fn new(connection: &Connection) -> anyhow::Result<Self> {
+        let http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(10));
+        let http = http.pool_idle_timeout(Duration::from_secs(20));
+        Ok(Self { http: http.build().context("cannot set up HTTP")?, url: connection.url.clone() })
+    }
+
+    /// A request to `/v1/` and `path`, each part of which is escaped.
+    pub fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
+        let mut url = self.url.clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path);
+        self.http.request(method, url).timeout(PATIENCE)
+    }
+
+    pub async fn get(&self, path: &[&str]) -> Result<Value, Failure> {
+        self.send(self.request(Method::GET, path)).await
+    }
+
+    pub async fn post(&self, path: &[&str], body: &Value) -> Result<Value, Failure> {
+        self.send(self.request(Method::POST, path).json(body)).await
+    }
+
+    pub async fn send(&self, request: RequestBuilder) -> Result<Value, Failure> {
+        let broker = self.url.origin().ascii_serialization();
+        let broken = |error: reqwest::Error| {
+            let (unsent, error) = (error.is_connect(), anyhow::Error::from(error));
+            let cause = error.root_cause();
+            match unsent {
+                true => Failure::Busy(format!(
+                    "cannot reach a broker at {broker} ({cause}); start one with `baton up`, or name another with --url"
+                )),
+                false => Failure::Unknown(format!("the connection to {broker} broke before it answered ({cause})")),
+            }
+        };
+        let response = request.send().await.map_err(broken)?;
+        let status = response.status();
+        let body: Value = serde_json::from_slice(&response.bytes().await.map_err(broken)?)
+            .map_err(|_| Failure::Unknown(format!("{broker} answered {status}, but not as a broker; check --url")))?;
+        let field = |name: &str| body[name].as_str().unwrap_or(status.as_str()).to_owned();
+        match body["code"].as_str() {
+            _ if status.is_success() => Ok(body),
+            Some("overloaded" | "unavailable") => Err(Failure::Busy(field("message"))),
+            Some("outcome_unknown" | "internal") | None => Err(Failure::Unknown(field("message"))),
+            Some(_) => Err(Failure::Refused { code: field("code"), message: field("message") }),
+        }
+    }
+
+    /// Sends a request that is safe to repeat, until it is answered or `patience` ends.
+    pub async fn insist(&self, patience: Duration, request: impl Fn() -> RequestBuilder) -> Result<Value, Failure> {
+        let (started, mut pause) = (tokio::time::Instant::now(), Duration::from_millis(50));
+        let mut uncertain = false;
+        loop {
+            match self.send(request()).await {
+                Err(failure @ (Failure::Busy(_) | Failure::Unknown(_))) => {
+                    uncertain |= matches!(failure, Failure::Unknown(_));
+                    if started.elapsed() >= patience {
+                        return Err(if uncertain { Failure::Unknown(failure.to_string()) } else { failure });
+                    }
+                }
+                answered => return answered,
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_secs(1));
+        }
+    }
+}

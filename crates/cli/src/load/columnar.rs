@@ -1,0 +1,141 @@
+//! Parquet input. A column is converted only where that keeps its meaning.
+
+use super::{gather::Gatherer, plan::Slice};
+use anyhow::{Context, bail, ensure};
+use arrow_array::{
+    Array, ArrayRef, RecordBatch, TimestampMillisecondArray,
+    cast::AsArray,
+    types::{Int64Type, TimestampMillisecondType},
+};
+use arrow_cast::cast;
+use arrow_schema::{DataType, Schema, TimeUnit};
+use baton_types::{ColumnType, Interval, Level, TIME, TableSpec, time};
+use parquet::arrow::{
+    ProjectionMask,
+    arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder, statistics},
+};
+use std::{fs::File, path::Path, sync::Arc};
+
+const BATCH_ROWS: usize = 8_192;
+/// Row groups are gathered into slices of about this many rows, so that a footer is not read again for each.
+const SLICE_ROWS: u64 = 500_000;
+
+fn footer(file: &File) -> anyhow::Result<ArrowReaderMetadata> {
+    ArrowReaderMetadata::load(file, ArrowReaderOptions::new()).context("it is not a whole Parquet file; write it again")
+}
+
+pub fn survey(path: &Path, input: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
+    let footer = footer(&File::open(path)?)?;
+    let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
+    ensure!(schema.field_with_name(TIME).is_ok(), "it has no column {TIME}; give the event time that name");
+    for field in schema.fields() {
+        let (name, found) = (field.name(), field.data_type());
+        if let Some(column) = spec.column(name).filter(|column| !converts(found, column.kind)) {
+            bail!("{name}: the file has {found} where the table has {}; cast it when you write the file", column.kind);
+        }
+    }
+    let starts = statistics::StatisticsConverter::try_new(TIME, schema, footer.parquet_schema());
+    let starts = starts.and_then(|starts| starts.row_group_mins(groups)).ok().and_then(|starts| times(&starts).ok());
+    let mut slices: Vec<Slice> = Vec::new();
+    for (i, group) in groups.iter().enumerate() {
+        let start = starts.as_ref().filter(|starts| starts.is_valid(i)).map(|starts| starts.value(i));
+        let month = start.filter(|start| Interval::ALL.contains(*start)).map(|it| Level::Month.grain().floor(it));
+        let (i, rows, bytes) = (i as u64, group.num_rows().max(0) as u64, group.compressed_size().max(0) as u64);
+        match slices.last_mut() {
+            Some(open) if open.month == month && open.rows + rows <= SLICE_ROWS => {
+                (open.range.end, open.rows, open.bytes) = (i + 1, open.rows + rows, open.bytes + bytes);
+            }
+            _ => slices.push(Slice { input, range: i..i + 1, rows, bytes, month }),
+        }
+    }
+    Ok((slices, schema.fields().iter().map(|field| field.name().clone()).collect()))
+}
+
+fn converts(found: &DataType, kind: ColumnType) -> bool {
+    match (found, kind) {
+        (DataType::Dictionary(_, values), _) => converts(values, kind),
+        (DataType::Timestamp(..) | DataType::Date32 | DataType::Int64, ColumnType::Timestamp) => true,
+        (_, ColumnType::Timestamp) => found.is_string(),
+        (DataType::Null, _) | (DataType::Decimal128(_, 0), ColumnType::Long) => true,
+        (_, ColumnType::String) => found.is_string(),
+        (_, ColumnType::Long) => found.is_integer(),
+        (_, ColumnType::Double) => found.is_numeric(),
+        (_, ColumnType::Boolean) => *found == DataType::Boolean,
+    }
+}
+
+pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<()> {
+    let (file, spec) = (File::open(path)?, into.spec().clone());
+    let mut footer = footer(&file)?;
+    // Views point into a page's dictionary, where plain strings would be copied out of it.
+    let view = |field: &arrow_schema::FieldRef| match field.data_type() {
+        DataType::Utf8 | DataType::LargeUtf8 => field.as_ref().clone().with_data_type(DataType::Utf8View),
+        _ => field.as_ref().clone(),
+    };
+    let viewed = Arc::new(Schema::new(footer.schema().fields().iter().map(view).collect::<Vec<_>>()));
+    footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), ArrowReaderOptions::new().with_schema(viewed))?;
+
+    let fields = footer.schema().fields().iter().enumerate();
+    let wanted = fields.filter(|(_, field)| spec.column(field.name()).is_some()).map(|(i, _)| i);
+    let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
+    let groups = slice.range.start as usize..slice.range.end as usize;
+    let earlier = footer.metadata().row_groups().iter().take(groups.start);
+    let first: u64 = earlier.map(|group| group.num_rows() as u64).sum();
+    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer).with_projection(wanted);
+    let mut row = first;
+    for batch in reader.with_row_groups(groups.collect()).with_batch_size(BATCH_ROWS).build()? {
+        let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
+        let converted = spec.columns.iter().filter_map(|column| {
+            let array = convert(batch.column_by_name(&column.name)?, column.kind).map(|array| (&column.name, array));
+            Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {}: {why}", row + at as u64 + 1, column.name)))
+        });
+        into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
+        into.write_if_full()?;
+        row += batch.num_rows() as u64;
+    }
+    ensure!(
+        row - first == slice.rows,
+        "it has {} rows where its footer says {}; write it again",
+        row - first,
+        slice.rows
+    );
+    Ok(())
+}
+
+/// Fails with the first row that does not fit, and why.
+fn convert(array: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, (usize, String)> {
+    let failed = |error: arrow_schema::ArrowError| (0, error.to_string());
+    if kind == ColumnType::Timestamp {
+        let times = times(array).map_err(failed)?;
+        let bad = times.iter().position(|time| time.is_none_or(|time| !Interval::ALL.contains(time)));
+        let why = || "every row needs a time in the years 1 to 9999; correct or remove the row".into();
+        return bad.map_or(Ok(Arc::new(times)), |at| Err((at, why())));
+    }
+    let converted = cast(array, &if kind == ColumnType::String { DataType::Utf8View } else { kind.arrow() });
+    let converted = converted.map_err(failed)?;
+    if converted.null_count() > array.logical_null_count() {
+        let nulls = array.logical_nulls();
+        let lost = |&at: &usize| converted.is_null(at) && nulls.as_ref().is_none_or(|nulls| nulls.is_valid(at));
+        return Err(((0..array.len()).find(lost).unwrap_or(0), format!("it does not fit a {kind}; correct it")));
+    }
+    Ok(converted)
+}
+
+/// Whatever is no time becomes null. Finer times are rounded down.
+fn times(array: &ArrayRef) -> Result<TimestampMillisecondArray, arrow_schema::ArrowError> {
+    let (times, over) = match array.data_type() {
+        DataType::Dictionary(_, values) => return times(&cast(array, values)?),
+        text if text.is_string() => {
+            let text = cast(array, &DataType::Utf8View)?;
+            return Ok(text.as_string_view().iter().map(|text| time::parse(text?)).collect());
+        }
+        DataType::Date32 => (time::DAY, 1),
+        DataType::Timestamp(TimeUnit::Second, _) => (1_000, 1),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => (1, 1_000),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => (1, 1_000_000),
+        _ => (1, 1),
+    };
+    let ticks = cast(array, &DataType::Int64)?;
+    let millis = |ticks: i64| ticks.saturating_mul(times).div_euclid(over);
+    Ok(ticks.as_primitive::<Int64Type>().unary::<_, TimestampMillisecondType>(millis))
+}

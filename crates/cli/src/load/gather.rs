@@ -1,0 +1,70 @@
+//! One worker's rows, from its inputs to uploaded segment files.
+
+use super::plan::Plan;
+use anyhow::ensure;
+use arrow_array::RecordBatch;
+use baton_segment::{Rows, Segment, Split};
+use baton_types::{Interval, Level, Offset, TableSpec};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+/// What the workers of one load share.
+pub struct Workshop {
+    pub spec: Arc<TableSpec>,
+    pub plan: Plan,
+    pub split: Split,
+    pub upload: Box<dyn Fn(Segment) -> anyhow::Result<()> + Send + Sync>,
+    /// Set when the load has failed, so that the other workers leave off.
+    pub abandoned: AtomicBool,
+}
+
+/// No file reaches across a month, so that a month's summaries and its expiry take whole files.
+pub fn by_month() -> Split {
+    let month = Level::Month.grain();
+    let starts = std::iter::successors(Some(Interval::ALL.from), |&start| Some(month.bucket(start).to));
+    Split { edges: starts.take_while(|&start| start < Interval::ALL.to).collect(), ..Split::default() }
+}
+
+pub struct Gatherer<'a> {
+    shop: &'a Workshop,
+    rows: Rows,
+    /// How many rows there were when their memory was last measured.
+    measured: usize,
+}
+
+impl<'a> Gatherer<'a> {
+    pub fn new(shop: &'a Workshop) -> Self {
+        Self { shop, rows: Rows::new(&shop.spec), measured: 0 }
+    }
+
+    pub fn spec(&self) -> &Arc<TableSpec> {
+        &self.shop.spec
+    }
+
+    pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
+        Ok(self.rows.push_json(event, Offset::default())?)
+    }
+
+    pub fn push_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
+        Ok(self.rows.push_batch(batch)?)
+    }
+
+    pub fn write_if_full(&mut self) -> anyhow::Result<()> {
+        if self.rows.len() < self.measured + 64 {
+            return Ok(());
+        }
+        self.measured = self.rows.len();
+        ensure!(!self.shop.abandoned.load(Ordering::Relaxed), "the load was abandoned");
+        let full = self.rows.len() >= self.shop.plan.most_rows || self.rows.memory() >= self.shop.plan.most_bytes;
+        if full { self.write() } else { Ok(()) }
+    }
+
+    pub fn write(&mut self) -> anyhow::Result<()> {
+        let files = self.rows.write(&self.shop.split)?;
+        self.rows.clear();
+        self.measured = 0;
+        files.into_iter().try_for_each(&self.shop.upload)
+    }
+}

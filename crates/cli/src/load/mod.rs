@@ -1,0 +1,203 @@
+//! `baton load`: builds segment files here, in parallel, and has them committed together or not at all.
+//!
+//! ```text
+//! input, columnar ─► plan ─► gather ─► broker ─► deep storage ─► one commit
+//! ```
+
+mod columnar;
+mod gather;
+mod input;
+mod plan;
+
+use crate::{
+    client::{Client, Connection, Failure},
+    machine::{self, Size},
+    terminal,
+};
+use anyhow::{Context, anyhow};
+use baton_segment::Segment;
+use baton_types::TableSpec;
+use gather::{Gatherer, Workshop};
+use indicatif::{ProgressBar, ProgressStyle};
+use input::Input;
+use reqwest::Method;
+use serde_json::{Value, json};
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+use tokio::{runtime::Handle, task::JoinSet};
+
+#[derive(clap::Args)]
+pub struct Args {
+    table: String,
+    /// Parquet, NDJSON or CSV; text may be compressed (.gz, .zst). Give them in order of time
+    #[arg(required = true, value_name = "FILE")]
+    files: Vec<PathBuf>,
+    /// Put these rows in the place of all that the table has in this interval; `table rollback` undoes it
+    #[arg(long, value_name = "FROM/TO")]
+    replace: Option<String>,
+    /// For files whose names do not tell
+    #[arg(long, value_enum)]
+    format: Option<input::Format>,
+    /// About how much to use for sorting [default: a quarter of the machine's, at most 6GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<Size>,
+    /// Taken for symmetry: a replacement can be undone, so it does not ask
+    #[arg(long, hide = true)]
+    yes: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Args {
+    pub fn new(table: String, files: Vec<PathBuf>, connection: Connection) -> Self {
+        Self { table, files, replace: None, format: None, memory: None, yes: false, connection }
+    }
+}
+
+/// A load that has begun.
+struct Load {
+    client: Client,
+    table: String,
+    id: String,
+    files: AtomicU64,
+    rows: AtomicU64,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (started, client) = (Instant::now(), Client::new(&args.connection)?);
+    let spec: Arc<TableSpec> = serde_json::from_value(client.get(&["tables", &args.table]).await.map_err(harmless)?)?;
+    let (inputs, slices) = survey(&args, &spec)?;
+    let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
+    let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
+    let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
+    let bar = ProgressBar::new(slices.iter().map(|slice| slice.bytes).sum()).with_style(style);
+    bar.enable_steady_tick(Duration::from_millis(200));
+
+    let interrupted = machine::stop_requested()?;
+    let begun = client.post(&["tables", &args.table, "loads"], &json!({"replace": args.replace})).await;
+    let id = terminal::cell(&begun.map_err(harmless)?["load"]);
+    let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });
+    let upload = {
+        let (load, bar, runtime) = (load.clone(), bar.clone(), Handle::current());
+        Box::new(move |file| runtime.block_on(load.upload(file, &bar)))
+    };
+    let shop = Arc::new(Workshop { spec, plan, split: gather::by_month(), upload, abandoned: false.into() });
+    let mut interrupted = std::pin::pin!(interrupted);
+    let built = tokio::select! {
+        built = build(&shop, inputs, &bar) => built,
+        () = &mut interrupted => Err(anyhow!("interrupted")),
+    };
+    if let Err(error) = built {
+        shop.abandoned.store(true, Relaxed);
+        bar.finish_and_clear();
+        load.abort().await;
+        return Err(harmless(error));
+    }
+    bar.set_message("copying to servers");
+    let finished = tokio::select! {
+        finished = load.finish() => finished,
+        () = interrupted => Err(Failure::Unknown("interrupted".into())),
+    };
+    bar.finish_and_clear();
+    let version = match finished {
+        Ok(reply) => reply["version"].clone(),
+        Err(failure) => return Err(load.settle(failure).await),
+    };
+    let (rows, files) = (terminal::count(load.rows.load(Relaxed), "row"), load.files.load(Relaxed));
+    let (files, table, took) = (terminal::count(files, "segment"), &load.table, started.elapsed());
+    terminal::print(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
+    if let Some(interval) = args.replace {
+        eprintln!("they replace {interval}; `baton table rollback {table} {version}` undoes that");
+    }
+    Ok(())
+}
+
+/// For a failure before the commit was asked for, whatever is unknown about the request itself.
+fn harmless(error: impl Into<anyhow::Error>) -> anyhow::Error {
+    anyhow!("{:#}\nnothing was loaded", error.into())
+}
+
+fn survey(args: &Args, spec: &TableSpec) -> anyhow::Result<(Vec<Input>, Vec<plan::Slice>)> {
+    let (mut inputs, mut slices, mut notes) = (Vec::new(), Vec::new(), BTreeSet::new());
+    for path in &args.files {
+        let place = || path.display().to_string();
+        let input = Input::new(path, args.format).with_context(place)?;
+        let (more, names) = input.survey(inputs.len(), spec).with_context(place)?;
+        if let Some(names) = names {
+            let ignored = names.iter().filter(|name| spec.column(name).is_none());
+            notes.extend(ignored.map(|name| format!("the table has no column {name:?}, so it is left out")));
+            let absent = spec.columns.iter().filter(|column| !names.contains(&column.name));
+            notes.extend(absent.map(|it| format!("a file has no column {:?}, so it is null there", it.name)));
+        }
+        slices.extend(more);
+        inputs.push(input);
+    }
+    notes.iter().for_each(|note| eprintln!("note: {note}"));
+    Ok((inputs, slices))
+}
+
+/// Ends at the first error.
+async fn build(shop: &Arc<Workshop>, inputs: Vec<Input>, bar: &ProgressBar) -> anyhow::Result<()> {
+    let (shared, mut workers) = (Arc::new((inputs, AtomicUsize::new(0))), JoinSet::new());
+    for _ in 0..shop.plan.workers {
+        let (shop, shared, bar) = (shop.clone(), shared.clone(), bar.clone());
+        workers.spawn_blocking(move || {
+            let ((inputs, next), mut gatherer) = (&*shared, Gatherer::new(&shop));
+            while let Some(run) = shop.plan.runs.get(next.fetch_add(1, Relaxed)) {
+                for slice in run {
+                    let input = &inputs[slice.input];
+                    input.read(slice, &mut gatherer).with_context(|| input.path.display().to_string())?;
+                    bar.inc(slice.bytes);
+                }
+                gatherer.write()?;
+            }
+            anyhow::Ok(())
+        });
+    }
+    while let Some(ended) = workers.join_next().await {
+        ended.context("a file could not be read; it may be damaged")??;
+    }
+    Ok(())
+}
+
+impl Load {
+    fn request(&self, method: Method, step: &[&str]) -> reqwest::RequestBuilder {
+        self.client.request(method, &[&["tables", &self.table, "loads", &self.id], step].concat())
+    }
+
+    async fn upload(&self, file: Segment, bar: &ProgressBar) -> anyhow::Result<()> {
+        let reply = self.client.send(self.request(Method::POST, &["files"]).body(file.bytes().clone())).await?;
+        let rows = reply["rows"].as_u64().unwrap_or(0);
+        self.files.fetch_add(1, Relaxed);
+        bar.set_message(terminal::count(self.rows.fetch_add(rows, Relaxed) + rows, "row"));
+        Ok(())
+    }
+
+    async fn finish(&self) -> Result<Value, Failure> {
+        self.client
+            .send(self.request(Method::POST, &["finish"]).json(&json!({"files": self.files.load(Relaxed)})))
+            .await
+    }
+
+    /// Whether the load is now sure never to be committed. If this fails, the coordinator abandons it in time.
+    async fn abort(&self) -> bool {
+        self.client.send(self.request(Method::DELETE, &[]).timeout(Duration::from_secs(10))).await.is_ok()
+    }
+
+    /// After a failed finish. An abort that succeeds proves that the finish never will.
+    async fn settle(&self, failure: Failure) -> anyhow::Error {
+        if self.abort().await || !matches!(failure, Failure::Unknown(_)) {
+            return harmless(failure);
+        }
+        let advice =
+            "the load is committed whole or not at all, but which is unknown; count its rows before you repeat it";
+        Failure::Unknown(format!("{failure}\n{advice}")).into()
+    }
+}

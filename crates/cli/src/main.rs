@@ -1,0 +1,107 @@
+//! The `baton` binary: `node` assembles one role, `up` runs a cluster of those, and the rest are a broker's clients.
+
+mod client;
+mod demo;
+mod load;
+mod machine;
+mod node;
+mod produce;
+mod settings;
+mod sql;
+mod status;
+mod table;
+mod terminal;
+mod up;
+
+use clap::{ArgMatches, CommandFactory, FromArgMatches};
+use client::{Connection, Failure};
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The exit status when a change may or may not have been made. Other failures give 1, and bad usage 2.
+const OUTCOME_UNKNOWN: u8 = 3;
+
+/// SQL over live and historical event streams. Try `baton demo`.
+#[derive(clap::Parser)]
+#[command(name = "baton", version)]
+#[allow(clippy::large_enum_variant, reason = "there is only one")]
+enum Command {
+    /// Runs a cluster with sample history and a live stream
+    Demo(demo::Args),
+    /// Runs a cluster of separate processes on this machine, until Ctrl-C
+    Up(up::Args),
+    /// Runs one node, or drains one
+    #[command(subcommand)]
+    Node(node::Command),
+    /// Creates, changes and removes tables and their rows
+    Table(table::Args),
+    /// Loads files into a table, all or nothing, and returns once the rows are queryable
+    Load(load::Args),
+    /// Appends NDJSON from standard input to the built-in log
+    Produce(produce::Args),
+    /// Runs a query, or a shell
+    Sql(sql::Args),
+    /// Shows nodes, tables, partitions and the work that is due
+    Status(status::Args),
+    /// Prints a table file with the sort key and summaries that recent queries call for
+    Advise {
+        table: String,
+        /// What summaries may take, as a share of the raw bytes
+        #[arg(long, value_name = "SHARE", default_value_t = 0.5)]
+        budget: f64,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Generates load, and checks the answers
+    Bench(baton_bench::Args),
+    /// Prints a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+fn command_line() -> clap::Command {
+    let runs_nodes = |command: &clap::Command| ["demo", "up", "node"].contains(&command.get_name());
+    Command::command().mut_subcommands(|it| if runs_nodes(&it) { settings::add_variables(it) } else { it })
+}
+
+fn main() -> ExitCode {
+    let Err(error) = settings::parse(command_line).and_then(run) else { return ExitCode::SUCCESS };
+    eprintln!("error: {error:#}");
+    let unknown = matches!(error.downcast_ref(), Some(Failure::Unknown(_)));
+    ExitCode::from(if unknown { OUTCOME_UNKNOWN } else { 1 })
+}
+
+fn run(matches: ArgMatches) -> anyhow::Result<()> {
+    let command = Command::from_arg_matches(&matches)?;
+    let workers = match &command {
+        Command::Node(node) => node.workers(),
+        Command::Bench(_) => machine::cores(),
+        _ => 2,
+    };
+    machine::allow_many_files();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Demo(args) => demo::run(args, settings::given(&matches)).await,
+            Command::Up(args) => up::run(args, settings::given(&matches), async |_| Ok(())).await,
+            Command::Node(command) => command.run().await,
+            Command::Table(args) => table::run(args).await,
+            Command::Load(args) => load::run(args).await,
+            Command::Produce(args) => produce::run(args).await,
+            Command::Sql(args) => sql::run(args).await,
+            Command::Status(args) => status::run(args).await,
+            Command::Advise { table, budget, connection } => table::advise(&connection, &table, budget).await,
+            Command::Bench(args) => baton_bench::run(args).await,
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut command_line(), "baton", &mut script);
+                terminal::print(&String::from_utf8_lossy(&script));
+                Ok(())
+            }
+        }
+    });
+    // Threads that are stuck in a read must not keep the process alive.
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,57 @@
+//! Taking a node out of a running cluster.
+
+use crate::{
+    client::{Client, Connection},
+    sql::items,
+    terminal,
+};
+use anyhow::{Context, bail};
+use baton_types::Span;
+use reqwest::Method;
+use std::time::{Duration, Instant};
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// As `baton status` shows it
+    node: String,
+    /// For `drain`: how long to wait for it to end; 0s does not wait
+    #[arg(long, value_name = "DURATION", default_value = "1h")]
+    wait: Span,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Target {
+    async fn send(&self, method: Method, path: &[&str], outcome: &str) -> anyhow::Result<Client> {
+        let client = Client::new(&self.connection)?;
+        client.send(client.request(method, &[&["nodes", &self.node], path].concat())).await?;
+        terminal::print(&format!("{} {outcome}\n", self.node));
+        Ok(client)
+    }
+
+    pub async fn drain(self) -> anyhow::Result<()> {
+        let (client, started) = (self.send(Method::POST, &["drain"], "is draining").await?, Instant::now());
+        while self.wait.0 > 0 {
+            let status = client.insist(Duration::from_secs(60), || client.request(Method::GET, &["status"])).await?;
+            let node = items(&status["nodes"]).find(|node| node["name"] == *self.node).context("it was forgotten")?;
+            if node["state"] == "drained" {
+                terminal::print(&format!("{} holds nothing, and can be stopped\n", self.node));
+                break;
+            }
+            if started.elapsed() >= self.wait.duration() {
+                let (state, segments) = (terminal::cell(&node["state"]), &node["segments"]);
+                bail!("it is still {state}, with {segments} segments; check that other nodes can take its work");
+            }
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        Ok(())
+    }
+
+    pub async fn undrain(self) -> anyhow::Result<()> {
+        self.send(Method::DELETE, &["drain"], "takes work again").await.map(drop)
+    }
+
+    pub async fn forget(self) -> anyhow::Result<()> {
+        self.send(Method::DELETE, &[], "is forgotten").await.map(drop)
+    }
+}

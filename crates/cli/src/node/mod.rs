@@ -1,0 +1,155 @@
+//! `baton node`: one role, put together with the real clock, network and disks.
+
+mod drain;
+mod observe;
+mod roles;
+
+use crate::{machine, settings::Settings};
+use anyhow::Context;
+use baton_catalog::{Node, Role};
+use baton_storage::Location;
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio_util::sync::CancellationToken;
+
+/// After SIGTERM, how long the requests in flight may take.
+pub const STOP_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// The built-in log, for tables that do not read from Kafka
+    Log(Args),
+    /// Reads the log, saves its events, and answers for the newest
+    Ingester(Args),
+    /// Holds segments, answers for them, and runs compaction
+    Server(Args),
+    /// Assigns partitions and segments, and writes the catalog; one leads, others stand by
+    Coordinator(Args),
+    /// Takes clients' requests
+    Broker(Args),
+    /// Moves a node's partitions and segments elsewhere, and returns when it can be stopped
+    Drain(drain::Target),
+    /// Lets a drained node take work again
+    Undrain(drain::Target),
+    /// Removes a stopped node from the catalog
+    Forget(drain::Target),
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Unique in the cluster, and the same after a restart [default: ROLE@ the advertised address]
+    #[arg(long)]
+    name: Option<String>,
+    /// The node's own directory
+    #[arg(long)]
+    dir: PathBuf,
+    /// Where it listens for other nodes
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7700")]
+    listen: SocketAddr,
+    /// Where other nodes reach it [default: --listen]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Where it serves /health, /ready and /metrics, and a broker its clients
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8888")]
+    http: SocketAddr,
+    /// Copies are put in different zones [default: the node's name]
+    #[arg(long)]
+    zone: Option<String>,
+    /// The advertised addresses of all coordinators
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    coordinators: Vec<String>,
+    /// The advertised address of the log node, if there is one
+    #[arg(long, value_name = "HOST:PORT")]
+    log: Option<String>,
+    #[command(flatten)]
+    storage: Storage,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+/// Where a cluster's data and catalog are. All its nodes must agree, for ever.
+#[derive(Clone, clap::Args)]
+pub struct Storage {
+    /// A directory that all nodes share, or s3://BUCKET/PREFIX [default for `up`: DIR/deep]
+    #[arg(long, value_name = "DIR|URL")]
+    pub deep_storage: Option<Location>,
+    /// Keep the catalog in this etcd, instead of in deep storage
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub etcd: Vec<String>,
+    /// Tells apart the clusters that share an etcd [default: baton]
+    #[arg(long, value_name = "PREFIX")]
+    pub etcd_prefix: Option<String>,
+}
+
+impl Command {
+    /// The threads that handle messages. Only a broker does its main work on them.
+    pub fn workers(&self) -> usize {
+        match self {
+            Self::Broker(args) => args.settings.threads(),
+            Self::Ingester(args) | Self::Server(args) => args.settings.threads().div_ceil(2).clamp(2, 8),
+            _ => 2,
+        }
+    }
+
+    pub async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Self::Log(args) => run(Role::Log, args).await,
+            Self::Ingester(args) => run(Role::Ingester, args).await,
+            Self::Server(args) => run(Role::Server, args).await,
+            Self::Coordinator(args) => run(Role::Coordinator, args).await,
+            Self::Broker(args) => run(Role::Broker, args).await,
+            Self::Drain(target) => target.drain().await,
+            Self::Undrain(target) => target.undrain().await,
+            Self::Forget(target) => target.forget().await,
+        }
+    }
+}
+
+async fn run(role: Role, args: Args) -> anyhow::Result<()> {
+    let stop_requested = machine::stop_requested()?;
+    anyhow::ensure!(
+        args.advertise.is_some() || !args.listen.ip().is_unspecified(),
+        "other nodes cannot reach {}; add --advertise HOST:PORT",
+        args.listen
+    );
+    let address = args.advertise.clone().unwrap_or_else(|| args.listen.to_string());
+    let name = args.name.clone().unwrap_or_else(|| format!("{role}@{address}"));
+    let node = Node { zone: args.zone.clone().unwrap_or_else(|| name.clone()), name, role, address };
+    observe::start_logging(&args.settings)?;
+    let metrics = observe::start_metrics(&node)?;
+    let _dir = machine::claim(&args.dir)?;
+    let (nodes, clients) = (bind(args.listen, "--listen")?, bind(args.http, "--http")?);
+    let (version, listen, http) = (env!("CARGO_PKG_VERSION"), args.listen, args.http);
+    tracing::info!(node = node.name, version, %listen, %http, "starting");
+
+    let stop = CancellationToken::new();
+    let serve = async {
+        let started = roles::start(node, &args).await?;
+        let ready = started.ready;
+        let router = baton_api::http::probes(move || ready(), metrics, started.routes);
+        tokio::spawn(baton_wire::serve(nodes, started.handler));
+        baton_api::http::serve(clients, router, stop.clone()).await;
+        Ok(())
+    };
+    // Nothing needs saving on the way out: whatever was reported as saved is, and the rest is done again.
+    let stopped = async {
+        stop_requested.await;
+        tracing::info!("stopping");
+        stop.cancel();
+        tokio::time::sleep(STOP_PATIENCE).await;
+    };
+    tokio::select! {
+        served = serve => served,
+        () = stopped => Ok(()),
+    }
+}
+
+pub fn bind(address: SocketAddr, flag: &str) -> anyhow::Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(8_192)
+    };
+    listen().with_context(|| format!("cannot listen on {address}; stop what is there, or choose another {flag}"))
+}

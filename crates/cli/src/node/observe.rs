@@ -1,0 +1,41 @@
+//! A node's log and metrics.
+
+use crate::settings::{LogFormat, Settings};
+use anyhow::Context;
+use baton_catalog::Node;
+use metrics_exporter_prometheus::PrometheusBuilder;
+use std::{io::IsTerminal, time::Duration};
+use tracing_subscriber::EnvFilter;
+
+const SECONDS: [f64; 14] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
+
+pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
+    let filter = EnvFilter::try_new(&settings.log_level).context("--log-level: write it like info or debug")?;
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match settings.log_format {
+        LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => log.json().flatten_event(true).with_span_list(false).init(),
+    }
+    std::panic::set_hook(Box::new(|panic| {
+        metrics::counter!("baton_panics_total").increment(1);
+        tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
+    }));
+    Ok(())
+}
+
+/// Returns what renders them for Prometheus.
+pub fn start_metrics(node: &Node) -> anyhow::Result<impl Fn() -> String + Clone + Send + Sync + use<>> {
+    let recorder = PrometheusBuilder::new().set_buckets(&SECONDS)?.install_recorder()?;
+    let (name, role) = (node.name.clone(), node.role.to_string());
+    metrics::gauge!("baton_node_info", "node" => name, "role" => role, "version" => env!("CARGO_PKG_VERSION")).set(1);
+    metrics::counter!("baton_panics_total").increment(0);
+    let keeper = recorder.clone();
+    // Samples are held until they are put in their buckets, which must not wait for someone to ask.
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            keeper.run_upkeep();
+        }
+    });
+    Ok(move || recorder.render())
+}

@@ -1,0 +1,99 @@
+//! `baton produce`: standard input into the built-in log, each line exactly once.
+
+use crate::{
+    client::{Client, Connection},
+    terminal,
+};
+use anyhow::{Context, bail, ensure};
+use baton_types::{Span, TableSpec};
+use bytes::Bytes;
+use std::time::Duration;
+use tokio::{
+    io::AsyncReadExt,
+    time::{Instant, timeout_at},
+};
+
+/// A request is sent when it has this much, or when its first line has waited for `LINGER`.
+const BATCH_BYTES: usize = 4 << 20;
+const LINGER: Duration = Duration::from_millis(50);
+const MAX_LINE_BYTES: usize = 8 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    table: String,
+    /// Without it, batches go to each partition in turn
+    #[arg(long)]
+    partition: Option<u32>,
+    /// How long to go on sending one batch again
+    #[arg(long, value_name = "DURATION", default_value = "60s")]
+    retry_for: Span,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+/// Numbers its batches, so that the log takes each once however often it is sent.
+pub struct Producer {
+    client: Client,
+    table: String,
+    id: String,
+    partitions: Vec<u32>,
+    batches: usize,
+    patience: Duration,
+}
+
+impl Producer {
+    pub async fn new(client: Client, table: &str, only: Option<u32>, patience: Duration) -> anyhow::Result<Self> {
+        let spec: TableSpec = serde_json::from_value(client.get(&["tables", table]).await?)?;
+        let Some(count) = spec.source.builtin_partitions() else {
+            bail!("table {table} reads from Kafka; produce to its topic {} instead", spec.topic());
+        };
+        let partitions = only.map_or_else(|| (0..count).collect(), |only| vec![only]);
+        let id = format!("baton-{:016x}", rand::random::<u64>());
+        Ok(Self { client, table: table.into(), id, partitions, batches: 0, patience })
+    }
+
+    /// Returns how many events were appended, once they are durable.
+    pub async fn send(&mut self, lines: Bytes) -> anyhow::Result<u64> {
+        let turns = self.partitions.len();
+        let (partition, sequence) = (self.partitions[self.batches % turns], self.batches / turns);
+        let query = [("partition", partition.to_string()), ("producer", self.id.clone())];
+        let request = || {
+            let request = self.client.request(reqwest::Method::POST, &["tables", &self.table, "events"]);
+            request.query(&query).query(&[("sequence", sequence)]).body(lines.clone()).timeout(Duration::from_secs(30))
+        };
+        let reply = self.client.insist(self.patience, request).await?;
+        self.batches += 1;
+        Ok(reply["to"].as_u64().unwrap_or(0) - reply["from"].as_u64().unwrap_or(0))
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = Client::new(&args.connection)?;
+    let mut producer = Producer::new(client, &args.table, args.partition, args.retry_for.duration()).await?;
+    let (mut input, mut buffer) = (tokio::io::stdin(), bytes::BytesMut::new());
+    let (mut events, mut lines_sent, mut ended) = (0, 0, false);
+    while !ended {
+        buffer.reserve(BATCH_BYTES);
+        ended = input.read_buf(&mut buffer).await.context("cannot read standard input")? == 0;
+        let deadline = Instant::now() + LINGER;
+        while !ended && buffer.len() < BATCH_BYTES {
+            let Ok(read) = timeout_at(deadline, input.read_buf(&mut buffer)).await else { break };
+            ended = read.context("cannot read standard input")? == 0;
+        }
+        let whole = buffer.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
+        let lines = buffer.split_to(if ended { buffer.len() } else { whole }).freeze();
+        let count = lines.iter().filter(|&&byte| byte == b'\n').count();
+        if !lines.trim_ascii().is_empty() {
+            let place = || format!("the first {lines_sent} lines were appended, but the batch after them failed");
+            events += producer.send(lines).await.with_context(place)?;
+        }
+        lines_sent += count;
+        ensure!(
+            buffer.len() <= MAX_LINE_BYTES,
+            "line {} is far too long for an event; write one JSON object a line. The lines before it were appended",
+            lines_sent + 1
+        );
+    }
+    eprintln!("appended {} to {}", terminal::count(events, "event"), args.table);
+    Ok(())
+}

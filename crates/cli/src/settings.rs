@@ -1,0 +1,246 @@
+//! Settings. Each is a flag, a `BATON_*` variable and a key in a file, in that order of precedence.
+//!
+//! The roles own their defaults. Here each setting gets its name, its notation and its help.
+
+use crate::machine::{self, Size};
+use anyhow::{Context, bail};
+use baton_catalog::{Node, Role};
+use baton_types::Span;
+use clap::{ArgMatches, Args, Command, parser::ValueSource};
+use std::{num::NonZero, path::PathBuf, time::Duration};
+
+#[derive(Clone, Args)]
+#[command(next_help_heading = "Settings of every node")]
+pub struct Settings {
+    /// A TOML file of settings, such as `checkpoint-interval = "500ms"`
+    #[arg(long, value_name = "FILE")]
+    settings: Option<PathBuf>,
+    /// The cores that a node plans to use [default: all that it may run on; `up` shares them out]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZero<usize>>,
+    /// Lowers the defaults of a node's memory limits so that they fit [default: the machine's; `up` shares it out]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<Size>,
+    /// Which lines to log, such as `debug` or `info,baton_ingest=debug`
+    #[arg(long, value_name = "FILTER", default_value = "info")]
+    pub log_level: String,
+    #[arg(long, value_enum, default_value = "text")]
+    pub log_format: LogFormat,
+    /// What all scans on an ingester or server may use together [default: 4GiB, or 30% of --memory]
+    #[arg(long, value_name = "SIZE")]
+    scan_memory: Option<Size>,
+    /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
+    #[arg(long, value_name = "SIZE")]
+    query_memory: Option<Size>,
+    #[command(flatten)]
+    pub ingester: Ingester,
+    #[command(flatten)]
+    pub server: Server,
+    #[command(flatten)]
+    pub coordinator: Coordinator,
+    #[command(flatten)]
+    pub broker: Broker,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+impl Settings {
+    pub fn threads(&self) -> usize {
+        self.threads.map_or_else(machine::cores, usize::from)
+    }
+
+    pub fn memory(&self) -> usize {
+        self.memory.unwrap_or_else(machine::memory).0
+    }
+
+    pub fn scan_memory(&self) -> usize {
+        self.scan_memory.map_or((4 << 30).min(self.memory() / 10 * 3), |size| size.0)
+    }
+
+    pub fn query_memory(&self) -> usize {
+        self.query_memory.map_or(baton_sql::Limits::default().query_memory.min(self.memory() / 10), |size| size.0)
+    }
+}
+
+/// How a field of a role's `Config` is written.
+trait Notation<T>: Copy {
+    const NAME: &str;
+    fn of(value: T) -> Self;
+    fn value(self) -> T;
+}
+
+macro_rules! notations {
+    ($($name:literal: $written:ty = $field:ty, $of:expr, $value:expr;)*) => {$(
+        impl Notation<$field> for $written {
+            const NAME: &str = $name;
+
+            fn of(value: $field) -> Self {
+                $of(value)
+            }
+
+            fn value(self) -> $field {
+                $value(self)
+            }
+        }
+    )*};
+}
+
+type Count = NonZero<u64>;
+
+notations! {
+    "DURATION": Span = Duration, |it: Duration| Span(it.as_millis() as i64), Span::duration;
+    "SIZE": Size = usize, Size, |it: Size| it.0;
+    "SIZE": Size = u64, |it| Size(it as usize), |it: Size| it.0 as u64;
+    "N": Count = u64, |it| Count::new(it).expect("not zero"), Count::get;
+    "N": Count = usize, |it| Count::new(it as u64).expect("not zero"), |it: Count| it.get() as usize;
+    "N": usize = usize, usize::from, usize::from;
+    "true|false": bool = bool, bool::from, bool::from;
+}
+
+/// Declares a role's settings as `flag: Notation = field`. The default of one with `in N` is at most N% of the memory.
+macro_rules! role_settings {
+    ($name:ident, $heading:literal, $config:ty {
+        $($help:literal $flag:ident: $notation:ty = $($field:ident).+ $(in $share:literal)?,)*
+    }) => {
+        #[derive(Clone, Args)]
+        #[command(next_help_heading = $heading)]
+        pub struct $name {$(
+            #[arg(
+                long,
+                value_name = value_name::<$notation, _>(Self::defaults().$($field).+),
+                help = format!(
+                    concat!($help, " [default: {}", $(", or ", $share, "% of --memory",)? "]"),
+                    <$notation>::of(Self::defaults().$($field).+),
+                ),
+            )]
+            $flag: Option<$notation>,
+        )*}
+
+        impl $name {
+            fn defaults() -> $config {
+                let node = Node { name: String::new(), role: Role::$name, address: String::new(), zone: String::new() };
+                <$config>::new(node, Vec::new())
+            }
+
+            pub fn apply(&self, mut config: $config, _memory: usize) -> $config {
+                $(
+                    let field = &mut config.$($field).+;
+                    $(*field = (*field).min(Size(_memory / 100 * $share).value());)?
+                    *field = self.$flag.map_or(*field, Notation::value);
+                )*
+                config
+            }
+        }
+    };
+}
+
+fn value_name<N: Notation<T>, T>(_: T) -> &'static str {
+    N::NAME
+}
+
+role_settings!(Ingester, "Ingesters", baton_ingest::Config {
+    "How often events are saved, and so become visible" checkpoint_interval: Span = checkpoint_interval,
+    "A checkpoint is made early at this much of events" checkpoint_bytes: Size = checkpoint_bytes,
+    "A seal is made when this many rows are due, or the oldest is a chunk old" seal_rows: Count = seal_rows,
+    "How long rows stay in the tail before they are due; at most half a chunk" seal_lag: Span = seal_lag,
+    "Seals and merges that are encoded at once" seal_threads: Count = seal_threads,
+    "The age at which a tail's batches are merged" merge_after: Span = merge_after,
+    "How long an ingester keeps rows after their handoff" linger: Span = linger,
+    "How long the built-in log keeps events after their handoff" release_after: Span = release_after,
+    "Between two checks of a tail's files in deep storage" tail_scrub_interval: Span = scrub_interval,
+    "For all tails; ingestion slows when it is full" tail_memory: Size = memory_bytes in 50,
+});
+
+role_settings!(Server, "Servers", baton_server::Config {
+    "Files that stay mapped" open_files: Count = open_files,
+    "The cache of files read through from deep storage" read_through_memory: Size = read_through_bytes in 10,
+    "How much is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
+    "The least time that the check takes for a file" scrub_pause: Span = scrub_pause,
+});
+
+role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
+    "The least time between two commits" commit_interval: Span = commit_interval,
+    "How long a server may be silent before its segments are copied elsewhere" repair_grace: Span = repair_grace,
+    "How much repair may copy to one server each second" repair_node_rate: Size = pace.node_bytes_per_s,
+    "How much repair may copy in all each second" repair_total_rate: Size = pace.total_bytes_per_s,
+    "How long a server keeps a segment that was taken off it" release_delay: Span = release_delay,
+    "How long unused files stay; keep it above the longest query and job" garbage_grace: Span = garbage_grace,
+    "How long a replacement can be undone" rollback_window: Span = rollback_window,
+    "A load that sends nothing for this long is abandoned" load_timeout: Span = load_timeout,
+    "Commits between snapshots of the catalog" snapshot_every: Count = snapshot_every,
+    "Compaction and summary jobs at once on a server; 0 turns both off" job_slots: usize = job_slots,
+    "Without it, files are rewritten only to purge deleted rows" compaction: bool = policy.compaction,
+    "Compaction aims at files of up to this many rows" file_rows: Count = policy.file_rows,
+    "How many files of like size are merged at once" fan_in: Count = policy.fan_in,
+    "Fewer rows than this are not summarised on their own" summary_rows: Count = policy.summary_rows,
+});
+
+role_settings!(Broker, "Brokers", baton_broker::Config {
+    "The cache of partial aggregates" cache_memory: Size = cache_bytes in 20,
+    "For the partials of all running queries; one may have half" merge_memory: Size = merge_bytes in 50,
+    "Further queries get 429" max_queries: Count = max_queries,
+});
+
+fn variable(flag: &str) -> String {
+    format!("BATON_{}", flag.replace('-', "_").to_uppercase())
+}
+
+/// Gives each flag of a command, and of its subcommands, a variable.
+pub fn add_variables(command: Command) -> Command {
+    command.mut_subcommands(add_variables).mut_args(|arg| match arg.get_long().map(variable) {
+        Some(name) => arg.env(name).hide_env_values(true),
+        None => arg,
+    })
+}
+
+fn innermost(matches: &ArgMatches) -> &ArgMatches {
+    matches.subcommand().map_or(matches, |(_, inner)| innermost(inner))
+}
+
+/// Reads the command line. A settings file's keys become the variables that are not set, so no thread may be running.
+pub fn parse(command: impl Fn() -> Command) -> anyhow::Result<ArgMatches> {
+    let first = command().ignore_errors(true).try_get_matches().unwrap_or_default();
+    if let Ok(Some(path)) = innermost(&first).try_get_one::<PathBuf>("settings") {
+        let read = || anyhow::Ok(std::fs::read_to_string(path)?.parse::<toml::Table>()?);
+        let place = || format!("the settings file {}", path.display());
+        for (key, value) in read().with_context(place)? {
+            let name = variable(&key);
+            if !has_variable(&command(), &name) {
+                bail!("{}: there is no setting {key:?}; docs/settings.md lists them", place());
+            }
+            if std::env::var_os(&name).is_none() {
+                // SAFETY: this is the only thread.
+                unsafe { std::env::set_var(name, text(&value)) };
+            }
+        }
+    }
+    Ok(command().get_matches())
+}
+
+fn has_variable(command: &Command, name: &str) -> bool {
+    command.get_arguments().any(|arg| arg.get_env().is_some_and(|it| it == name))
+        || command.get_subcommands().any(|inner| has_variable(inner, name))
+}
+
+fn text(value: &toml::Value) -> String {
+    match value {
+        toml::Value::String(text) => text.clone(),
+        toml::Value::Array(items) => items.iter().map(text).collect::<Vec<_>>().join(","),
+        other => other.to_string(),
+    }
+}
+
+/// The settings that were given in any way, as flags, so that a node's `argv` is all that it needs.
+pub fn given(matches: &ArgMatches) -> Vec<String> {
+    let (matches, all) = (innermost(matches), Settings::augment_args(Command::new("")));
+    let flag = |arg: &clap::Arg| {
+        let id = Some(arg.get_id().as_str()).filter(|id| *id != "settings")?;
+        matches.value_source(id).filter(|source| *source != ValueSource::DefaultValue)?;
+        Some(format!("--{}={}", arg.get_long()?, matches.get_raw(id)?.next()?.to_string_lossy()))
+    };
+    all.get_arguments().filter_map(flag).collect()
+}

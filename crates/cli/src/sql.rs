@@ -1,0 +1,176 @@
+//! `baton sql`: one query, a script, or a shell.
+
+use crate::{
+    client::{Client, Connection},
+    machine, terminal,
+};
+use anyhow::Context;
+use baton_types::Span;
+use rustyline::{DefaultEditor, error::ReadlineError};
+use serde_json::{Value, json};
+use std::{
+    io::{self, IsTerminal},
+    path::Path,
+    time::{Duration, Instant},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Without it: a shell, or the statements on standard input
+    query: Option<String>,
+    #[arg(long, value_enum, default_value = "table")]
+    format: Format,
+    /// Answer without the intervals that are unavailable, and name them, instead of failing
+    #[arg(long)]
+    allow_partial: bool,
+    #[arg(long, value_name = "DURATION", default_value = "30s")]
+    timeout: Span,
+    /// Use no cache
+    #[arg(long)]
+    no_cache: bool,
+    /// Read raw rows only
+    #[arg(long)]
+    no_summaries: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Table,
+    Csv,
+    /// The reply of /v1/sql
+    Json,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = Client::new(&args.connection)?;
+    match &args.query {
+        Some(query) => ask(&client, &args, query).await,
+        None if io::stdin().is_terminal() => shell(&client, &args).await,
+        None => {
+            let script = io::read_to_string(io::stdin()).context("cannot read standard input")?;
+            let (statements, rest) = split(&script);
+            for statement in statements.into_iter().chain(rest) {
+                ask(&client, &args, statement).await?;
+            }
+            Ok(())
+        }
+    }
+}
+
+async fn shell(client: &Client, args: &Args) -> anyhow::Result<()> {
+    let mut editor = DefaultEditor::new()?;
+    let history = std::env::home_dir().unwrap_or_default().join(Path::new(".baton_history"));
+    _ = editor.load_history(&history);
+    eprintln!("End a query with `;`. \\d lists the tables, \\d NAME a table's columns, and \\q or Ctrl-D leaves.");
+    let mut text = String::new();
+    loop {
+        match editor.readline(if text.is_empty() { "baton> " } else { "    -> " }) {
+            Ok(line) if text.is_empty() && ["\\q", "quit", "exit"].contains(&line.trim()) => return Ok(()),
+            Ok(line) if text.is_empty() && line.starts_with("\\d") => text = describe(line[2..].trim()),
+            Ok(line) => text = text + &line + "\n",
+            Err(ReadlineError::Interrupted) => text.clear(),
+            Err(ReadlineError::Eof) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
+        let (statements, None) = split(&text) else { continue };
+        editor.add_history_entry(text.trim())?;
+        _ = editor.append_history(&history);
+        for statement in statements {
+            tokio::select! {
+                answered = ask(client, args, statement) => answered.unwrap_or_else(|error| eprintln!("error: {error:#}")),
+                () = machine::stop_requested()? => eprintln!("\ncancelled"),
+            }
+        }
+        text.clear();
+    }
+}
+
+fn describe(table: &str) -> String {
+    match table.replace('\'', "''") {
+        all if all.is_empty() => "SELECT TABLE_SCHEMA, TABLE_NAME FROM INFORMATION_SCHEMA.TABLES;".into(),
+        one => format!("SELECT COLUMN_NAME, DATA_TYPE FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = '{one}';"),
+    }
+}
+
+/// The statements that a `;` ends, and the unfinished one after them. Quotes and comments hide a `;`.
+fn split(text: &str) -> (Vec<&str>, Option<&str>) {
+    let (mut statements, mut start, mut at) = (Vec::new(), None, 0);
+    while let Some(next) = text[at..].chars().next() {
+        let pairs = [("--", "\n"), ("/*", "*/"), ("'", "'"), ("\"", "\"")];
+        let pair = pairs.into_iter().find(|(open, _)| text[at..].starts_with(open));
+        if next == ';' {
+            statements.extend(start.take().map(|start| &text[start..at]));
+        } else if !next.is_whitespace() && pair.is_none_or(|(open, _)| open.len() == 1) {
+            start.get_or_insert(at);
+        }
+        at += pair.map_or(next.len_utf8(), |(open, close)| {
+            let length = text[at + open.len()..].find(close);
+            length.map_or(text.len() - at, |length| open.len() + length + close.len())
+        });
+    }
+    (statements, start.map(|start| &text[start..]))
+}
+
+async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
+    let body = json!({
+        "query": query,
+        "allow_partial": args.allow_partial,
+        "timeout_ms": args.timeout.0,
+        "cache": !args.no_cache,
+        "summaries": !args.no_summaries,
+    });
+    let request = client.request(reqwest::Method::POST, &["sql"]).json(&body);
+    let started = Instant::now();
+    // A query changes nothing, so its outcome is never in doubt.
+    let answer = client.send(request.timeout(args.timeout.duration() + Duration::from_secs(30))).await;
+    let (answer, elapsed) = (answer.map_err(|failure| anyhow::anyhow!("{failure}"))?, started.elapsed());
+    let names: Vec<_> = items(&answer["columns"]).map(|column| column["name"].as_str().unwrap_or("")).collect();
+    let rows = |cell: fn(&Value) -> String| items(&answer["rows"]).map(move |row| items(row).map(cell).collect());
+    match args.format {
+        Format::Json => terminal::print(&format!("{answer}\n")),
+        Format::Csv => {
+            let header = names.iter().map(|name| csv_cell(&json!(name))).collect::<Vec<_>>();
+            terminal::print(
+                &[header].into_iter().chain(rows(csv_cell)).map(|row| row.join(",") + "\n").collect::<String>(),
+            );
+        }
+        Format::Table => {
+            let rows: Vec<_> = rows(terminal::cell).collect();
+            terminal::print(&terminal::table(&names, &rows));
+            let read = terminal::count(answer["stats"]["rows_read"].as_u64().unwrap_or(0), "row");
+            eprintln!("({} in {elapsed:.1?}; {read} read)", terminal::count(rows.len() as u64, "row"));
+        }
+    }
+    for gap in items(&answer["missing"]) {
+        let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
+        eprintln!("PARTIAL: {from}/{to} is left out: {reason}");
+    }
+    Ok(())
+}
+
+/// The items of a JSON list; none for anything else.
+pub fn items(list: &Value) -> impl Iterator<Item = &Value> {
+    list.as_array().into_iter().flatten()
+}
+
+fn csv_cell(value: &Value) -> String {
+    let mut out = Vec::new();
+    match value {
+        Value::Null => {}
+        Value::String(text) => baton_api::csv_string(text, &mut out),
+        other => return other.to_string(),
+    }
+    String::from_utf8_lossy(&out).into()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn quotes_and_comments_do_not_end_a_statement() {
+        let text = "-- a;\nSELECT ';' /* ; */, \"é;\";; SELECT 'it''s;'; -- end";
+        assert_eq!(super::split(text), (vec!["SELECT ';' /* ; */, \"é;\"", "SELECT 'it''s;'"], None));
+        assert_eq!(super::split("SELECT 1; SELECT ';"), (vec!["SELECT 1"], Some("SELECT ';")));
+    }
+}

@@ -1,0 +1,60 @@
+//! `baton status`: `/v1/status` for people.
+
+use crate::{
+    client::{Client, Connection},
+    sql::items,
+    terminal,
+};
+use indicatif::{HumanBytes, HumanCount};
+use serde_json::Value;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print the reply of /v1/status
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let status = Client::new(&args.connection)?.get(&["status"]).await?;
+    terminal::print(&if args.json { format!("{status:#}\n") } else { describe(&status) });
+    Ok(())
+}
+
+fn describe(status: &Value) -> String {
+    let work = if status["settled"] == true { "settled" } else { "work is due or running" };
+    let (version, leader, epoch) = (&status["version"], terminal::cell(&status["leader"]), &status["epoch"]);
+    let mut text = format!("Catalog version {version}; {leader} leads in epoch {epoch}; {work}.\n");
+    text += &section("Nodes", items(&status["nodes"]), "name role state address zone segments bytes problem");
+    let columns = "name segments rows bytes lag rejected under_replicated jobs_due loads problem";
+    text += &section("Tables", items(&status["tables"]), columns);
+    for table in items(&status["tables"]) {
+        let name = terminal::cell(&table["name"]);
+        let columns = "partition state leader follower offsets/cut offsets/sealed offsets/saved lag reason";
+        text += &section(&format!("Partitions of {name}"), items(&table["partitions"]), columns);
+        let title = format!("Replacements and deletions in {name} that overshadow stored rows");
+        text += &section(&title, items(&table["masks"]), "version at cause interval restorable");
+    }
+    let notable = items(&status["jobs"]).filter(|job| job["ended"].is_null() || !job["error"].is_null());
+    text + &section("Running and failed jobs", notable, "table kind interval node rows started error")
+}
+
+/// A table of the named fields, without those that are empty throughout.
+fn section<'a>(title: &str, records: impl Iterator<Item = &'a Value>, fields: &str) -> String {
+    let records: Vec<_> = records.collect();
+    let cell = |record: &Value, field: &str| match record.pointer(&format!("/{field}")).unwrap_or(&Value::Null) {
+        Value::Null => String::new(),
+        Value::Number(bytes) if field == "bytes" => HumanBytes(bytes.as_u64().unwrap_or(0)).to_string(),
+        Value::Number(number) if field != "version" => HumanCount(number.as_u64().unwrap_or(0)).to_string(),
+        other => terminal::cell(other),
+    };
+    let fields: Vec<_> = fields.split(' ').filter(|it| records.iter().any(|row| !cell(row, it).is_empty())).collect();
+    if fields.is_empty() {
+        return String::new();
+    }
+    let header: Vec<_> = fields.iter().filter_map(|field| field.rsplit('/').next()).collect();
+    let rows: Vec<_> = records.iter().map(|record| fields.iter().map(|field| cell(record, field)).collect()).collect();
+    format!("\n{title}\n{}", terminal::table(&header, &rows))
+}

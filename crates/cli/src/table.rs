@@ -1,0 +1,158 @@
+//! `baton table` and `baton advise`.
+
+use crate::{
+    client::{Client, Connection},
+    sql::items,
+    terminal,
+};
+use anyhow::Context;
+use baton_types::{Env, Interval, SystemEnv, TableSpec};
+use reqwest::{Method, RequestBuilder};
+use serde_json::{Value, json};
+use std::path::{Path, PathBuf};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Do not ask before destroying data
+    #[arg(long, short, global = true)]
+    yes: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Creates the table that a table file describes (`-` is standard input)
+    Create { file: PathBuf },
+    /// Changes a table to what a table file describes
+    Update { file: PathBuf },
+    /// Prints the tables' names
+    List,
+    /// Prints a table's file
+    Show { table: String },
+    /// Removes a table and all its rows
+    Drop { table: String },
+    /// Removes the saved rows that lie in an interval, match a condition, or both
+    #[command(group = clap::ArgGroup::new("rows").required(true).multiple(true))]
+    Delete {
+        table: String,
+        #[arg(long, value_name = "FROM/TO", group = "rows")]
+        interval: Option<String>,
+        /// As in SQL's WHERE
+        #[arg(long = "where", group = "rows")]
+        condition: Option<String>,
+    },
+    /// Undoes the replacement that was committed at a version
+    Rollback { table: String, version: u64 },
+    /// Gives up the events that the log has lost, so that a stopped partition goes on
+    Skip { table: String, partition: u32 },
+}
+
+pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> {
+    let client = &Client::new(&connection)?;
+    let post = |table: &str, change, body| client.request(Method::POST, &["tables", table, change]).json(&body);
+    let rows = |count: &Value| terminal::count(count["rows"].as_u64().unwrap_or(0), "row");
+    let (done, reply) = match command {
+        Command::List => {
+            let tables = client.get(&["tables"]).await?;
+            items(&tables).for_each(|table| terminal::print(&(terminal::cell(&table["name"]) + "\n")));
+            return Ok(());
+        }
+        Command::Show { table } => return Ok(client.get(&["tables", &table]).await.map(|spec| print_file(&spec))?),
+        Command::Create { file } => {
+            let spec = read(&file)?;
+            (format!("created {}", spec.name), client.post(&["tables"], &json!(spec)).await?)
+        }
+        Command::Update { file } => (format!("updated from {}", file.display()), update(client, &file, yes).await?),
+        Command::Drop { table } => {
+            let request = client.request(Method::DELETE, &["tables", &table]);
+            let says = |count: &Value| format!("This drops {table} and its {}, for good.", rows(count));
+            (format!("dropped {table}"), destroy(client, request, yes, says).await?)
+        }
+        Command::Delete { table, interval, condition } => {
+            let request = post(&table, "delete", json!({"interval": interval, "where": condition}));
+            let says = |count: &Value| format!("This deletes {} from {table}, for good.", rows(count));
+            ("deleted".into(), destroy(client, request, yes, says).await?)
+        }
+        Command::Rollback { table, version } => {
+            let says = |it: &Value| {
+                let (added, interval) = (rows(it), terminal::cell(&it["interval"]));
+                format!("This removes the {added} of version {version}, and restores what {table} had in {interval}.")
+            };
+            let request = post(&table, "rollback", json!({"version": version}));
+            ("rolled back".into(), destroy(client, request, yes, says).await?)
+        }
+        Command::Skip { table, partition } => {
+            let says = |it: &Value| {
+                let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&it[field]));
+                format!(
+                    "Partition {partition} stopped at offset {from}: {reason}\nThis reads on from {to}, without what was lost."
+                )
+            };
+            ("skipped".into(), destroy(client, post(&table, "skip", json!({"partition": partition})), yes, says).await?)
+        }
+    };
+    terminal::print(&format!("{done}, at version {}\n", reply["version"]));
+    Ok(())
+}
+
+/// Asks the broker what the request would do, and the user whether to do it.
+async fn destroy(
+    client: &Client,
+    request: RequestBuilder,
+    yes: bool,
+    says: impl Fn(&Value) -> String,
+) -> anyhow::Result<Value> {
+    let dry_run = request.try_clone().expect("its body is in memory").query(&[("dry_run", true)]);
+    let consequence =
+        client.send(dry_run).await.map_err(|failure| anyhow::anyhow!("{failure}\nnothing was changed"))?;
+    terminal::confirm(&says(&consequence), yes)?;
+    Ok(client.send(request).await?)
+}
+
+async fn update(client: &Client, file: &Path, yes: bool) -> anyhow::Result<Value> {
+    let next = read(file)?;
+    let path = ["tables", next.name.as_str()];
+    let current: TableSpec = serde_json::from_value(client.get(&path).await?)?;
+    current.validate_change(&next).with_context(|| file.display().to_string())?;
+    if let Some(kept) = next.retention.filter(|kept| current.retention.is_none_or(|before| *kept < before)) {
+        let (from, to) = (Interval::ALL.from, SystemEnv.now() - kept.0);
+        let count = client.request(Method::POST, &["tables", &next.name, "delete"]).query(&[("dry_run", true)]);
+        let count = client.send(count.json(&json!({"interval": format!("{from}/{}", to.max(from + 1))}))).await;
+        let rows = count.ok().and_then(|count| count["rows"].as_u64());
+        if rows != Some(0) {
+            let rows = rows.map_or("all rows".into(), |rows| terminal::count(rows, "row"));
+            terminal::confirm(&format!("This expires {rows} older than {kept}, for good."), yes)?;
+        }
+    }
+    Ok(client.send(client.request(Method::PUT, &path).json(&next)).await?)
+}
+
+fn read(file: &Path) -> anyhow::Result<TableSpec> {
+    let text =
+        if file == Path::new("-") { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
+    let text = text.with_context(|| format!("cannot read {}; give a table file, as in docs/api.md", file.display()))?;
+    TableSpec::from_json(&text).with_context(|| file.display().to_string())
+}
+
+pub async fn advise(connection: &Connection, table: &str, budget: f64) -> anyhow::Result<()> {
+    let client = Client::new(connection)?;
+    let request = client.request(Method::GET, &["tables", table, "advice"]).query(&[("budget", budget)]);
+    print_file(&client.send(request).await?);
+    Ok(())
+}
+
+/// A column or a summary on each line, which is how people write table files.
+fn print_file(spec: &Value) {
+    let field = |(name, value): (&String, &Value)| match value.as_array() {
+        Some(list) if list.iter().any(Value::is_object) => {
+            let lines: Vec<_> = list.iter().map(|item| format!("    {item}")).collect();
+            format!("  {name:?}: [\n{}\n  ]", lines.join(",\n"))
+        }
+        _ => format!("  {name:?}: {value}"),
+    };
+    let fields: Vec<_> = spec.as_object().into_iter().flatten().map(field).collect();
+    terminal::print(&format!("{{\n{}\n}}\n", fields.join(",\n")));
+}

@@ -1,0 +1,65 @@
+//! Text for people: aligned tables, round numbers, and questions.
+
+use anyhow::{bail, ensure};
+use serde_json::Value;
+use std::io::{self, IsTerminal, Write};
+use unicode_width::UnicodeWidthStr;
+
+/// Writes to standard output. A reader that has left, such as `head`, ends the program quietly.
+pub fn print(text: &str) {
+    if io::stdout().lock().write_all(text.as_bytes()).is_err() {
+        std::process::exit(141);
+    }
+}
+
+/// A value as one cell, with nothing in it that a terminal would obey.
+pub fn cell(value: &Value) -> String {
+    let visible = |c: char| if c.is_control() { c.escape_default().to_string() } else { c.to_string() };
+    match value {
+        Value::String(text) => text.chars().map(visible).collect(),
+        Value::Null => "NULL".into(),
+        other => other.to_string(),
+    }
+}
+
+/// Columns of numbers are set flush right.
+pub fn table(header: &[&str], rows: &[Vec<String>]) -> String {
+    let is_number = |cell: &str| cell.trim_start_matches('-').starts_with(|c: char| c.is_ascii_digit());
+    let measure = |(i, name): (usize, &&str)| {
+        let cells = || rows.iter().map(move |row| row[i].as_str());
+        let numbers = cells().all(|cell| cell == "NULL" || is_number(cell) && !cell.contains(':'));
+        (cells().chain([*name]).map(str::width).max().unwrap_or(0), numbers)
+    };
+    let columns: Vec<_> = header.iter().enumerate().map(measure).collect();
+    let line = |cells: Vec<&str>| {
+        let pad = |(cell, &(width, right)): (&&str, &(usize, bool))| {
+            let space = " ".repeat(width - cell.width());
+            if right { space + cell } else { format!("{cell}{space}") }
+        };
+        cells.iter().zip(&columns).map(pad).collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
+    };
+    let rules: Vec<_> = columns.iter().map(|(width, _)| "-".repeat(*width)).collect();
+    let body = [&rules].into_iter().chain(rows).map(|row| line(row.iter().map(String::as_str).collect()));
+    [line(header.to_vec())].into_iter().chain(body).collect()
+}
+
+/// As `1,234 rows`.
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+/// Succeeds only if the user agrees, here or with `--yes`.
+pub fn confirm(consequence: &str, yes: bool) -> anyhow::Result<()> {
+    eprintln!("{consequence}");
+    if yes {
+        return Ok(());
+    }
+    if !io::stdin().is_terminal() {
+        bail!("nothing was changed: there is no terminal to ask on; add --yes to go ahead");
+    }
+    eprint!("Go ahead? [y/N] ");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was changed");
+    Ok(())
+}

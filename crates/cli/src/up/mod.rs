@@ -1,0 +1,208 @@
+//! `baton up`: a cluster of separate processes on one machine, kept running until Ctrl-C.
+
+mod layout;
+mod ports;
+mod process;
+
+use crate::{
+    client::{Client, Connection},
+    machine,
+    node::{self, Storage},
+    settings::Settings,
+    terminal,
+};
+use anyhow::{Context, bail};
+use baton_catalog::Role;
+use clap::value_parser;
+use layout::{Layout, Member};
+use process::Process;
+use std::{
+    cell::Cell,
+    fs,
+    io::Write,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+use tokio::time::sleep;
+
+const TICK: Duration = Duration::from_millis(50);
+/// A cluster that answers queries is announced after this long even if some node is still catching up.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(20);
+
+/// Flags that are left out keep the value that they last had in this directory.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds all that the cluster stores; a used one is resumed
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Of the first broker; 0 takes a free one [default: 8888]
+    #[arg(long)]
+    port: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
+    servers: Option<u16>,
+    /// [default: 2]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
+    ingesters: Option<u16>,
+    /// [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=64))]
+    brokers: Option<u16>,
+    /// [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=8))]
+    coordinators: Option<u16>,
+    /// Leave a node that dies dead
+    #[arg(long)]
+    no_restart: bool,
+    #[command(flatten)]
+    storage: Storage,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl Args {
+    fn count(&self, role: Role) -> Option<u16> {
+        match role {
+            Role::Log => None,
+            Role::Ingester => self.ingesters,
+            Role::Server => self.servers,
+            Role::Coordinator => self.coordinators,
+            Role::Broker => self.brokers,
+        }
+    }
+}
+
+/// `settings` are passed to every node. `beside` runs once the cluster answers; if it fails, the cluster stops.
+pub async fn run(
+    args: Args,
+    settings: Vec<String>,
+    beside: impl AsyncFnOnce(Connection) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let stop_requested = machine::stop_requested()?;
+    let dir = std::path::absolute(args.dir.as_ref().context("say where the cluster is to be, with --dir DIR")?)?;
+    let _lock = machine::claim(&dir)?;
+    let file = dir.join("cluster.json");
+    _ = fs::remove_file(&file);
+    fs::create_dir_all(dir.join("logs"))?;
+    let mut layout = Layout::resume(&dir, &args)?;
+    let first_broker = node::bind(([127, 0, 0, 1], layout.port).into(), "--port")?;
+    let ports = layout.settle(&dir)?;
+    drop(first_broker);
+
+    let members = layout.members(&dir, &ports, &args, &settings)?;
+    let processes = members.iter().cloned().map(Process::new).collect();
+    let mut cluster = Cluster { processes, file, deep_storage: layout.deep_storage(&dir), restart: !args.no_restart };
+    cluster.processes.iter_mut().try_for_each(Process::start)?;
+    let answering = Cell::new(false);
+    let work = async {
+        let broker = until_ready(&members).await?;
+        answering.set(true);
+        let (url, logs) = (broker.url.origin().ascii_serialization(), dir.join("logs"));
+        terminal::print(&format!("Baton answers at {url}. Logs are in {}. Ctrl-C stops it.\n", logs.display()));
+        beside(broker).await?;
+        std::future::pending().await
+    };
+    let outcome = tokio::select! {
+        biased;
+        () = stop_requested => Ok(()),
+        failed = work => failed,
+        failed = cluster.supervise(&answering) => failed,
+    };
+    cluster.stop().await;
+    outcome
+}
+
+/// Waits until a leader knows every node and every broker answers. Returns the first broker.
+async fn until_ready(members: &[Member]) -> anyhow::Result<Connection> {
+    let brokers = members.iter().filter(|member| member.role == Role::Broker);
+    let mut brokers = brokers.map(|it| Ok(Connection { url: it.url.parse()? })).collect::<anyhow::Result<Vec<_>>>()?;
+    for broker in &brokers {
+        let (client, mut told) = (Client::new(broker)?, Instant::now());
+        while let Err(failure) = client.post(&["sql"], &serde_json::json!({"query": "SELECT 1"})).await {
+            if told.elapsed() > CATCH_UP_PATIENCE {
+                say(format!("still waiting for the cluster: {failure}"));
+                told = Instant::now();
+            }
+            sleep(TICK).await;
+        }
+    }
+    let client = Client::new(&brokers[0])?;
+    let all_up = async {
+        loop {
+            let status = client.get(&["status"]).await.unwrap_or_default();
+            let joined = |member: &Member| {
+                let node = crate::sql::items(&status["nodes"]).find(|node| node["name"] == member.name);
+                node.is_some_and(|node| !["catching_up", "away", "lost"].iter().any(|state| node["state"] == *state))
+            };
+            if members.iter().all(joined) {
+                break;
+            }
+            sleep(TICK).await;
+        }
+    };
+    _ = tokio::time::timeout(CATCH_UP_PATIENCE, all_up).await;
+    Ok(brokers.swap_remove(0))
+}
+
+/// The cluster goes on if nobody listens.
+fn say(news: String) {
+    _ = writeln!(std::io::stderr(), "{news}");
+}
+
+struct Cluster {
+    processes: Vec<Process>,
+    file: PathBuf,
+    deep_storage: String,
+    restart: bool,
+}
+
+impl Cluster {
+    /// Keeps the nodes running and `cluster.json` true. Until the cluster first answers, a node's failure is its own.
+    async fn supervise(&mut self, answering: &Cell<bool>) -> anyhow::Result<()> {
+        let mut stale = true;
+        for tick in 0_u64.. {
+            for process in &mut self.processes {
+                if let Some(status) = process.reap() {
+                    let Member { name, log, .. } = &process.member;
+                    if !answering.get() && (status.code().is_some() || !self.restart) {
+                        bail!("{name} could not start: {}\nits log is {}", process.last_words(), log.display());
+                    }
+                    say(format!("{name} ended ({status}); its log is {}", log.display()));
+                    stale = true;
+                }
+                if self.restart && process.is_due() {
+                    process.start().unwrap_or_else(|error| say(format!("{error:#}")));
+                    stale = true;
+                }
+                if tick % 200 == 0 {
+                    _ = process.trim_log();
+                }
+            }
+            // On a full disk this fails, and is tried again.
+            stale &= !(answering.get() && stale && self.publish().is_ok());
+            sleep(TICK).await;
+        }
+        unreachable!("ticks do not run out")
+    }
+
+    fn publish(&self) -> anyhow::Result<()> {
+        let nodes: Vec<_> = self.processes.iter().map(|process| &process.member).collect();
+        let cluster = serde_json::json!({"deep_storage": self.deep_storage, "pid": std::process::id(), "nodes": nodes});
+        layout::write_json(&self.file, &cluster)
+    }
+
+    /// Brokers first, so that the queries in flight find the other nodes there. Whoever is too slow is killed.
+    async fn stop(mut self) {
+        _ = fs::remove_file(&self.file);
+        let give_up = Instant::now() + node::STOP_PATIENCE;
+        let (brokers, others) = self.processes.iter_mut().partition::<Vec<_>, _>(|it| it.member.role == Role::Broker);
+        for mut group in [brokers, others] {
+            group
+                .iter()
+                .for_each(|process| [libc::SIGTERM, libc::SIGCONT].into_iter().for_each(|it| process.signal(it)));
+            while !group.is_empty() && Instant::now() < give_up {
+                sleep(TICK / 5).await;
+                group.retain_mut(|process| process.reap().is_none() && process.member.running);
+            }
+        }
+    }
+}
