@@ -21,6 +21,8 @@ pub struct Catalog {
     /// Nodes that are to be given nothing, and relieved of what they have.
     pub draining: OrdSet<NodeId>,
     pub tables: OrdMap<TableId, Arc<Table>>,
+    /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
+    pub dropped_logs: OrdMap<TableId, u32>,
     /// The requests at or above the floor that have been carried out, by stamp and id.
     pub(crate) requests: OrdSet<(Version, u64)>,
     pub(crate) nodes_ever: u32,

@@ -10,6 +10,8 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
+const DROPPED_LOGS_KEPT: usize = 256;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
     /// So that a commit found at another position is not applied there.
@@ -232,7 +234,14 @@ impl Catalog {
                 let id = TableId(self.tables_ever);
                 self.tables.insert(id, Arc::new(Table::new(id, spec)));
             }
-            Op::DropTable(id) => retired.extend(self.tables.remove(&id).ok_or_else(no_table)?.files()),
+            Op::DropTable(id) => {
+                let table = self.tables.remove(&id).ok_or_else(no_table)?;
+                retired.extend(table.files());
+                if self.dropped_logs.len() >= DROPPED_LOGS_KEPT {
+                    self.dropped_logs = self.dropped_logs.without_min().1;
+                }
+                self.dropped_logs.extend(table.spec.source.builtin_partitions().map(|count| (id, count)));
+            }
             Op::Table(id, op) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
                 Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?).perform(op, &mut step)?;

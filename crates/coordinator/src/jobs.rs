@@ -220,14 +220,17 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     Some(())
 }
 
+fn inputs(job: &RunJob) -> BTreeSet<FileId> {
+    match &job.job {
+        Job::Compact { inputs, .. } => inputs.iter().map(|piece| piece.file.id).collect(),
+        Job::Summarise { sections, .. } => sections.iter().flat_map(|it| &it.inputs).map(|it| it.file.id).collect(),
+    }
+}
+
 /// How many of the job's input bytes each server has on its disk.
 fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
-    let inputs: BTreeSet<_> = match &job.job {
-        Job::Compact { inputs, .. } => inputs.iter().map(|piece| piece.file).collect(),
-        Job::Summarise { sections, .. } => sections.iter().flat_map(|it| &it.inputs).map(|piece| piece.file).collect(),
-    };
     let mut held = BTreeMap::new();
-    for part in inputs.iter().filter_map(|file| table.timeline.get(file.id)) {
+    for part in inputs(job).into_iter().filter_map(|id| table.timeline.get(id)) {
         part.holders.iter().for_each(|holder| *held.entry(*holder).or_default() += part.file.file.bytes);
     }
     held
@@ -235,12 +238,15 @@ fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
 
 /// What a job that fails or is refused has written, the sweep for garbage finds.
 async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: RunJob) {
-    let (started, first) = (Instant::now(), task.locks[0]);
+    let (started, first, read) = (Instant::now(), task.locks[0], inputs(&job));
     let outcome = async {
         let outputs = term.call(server, job, PATIENCE).await?;
         load_and_commit(&term, table, &outputs, task.op(outputs.clone())).await
     };
     let outcome = outcome.await;
+    if let Err(CallError::Failed(_)) = outcome {
+        term.suspects.lock().add(table, read);
+    }
     let result = match &outcome {
         Ok(()) => "done",
         Err(CallError::Refused(Refusal::Stale(_) | Refusal::NotFound(_))) => "overtaken",

@@ -138,7 +138,7 @@ impl Members {
         heard.filter(|node| known.get(&node.name) != Some(node)).cloned().collect()
     }
 
-    pub fn poll(&self, catalog: &Catalog, now: Instant) -> Poll {
+    pub(crate) fn poll(&self, catalog: &Catalog, now: Instant) -> Poll {
         let others = || self.fresh(now).map(|it| &it.beat).filter(|beat| beat.node.name != self.own_name);
         let is_rival = |node: &Node| node.role == Role::Coordinator && catalog.leader.as_ref() != Some(&node.address);
         Poll {

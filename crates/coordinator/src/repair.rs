@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_catalog::{Role, TableOp};
 use baton_types::{FileId, NodeId};
-use baton_wire::{Inventory, Release};
+use baton_wire::{CallError, Inventory, Release};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -65,8 +65,11 @@ async fn carry_out(term: Arc<Term>, step: Move) {
             None => Ok(()),
         }
     };
-    let done = outcome.await.is_ok();
-    term.placement().finish(&step, done, Instant::now());
+    let outcome = outcome.await;
+    if let Err(CallError::Failed(_)) = outcome {
+        term.suspects.lock().add(step.key.table, [step.key.id]);
+    }
+    term.placement().finish(&step, outcome.is_ok(), Instant::now());
 }
 
 /// If this fails, the next inventory finds the files again.

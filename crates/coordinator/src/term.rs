@@ -8,6 +8,7 @@ use crate::{
     jobs::{self, Jobs},
     loads::{self, Loads},
     members::{Member, Standing},
+    mend::{self, Suspects},
     partitions::{self, Watchers},
     placement::Placement,
     repair, retention,
@@ -50,6 +51,7 @@ pub(crate) struct Term {
     pub watchers: Mutex<Watchers>,
     pub loads: Mutex<Loads>,
     pub jobs: Mutex<Jobs>,
+    pub suspects: Mutex<Suspects>,
     pub garbage: Mutex<Garbage>,
     /// By table and by what has the problem.
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
@@ -76,7 +78,7 @@ impl Term {
             placement: SetOnce::new(),
             caught_up: Mutex::default(),
             watchers: Mutex::default(),
-            loads: Mutex::default(),
+            loads: Mutex::default(), suspects: Mutex::default(),
             jobs: Mutex::default(),
             garbage: Mutex::new(Garbage::new(context.config.garbage_grace)),
             problems: Mutex::default(),
@@ -95,7 +97,9 @@ impl Term {
         term.spawn(term.clone().register());
         term.spawn(partitions::assign(term.clone()));
         term.spawn(partitions::discover(term.clone()));
-        term.spawn(retention::expire(term.clone()));
+        term.spawn(partitions::release_dropped(term.clone()));
+term.spawn(mend::run(term.clone()));
+term.spawn(retention::expire(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
         term.spawn(garbage::delete(term.clone()));
         term.spawn(garbage::sweep(term.clone()));

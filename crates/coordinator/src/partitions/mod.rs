@@ -9,11 +9,12 @@ use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
 use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
 use futures::future::join_all;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, btree_map::Entry}, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 const DISCOVER_EVERY: Duration = Duration::from_secs(1);
 const DISCOVER_PATIENCE: Duration = Duration::from_secs(5);
+const RELEASE_EVERY: Duration = Duration::from_secs(60);
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// An ingester is level with a partition if it holds what was saved between this long ago and twice that.
 const LEVEL_WITHIN: Duration = Duration::from_secs(1);
@@ -90,6 +91,24 @@ async fn recount(term: &Term, table: TableId, stream: Stream, known: usize) {
         Err(_) => Some("cannot learn the topic's partitions: Kafka does not answer".into()),
     };
     term.report(table, "source", problem);
+}
+
+/// No ingester is left to do it. The log forgets releases when it starts again, so they are repeated.
+pub(crate) async fn release_dropped(term: Arc<Term>) {
+    let mut released = BTreeMap::<TableId, Instant>::new();
+    loop {
+        let dropped = term.catalog().dropped_logs.clone();
+        released.retain(|table, at| dropped.contains_key(table) && at.elapsed() < RELEASE_EVERY);
+        for (table, partitions) in dropped {
+            if let Entry::Vacant(entry) = released.entry(table) {
+                let stream = Stream::Builtin(table);
+                let all = (0..partitions).map(|it| term.log.release(&stream, Partition(it), Offset(u64::MAX)));
+                _ = timeout(DISCOVER_PATIENCE, join_all(all)).await;
+                entry.insert(Instant::now());
+            }
+        }
+        sleep(DISCOVER_EVERY).await;
+    }
 }
 
 /// What each ingester was told last, so that it is not woken by commits about other partitions.

@@ -7,10 +7,10 @@ mod choose;
 mod moves;
 mod pace;
 
-pub use crate::members::{Member, Standing};
 pub use moves::{Cause, Move};
 pub use pace::Pace;
 
+use crate::members::{Member, Standing};
 use baton_catalog::{Catalog, Part, Table, Timeline};
 use baton_types::{FileId, Millis, NodeId, PartFile, TableId};
 use pace::Budget;

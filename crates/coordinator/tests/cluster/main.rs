@@ -1,0 +1,266 @@
+//! The coordinator as a whole. The clock is simulated, so the times here are exact and do not depend on the machine.
+
+mod rig;
+
+use baton_catalog::{Op, Refusal, TableOp};
+use baton_types::{Interval, LoadId, NodeId, TableSpec, time::DAY};
+use baton_wire::{CallError, NodeState, Propose, TransportExt};
+use rig::{Rig, START, TABLE, seconds};
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
+use tokio::time::{Instant, sleep};
+
+async fn leads(rig: &Rig) -> Vec<usize> {
+    let mut leads = BTreeMap::<NodeId, usize>::new();
+    rig.table().await.tails.iter().for_each(|tail| *leads.entry(tail.leader.unwrap()).or_default() += 1);
+    leads.into_values().collect()
+}
+
+async fn drain(rig: &Rig, name: &str) {
+    let (node, _) = rig.catalog().await.node(name).unwrap();
+    rig.propose(Op::Drain { node, draining: true }).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_cluster_commits_and_moves_nothing() {
+    let rig = Rig::new(|config| config.job_slots = 2).await;
+    rig.load(5).await;
+    rig.settle().await;
+    let before = (rig.catalog().await.version, rig.loaded());
+    sleep(seconds(1_500)).await;
+    assert_eq!((rig.catalog().await.version, rig.loaded()), before);
+    assert!(rig.status().await.nodes.iter().all(|node| node.state == NodeState::Up));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_standby_takes_over_from_a_leader_that_is_killed_paused_or_cut_off() {
+    for fault in ["kill", "pause", "cut"] {
+        let mut rig = Rig::new(|_| {}).await;
+        let (old, before, started) = (rig.leading().await, rig.catalog().await, Instant::now());
+        match fault {
+            "kill" => rig.process(&old).kill(),
+            "pause" => rig.process(&old).pause(),
+            _ => rig.cut_off(&[&old]),
+        }
+        rig.checkpoint(0).await.unwrap();
+        println!("{fault}: saved again after {:?}", started.elapsed());
+        assert!(started.elapsed() < seconds(3));
+        sleep(seconds(100)).await;
+        match fault {
+            "kill" => rig.start(&old),
+            "pause" => rig.process(&old).resume(),
+            _ => rig.cut_off(&[]),
+        }
+        sleep(seconds(20)).await;
+        let after = rig.catalog().await;
+        assert_eq!(after.epoch.0, before.epoch.0 + 1, "{fault}");
+        assert_eq!(after.tables[&TABLE].tails[1..], before.tables[&TABLE].tails[1..], "{fault}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_on_the_small_side_of_a_cut_leaves_a_working_leader_alone() {
+    let rig = Rig::new(|_| {}).await;
+    let before = rig.catalog().await;
+    let standby = if rig.leading().await == "coordinator-1" { "coordinator-2" } else { "coordinator-1" };
+    rig.cut_off(&[standby, "server-0"]);
+    for _ in 0..100 {
+        rig.checkpoint(0).await.unwrap();
+        sleep(seconds(1)).await;
+    }
+    assert_eq!(rig.catalog().await.epoch, before.epoch);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_leader_that_wakes_from_a_pause_takes_nobody_for_dead() {
+    let rig = Rig::new(|_| {}).await;
+    rig.load(30).await;
+    let leader = rig.leading().await;
+    (0..3).map(|it| format!("coordinator-{it}")).filter(|it| *it != leader).for_each(|it| rig.process(&it).kill());
+    rig.settle().await;
+    let before = rig.catalog().await.version;
+    rig.process(&leader).pause();
+    sleep(seconds(300)).await;
+    rig.process(&leader).resume();
+    sleep(seconds(10)).await;
+    assert_eq!(rig.catalog().await.version, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
+    let rig = Rig::new(|_| {}).await;
+    let (old, load) = (rig.leading().await, LoadId(1));
+    rig.process(&old).pause();
+    let stamp = rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load, replace: None })).await.unwrap();
+    let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)) };
+    rig.leader.call(abort.clone(), seconds(5)).await.unwrap();
+    assert!(rig.leader.call(abort.clone(), seconds(5)).await.is_ok(), "a repeat is a success");
+    let wake = async {
+        sleep(seconds(1)).await;
+        rig.process(&old).resume();
+    };
+    assert_eq!(tokio::join!(rig.client.call(&old, abort.clone(), seconds(5)), wake).0, Err(CallError::NotLeader));
+    assert!(matches!(rig.propose(abort.op).await, Err(CallError::Refused(Refusal::NotFound(_)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn checkpoints_share_commits_and_loads_each_get_their_own() {
+    let rig = Rig::new(|_| {}).await;
+    let before = rig.catalog().await.version.0;
+    futures::future::try_join_all((0..6).map(|partition| rig.checkpoint(partition))).await.unwrap();
+    assert!(rig.catalog().await.version.0 <= before + 2);
+    let finishes = [rig.stage(1, None).await, rig.stage(1, None).await, rig.stage(1, None).await];
+    let versions = futures::future::try_join_all(finishes.map(|op| rig.propose(op))).await.unwrap();
+    assert_eq!(std::collections::BTreeSet::from_iter(versions).len(), 3);
+    rig.assert_copies(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn followers_take_over_and_partitions_even_out_again() {
+    let mut rig = Rig::new(|_| {}).await;
+    assert_eq!(leads(&rig).await, [2, 2, 2]);
+    let before = rig.table().await;
+    let (dead, _) = rig.catalog().await.node("ingester-0").unwrap();
+    rig.process("ingester-0").kill();
+    sleep(seconds(2)).await;
+    for (was, is) in before.tails.iter().zip(&rig.table().await.tails) {
+        assert!(![is.leader, is.follower].contains(&Some(dead)) && is.follower.is_some());
+        assert!([was.leader, was.follower].contains(&is.leader));
+    }
+    rig.start("ingester-0");
+    sleep(seconds(30)).await;
+    assert_eq!(leads(&rig).await, [2, 2, 2]);
+    drain(&rig, "ingester-1").await;
+    sleep(seconds(5)).await;
+    assert_eq!((leads(&rig).await, rig.state("ingester-1").await), (vec![3, 3], NodeState::Drained));
+}
+
+#[tokio::test(start_paused = true)]
+async fn handoff_goes_round_silent_and_failing_servers_and_repair_follows() {
+    let rig = Rig::new(|_| {}).await;
+    rig.process("server-0").pause();
+    rig.disks["server-1"].full.store(true, Relaxed);
+    futures::future::join_all((0..6).map(|partition| rig.seal(partition))).await;
+    sleep(seconds(2)).await;
+    assert_eq!(rig.table().await.timeline.len(), 6);
+    rig.assert_copies(1).await;
+    assert_eq!(rig.status().await.tables[0].under_replicated, 6);
+    rig.process("server-0").resume();
+    rig.disks["server-1"].full.store(false, Relaxed);
+    rig.settle().await;
+    rig.assert_copies(2).await;
+    assert_eq!(rig.status().await.tables[0].under_replicated, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_server_is_replaced_after_the_grace_and_relieved_of_what_it_comes_back_with() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.load(300).await;
+    rig.settle().await;
+    rig.process("server-0").kill();
+    sleep(seconds(55)).await;
+    assert_eq!((rig.state("server-0").await, rig.loaded()), (NodeState::Away, 600));
+    assert!(rig.status().await.tables[0].under_replicated > 150);
+    rig.settle().await;
+    assert_eq!(rig.disks["server-1"].files.lock().len(), 300);
+    rig.start("server-0");
+    sleep(seconds(60)).await;
+    rig.assert_copies(2).await;
+    assert_eq!(rig.on_disks(), 600);
+    assert!((186..=214).contains(&rig.disks["server-0"].files.lock().len()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_with_an_empty_disk_is_refilled() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.load(3_000).await;
+    rig.process("server-0").kill();
+    rig.disks["server-0"].files.lock().clear();
+    rig.start("server-0");
+    sleep(seconds(1)).await;
+    assert_eq!(rig.state("server-0").await, NodeState::CatchingUp);
+    rig.settle().await;
+    rig.assert_copies(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_change_and_servers_drain() {
+    let rig = Rig::new(|_| {}).await;
+    rig.load(100).await;
+    for replicas in [3, 1, 2] {
+        let spec = TableSpec { replicas, ..(*rig.table().await.spec).clone() };
+        rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
+        rig.settle().await;
+        rig.assert_copies(replicas.into()).await;
+    }
+    for (name, copies) in [("server-0", 2), ("server-1", 1)] {
+        drain(&rig, name).await;
+        rig.settle().await;
+        assert_eq!(rig.state(name).await, NodeState::Drained);
+        rig.assert_copies(copies).await;
+    }
+    drain(&rig, "server-2").await;
+    sleep(seconds(30)).await;
+    assert_eq!((rig.state("server-2").await, rig.on_disks()), (NodeState::Draining, 100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_server_dies_runs_again_and_settled_waits_for_it() {
+    let rig = Rig::new(|config| config.job_slots = 1).await;
+    rig.load(40).await;
+    assert!(!rig.status().await.settled);
+    sleep(seconds(1)).await;
+    rig.process(&rig.status().await.jobs[0].node).pause();
+    rig.settle().await;
+    let table = rig.table().await;
+    assert_eq!((table.timeline.len(), table.timeline.rows()), (1, 40));
+    assert_eq!(rig.status().await.jobs.iter().map(|job| job.error.is_some()).collect::<Vec<_>>(), [false, true]);
+    rig.assert_copies(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_goes_after_the_grace_even_if_the_leader_changes() {
+    let rig = Rig::new(|config| (config.garbage_grace, config.load_timeout) = (seconds(60), seconds(20))).await;
+    rig.load(3).await;
+    rig.seal(0).await;
+    rig.stage(2, None).await;
+    let late = rig.file().await;
+    sleep(seconds(55)).await;
+    assert_eq!(rig.in_deep_storage().await, 8);
+    sleep(seconds(10)).await;
+    assert_eq!(rig.in_deep_storage().await, 7, "the sealed checkpoint has gone");
+    rig.process(&rig.leading().await).kill();
+    sleep(seconds(300)).await;
+    assert_eq!((rig.in_deep_storage().await, rig.on_disks()), (4, 8));
+    rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load: LoadId(1), replace: None })).await.unwrap();
+    let stage = rig.propose(Op::Table(TABLE, TableOp::Stage { load: LoadId(1), files: vec![late] })).await;
+    assert!(matches!(stage, Err(CallError::Refused(Refusal::Stale(_)))), "what was deleted cannot be committed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_wrong_clock_expires_nothing() {
+    let rig = Rig::new(|_| {}).await;
+    rig.load(3).await;
+    rig.process(&rig.leading().await).skew.store(1_000 * DAY, Relaxed);
+    sleep(seconds(10)).await;
+    assert_eq!(rig.table().await.timeline.len(), 3);
+    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(7 * DAY, Relaxed));
+    sleep(seconds(10)).await;
+    let table = rig.table().await;
+    assert_eq!((table.timeline.len(), table.expired_before), (0, START));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_becomes_final_and_a_new_coordinator_starts_from_a_snapshot() {
+    let mut rig = Rig::new(|config| (config.rollback_window, config.snapshot_every) = (seconds(30), 2)).await;
+    rig.load(3).await;
+    rig.propose(rig.stage(1, Some(Interval::new(START - DAY, START))).await).await.unwrap();
+    sleep(seconds(25)).await;
+    assert_eq!(rig.table().await.timeline.len(), 4);
+    sleep(seconds(10)).await;
+    let leader = rig.leading().await;
+    rig.process(&leader).kill();
+    rig.start(&leader);
+    rig.settle().await;
+    let table = rig.table().await;
+    assert_eq!((table.timeline.len(), table.masks.len(), rig.leading().await), (1, 0, leader));
+}
