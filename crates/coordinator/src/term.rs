@@ -78,7 +78,8 @@ impl Term {
             placement: SetOnce::new(),
             caught_up: Mutex::default(),
             watchers: Mutex::default(),
-            loads: Mutex::default(), suspects: Mutex::default(),
+            loads: Mutex::default(),
+            suspects: Mutex::default(),
             jobs: Mutex::default(),
             garbage: Mutex::new(Garbage::new(context.config.garbage_grace)),
             problems: Mutex::default(),
@@ -98,8 +99,8 @@ impl Term {
         term.spawn(partitions::assign(term.clone()));
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
-term.spawn(mend::run(term.clone()));
-term.spawn(retention::expire(term.clone()));
+        term.spawn(mend::run(term.clone()));
+        term.spawn(retention::expire(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
         term.spawn(garbage::delete(term.clone()));
         term.spawn(garbage::sweep(term.clone()));

@@ -151,3 +151,57 @@ impl Balance<'_> {
         Some(Slot { follower: Some(heir.or_else(better)?.id), warm: false, ..slot })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_catalog::{Node, Role};
+
+    fn ingesters(count: u32, zones: u32) -> Vec<Member> {
+        let member = |id| {
+            let (name, address, zone) = (String::new(), String::new(), format!("{}", id % zones));
+            let node = Node { name, role: Role::Ingester, address, zone }.into();
+            Member { id: NodeId(id), node, standing: Standing::Up, draining: false, steady: true, incarnation: 0 }
+        };
+        (0..count).map(member).collect()
+    }
+
+    /// Followers are warm one round after they were named.
+    fn settle(slots: &mut [Slot], ingesters: &[Member]) {
+        for _ in 0..500 {
+            let changes = changes(slots, ingesters);
+            if changes.is_empty() && slots.iter().all(|slot| slot.warm) {
+                return;
+            }
+            for slot in &mut *slots {
+                let next = changes.iter().find(|it| (it.table, it.partition) == (slot.table, slot.partition));
+                let next = next.copied().unwrap_or(Slot { warm: true, ..*slot });
+                assert!(
+                    slot.leader.is_none() || next.leader == slot.leader || next.leader == slot.follower && slot.warm
+                );
+                *slot = next;
+            }
+        }
+        panic!("it does not come to rest");
+    }
+
+    #[test]
+    fn newcomers_get_an_even_share_and_lead_only_what_they_have_followed() {
+        for (tables, partitions, zones) in [(1, 40, 3), (1, 4, 1), (10, 1, 2), (3, 7, 2), (2, 40, 1)] {
+            let slot = |n: u32| {
+                let (table, partition) = (TableId(n / partitions), Partition(n % partitions));
+                Slot { table, partition, leader: None, follower: None, warm: false }
+            };
+            let mut slots: Vec<_> = (0..tables * partitions).map(slot).collect();
+            for count in [1, 2, 3, 7, 40] {
+                settle(&mut slots, &ingesters(count, zones));
+                let leads = || (0..count).map(|id| slots.iter().filter(|it| it.leader == Some(NodeId(id))).count());
+                assert!(leads().max().unwrap() <= leads().min().unwrap() + 1, "{:?}", leads().collect::<Vec<_>>());
+                for Slot { leader, follower, .. } in slots.iter().filter(|_| count > 1) {
+                    let (leader, follower) = (leader.unwrap().0, follower.unwrap().0);
+                    assert!(leader != follower && (zones == 1 || leader % zones != follower % zones));
+                }
+            }
+        }
+    }
+}

@@ -9,7 +9,11 @@ use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
 use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
 use futures::future::join_all;
-use std::{collections::{BTreeMap, btree_map::Entry}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 const DISCOVER_EVERY: Duration = Duration::from_secs(1);

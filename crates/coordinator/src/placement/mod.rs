@@ -3,6 +3,7 @@
 //! The catalog is the placement. This is an index of it by server, kept current from the difference between versions,
 //! so the work follows the size of a change and an idle cluster costs nothing.
 
+mod balance;
 mod choose;
 mod moves;
 mod pace;
@@ -11,6 +12,7 @@ pub use moves::{Cause, Move};
 pub use pace::Pace;
 
 use crate::members::{Member, Standing};
+use balance::Balance;
 use baton_catalog::{Catalog, Part, Table, Timeline};
 use baton_types::{FileId, Millis, NodeId, PartFile, TableId};
 use pace::Budget;
@@ -122,7 +124,7 @@ pub struct Placement {
     /// When to look at the servers' `surplus`, in order.
     releases: VecDeque<(Instant, NodeId, FileId)>,
     budget: Budget,
-    balance: moves::Balance,
+    balance: Balance,
     /// Its own clock, for servers that it meets between calls.
     now: Instant,
 }
@@ -144,7 +146,7 @@ impl Placement {
             short: BTreeMap::new(),
             releases: VecDeque::new(),
             budget: Budget::new(now),
-            balance: moves::Balance::Unknown,
+            balance: Balance::Unknown,
             now,
         };
         this.update_servers(servers);
@@ -300,7 +302,7 @@ impl Placement {
         if !changed {
             return false;
         }
-        self.balance.disturb();
+        self.balance = Balance::Unknown;
         self.needy.append(&mut self.stuck);
         let had = self.usable_zones.len();
         self.usable_zones = self.servers.iter().filter(|it| it.counts()).map(|it| it.zone).collect();
@@ -456,7 +458,7 @@ impl Placement {
             && self.needy.is_empty()
             && self.resting.is_empty()
             && self.reserved.is_empty()
-            && self.balance == moves::Balance::Even
+            && matches!(self.balance, Balance::Even | Balance::GivenUp { .. })
             && self.servers.iter().all(is_known)
     }
 }

@@ -3,21 +3,16 @@
 use super::{Key, Placement, Server, Standing};
 use baton_catalog::{Holders, Part, Table};
 use baton_types::{FileRef, NodeId};
-use std::{ops::Bound, time::Duration};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// How many parts one call looks at. A handoff may have to wait for that long.
-const CHECKS_AT_ONCE: usize = 2_000;
+pub(super) const CHECKS_AT_ONCE: usize = 2_000;
 /// A call gives up after this many parts whose servers were all out of budget.
 const PASSES_AT_ONCE: usize = 256;
 const MOVES_A_SERVER: usize = 16;
 const MOVES_IN_ALL: usize = 1_024;
 const REST: Duration = Duration::from_secs(3);
-/// Balancing starts when a server is this far from the mean, and goes on until all are within the second.
-const UNEVEN: f64 = 0.07;
-const EVEN: f64 = 0.03;
-/// How many parts of a server balancing tries, before it concludes that none can move.
-const TRIES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Move {
@@ -40,22 +35,6 @@ pub enum Cause {
 impl Cause {
     pub fn name(self) -> &'static str {
         ["repair", "balance"][self as usize]
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Balance {
-    Unknown,
-    Evening,
-    /// Or as even as the zones, the sizes of the parts and the servers' state allow.
-    Even,
-}
-
-impl Balance {
-    pub fn disturb(&mut self) {
-        if *self == Self::Even {
-            *self = Self::Unknown;
-        }
     }
 }
 
@@ -116,11 +95,11 @@ impl Placement {
         }
     }
 
-    fn is_open(&self, server: &Server) -> bool {
+    pub(super) fn is_open(&self, server: &Server) -> bool {
         server.shunned_until <= self.now && server.budget.is_open(self.pace.node_bytes_per_s, MOVES_A_SERVER, self.now)
     }
 
-    fn has_budget(&self) -> bool {
+    pub(super) fn has_budget(&self) -> bool {
         self.budget.is_open(self.pace.total_bytes_per_s, MOVES_IN_ALL, self.now)
     }
 
@@ -193,7 +172,7 @@ impl Placement {
             && self.servers.iter().all(|it| !it.counts() || staying.contains(&it.id))
     }
 
-    fn start(&mut self, key: Key, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
+    pub(super) fn start(&mut self, key: Key, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
         let (_, part) = self.part(key).expect("it was just looked at");
         let (file, mut holders) = (part.file.file, part.holders.clone());
         let newcomer = to.filter(|to| !holders.contains(to));
@@ -232,59 +211,5 @@ impl Placement {
         if !done && self.needy.remove(&key) {
             self.resting.push_back((now + REST, key));
         }
-    }
-
-    /// Moves parts from the fullest servers to those below the mean. Each move narrows a gap, so this ends.
-    fn even_out(&mut self, moves: &mut Vec<Move>) {
-        if self.balance == Balance::Even {
-            return;
-        }
-        // While a server is away or has only just come back, nobody knows what the mean will be.
-        let counted = || self.servers.iter().filter(|it| it.counts());
-        let mean = counted().map(Server::load).sum::<u64>() as f64 / counted().count().max(1) as f64;
-        let within = if self.balance == Balance::Evening { EVEN } else { UNEVEN };
-        let is_off = |server: &Server, share: f64| (server.load() as f64 - mean).abs() > share * mean;
-        if !counted().all(|it| it.steady) || !counted().any(|it| is_off(it, within)) {
-            self.balance = Balance::Even;
-            return;
-        }
-        let mut donors: std::collections::BinaryHeap<_> = counted().map(|it| (it.load(), it.id)).collect();
-        let mut waits = false;
-        while let Some((load, donor)) = donors.pop().filter(|(load, _)| *load as f64 > mean) {
-            let urgent = load as f64 > (1.0 + EVEN) * mean;
-            let is_taker = |it: &Server| it.counts() && (it.load() as f64) < mean && (urgent || is_off(it, EVEN));
-            if !self.servers.iter().any(is_taker) {
-                break;
-            }
-            if !self.has_budget() || !self.servers.iter().any(|it| is_taker(it) && self.is_open(it)) {
-                waits = true;
-                break;
-            }
-            // Every so-manyth part, so that what leaves is an even slice of all time.
-            let stride = (load as f64 / (load as f64 - mean)).min(32.0) as usize;
-            for _ in 0..TRIES {
-                let Some(key) = self.next_part(donor, stride) else { break };
-                let Some((_, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
-                let (bytes, mut staying) = (part.file.file.bytes, part.holders.clone());
-                staying.retain(|it| *it != donor);
-                let gains = |it: &Server| is_taker(it) && it.load() + bytes + bytes / 2 < load;
-                if let Some(to) = self.choose(&part.file, &staying, |it| gains(it) && self.is_open(it)) {
-                    moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
-                    donors.push((load.saturating_sub(bytes), donor));
-                    break;
-                }
-                waits = waits || self.choose(&part.file, &staying, gains).is_some();
-            }
-        }
-        self.balance = if waits || !moves.is_empty() { Balance::Evening } else { Balance::Even };
-    }
-
-    fn next_part(&mut self, id: NodeId, stride: usize) -> Option<Key> {
-        let server = self.server_mut(id);
-        let after = server.cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let stride = if server.parts.len() > TRIES { stride } else { 1 };
-        let mut round = server.parts.range((after, Bound::Unbounded)).chain(server.parts.iter().cycle());
-        server.cursor = round.nth(stride.saturating_sub(1)).copied();
-        server.cursor
     }
 }

@@ -166,7 +166,8 @@ async fn a_lost_server_is_replaced_after_the_grace_and_relieved_of_what_it_comes
     sleep(seconds(60)).await;
     rig.assert_copies(2).await;
     assert_eq!(rig.on_disks(), 600);
-    assert!((186..=214).contains(&rig.disks["server-0"].files.lock().len()));
+    let refilled = rig.disks["server-0"].files.lock().len();
+    assert!((186..=214).contains(&refilled), "{refilled}");
 }
 
 #[tokio::test(start_paused = true)]

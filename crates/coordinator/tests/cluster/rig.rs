@@ -33,9 +33,11 @@ pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+type Listener = (Arc<Process>, Arc<dyn Handler>);
+
 #[derive(Default)]
 struct Network {
-    processes: Mutex<BTreeMap<String, (Arc<Process>, Arc<dyn Handler>)>>,
+    processes: Mutex<BTreeMap<String, Listener>>,
     /// Each of these reaches only the others among them.
     island: Mutex<BTreeSet<String>>,
     random: AtomicU64,
@@ -205,7 +207,8 @@ impl Rig {
     pub fn start(&mut self, name: &str) {
         let process = process(&self.network, self.born, name);
         let disk = self.disks.entry(name.into()).or_default().clone();
-        let mut handler: Arc<dyn Handler> = Arc::new(Server { disk, deep: self.deep.clone(), process: process.clone() });
+        let mut handler: Arc<dyn Handler> =
+            Arc::new(Server { disk, deep: self.deep.clone(), process: process.clone() });
         if name.starts_with("coordinator") {
             let mut config = Config::new(node(name, Role::Coordinator), COORDINATORS.map(String::from).into());
             config.job_slots = 0;
@@ -333,7 +336,9 @@ async fn ingest(process: Arc<Process>) {
     let reported = report.clone();
     let (leader, mut after) = (heartbeats(&process, Role::Ingester, move || reported.lock().clone()), Version(0));
     loop {
-        let Ok(told) = leader.call(WatchTails { node: process.name.clone(), after }, seconds(3)).await else { continue };
+        let Ok(told) = leader.call(WatchTails { node: process.name.clone(), after }, seconds(3)).await else {
+            continue;
+        };
         after = told.version;
         let held = told.tables.iter().flat_map(|table| &table.partitions).map(|it| PartitionReport {
             table: TABLE,

@@ -1,0 +1,104 @@
+//! Evening out the disks. Each move narrows a gap between two servers, so it comes to an end.
+
+use super::{Cause, Key, Move, Placement, Server, moves::CHECKS_AT_ONCE};
+use baton_types::NodeId;
+use std::{collections::BinaryHeap, ops::Bound, time::Duration};
+use tokio::time::Instant;
+
+/// Balancing starts when a server is this far from the mean, and goes on until all are within the second.
+const UNEVEN: f64 = 0.07;
+const EVEN: f64 = 0.03;
+/// A server gives up every so-manyth part, going round and round, so what leaves is an even slice of all time.
+const STRIDE: usize = 97;
+/// It tries this many parts, and its share of `CHECKS_AT_ONCE`, before it concludes that none can move.
+const TRIES: usize = 16;
+/// How long that conclusion stands, unless the membership changes.
+const GIVEN_UP: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Balance {
+    Unknown,
+    Evening,
+    Even,
+    /// As even as the zones and the sizes of the parts allow.
+    GivenUp {
+        until: Instant,
+    },
+}
+
+impl Balance {
+    pub fn disturb(&mut self) {
+        if *self == Self::Even {
+            *self = Self::Unknown;
+        }
+    }
+}
+
+impl Placement {
+    pub(super) fn even_out(&mut self, moves: &mut Vec<Move>) {
+        match self.balance {
+            Balance::Even => return,
+            Balance::GivenUp { until } if self.now < until => return,
+            // While a server is away or has only just come back, nobody knows what the mean will be.
+            _ if self.servers.iter().any(|it| it.counts() && !it.steady) => return self.balance = Balance::Even,
+            _ => {}
+        }
+        let mut balance = self.even_among(|_| true, moves);
+        // Zones of unequal size may be unable to meet at one mean. Each can still be even within itself.
+        if matches!(balance, Balance::GivenUp { .. }) && self.usable_zones.len() > 1 {
+            for zone in self.usable_zones.clone() {
+                if self.even_among(|it| it.zone == zone, moves) == Balance::Evening {
+                    balance = Balance::Evening;
+                }
+            }
+        }
+        self.balance = balance;
+    }
+
+    /// Moves parts from the fullest of these servers to those below their mean.
+    fn even_among(&mut self, among: impl Fn(&Server) -> bool, moves: &mut Vec<Move>) -> Balance {
+        let among = |it: &Server| it.counts() && among(it);
+        let mut donors: BinaryHeap<_> =
+            self.servers.iter().filter(|it| among(it)).map(|it| (it.load(), it.id)).collect();
+        let mean = donors.iter().map(|(load, _)| load).sum::<u64>() as f64 / donors.len().max(1) as f64;
+        let is_off = |load: u64, share: f64| (load as f64 - mean).abs() > share * mean;
+        let within = if self.balance == Balance::Evening { EVEN } else { UNEVEN };
+        if !donors.iter().any(|(load, _)| is_off(*load, within)) {
+            return Balance::Even;
+        }
+        let mut goes_on = false;
+        while let Some((load, donor)) = donors.pop().filter(|(load, _)| *load as f64 > mean) {
+            let is_taker =
+                |it: &Server| among(it) && (it.load() as f64) < mean && (is_off(load, EVEN) || is_off(it.load(), EVEN));
+            if !self.servers.iter().any(is_taker) {
+                break;
+            }
+            if !self.has_budget() || !self.servers.iter().any(|it| is_taker(it) && self.is_open(it)) {
+                return Balance::Evening;
+            }
+            for attempt in 0..(TRIES + CHECKS_AT_ONCE / self.servers.len()).min(self.holding(donor).parts as usize) {
+                let Some(key) = self.next_part(donor, if attempt == 0 { STRIDE } else { 1 }) else { break };
+                let Some((_, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
+                let (bytes, mut staying) = (part.file.file.bytes, part.holders.clone());
+                staying.retain(|it| *it != donor);
+                let gains = |it: &Server| is_taker(it) && it.load() + bytes + bytes / 2 < load;
+                if let Some(to) = self.choose(&part.file, &staying, |it| gains(it) && self.is_open(it)) {
+                    moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
+                    donors.push((load.saturating_sub(bytes), donor));
+                    goes_on = true;
+                    break;
+                }
+                goes_on = goes_on || self.choose(&part.file, &staying, gains).is_some();
+            }
+        }
+        if goes_on { Balance::Evening } else { Balance::GivenUp { until: self.now + GIVEN_UP } }
+    }
+
+    fn next_part(&mut self, id: NodeId, stride: usize) -> Option<Key> {
+        let server = self.server_mut(id);
+        let after = server.cursor.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut round = server.parts.range((after, Bound::Unbounded)).chain(server.parts.iter().cycle());
+        server.cursor = round.nth(stride - 1).copied();
+        server.cursor
+    }
+}

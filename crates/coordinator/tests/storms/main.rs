@@ -1,0 +1,68 @@
+//! Placement under the failures that cause storms. `examples/storms.rs` runs the same at full size.
+
+mod scenarios;
+mod world;
+
+use baton_types::NodeId;
+use scenarios::*;
+use std::time::Duration;
+use world::{GRACE, World};
+
+fn cluster() -> World {
+    grow(30_000, 60, GRACE)
+}
+
+#[test]
+fn a_lost_node_is_repaired_by_all_at_a_set_pace_newest_first() {
+    lose_a_node(&mut cluster());
+}
+
+#[test]
+fn a_flapping_node_moves_little_even_if_the_grace_is_too_short() {
+    flap(&mut cluster());
+    flap(&mut grow(300_000, 40, Duration::from_secs(5)));
+}
+
+#[test]
+fn a_rolling_restart_moves_nothing() {
+    restart_each_in_turn(&mut cluster());
+}
+
+#[test]
+fn a_tenth_more_nodes_move_about_a_tenth() {
+    add_a_tenth(&mut cluster());
+}
+
+#[test]
+fn the_loss_of_a_zone_loses_no_part() {
+    lose_a_zone(&mut cluster());
+}
+
+#[test]
+fn copies_that_had_to_share_a_zone_are_parted_when_the_other_is_back() {
+    for absence in [GRACE / 2, 2 * GRACE] {
+        let mut world = World::new(6, 2, GRACE);
+        world.append(600);
+        world.down = [1, 3, 5].map(NodeId).into();
+        world.pass(Duration::from_secs(2));
+        world.append(60);
+        world.pass(absence);
+        world.down.clear();
+        world.settle();
+        assert_eq!(world.exposed(), 0);
+    }
+}
+
+#[test]
+fn zones_that_cannot_be_even_come_to_rest() {
+    let mut world = World::new(2, 2, GRACE);
+    world.append(1_000);
+    world.add_servers(3, 1);
+    world.settle();
+    world.take_moved_bytes();
+    world.pass(Duration::from_secs(600));
+    assert_eq!((world.exposed(), world.take_moved_bytes()), (0, 0));
+    let mut disks = world.disks();
+    disks.sort();
+    assert!(disks[3] < disks[0] * 11 / 10, "the larger zone is even within itself: {disks:?}");
+}

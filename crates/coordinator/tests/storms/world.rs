@@ -1,0 +1,193 @@
+//! The real catalog, membership and placement, with servers that load at once and time that passes in steps.
+
+use baton_catalog::{Catalog, Draft, Holders, Node, Op, Part, Role, TableOp};
+use baton_coordinator::{
+    Pace,
+    members::Members,
+    placement::{Key, Move, Placement},
+};
+use baton_types::{
+    Content, FileId, FileRef, Interval, LoadId, NodeId, PartFile, TableId, TableSpec, Version, time::MINUTE,
+};
+use baton_wire::Heartbeat;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+pub const TABLE: TableId = TableId(1);
+pub const STEP: Duration = Duration::from_millis(200);
+pub const GRACE: Duration = Duration::from_secs(60);
+/// Parts with the same ten minutes.
+pub const PARTS_A_CHUNK: usize = 12;
+
+pub struct World {
+    pub catalog: Arc<Catalog>,
+    pub placement: Placement,
+    members: Members,
+    pub now: Instant,
+    pub down: BTreeSet<NodeId>,
+    /// Every copy that a move has made, in order.
+    pub moved: Vec<Move>,
+    parts: u64,
+    /// On the real clock.
+    pub longest_call: Duration,
+}
+
+fn mix(number: u64) -> u64 {
+    let mixed = (number + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9)
+}
+
+/// Mostly 60 to 240 MB; every eighth is small.
+pub fn file(number: u64) -> PartFile {
+    let bytes = (60_000_000 + (mix(!number - 1) >> 20) % 180_000_000) / if number.is_multiple_of(8) { 100 } else { 1 };
+    let from = (number / PARTS_A_CHUNK as u64) as i64 * 10 * MINUTE;
+    let id = FileId { stamp: Version(number / 4), nonce: mix(number) };
+    let content = Content::Rows { rows: bytes / 4, key: None };
+    PartFile {
+        file: FileRef { id, bytes, checksum: mix(bytes) },
+        spans: Interval::new(from, from + 10 * MINUTE).into(),
+        content,
+    }
+}
+
+impl World {
+    pub fn new(servers: usize, zones: usize, grace: Duration) -> Self {
+        let (catalog, now) = (Arc::<Catalog>::default(), Instant::now());
+        let placement = Placement::new(catalog.clone(), &[], Pace::default(), Duration::ZERO, now);
+        let members = Members::new(String::new(), grace, now);
+        let (down, moved, parts, longest_call) = Default::default();
+        let mut world = Self { catalog, placement, members, now, down, moved, parts, longest_call };
+        let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
+        world.commit(vec![Op::CreateTable(spec.unwrap().into())]);
+        world.add_servers(servers, zones);
+        world
+    }
+
+    pub fn commit(&mut self, ops: Vec<Op>) {
+        let mut draft = Draft::new(&self.catalog, 0, 0);
+        draft.add(ops).unwrap();
+        self.catalog = Arc::new(draft.catalog().clone());
+        self.placement.observe(self.catalog.clone(), self.now);
+    }
+
+    pub fn add_servers(&mut self, count: usize, zones: usize) {
+        let server = |number: usize| {
+            let (name, zone) = (format!("server-{number}"), (number % zones).to_string());
+            Op::Register(Node { address: name.clone(), name, role: Role::Server, zone })
+        };
+        self.commit((self.catalog.nodes.len()..).take(count).map(server).collect());
+        self.step();
+    }
+
+    /// Places new parts the way that handoffs and loads do.
+    pub fn append(&mut self, count: usize) {
+        let files: Vec<_> = (self.parts..).take(count).map(file).collect();
+        self.parts += count as u64;
+        files.chunks(1_000).for_each(|files| self.place(files));
+    }
+
+    pub fn place(&mut self, files: &[PartFile]) {
+        let mut choose = |file| {
+            let mut holders = Holders::new();
+            for _ in 0..2 {
+                holders.extend(self.placement.reserve(TABLE, file, &holders, &holders, self.now));
+            }
+            holders
+        };
+        let (load, chosen) = (LoadId(0), files.iter().map(&mut choose).collect::<Vec<_>>());
+        let loading = [
+            TableOp::BeginLoad { load, replace: None },
+            TableOp::Stage { load, files: files.to_vec() },
+            TableOp::FinishLoad { load, files: files.len() as u64 },
+        ];
+        let places = files.iter().zip(&chosen).map(|(it, at)| TableOp::Place { part: it.file.id, holders: at.clone() });
+        self.commit(loading.into_iter().chain(places).map(|op| Op::Table(TABLE, op)).collect());
+        for (file, holders) in files.iter().zip(chosen) {
+            holders
+                .iter()
+                .for_each(|it| self.placement.unreserve(Key::of(TABLE, file), file.file.bytes, *it, self.now));
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += STEP;
+        for (_, node) in self.catalog.nodes.iter().filter(|(id, _)| !self.down.contains(id)) {
+            let beat =
+                Heartbeat { node: (**node).clone(), incarnation: 0, unled: false, clock: 0, report: <_>::default() };
+            self.members.hear(beat, self.now).unwrap();
+        }
+        let servers = self.members.with_role(&self.catalog, Role::Server);
+        self.timed(|placement, _| placement.set_servers(&servers));
+        for server in servers.iter().filter(|server| self.placement.holding(server.id).is_empty).collect::<Vec<_>>() {
+            self.placement.reconcile(server.id, 0, Vec::new(), &self.catalog, self.now);
+        }
+        let mut moves = self.timed(Placement::moves);
+        while self.placement.is_behind() {
+            moves.extend(self.timed(Placement::moves));
+        }
+        let (done, failed): (Vec<_>, Vec<_>) =
+            moves.into_iter().partition(|it| it.to.is_none_or(|to| !self.down.contains(&to)));
+        let place =
+            |it: &Move| Some(Op::Table(TABLE, TableOp::Place { part: it.key.id, holders: it.holders.clone()? }));
+        if !done.is_empty() {
+            self.commit(done.iter().filter_map(place).collect());
+        }
+        done.iter().for_each(|step| self.placement.finish(step, true, self.now));
+        failed.iter().for_each(|step| self.placement.finish(step, false, self.now));
+        self.moved.extend(done.into_iter().filter(|it| it.to.is_some()));
+        self.placement.releases(self.now);
+    }
+
+    fn timed<T>(&mut self, call: impl FnOnce(&mut Placement, Instant) -> T) -> T {
+        let started = std::time::Instant::now();
+        let result = call(&mut self.placement, self.now);
+        self.longest_call = self.longest_call.max(started.elapsed());
+        result
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        (0..time.div_duration_f64(STEP) as usize).for_each(|_| self.step());
+    }
+
+    /// Returns how long it took.
+    pub fn settle(&mut self) -> Duration {
+        let started = self.now;
+        self.step();
+        while !self.placement.is_settled() {
+            assert!(self.now - started < Duration::from_secs(1_000_000), "it does not settle");
+            self.step();
+        }
+        self.now - started
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = &Arc<Part>> {
+        self.catalog.tables[&TABLE].timeline.iter()
+    }
+
+    /// The bytes on each server that is up, by the catalog.
+    pub fn disks(&self) -> Vec<u64> {
+        let mut disks = vec![0; self.catalog.nodes.len() + 1];
+        self.parts().for_each(|part| part.holders.iter().for_each(|it| disks[it.0 as usize] += part.file.file.bytes));
+        self.catalog.nodes.keys().filter(|id| !self.down.contains(id)).map(|id| disks[id.0 as usize]).collect()
+    }
+
+    /// How far the fullest or emptiest disk is from the mean, as a share of it.
+    pub fn imbalance(&self) -> f64 {
+        let disks = self.disks();
+        let mean = disks.iter().sum::<u64>() as f64 / disks.len() as f64;
+        disks.iter().map(|bytes| (*bytes as f64 / mean - 1.0).abs()).fold(0.0, f64::max)
+    }
+
+    /// Clears the record of moves.
+    pub fn take_moved_bytes(&mut self) -> u64 {
+        self.moved.drain(..).map(|it| it.file.bytes).sum()
+    }
+
+    /// The parts that do not have two copies, on servers that are up and in different zones.
+    pub fn exposed(&self) -> usize {
+        let zones = |part: &Part| -> BTreeSet<_> {
+            part.holders.iter().filter(|it| !self.down.contains(it)).map(|it| &self.catalog.nodes[it].zone).collect()
+        };
+        self.parts().filter(|part| zones(part).len() != 2).count()
+    }
+}
