@@ -153,7 +153,7 @@ impl Column {
     /// The least and greatest key of the [`ZONE`] blocks from `i * ZONE`.
     #[inline]
     pub fn zone_bounds(&self, i: usize) -> (i64, i64) {
-        self.zones[i]
+        self.constant.map_or_else(|| self.zones[i], |key| (key, key))
     }
 
     /// Visits, in order, those of `blocks` whose bounds meet `keys`.
