@@ -1,0 +1,160 @@
+//! Scans large enough for several lanes: their results, their limits, and how they end.
+
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, cast::AsArray, types::Int64Type};
+use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here};
+use baton_segment::{Rows, Segment, Split};
+use baton_types::{
+    TableSpec, Value,
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+};
+use futures::future::join_all;
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+const FILES: i64 = 6;
+const FILE_ROWS: i64 = 200_000;
+const NAMES: i64 = 50_000;
+const MIB: usize = 1 << 20;
+
+static TABLE: LazyLock<TableSpec> = LazyLock::new(|| {
+    let text = r#"{"name": "t", "sort_by": ["tenant"], "indexes": ["name"], "columns": [
+        {"name": "__time", "type": "timestamp"}, {"name": "tenant", "type": "long"},
+        {"name": "name", "type": "string"}, {"name": "id", "type": "long"}]}"#;
+    TableSpec::from_json(text).unwrap()
+});
+
+/// Row `i` has the time and id `i`, and belongs to the tenant `i % 97`.
+static INPUTS: LazyLock<Vec<Input>> = LazyLock::new(|| {
+    let file = |file: i64| {
+        let ids = file * FILE_ROWS..(file + 1) * FILE_ROWS;
+        let longs = |modulus: i64| Arc::new(Int64Array::from_iter_values(ids.clone().map(|i| i % modulus))) as ArrayRef;
+        let names = Arc::new(StringArray::from_iter_values(ids.clone().map(|i| format!("n{}", i % NAMES))));
+        let columns = [("__time", longs(i64::MAX)), ("id", longs(i64::MAX)), ("tenant", longs(97)), ("name", names)];
+        let mut rows = Rows::new(&TABLE);
+        rows.push_batch(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
+        Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0)
+    };
+    (0..FILES).map(file).collect()
+});
+
+fn column(name: &str) -> Expr {
+    Expr::Column(TABLE.column(name).unwrap().clone())
+}
+
+/// The number of rows and the sum of their ids, sorted by the keys.
+fn grouped(keys: &[&str], filter: Filter) -> Arc<Scan> {
+    let aggregates =
+        [Function::Rows, Function::Sum(column("id"))].map(|function| Aggregate { function, filter: Filter::TRUE });
+    let order = (0..keys.len()).map(|column| Order { column, descending: false, nulls_first: false }).collect();
+    let output = Output::Groups { keys: keys.iter().map(|key| column(key)).collect(), aggregates: aggregates.into() };
+    Arc::new(Scan { filter, output, top: Some(Top { order, limit: None }) })
+}
+
+fn longs(partial: &Partial, scan: &Scan, column: usize) -> Vec<i64> {
+    let array = partial.finish(scan).unwrap().column(column).clone();
+    array.as_primitive::<Int64Type>().values().to_vec()
+}
+
+#[tokio::test]
+async fn lanes_count_every_row_once() {
+    let pool = Pool::new(8, 4096 * MIB);
+    for keys in [&[][..], &["tenant"], &["name"], &["name", "tenant"]] {
+        let scan = grouped(keys, Filter::TRUE);
+        let alone = run_here(&scan, &INPUTS, Limits::default()).unwrap().0.finish(&scan).unwrap();
+        for outcome in join_all((0..2).map(|_| pool.run(scan.clone(), INPUTS.clone(), Limits::default()))).await {
+            let (partial, stats) = outcome.unwrap();
+            let rows = FILES * FILE_ROWS;
+            assert_eq!(longs(&partial, &scan, keys.len() + 1).iter().sum::<i64>(), rows * (rows - 1) / 2);
+            assert_eq!((stats.raw, stats.selected), (rows as u64, rows as u64));
+            assert_eq!(partial.finish(&scan).unwrap(), alone);
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_sort_key_and_the_index_spare_most_rows() {
+    let pool = Pool::new(2, 1024 * MIB);
+    let scan = grouped(&[], Filter::In(column("tenant"), vec![Value::Long(5)]));
+    let (_, stats) = pool.run(scan, INPUTS.clone(), Limits::default()).await.unwrap();
+    assert!(stats.raw <= 2 * stats.selected, "{stats:?}");
+
+    let names = ["n123", "n49999", "nobody"].map(|name| Value::String(name.into()));
+    let scan = grouped(&[], Filter::In(column("name"), names.into()));
+    let (partial, stats) = pool.run(scan.clone(), INPUTS.clone(), Limits::default()).await.unwrap();
+    let ids = (0..FILES * FILE_ROWS).filter(|i| [123, 49_999].contains(&(i % NAMES)));
+    assert_eq!(longs(&partial, &scan, 1), [ids.clone().sum::<i64>()]);
+    assert_eq!([stats.raw, stats.indexed], [ids.count() as u64; 2]);
+}
+
+#[tokio::test]
+async fn the_newest_rows_skip_older_files() {
+    let top = Top { order: vec![Order { column: 0, descending: true, nulls_first: true }], limit: Some(3) };
+    let output = Output::Rows(vec![column("__time"), column("id")]);
+    let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: Some(top) });
+    for (pool, most) in [(Pool::inline(), FILE_ROWS), (Pool::new(4, 1024 * MIB), FILES * FILE_ROWS)] {
+        let (partial, stats) = pool.run(scan.clone(), INPUTS.clone(), Limits::default()).await.unwrap();
+        assert_eq!(longs(&partial, &scan, 1), [1, 2, 3].map(|back| FILES * FILE_ROWS - back));
+        assert!(partial.len() == 3 && stats.raw <= most as u64, "{stats:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_scan_is_too_large_only_if_its_result_is() {
+    let limits = Limits { memory_bytes: 8 * MIB };
+    for pool in [Pool::inline(), Pool::new(8, 1024 * MIB)] {
+        let huge = pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), limits).await;
+        assert!(matches!(huge, Err(ScanError::TooLarge(_))));
+        // Each lane needs about 4 MiB.
+        let scan = grouped(&["name"], Filter::TRUE);
+        let (partial, _) = pool.run(scan.clone(), [&INPUTS[..]; 8].concat(), limits).await.unwrap();
+        assert_eq!(longs(&partial, &scan, 1), [8 * FILES * FILE_ROWS / NAMES; NAMES as usize]);
+    }
+}
+
+#[tokio::test]
+async fn many_large_scans_are_whole_or_refused_and_leave_nothing_behind() {
+    let (pool, scan) = (Pool::new(4, 160 * MIB), grouped(&["id"], Filter::TRUE));
+    let large = |_| async { pool.run(scan.clone(), INPUTS.clone(), Limits::default()).await.map(|it| it.0.len()) };
+    let small = |_| pool.run(grouped(&["tenant"], Filter::TRUE), INPUTS[..1].to_vec(), Limits::default());
+    let (large_ones, small_ones) = tokio::join!(join_all((0..50).map(large)), join_all((0..20).map(small)));
+    for outcome in large_ones {
+        assert!(matches!(outcome, Err(ScanError::Overloaded(_))) || outcome == Ok((FILES * FILE_ROWS) as usize));
+    }
+    small_ones.into_iter().for_each(|outcome| assert_eq!(outcome.unwrap().0.len(), 97));
+    until_released(&scan).await;
+    assert_eq!(large(0).await, Ok((FILES * FILE_ROWS) as usize));
+}
+
+/// Waits until no thread of the pool holds the scan.
+async fn until_released(scan: &Arc<Scan>) {
+    while Arc::strong_count(scan) > 1 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
+/// The scan would take hours.
+#[tokio::test]
+async fn a_cheap_scan_passes_an_endless_one_that_stops_when_dropped() {
+    let slow = Filter::Any(vec![Filter::Less(column("name"), column("name")); 100]);
+    let (pool, scan) = (Pool::new(1, 1024 * MIB), grouped(&[], slow));
+    tokio::select! {
+        biased;
+        _ = pool.run(scan.clone(), [&INPUTS[..]; 2_000].concat(), Limits::default()) => panic!("it ended"),
+        cheap = pool.run(grouped(&["tenant"], Filter::TRUE), INPUTS.clone(), Limits::default()) => drop(cheap.unwrap()),
+    }
+    until_released(&scan).await;
+}
+
+#[tokio::test]
+async fn a_damaged_input_is_named() {
+    let mut inputs = INPUTS.clone();
+    let mut bytes = inputs[4].segment.bytes().to_vec();
+    bytes[100] ^= 1;
+    inputs[4].segment = Segment::from_bytes(bytes.into()).unwrap();
+    for pool in [Pool::inline(), Pool::new(4, 1024 * MIB)] {
+        let outcome = pool.run(grouped(&["name"], Filter::TRUE), inputs.clone(), Limits::default()).await;
+        assert!(matches!(outcome, Err(ScanError::Corrupt { input: 4, .. })));
+    }
+}
