@@ -73,6 +73,12 @@ impl Vector {
         self.nulls.clear();
     }
 
+    pub fn reserve(&mut self, more: usize) {
+        const USUAL_TEXT_BYTES: usize = 16;
+        self.words.reserve(more);
+        self.bytes.reserve(if self.is_text { more * USUAL_TEXT_BYTES } else { 0 });
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.words.capacity() * 8 + self.bytes.capacity() + self.nulls.capacity()
     }
@@ -125,10 +131,8 @@ impl Vector {
     }
 
     pub fn take(&self, rows: impl ExactSizeIterator<Item = u32>) -> Self {
-        let mut taken = Self { is_text: self.is_text, words: Vec::with_capacity(rows.len()), ..Self::default() };
-        if self.is_text {
-            taken.bytes.reserve(rows.len() * self.bytes.len().div_ceil(self.len().max(1)));
-        }
+        let mut taken = Self { is_text: self.is_text, ..Self::default() };
+        taken.reserve(rows.len());
         rows.for_each(|row| taken.push(self.get(row as usize)));
         taken
     }

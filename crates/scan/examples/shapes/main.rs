@@ -81,7 +81,9 @@ fn cpu_time() -> Duration {
 fn time<T>(mut work: impl FnMut() -> T) -> (T, f64, f64) {
     let (mut result, begin) = (work(), Instant::now());
     let mut runs = [Vec::new(), Vec::new()];
-    while runs[0].len() < 3 || begin.elapsed() < Duration::from_millis(100) {
+    while runs[0].len() < 3
+        || begin.elapsed() < Duration::from_millis(if std::env::var_os("LONG").is_some() { 2000 } else { 100 })
+    {
         let (cpu, wall) = (cpu_time(), Instant::now());
         result = work();
         runs[0].push(wall.elapsed());

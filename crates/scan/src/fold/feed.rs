@@ -7,7 +7,12 @@ use crate::{
         state::{State, operand},
         totals::Targets,
     },
-    select::{batch::Batch, find_column, full_column, term::Term, test::Test},
+    select::{
+        batch::{Batch, Picked, count},
+        find_column, full_column,
+        term::Term,
+        test::Test,
+    },
     summary,
     vector::Vector,
 };
@@ -46,6 +51,7 @@ pub(super) struct Grouped<'a> {
 
 #[derive(Default)]
 pub(super) struct FeedScratch {
+    passed: Vec<Picked>,
     subset: Batch,
     targets: Vec<u32>,
     weights: Vec<i64>,
@@ -76,17 +82,23 @@ impl<'a> Feed<'a> {
     }
 
     pub fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {
-        let FeedScratch { subset, targets, weights, values } = scratch;
+        let FeedScratch { passed, subset, targets, weights, values } = scratch;
         let Some(filter) = &mut self.filter else { return self.source.feed(state, rows, values) };
-        rows.batch.narrow(subset, |block, mask| filter.narrow(block, mask))?;
+        rows.batch.picked().clone_into(passed);
+        filter.narrow(passed)?;
+        if let (Source::Rows, Targets::Same { group, .. }, None) = (&self.source, rows.targets, rows.weights) {
+            state.counted.add(group, count(passed) as i64);
+            return Ok(());
+        }
+        subset.fill(passed, usize::MAX);
         if subset.len() == 0 {
             return Ok(());
         }
         let targets = match rows.targets {
             Targets::Same { group, .. } => Targets::Same { group, rows: subset.len() },
-            Targets::Each(all) => {
+            Targets::Few { each: all, .. } | Targets::Each(all) => {
                 rows.batch.pick(subset, all, targets);
-                Targets::Each(targets)
+                Targets::of(targets)
             }
         };
         let weights = rows.weights.map(|all| {

@@ -4,12 +4,12 @@ use crate::{
     error::Result,
     partial::dictionary::Dictionary,
     select::{
-        batch::{Batch, cell, read_keys},
+        batch::{Batch, cell},
         term::Term,
     },
     vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, Column, Section};
+use baton_segment::{Column, Section, vectorized};
 use baton_types::{
     Grain, Interval, Level, Millis,
     scan::Expr,
@@ -74,25 +74,34 @@ impl<'a> Slots<'a> {
         (last < MAX_SLOTS).then(|| (slots, last as usize + 1))
     }
 
-    fn read(&self, batch: &Batch, to: &mut Vec<u32>) {
+    fn read(&self, batch: &Batch, times: &mut Vec<i64>, to: &mut Vec<u32>) {
         match *self {
             Self::Keys(column) => batch.codes(column, column.min(), to),
             Self::Times { time, origin, unit, .. } => {
-                // Exact: times span under 2^49 ms, so rounding errs by less than the half that is added.
+                // Divides in doubles, converting by way of 2^52, which any vector unit can. It is exact: times span
+                // less than 2^49 ms, so rounding errs by less than the half that is added.
+                const WHOLE: f64 = (1u64 << 52) as f64;
                 let inverse = 1.0 / unit as f64;
-                let slot = |time: i64| (((time - origin) as f64 + 0.5) * inverse) as u32;
-                batch.read(time, to, |block, rows, to| {
-                    if slot(block.min()) == slot(block.max()) {
-                        return to.fill(slot(block.min()));
-                    }
-                    let times = &mut [0; BLOCK][..rows.len()];
-                    read_keys(block, rows, times);
-                    to.iter_mut().zip(times).for_each(|(to, time)| *to = slot(*time));
-                });
+                let slot = move |time: i64| {
+                    let since = f64::from_bits(WHOLE.to_bits() | (time - origin) as u64) - WHOLE;
+                    ((since + 0.5) * inverse - 0.5 + 1.5 * WHOLE).to_bits() as u32
+                };
+                let bounds = batch.picked().iter().map(|it| time.block_bounds(it.block));
+                let (min, max) = bounds.fold((i64::MAX, i64::MIN), |all, it| (all.0.min(it.0), all.1.max(it.1)));
+                to.resize(batch.len(), 0);
+                if slot(min) == slot(max) {
+                    return to.fill(slot(min));
+                }
+                batch.keys(time, times);
+                vectorized(
+                    #[inline(always)]
+                    || to.iter_mut().zip(times).for_each(|(to, time)| *to = slot(*time)),
+                );
             }
         }
     }
 
+    #[inline]
     fn value(&self, slot: u32) -> Cell<'a> {
         match *self {
             Self::Keys(column) => cell(column, column.min() + i64::from(slot)),
@@ -116,28 +125,31 @@ impl<'a> Key<'a> {
         ids: &mut Vec<u32>,
     ) -> Result<()> {
         self.rows_seen += batch.len();
-        let Some((slots, count)) = self.slots.as_ref().filter(|it| it.1 <= self.rows_seen * SLOTS_PER_ROW) else {
-            self.term.eval(batch, &mut scratch.values)?;
-            dictionary.intern(&scratch.values, ids);
+        let KeyScratch { slots: wanted, fresh, fresh_ids, values } = scratch;
+        let Some((slots, count)) = &self.slots else {
+            self.term.eval(batch, values)?;
+            dictionary.intern(values, ids);
             return Ok(());
         };
-        self.ids.resize(*count, UNKNOWN);
-        slots.read(batch, &mut scratch.slots);
-        if look_up(&self.ids, &scratch.slots, ids) {
+        slots.read(batch, &mut values.words, wanted);
+        if *count > self.rows_seen * SLOTS_PER_ROW {
+            dictionary.intern_cells(wanted.len(), |row| slots.value(wanted[row]), ids);
             return Ok(());
         }
-        let KeyScratch { slots: wanted, fresh, fresh_ids, values } = scratch;
-        fresh.clear();
-        for &slot in wanted.iter() {
-            if self.ids[slot as usize] == UNKNOWN {
-                self.ids[slot as usize] = PENDING;
-                fresh.push(slot);
-            }
+        self.ids.resize(*count, UNKNOWN);
+        if look_up(&self.ids, wanted, ids) {
+            return Ok(());
         }
-        values.clear_text(dictionary.values().is_text);
-        values.words.clear();
-        fresh.iter().for_each(|&slot| values.push(slots.value(slot)));
-        dictionary.intern(values, fresh_ids);
+        fresh.resize(wanted.len(), 0);
+        let mut found = 0;
+        for &slot in wanted.iter() {
+            // Without a branch, which would often be mispredicted.
+            let id = &mut self.ids[slot as usize];
+            fresh[found] = slot;
+            found += ((u64::from(*id) + 1) >> 32) as usize;
+            *id = PENDING.min(*id);
+        }
+        dictionary.intern_cells(found, |i| slots.value(fresh[i]), fresh_ids);
         fresh.iter().zip(fresh_ids).for_each(|(&slot, id)| self.ids[slot as usize] = *id);
         look_up(&self.ids, wanted, ids);
         Ok(())
@@ -146,7 +158,10 @@ impl<'a> Key<'a> {
 
 /// Returns whether all were known.
 fn look_up(table: &[u32], slots: &[u32], ids: &mut Vec<u32>) -> bool {
-    ids.clear();
-    ids.extend(slots.iter().map(|&slot| table[slot as usize]));
-    !ids.iter().fold(false, |any, &id| any | (id == UNKNOWN))
+    ids.resize(slots.len(), 0);
+    ids.iter_mut().zip(slots).for_each(|(id, &slot)| *id = table[slot as usize]);
+    vectorized(
+        #[inline(always)]
+        || ids.iter().fold(0, |max, &id| id.max(max)),
+    ) != UNKNOWN
 }

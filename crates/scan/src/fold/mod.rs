@@ -7,7 +7,13 @@ use crate::{
     Input, Partial,
     error::Result,
     partial::{Body, Groups, top, totals::Targets},
-    select::{Effort, Selector, batch::Batch, find_column, full_column, term::Term, test::Test},
+    select::{
+        Effort, Selector,
+        batch::{Batch, Picked},
+        find_column, full_column,
+        term::Term,
+        test::Test,
+    },
     summary,
     vector::{Cell, Vector},
 };
@@ -17,6 +23,9 @@ use feed::{Feed, FeedScratch, Grouped};
 use key::{Key, KeyScratch};
 use serde::{Deserialize, Serialize};
 use std::ops::{AddAssign, Range};
+
+/// Enough to pay for a batch's fixed costs, and few enough for its arrays to stay in the first-level cache.
+const BATCH_ROWS: usize = 768;
 
 /// The rows that a scan looked at, after pruning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +104,7 @@ pub(crate) struct Folder<'a> {
     pub stats: Stats,
     /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
     pub bar: i64,
+    picked: Vec<Picked>,
     batch: Batch,
     scratch: Scratch,
 }
@@ -111,8 +121,8 @@ struct Scratch {
 
 impl<'a> Folder<'a> {
     pub fn new(scan: &'a Scan) -> Self {
-        let (batch, scratch) = Default::default();
-        Self { scan, partial: Partial::empty(scan), stats: Stats::default(), bar: i64::MAX, batch, scratch }
+        let (picked, batch, scratch) = Default::default();
+        Self { scan, partial: Partial::empty(scan), stats: Stats::default(), bar: i64::MAX, picked, batch, scratch }
     }
 
     /// Whether any rows will do, and it has enough.
@@ -132,13 +142,17 @@ impl<'a> Folder<'a> {
         }
         let Reading { selector, outputs, .. } = reading;
         let section = selector.section;
-        let Effort { blocks, rows, indexed } = selector.select(blocks, |block, rows| {
-            self.batch.push(block, rows);
-            if self.batch.is_full() { self.flush(outputs, section) } else { Ok(()) }
-        })?;
+        let Effort { blocks, rows, indexed } = selector.select(blocks, &mut self.picked)?;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
-        self.flush(outputs, section)
+        let picked = std::mem::take(&mut self.picked);
+        let mut rest = picked.as_slice();
+        while !rest.is_empty() && !self.is_satisfied() {
+            rest = self.batch.fill(rest, BATCH_ROWS);
+            self.add_batch(outputs, section)?;
+        }
+        self.picked = picked;
+        Ok(())
     }
 
     fn apply_bar(&self, selector: &mut Selector<'a>) -> Result<()> {
@@ -152,7 +166,7 @@ impl<'a> Folder<'a> {
         }
     }
 
-    fn flush(&mut self, outputs: &mut Option<Outputs<'a>>, section: &'a Section) -> Result<()> {
+    fn add_batch(&mut self, outputs: &mut Option<Outputs<'a>>, section: &'a Section) -> Result<()> {
         let Self { scan, batch, scratch, .. } = self;
         if batch.len() == 0 {
             return Ok(());
@@ -178,7 +192,7 @@ impl<'a> Folder<'a> {
             _ => unreachable!("both were made for this scan"),
         }
         self.stats.selected += batch.len() as u64;
-        batch.clear();
+
         Ok(())
     }
 }

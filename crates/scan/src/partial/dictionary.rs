@@ -7,6 +7,7 @@ use crate::{
     codec::{Malformed, Reader, Writer},
     vector::{Cell, Vector},
 };
+use baton_segment::{BLOCK, prefetch};
 use baton_types::ColumnType;
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
@@ -14,17 +15,8 @@ use std::hash::{BuildHasher, Hasher};
 /// How many lookups have their cache misses under way together.
 const AHEAD: usize = 32;
 
-#[inline]
-pub(crate) fn prefetch<T>(slice: &[T], index: usize) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch never faults, whatever the address, and SSE is part of x86-64.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(slice.as_ptr().wrapping_add(index).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = (slice, index);
-}
+/// Smaller tables are likely to be in the processor's cache.
+const CACHED: usize = 1 << 13;
 
 /// An open-addressed index from hashes to ids. Ours rather than hashbrown's, because that one cannot prefetch.
 #[derive(Clone, Debug, Default)]
@@ -66,6 +58,14 @@ impl Slots {
             }
             place = (place + 1) & (self.slots.len() - 1);
         }
+    }
+
+    /// The id that has this hash if it is in one of its first two places, else any. Does not branch.
+    #[inline]
+    fn likely(&self, hash: u32) -> usize {
+        let [first, second] = [0, 1].map(|step| self.slots[(self.home(hash) + step) & (self.slots.len() - 1)]);
+        let slot = std::hint::select_unpredictable((first >> 32) as u32 == hash, first, second);
+        (slot as u32).saturating_sub(1) as usize
     }
 
     /// Gives the next id to what it does not find. Room must have been reserved.
@@ -150,16 +150,38 @@ impl Dictionary {
 
     /// Replaces `ids` with the id of each of `incoming`.
     pub fn intern(&mut self, incoming: &Vector, ids: &mut Vec<u32>) {
+        self.intern_cells(incoming.len(), |row| incoming.get(row), ids);
+    }
+
+    /// A string is five dependent loads from its id: two to read it, then its slot, and two to compare it. So each load
+    /// is started for several strings before the next is needed.
+    #[inline]
+    pub fn intern_cells<'a>(&mut self, count: usize, incoming: impl Fn(usize) -> Cell<'a>, ids: &mut Vec<u32>) {
         let Self { values, index, seed } = self;
         index.catch_up(values.len(), |id| hash_cell(seed, values.get(id)));
+        if values.len() == 0 {
+            index.reserve(count.min(BLOCK));
+            values.reserve(count.min(BLOCK));
+        }
         ids.clear();
-        ids.reserve(incoming.len());
-        for start in (0..incoming.len()).step_by(AHEAD) {
-            let rows = start..incoming.len();
-            for (hash, row) in
-                index.prepare(rows.clone(), |row| hash_cell(seed, incoming.get(row))).into_iter().zip(rows)
-            {
-                let cell = incoming.get(row);
+        ids.reserve(count);
+        for start in (0..count).step_by(AHEAD) {
+            let cells = &mut [Cell::Null; AHEAD][..AHEAD.min(count - start)];
+            for (cell, row) in cells.iter_mut().zip(start..) {
+                *cell = incoming(row);
+                if let Cell::Text(text) = cell {
+                    prefetch(text, 0);
+                }
+            }
+            let hashes = index.prepare(0..cells.len(), |row| hash_cell(seed, cells[row]));
+            if values.len() > CACHED {
+                let likely = hashes.map(|hash| index.likely(hash));
+                likely.iter().for_each(|&id| prefetch(&values.words, id));
+                if values.is_text {
+                    likely.iter().for_each(|&id| prefetch(&values.bytes, (values.words[id] as usize).wrapping_sub(1)));
+                }
+            }
+            for (&cell, hash) in cells.iter().zip(hashes) {
                 let id = index.find_or_add(hash, |id| values.get(id) == cell);
                 if id as usize == values.len() {
                     values.push(cell);
@@ -220,8 +242,12 @@ impl Pairs {
             PairIndex::Unbuilt => unreachable!("just chosen"),
             PairIndex::Grid { cells, shift } => {
                 let (cells, shift) = (cells.as_mut_slice(), *shift);
+                let place = |left: u32, right: u32| (left as usize) << shift | right as usize;
+                if cells.len() > 16 * CACHED {
+                    left.iter().zip(right).for_each(|(&left, &right)| prefetch(cells, place(left, right)));
+                }
                 for (left, &right) in left.iter_mut().zip(right) {
-                    let cell = &mut cells[(*left as usize) << shift | right as usize];
+                    let cell = &mut cells[place(*left, right)];
                     if *cell == 0 {
                         pairs.push([*left, right]);
                         *cell = pairs.len() as u32;
@@ -232,6 +258,9 @@ impl Pairs {
             PairIndex::Hashed(index, seed) => {
                 for (left, right) in left.chunks_mut(AHEAD).zip(right.chunks(AHEAD)) {
                     let hashes = index.prepare(0..left.len(), |row| hash_pair(seed, [left[row], right[row]]));
+                    if pairs.len() > CACHED {
+                        hashes.iter().for_each(|&hash| prefetch(pairs, index.likely(hash)));
+                    }
                     for ((left, &right), hash) in left.iter_mut().zip(right).zip(hashes) {
                         let pair = [*left, right];
                         *left = index.find_or_add(hash, |id| pairs[id] == pair);
@@ -270,7 +299,7 @@ impl Pairs {
 
     /// Adds the other's pairs, whose halves have the ids `lefts` and `rights` here. Returns the ids that they get.
     pub fn merge(&mut self, other: &Self, lefts: &[u32], rights: &[u32], counts: [usize; 2]) -> Vec<u32> {
-        const BATCH: usize = 4096;
+        const BATCH: usize = BLOCK;
         let mut ids: Vec<_> = other.pairs.iter().map(|pair| lefts[pair[0] as usize]).collect();
         let mut right = Vec::new();
         for (ids, pairs) in ids.chunks_mut(BATCH).zip(other.pairs.chunks(BATCH)) {

@@ -13,6 +13,7 @@ use baton_types::{
     ColumnType, QueryError,
     scan::{Aggregate, Expr, Function},
 };
+use std::ops::Add;
 
 /// The values that an aggregate is fed. Sums of longs cast to doubles take the longs, and so stay exact.
 pub(crate) fn operand(function: &Function) -> Option<&Expr> {
@@ -102,13 +103,13 @@ impl State {
             Kept::LongSum(sums) => {
                 targets.for_each(|row, group| sums.add(group, i128::from(words[row]) * i128::from(weight(row))));
             }
+            Kept::DoubleSum(sums) if weights.is_none() => targets.fold(sums, (words, to_double), (0.0, f64::add)),
             Kept::DoubleSum(sums) => {
-                let terms = words.iter().enumerate().map(|(row, &word)| to_double(word) * weight(row) as f64);
-                targets.fold(sums, terms, |a, b| a + b);
+                targets.for_each(|row, group| sums[group as usize] += to_double(words[row]) * weight(row) as f64);
             }
             Kept::Extreme { words: best, flip } => {
                 let flip = *flip;
-                targets.fold(best, words.iter().map(|word| word ^ flip), i64::max);
+                targets.fold(best, (words, |word| word ^ flip), (i64::MIN, i64::max));
             }
             Kept::LeastText(each) => targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row)))),
             Kept::GreatestText(each) => {
@@ -125,7 +126,7 @@ impl State {
                     targets.for_each(|row, group| each.change(group, |it| it.add(hash_text(values.text(row)))));
                 }
                 Targets::Same { group, .. } => {
-                    each.change(group, |it| words.iter().for_each(|&word| it.add(hash_word(word))));
+                    each.change(group, |it| it.add_words(words));
                 }
                 _ => targets.for_each(|row, group| each.change(group, |it| it.add(hash_word(words[row])))),
             },
@@ -175,10 +176,10 @@ impl State {
             (Kept::Nothing, Kept::Nothing) => {}
             (Kept::LongSum(mine), Kept::LongSum(theirs)) => mine.merge(groups, theirs, targets),
             (Kept::DoubleSum(mine), Kept::DoubleSum(theirs)) => {
-                Targets::Each(targets).fold(mine, theirs.iter().copied(), |a, b| a + b);
+                Targets::Each(targets).fold(mine, (theirs, |it| it), (0.0, f64::add));
             }
             (Kept::Extreme { words: mine, .. }, Kept::Extreme { words: theirs, .. }) => {
-                Targets::Each(targets).fold(mine, theirs.iter().copied(), i64::max);
+                Targets::Each(targets).fold(mine, (theirs, |it| it), (i64::MIN, i64::max));
             }
             (Kept::LeastText(mine), Kept::LeastText(theirs)) => mine.merge(theirs, targets),
             (Kept::GreatestText(mine), Kept::GreatestText(theirs)) => mine.merge(theirs, targets),
@@ -217,6 +218,9 @@ impl State {
             }
             Kept::LongSum(sums) if !sums.all_fit_a_long() => {
                 return Err(QueryError::Invalid("a SUM overflows 64 bits; cast its argument to DOUBLE".into()));
+            }
+            Kept::LongSum(sums) if base.is_some() && self.counted.is_zero() && rows.get(0) != 0 => {
+                out.words.extend(groups.map(|group| sums.get(group) as i64));
             }
             Kept::LongSum(sums) => groups.for_each(|group| out.push(or_null(group, sums.get(group) as i64))),
             Kept::DoubleSum(sums) => groups.for_each(|group| out.push(double(group, sums[group as usize]))),

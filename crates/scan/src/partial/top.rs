@@ -50,18 +50,20 @@ fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> Vec<u32> {
 
 /// Sorts and cuts. The other columns break ties, so that the result does not depend on the order of merging.
 pub(crate) fn apply(top: &Top, columns: &mut [Vector]) {
-    let mut rows: Vec<u32> = (0..columns.first().map_or(0, Vector::len) as u32).collect();
-    let compare = |&a: &u32, &b: &u32| {
+    let lead = |row: u32| top.order.first().map_or(0, |&it| rank(columns[it.column].get(row as usize), it));
+    let mut rows: Vec<_> = (0..columns.first().map_or(0, Vector::len) as u32).map(|row| (lead(row), row)).collect();
+    let in_full = |a: u32, b: u32| {
         let asked = top.order.iter().map(|it| columns[it.column].compare(a, b, it.descending, it.nulls_first));
         let others = columns.iter().map(|column| column.compare(a, b, false, false));
         asked.chain(others).find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
     };
+    let compare = |a: &(i64, u32), b: &(i64, u32)| a.0.cmp(&b.0).then_with(|| in_full(a.1, b.1));
     if limit(top) < rows.len() && !top.order.is_empty() {
         rows.select_nth_unstable_by(limit(top), compare);
     }
     rows.truncate(limit(top));
-    if !top.order.is_empty() && !rows.is_sorted_by(|a, b| compare(a, b).is_le()) {
+    if !top.order.is_empty() {
         rows.sort_unstable_by(compare);
     }
-    columns.iter_mut().for_each(|column| *column = column.take(rows.iter().copied()));
+    columns.iter_mut().for_each(|column| *column = column.take(rows.iter().map(|it| it.1)));
 }

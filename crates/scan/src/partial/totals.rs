@@ -1,6 +1,11 @@
 //! Arrays with a number for each group, and the loops that add rows to them.
 
 use crate::codec::{Malformed, Reader, Writer};
+use baton_segment::vectorized;
+
+/// Up to this many neighbouring groups are [`Targets::Few`].
+const FEW: usize = 64;
+const COPIES: usize = 4;
 
 /// The groups that some rows belong to.
 #[derive(Clone, Copy)]
@@ -10,15 +15,26 @@ pub(crate) enum Targets<'a> {
         group: u32,
         rows: usize,
     },
+    /// All among `count` groups from `first`. Rows that follow each other then often share a group, and each addition
+    /// would wait for the one before; so they are added to several copies of the totals in turn.
+    Few {
+        each: &'a [u32],
+        first: u32,
+        count: usize,
+    },
     Each(&'a [u32]),
 }
 
 impl<'a> Targets<'a> {
     pub fn of(groups: &'a [u32]) -> Self {
-        match groups {
-            [first, .., last] if first == last && groups.iter().fold(0, |any, it| any | (it ^ first)) == 0 => {
-                Self::Same { group: *first, rows: groups.len() }
-            }
+        let bounds = |(min, max): (u32, u32), &group: &u32| (min.min(group), max.max(group));
+        let (first, last) = vectorized(
+            #[inline(always)]
+            || groups.iter().fold((u32::MAX, 0), bounds),
+        );
+        match last.checked_sub(first).map(|span| span as usize + 1) {
+            Some(1) => Self::Same { group: first, rows: groups.len() },
+            Some(count @ ..=FEW) if groups.len() >= 2 * FEW => Self::Few { each: groups, first, count },
             _ => Self::Each(groups),
         }
     }
@@ -28,18 +44,44 @@ impl<'a> Targets<'a> {
     pub fn for_each(self, mut visit: impl FnMut(usize, u32)) {
         match self {
             Self::Same { group, rows } => (0..rows).for_each(|row| visit(row, group)),
-            Self::Each(groups) => groups.iter().enumerate().for_each(|(row, &group)| visit(row, group)),
+            Self::Few { each, .. } | Self::Each(each) => each.iter().enumerate().for_each(|(row, &it)| visit(row, it)),
         }
     }
 
-    /// Folds `values` into their groups' `totals` with an associative `fold`.
-    #[inline]
-    pub fn fold<T: Copy>(self, totals: &mut [T], values: impl Iterator<Item = T>, fold: impl Fn(T, T) -> T) {
+    /// Folds a value made from each of `items` into its group's total. `fold` is associative, and ignores `neutral`.
+    #[inline(always)]
+    pub fn fold<I: Copy, T: Copy>(
+        self,
+        totals: &mut [T],
+        (items, value): (&[I], impl Fn(I) -> T),
+        (neutral, fold): (T, impl Fn(T, T) -> T),
+    ) {
         match self {
-            Self::Same { group, .. } => totals[group as usize] = values.fold(totals[group as usize], fold),
-            Self::Each(groups) => groups.iter().zip(values).for_each(|(&group, value)| {
+            Self::Same { group, .. } => vectorized(
+                #[inline(always)]
+                || {
+                    totals[group as usize] =
+                        items.iter().fold(totals[group as usize], |total, &it| fold(total, value(it)));
+                },
+            ),
+            Self::Few { each, first, count } => {
+                let mut copies = [[neutral; FEW]; COPIES];
+                let mut add = |groups: &[u32], items: &[I]| {
+                    for ((copy, &group), &item) in copies.iter_mut().zip(groups).zip(items) {
+                        let total = &mut copy[group as usize % FEW];
+                        *total = fold(*total, value(item));
+                    }
+                };
+                let (each, items) = (each.as_chunks::<COPIES>(), items.as_chunks::<COPIES>());
+                each.0.iter().zip(items.0).for_each(|(groups, items)| add(groups, items));
+                add(each.1, items.1);
+                for group in first as usize..first as usize + count {
+                    totals[group] = copies.iter().fold(totals[group], |total, copy| fold(total, copy[group % FEW]));
+                }
+            }
+            Self::Each(groups) => groups.iter().zip(items).for_each(|(&group, &item)| {
                 let total = &mut totals[group as usize];
-                *total = fold(*total, value);
+                *total = fold(*total, value(item));
             }),
         }
     }
@@ -53,6 +95,10 @@ impl Counts {
     #[inline]
     pub fn get(&self, group: u32) -> i64 {
         self.0.get(group as usize).copied().unwrap_or(0)
+    }
+
+    pub fn is_zero(&self) -> bool {
+        self.0.iter().all(|&count| count == 0)
     }
 
     fn first(&mut self, groups: usize) -> &mut [i64] {
@@ -70,9 +116,11 @@ impl Counts {
     /// Adds each row's weight, or else 1. There are `groups` in all.
     pub fn add_rows(&mut self, groups: usize, targets: Targets, weights: Option<&[i64]>) {
         match (weights, targets) {
-            (Some(weights), _) => targets.fold(self.first(groups), weights.iter().copied(), i64::wrapping_add),
+            (Some(weights), _) => targets.fold(self.first(groups), (weights, |it| it), (0, i64::wrapping_add)),
             (None, Targets::Same { group, rows }) => self.add(group, rows as i64),
-            (None, Targets::Each(each)) => targets.fold(self.first(groups), each.iter().map(|_| 1), i64::wrapping_add),
+            (None, Targets::Few { each, .. } | Targets::Each(each)) => {
+                targets.fold(self.first(groups), (each, |_| 1), (0, i64::wrapping_add));
+            }
         }
     }
 
@@ -96,6 +144,15 @@ impl Counts {
     }
 }
 
+/// A bound on their absolute values, at most twice too high.
+fn magnitude(words: &[i64]) -> u128 {
+    vectorized(
+        #[inline(always)]
+        || words.iter().fold(0, |bits, word| bits | (word ^ (word >> 63))),
+    ) as u128
+        + 1
+}
+
 /// An exact sum for each group: `low + carry * 2^64`. The carries take no room and no time until a sum overflows.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sums {
@@ -110,7 +167,7 @@ impl Sums {
     }
 
     pub fn all_fit_a_long(&self) -> bool {
-        self.carry.0.iter().all(|&carry| carry == 0)
+        self.carry.is_zero()
     }
 
     pub fn add(&mut self, group: u32, amount: i128) {
@@ -123,23 +180,28 @@ impl Sums {
     }
 
     pub fn add_rows(&mut self, groups: usize, targets: Targets, values: &[i64]) {
-        match targets {
-            Targets::Same { group, .. } => {
-                // Halves cannot overflow within a batch, and unlike 128-bit sums they vectorise.
-                let halves = |(high, low), &value: &i64| (high + (value >> 32), low + (value & 0xffff_ffff));
-                let (high, low): (i64, i64) = values.iter().fold((0, 0), halves);
-                self.add(group, (i128::from(high) << 32) + i128::from(low));
+        let low = self.low.first(groups);
+        let touched = match targets {
+            Targets::Same { group, .. } => Some(&low[group as usize..][..1]),
+            Targets::Few { first, count, .. } => Some(&low[first as usize..][..count]),
+            Targets::Each(_) => None,
+        };
+        let cannot_overflow = |sums| magnitude(sums) + magnitude(values) * values.len() as u128 <= i64::MAX as u128;
+        if touched.is_some_and(cannot_overflow) {
+            return targets.fold(low, (values, |it| it), (0, i64::wrapping_add));
+        }
+        let mut add = |group: u32, value: i64| {
+            let (sum, wrapped) = low[group as usize].overflowing_add(value);
+            low[group as usize] = sum;
+            if wrapped {
+                std::hint::cold_path();
+                self.carry.add(group, value.signum());
             }
-            Targets::Each(each) => {
-                let low = self.low.first(groups);
-                for (&group, &value) in each.iter().zip(values) {
-                    let (sum, wrapped) = low[group as usize].overflowing_add(value);
-                    low[group as usize] = sum;
-                    if wrapped {
-                        std::hint::cold_path();
-                        self.carry.add(group, value.signum());
-                    }
-                }
+        };
+        match targets {
+            Targets::Same { group, .. } => values.iter().for_each(|&value| add(group, value)),
+            Targets::Few { each, .. } | Targets::Each(each) => {
+                each.iter().zip(values).for_each(|(&to, &it)| add(to, it))
             }
         }
     }

@@ -1,6 +1,11 @@
 //! What a scan will cost, from its inputs' bounds and a small sample. Only the order of work depends on it.
 
-use crate::{Input, Stats, error::Result, fold::Reading, select::Selector};
+use crate::{
+    Input, Stats,
+    error::Result,
+    fold::Reading,
+    select::{Selector, batch::count},
+};
 use baton_segment::{BLOCK, Section};
 use baton_types::{
     OFFSET, TIME,
@@ -66,29 +71,23 @@ impl<'a> Tariff<'a> {
         nanos(self.price(inputs, stats.blocks as f64, stats.selected as f64))
     }
 
-    /// Whether all the columns that the scan reads can be opened without checking many bytes first.
+    /// Whether the input can be read without first checking many bytes.
     pub fn is_ready(&self, input: &Input) -> bool {
-        let Ok(section) = input.section() else { return true };
-        if section.rows() <= SMALL_SECTION_ROWS {
-            return true;
-        }
-        let mut ready = section.is_open(TIME) && (input.offsets.is_none() || section.is_open(OFFSET));
-        let visit = &mut |input: &Expr| {
-            if let Expr::Column(column) = input {
-                ready &= section.is_open(&column.name);
-            }
-        };
-        self.scan.filter.for_each_input(visit);
-        input.hidden.iter().for_each(|hidden| hidden.filter.for_each_input(visit));
-        match &self.scan.output {
-            Output::Rows(values) => values.iter().for_each(|value| value.for_each_input(visit)),
-            Output::Groups { keys, aggregates } => {
-                let values = keys.iter().chain(aggregates.iter().filter_map(|it| it.function.argument()));
-                values.for_each(|value| value.for_each_input(visit));
-                aggregates.iter().for_each(|it| it.filter.for_each_input(visit));
-            }
-        }
-        ready
+        self.can_select(input)
+            && are_open(input, |visit| match &self.scan.output {
+                Output::Rows(values) => values.iter().for_each(|value| value.for_each_input(&mut |it| visit(it))),
+                Output::Groups { keys, aggregates } => {
+                    let values = keys.iter().chain(aggregates.iter().filter_map(|it| it.function.argument()));
+                    values.for_each(|value| value.for_each_input(&mut |it| visit(it)));
+                    aggregates.iter().for_each(|it| it.filter.for_each_input(&mut |it| visit(it)));
+                }
+            })
+    }
+
+    /// Likewise, but only as far as finding its rows.
+    fn can_select(&self, input: &Input) -> bool {
+        let filters = input.hidden.iter().map(|hidden| &hidden.filter).chain([&self.scan.filter]);
+        are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }
 
     /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected.
@@ -112,7 +111,7 @@ impl<'a> Tariff<'a> {
             if weight == 0.0 {
                 continue;
             }
-            let (left, rows) = match self.is_ready(input) {
+            let (left, rows) = match self.can_select(input) {
                 true => sample(&mut Selector::new(input, &self.scan.filter)?),
                 false => (1.0, BLIND_SHARE * BLOCK as f64),
             };
@@ -138,20 +137,25 @@ impl<'a> Tariff<'a> {
     }
 }
 
+/// Whether the columns that `list` visits, and those that place the input's rows, are small or have been checked.
+fn are_open(input: &Input, list: impl FnOnce(&mut dyn FnMut(&Expr))) -> bool {
+    let Some(section) = input.section().ok().filter(|it| it.rows() > SMALL_SECTION_ROWS) else { return true };
+    let mut open = section.is_open(TIME) && (input.offsets.is_none() || section.is_open(OFFSET));
+    list(&mut |it| open &= !matches!(it, Expr::Column(column) if !section.is_open(&column.name)));
+    open
+}
+
 /// The share of the blocks that pruning leaves, and how many rows are selected in one of those.
 fn sample(selector: &mut Selector) -> (f64, f64) {
     let blocks = selector.section.blocks();
     let left: Vec<_> = selector.candidates(0..blocks).collect();
     let share = left.len() as f64 / blocks as f64;
     let sampled = left.iter().step_by(left.len().div_ceil(SAMPLED_BLOCKS).max(1));
-    let (count, mut selected) = (sampled.len().max(1), 0);
+    let (samples, mut selected, mut picked) = (sampled.len().max(1), 0, Vec::new());
     for &block in sampled {
         // An error will be met again, by the lane that reads this block.
-        let _ = selector.select(block..block + 1, |_, rows| {
-            selected += rows.count();
-            Ok(())
-        });
+        selected += selector.select(block..block + 1, &mut picked).map_or(0, |_| count(&picked));
     }
     let touched = selector.indexed_share().map_or(1.0, |share| (share * BLOCK as f64).min(1.0));
-    (share * touched, selected as f64 / count as f64 / touched.max(f64::MIN_POSITIVE))
+    (share * touched, selected as f64 / samples as f64 / touched.max(f64::MIN_POSITIVE))
 }

@@ -1,7 +1,8 @@
 //! Selected rows of one section, gathered over several blocks so that later steps pay their fixed costs seldom.
 
 use crate::vector::{Cell, Vector, to_word};
-use baton_segment::{BLOCK, Block, Column, Kind, Mask};
+use baton_segment::{BLOCK, Block, Column, Kind, Mask, vectorized};
+use std::ops::Range;
 
 static EVERY_ROW: [u16; BLOCK] = {
     let (mut rows, mut row) = ([0; BLOCK], 0);
@@ -12,114 +13,129 @@ static EVERY_ROW: [u16; BLOCK] = {
     rows
 };
 
-#[derive(Default)]
-pub(crate) struct Batch {
-    spans: Vec<Span>,
-    /// The spans' rows within their blocks, end to end, then leftovers. Whole blocks leave their stretch unwritten.
-    rows: Vec<u16>,
-    len: usize,
+/// Some rows of one block.
+#[derive(Clone, Copy)]
+pub(crate) struct Picked {
+    pub block: usize,
+    pub rows: Mask,
 }
 
-/// The rows from one block. Never empty.
-struct Span {
-    block: usize,
-    mask: Mask,
-    start: usize,
-    len: usize,
+/// Small columns are likely to be in the processor's cache, so that loading them ahead would be wasted work.
+pub(super) fn is_cached(column: &Column) -> bool {
+    column.blocks() <= 32
+}
+
+/// How many rows they have in all.
+pub(crate) fn count(picked: &[Picked]) -> usize {
+    vectorized(
+        #[inline(always)]
+        || picked.iter().flat_map(|it| it.rows.0).map(|word| word.count_ones() as usize).sum(),
+    )
+}
+
+#[derive(Default)]
+pub(crate) struct Batch {
+    /// None is empty.
+    picked: Vec<Picked>,
+    /// For each, the positions of its rows in the batch.
+    places: Vec<Range<usize>>,
+    /// Each row's number in its block, then leftovers. Whole blocks leave their stretch unwritten.
+    rows: Vec<u16>,
 }
 
 impl Batch {
-    pub fn of(block: usize, mask: &Mask) -> Self {
-        let mut batch = Self::default();
-        batch.push(block, mask);
-        batch
-    }
-
     pub fn len(&self) -> usize {
-        self.len
+        self.places.last().map_or(0, |last| last.end)
     }
 
-    /// Whether it is worth passing on.
-    pub fn is_full(&self) -> bool {
-        self.len >= BLOCK * 3 / 4 || self.spans.len() >= 64
+    pub fn picked(&self) -> &[Picked] {
+        &self.picked
     }
 
-    pub fn clear(&mut self) {
-        self.spans.clear();
-        self.len = 0;
-    }
-
-    pub fn push(&mut self, block: usize, mask: &Mask) {
-        let (start, len) = (self.len, mask.count());
-        if len == 0 {
-            return;
-        }
-        if self.rows.len() < start + BLOCK {
-            self.rows.resize(start + BLOCK + BLOCK / 8, 0);
-        }
-        if len < BLOCK {
-            mask.list(self.rows[start..].first_chunk_mut().expect("just made room"));
-        }
-        self.spans.push(Span { block, mask: *mask, start, len });
-        self.len += len;
-    }
-
-    fn rows_of(&self, span: &Span) -> &[u16] {
-        if span.len == BLOCK { &EVERY_ROW } else { &self.rows[span.start..][..span.len] }
+    /// Replaces its rows with the first of `picked`, until it has `enough`. Returns the others.
+    pub fn fill<'p>(&mut self, mut picked: &'p [Picked], enough: usize) -> &'p [Picked] {
+        self.picked.clear();
+        self.places.clear();
+        self.picked.reserve(picked.len());
+        self.places.reserve(picked.len());
+        vectorized(
+            #[inline(always)]
+            || {
+                let mut len = 0;
+                while len < enough
+                    && let Some(next) = picked.split_off_first()
+                {
+                    if next.rows.is_empty() {
+                        continue;
+                    }
+                    if self.rows.len() < len + BLOCK {
+                        self.rows.resize(len + BLOCK + BLOCK / 8, 0);
+                    }
+                    let listed = self.rows[len..].first_chunk_mut().expect("just made room");
+                    let count = if next.rows == Mask::first(BLOCK) { BLOCK } else { next.rows.list(listed).len() };
+                    self.picked.push(*next);
+                    self.places.push(len..len + count);
+                    len += count;
+                }
+            },
+        );
+        picked
     }
 
     /// Each block, its rows, and the position of the first of them in the batch.
-    pub fn blocks(&self) -> impl Iterator<Item = (usize, &[u16], usize)> {
-        self.spans.iter().map(|span| (span.block, self.rows_of(span), span.start))
+    #[inline]
+    fn blocks(&self) -> impl Iterator<Item = (usize, &[u16], usize)> {
+        let rows = |place: &Range<usize>| if place.len() == BLOCK { &EVERY_ROW } else { &self.rows[place.clone()] };
+        self.picked.iter().zip(&self.places).map(move |(picked, place)| (picked.block, rows(place), place.start))
     }
 
-    /// Makes `subset` the rows that `narrow` leaves in each block's mask.
-    pub fn narrow<E>(
-        &self,
-        subset: &mut Self,
-        mut narrow: impl FnMut(usize, &mut Mask) -> Result<(), E>,
-    ) -> Result<(), E> {
-        subset.clear();
-        for span in &self.spans {
-            let mut mask = span.mask;
-            narrow(span.block, &mut mask)?;
-            subset.push(span.block, &mask);
-        }
-        Ok(())
-    }
-
-    /// Of `items`, one for each row, picks those of a subset's rows.
-    pub fn pick<T: Copy + Default>(&self, subset: &Self, items: &[T], picked: &mut Vec<T>) {
-        picked.resize(subset.len + 1, T::default());
-        let mut spans = self.spans.iter();
-        for part in &subset.spans {
-            let whole = spans.find(|span| span.block == part.block).expect("it is a subset");
-            let (items, picked) = (&items[whole.start..][..whole.len], &mut picked[part.start..]);
-            if whole.len == BLOCK {
-                subset.rows_of(part).iter().zip(picked).for_each(|(&row, to)| *to = items[usize::from(row)]);
-                continue;
-            }
-            let mut next = 0;
-            for (&row, &item) in self.rows_of(whole).iter().zip(items) {
-                picked[next] = item;
-                next += usize::from(part.mask.contains(row.into()));
-            }
-        }
-        picked.truncate(subset.len);
+    /// Of `items`, one for each row, takes those of a subset's rows.
+    pub fn pick<T: Copy + Default>(&self, subset: &Self, items: &[T], taken: &mut Vec<T>) {
+        taken.resize(subset.len(), T::default());
+        let mut wholes = self.picked.iter().zip(&self.places);
+        vectorized(
+            #[inline(always)]
+            || {
+                for (block, rows, start) in subset.blocks() {
+                    let (whole, place) = wholes.find(|it| it.0.block == block).expect("it is a subset");
+                    // A row's position is the number of rows before it.
+                    let (words, mut before) = (&whole.rows.0, [place.start; BLOCK / 64]);
+                    for i in 1..BLOCK / 64 {
+                        before[i] = before[i - 1] + words[i - 1].count_ones() as usize;
+                    }
+                    for (to, &row) in taken[start..].iter_mut().zip(rows) {
+                        let i = usize::from(row) % BLOCK / 64;
+                        *to = items[before[i] + (words[i] & ((1 << (row % 64)) - 1)).count_ones() as usize];
+                    }
+                }
+            },
+        );
     }
 
     /// Lets `read` write an item for each row of each block.
-    #[inline]
-    pub fn read<T: Copy + Default>(&self, column: &Column, to: &mut Vec<T>, read: impl Fn(Block, &[u16], &mut [T])) {
-        to.resize(self.len, T::default());
+    #[inline(always)]
+    fn read<T: Copy + Default>(&self, column: &Column, to: &mut Vec<T>, read: impl Fn(Block, &[u16], &mut [T])) {
+        to.resize(self.len(), T::default());
+        // Where rows are dense, the next batch probably has the next blocks. Else all that can be done is to have all
+        // of this batch's cache misses under way together.
+        let (ahead, dense) = (self.picked.len(), self.len() >= 32 * self.picked.len());
+        if !dense && !is_cached(column) {
+            self.blocks().for_each(|(block, rows, _)| column.prefetch(block, Some(rows)));
+        }
         for (block, rows, start) in self.blocks() {
+            if dense && !is_cached(column) {
+                column.prefetch(block + ahead, None);
+            }
             read(column.block(block), rows, &mut to[start..][..rows.len()]);
         }
     }
 
     /// Each row's key. That of a null means nothing, unless the column is coded.
     pub fn keys(&self, column: &Column, to: &mut Vec<i64>) {
-        self.read(column, to, read_keys);
+        self.read(column, to, |block, rows, to| match to.try_into() {
+            Ok(whole) => block.unpack(whole),
+            Err(_) => block.gather(rows, to),
+        });
     }
 
     /// Each row's key less `base`, which must fit.
@@ -154,15 +170,8 @@ impl Batch {
     }
 }
 
-#[inline]
-pub(crate) fn read_keys(block: Block, rows: &[u16], to: &mut [i64]) {
-    match to.try_into() {
-        Ok(whole) => block.unpack(whole),
-        Err(_) => block.gather(rows, to),
-    }
-}
-
 /// What one of a column's keys stands for.
+#[inline(always)]
 pub(crate) fn cell(column: &Column, key: i64) -> Cell<'_> {
     match column.kind() {
         Kind::String | Kind::Binary if key == 0 => Cell::Null,

@@ -6,6 +6,7 @@ pub(crate) mod term;
 pub(crate) mod test;
 
 use crate::{ScanError, error::Result};
+use batch::Picked;
 use baton_segment::{BLOCK, Column, Index, Kind, Mask, Section, Segment, ZONE};
 use baton_types::{Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME, scan::Filter};
 use smallvec::SmallVec;
@@ -43,11 +44,9 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     if matches!(selector.test, Test::Always(true)) {
         return Ok(None);
     }
-    let mut visible = Vec::new();
-    selector.select(0..selector.section.blocks(), |block, rows| {
-        rows.for_each(|row| visible.push((block * BLOCK + row) as u32));
-        Ok(())
-    })?;
+    let (mut visible, mut picked) = (Vec::new(), Vec::new());
+    selector.select(0..selector.section.blocks(), &mut picked)?;
+    picked.iter().for_each(|it| it.rows.for_each(|row| visible.push((it.block * BLOCK + row) as u32)));
     Ok((visible.len() < selector.section.rows()).then_some(visible))
 }
 
@@ -177,40 +176,38 @@ impl<'a> Selector<'a> {
         near.filter(|&block| self.test.may_hold(&|column| column.block_bounds(block)))
     }
 
-    /// Gives `visit` the selected rows of each of `blocks` that has any, in order.
-    pub fn select(
-        &mut self,
-        blocks: Range<usize>,
-        mut visit: impl FnMut(usize, &Mask) -> Result<()>,
-    ) -> Result<Effort> {
-        let candidates: SmallVec<[u32; 2 * ZONE]> = self.candidates(blocks).map(|block| block as u32).collect();
-        let (Some(&first), Some(&last)) = (candidates.first(), candidates.last()) else { return Ok(Effort::default()) };
+    /// Replaces `picked` with the selected rows of `blocks`, in order. Some of its blocks may have none.
+    pub fn select(&mut self, blocks: Range<usize>, picked: &mut Vec<Picked>) -> Result<Effort> {
+        picked.clear();
         let mut effort = Effort::default();
-        let mut examine = |block: usize, mut rows: Mask| {
-            effort.blocks += 1;
-            self.test.narrow(block, &mut rows)?;
-            if rows.is_empty() { Ok(()) } else { visit(block, &rows) }
-        };
-        let Some((index, keys)) = &self.lookup else {
-            for block in candidates.into_iter().map(|block| block as usize) {
+        if self.lookup.is_some() {
+            self.look_up(blocks, picked);
+            (effort.rows, effort.indexed) = (self.listed.len() as u64, self.listed.len() as u64);
+        } else {
+            picked.reserve(blocks.len().min(ZONE));
+            self.candidates(blocks).for_each(|block| {
                 let rows = (self.section.rows() - block * BLOCK).min(BLOCK);
                 effort.rows += rows as u64;
-                examine(block, Mask::first(rows))?;
-            }
-            return Ok(effort);
-        };
+                picked.push(Picked { block, rows: Mask::first(rows) });
+            });
+        }
+        self.test.narrow(picked)?;
+        Ok(Effort { blocks: picked.len() as u64, ..effort })
+    }
+
+    fn look_up(&mut self, blocks: Range<usize>, picked: &mut Vec<Picked>) {
         self.listed.clear();
+        let first = self.candidates(blocks.clone()).next();
+        let (Some((index, keys)), Some(first)) = (&self.lookup, first) else { return };
         for &key in keys {
-            index.rows(key, first as usize * BLOCK..(last as usize + 1) * BLOCK, &mut self.listed);
+            index.rows(key, first * BLOCK..blocks.end * BLOCK, &mut self.listed);
         }
         if keys.len() > 1 {
             self.listed.sort_unstable();
         }
         for listed in self.listed.chunk_by(|a, b| a / BLOCK as u32 == b / BLOCK as u32) {
-            let mut rows = Mask::NONE;
+            let rows = &mut picked.push_mut(Picked { block: listed[0] as usize / BLOCK, rows: Mask::NONE }).rows;
             listed.iter().for_each(|&row| rows.insert(row as usize % BLOCK));
-            examine(listed[0] as usize / BLOCK, rows)?;
         }
-        Ok(Effort { rows: self.listed.len() as u64, indexed: self.listed.len() as u64, ..effort })
     }
 }

@@ -1,6 +1,11 @@
 //! An expression bound to one section's columns.
 
-use super::{batch::Batch, find_column, test::Test, time_column};
+use super::{
+    batch::Batch,
+    find_column,
+    test::{Test, subtract},
+    time_column,
+};
 use crate::{
     ScanError,
     error::Result,
@@ -148,25 +153,20 @@ fn combine_longs(left: &mut Vector, operator: Operator, right: &[i64]) -> Result
 
 /// Evaluates each branch only in the rows that take it.
 fn choose(branches: &mut [(Test, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
-    let (mut rest, mut taken, mut next) = (Batch::default(), Batch::default(), Batch::default());
-    batch.narrow(&mut rest, |_, _| Result::<()>::Ok(()))?;
+    let (mut rest, mut taken) = (batch.picked().to_vec(), Batch::default());
     let positions: Vec<u32> = (0..batch.len() as u32).collect();
     // The branches' values end to end, and where among them each row's is.
     let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);
     let mut picked = Vec::new();
     for (when, then) in branches {
-        let mut left = Vec::new();
-        rest.narrow(&mut taken, |block, mask| {
-            let before = *mask;
-            when.narrow(block, mask).map(|()| left.push(before.without(mask)))
-        })?;
+        let mut passed = rest.clone();
+        when.narrow(&mut passed)?;
+        subtract(&mut rest, &passed);
+        taken.fill(&passed, usize::MAX);
         then.eval(&taken, to)?;
         batch.pick(&taken, &positions, &mut picked);
         picked.iter().zip(all.len() as u32..).for_each(|(&row, place)| places[row as usize] = place);
         all.append(to);
-        next.clear();
-        rest.blocks().zip(&left).for_each(|((block, ..), mask)| next.push(block, mask));
-        std::mem::swap(&mut rest, &mut next);
     }
     *to = all.take(places.into_iter());
     Ok(())

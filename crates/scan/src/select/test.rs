@@ -1,7 +1,7 @@
 //! A filter bound to one section: its values are turned into that section's keys, so it runs on packed blocks.
 
 use super::{
-    batch::{Batch, cell},
+    batch::{Batch, Picked, cell, is_cached},
     like::Pattern,
     term::{Term, can_fail, same_kind},
 };
@@ -9,7 +9,7 @@ use crate::{
     error::Result,
     vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, Column, Mask, Section};
+use baton_segment::{BLOCK, Column, Mask, Section, vectorized};
 use baton_types::{
     Value,
     scan::{Expr, Filter},
@@ -22,6 +22,7 @@ use std::{
 
 /// Up to this many keys are each compared with the packed block; more are looked up row by row.
 const FEW_KEYS: usize = 12;
+const BLOCKS_AHEAD: usize = 4;
 
 pub(crate) enum Test<'a> {
     Always(bool),
@@ -197,54 +198,101 @@ impl<'a> Test<'a> {
         }
     }
 
-    /// Takes out of `rows` those of the block for which it does not hold.
-    pub fn narrow(&mut self, block: usize, rows: &mut Mask) -> Result<()> {
+    /// Takes out the rows for which it does not hold. It goes a column at a time, so that each is read as a stream.
+    pub fn narrow(&mut self, picked: &mut [Picked]) -> Result<()> {
         match self {
             Self::Always(true) => {}
-            Self::Always(false) => *rows = Mask::NONE,
-            Self::All(parts) => {
-                for part in parts {
-                    if rows.is_empty() {
-                        break;
-                    }
-                    part.narrow(block, rows)?;
-                }
-            }
+            Self::Always(false) => picked.iter_mut().for_each(|it| it.rows = Mask::NONE),
+            Self::All(parts) => parts.iter_mut().try_for_each(|part| part.narrow(picked))?,
             Self::Any(parts) => {
-                let mut undecided = *rows;
-                for part in parts {
-                    let mut passed = undecided;
-                    part.narrow(block, &mut passed)?;
-                    undecided = undecided.without(&passed);
-                }
-                *rows = rows.without(&undecided);
+                let mut undecided = picked.to_vec();
+                parts.iter_mut().try_for_each(|part| part.reject(&mut undecided))?;
+                subtract(picked, &undecided);
             }
-            Self::Not(inner) => {
-                let mut passed = *rows;
-                inner.narrow(block, &mut passed)?;
-                *rows = rows.without(&passed);
+            Self::Not(inner) => inner.reject(picked)?,
+            Self::Between(column, keys) => {
+                let reads = |(min, max)| min < *keys.start() || *keys.end() < max;
+                stream(
+                    column,
+                    picked,
+                    reads,
+                    #[inline(always)]
+                    |block, rows| *rows &= &column.block(block).between(keys),
+                );
             }
-            Self::Between(column, keys) => *rows &= &column.block(block).between(keys),
-            Self::AnyOf(column, keys, verdicts) => {
-                let near = within(keys, column.block_bounds(block));
-                let listed = |key| near.binary_search(&key).is_ok();
-                match near.len() {
-                    ..=FEW_KEYS => *rows &= &column.block(block).any_of(near),
-                    _ if column.kind().is_coded() => {
-                        keep_keys(column, block, rows, |code| verdicts.of(column, code, || listed(code)));
+            Self::AnyOf(column, keys, verdicts) => stream(
+                column,
+                picked,
+                |_| true,
+                |block, rows| {
+                    let near = within(keys, column.block_bounds(block));
+                    let listed = |key| near.binary_search(&key).is_ok();
+                    match near.len() {
+                        ..=FEW_KEYS => *rows &= &column.block(block).any_of(near),
+                        _ if column.kind().is_coded() => {
+                            keep_keys(column, block, rows, |code| verdicts.of(column, code, || listed(code)));
+                        }
+                        _ => keep_keys(column, block, rows, listed),
                     }
-                    _ => keep_keys(column, block, rows, listed),
+                },
+            ),
+            Self::Like(column, pattern, verdicts) => stream(
+                column,
+                picked,
+                |_| true,
+                |block, rows| {
+                    keep_keys(column, block, rows, |code| {
+                        verdicts.of(column, code, || is_like(pattern, cell(column, code)))
+                    });
+                },
+            ),
+            Self::Computed(computed) => {
+                for Picked { block, rows } in picked.iter_mut().filter(|it| !it.rows.is_empty()) {
+                    computed.narrow(*block, rows)?;
                 }
             }
-            Self::Like(column, pattern, verdicts) => {
-                keep_keys(column, block, rows, |code| {
-                    verdicts.of(column, code, || is_like(pattern, cell(column, code)))
-                });
-            }
-            Self::Computed(computed) => computed.narrow(block, rows)?,
         }
         Ok(())
     }
+
+    /// Takes out the rows for which it holds.
+    fn reject(&mut self, picked: &mut [Picked]) -> Result<()> {
+        let mut passed = picked.to_vec();
+        self.narrow(&mut passed).map(|()| subtract(picked, &passed))
+    }
+}
+
+pub(super) fn subtract(picked: &mut [Picked], other: &[Picked]) {
+    picked.iter_mut().zip(other).for_each(|(mine, theirs)| mine.rows = mine.rows.without(&theirs.rows));
+}
+
+/// Visits the blocks that still have rows, while loading those ahead whose bounds say that it `reads` them.
+#[inline(always)]
+fn stream(
+    column: &Column,
+    picked: &mut [Picked],
+    reads: impl Fn((i64, i64)) -> bool,
+    mut visit: impl FnMut(usize, &mut Mask),
+) {
+    let ahead = if is_cached(column) { 0 } else { BLOCKS_AHEAD };
+    vectorized(
+        #[inline(always)]
+        || {
+            for i in 0..picked.len() + ahead {
+                if let Some(Picked { block, rows }) = picked.get(i).filter(|_| ahead > 0)
+                    && !rows.is_empty()
+                    && reads(column.block_bounds(*block))
+                {
+                    column.prefetch(*block, None);
+                }
+                if let Some(Picked { block, rows }) =
+                    picked.get_mut(i.wrapping_sub(ahead)).filter(|it| !it.rows.is_empty())
+                {
+                    visit(*block, rows);
+                }
+            }
+        },
+    );
 }
 
 fn within(keys: &[i64], (min, max): (i64, i64)) -> &[i64] {
@@ -275,7 +323,8 @@ fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
 
 impl Computed<'_> {
     fn narrow(&mut self, block: usize, rows: &mut Mask) -> Result<()> {
-        let (batch, mut left, mut right) = (Batch::of(block, rows), Vector::default(), Vector::default());
+        let (mut batch, mut left, mut right) = (Batch::default(), Vector::default(), Vector::default());
+        batch.fill(&[Picked { block, rows: *rows }], usize::MAX);
         self.left.eval(&batch, &mut left)?;
         if let Check::Compare(_, term) = &mut self.check {
             term.eval(&batch, &mut right)?;

@@ -2,6 +2,7 @@
 
 use super::Sketch;
 use crate::codec::{Malformed, Reader, Writer};
+use baton_segment::{BLOCK, Mask, vectorized};
 
 const INDEX_BITS: u32 = 13;
 const REGISTERS: usize = 1 << INDEX_BITS;
@@ -52,6 +53,23 @@ impl Distinct {
                 self.add_entry(((hash >> (64 - SPARSE_BITS)) as u32) << 6 | u32::from(rank(hash, SPARSE_BITS)))
             }
         }
+    }
+
+    /// Once every register is high, few hashes can raise one, and those are found with vector instructions.
+    pub fn add_words(&mut self, words: &[i64]) {
+        let (Self::Dense(registers), 256..) = (&mut *self, words.len()) else {
+            return words.iter().for_each(|&word| self.add(hash_word(word)));
+        };
+        vectorized(
+            #[inline(always)]
+            || {
+                let lowest = registers.iter().fold(u8::MAX, |min, &it| min.min(it));
+                for words in words.chunks(BLOCK) {
+                    let promising = Mask::of(words, |word| hash_word(word) << INDEX_BITS <= u64::MAX >> lowest);
+                    promising.for_each(|row| raise(registers, hash_word(words[row])));
+                }
+            },
+        );
     }
 
     fn add_entry(&mut self, entry: u32) {

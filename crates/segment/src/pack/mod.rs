@@ -12,7 +12,7 @@ mod tests;
 
 use crate::{BLOCK, Mask, format::word};
 use simd::on;
-pub use simd::{Simd, vectorized};
+pub use simd::{Simd, prefetch, vectorized};
 
 /// Kernels may load this many bytes beyond the last value. Files are padded so that they can.
 pub const SLACK: usize = 64;

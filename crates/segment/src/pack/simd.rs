@@ -70,3 +70,15 @@ pub fn vectorized<R>(work: impl FnOnce() -> R) -> R {
     on!(simd, Avx2 => super::avx2::run(work));
     work()
 }
+
+/// Starts loading `items[index]` into the cache. Any index will do.
+#[inline(always)]
+pub fn prefetch<T>(items: &[T], index: usize) {
+    let _address = items.as_ptr().wrapping_add(index);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, whatever the address, and SSE is part of x86-64.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(_address.cast());
+    }
+}

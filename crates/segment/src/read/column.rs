@@ -3,7 +3,8 @@
 use super::{Block, Dictionary, Index, fetch};
 use crate::{
     Result, check, double,
-    format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind},
+    format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind, MASK_BYTES},
+    prefetch,
 };
 use baton_types::Value;
 use bytes::Bytes;
@@ -141,6 +142,22 @@ impl Column {
     pub fn block(&self, i: usize) -> Block<'_> {
         assert!(i < self.blocks());
         self.try_block(i).expect("checked when opened")
+    }
+
+    /// Starts loading what reading these rows of a block will need, or all of it. Any block will do.
+    #[inline(always)]
+    pub fn prefetch(&self, i: usize, rows: Option<&[u16]>) {
+        const LINE: usize = 64;
+        if i >= self.blocks() || self.constant.is_some() {
+            return;
+        }
+        let BlockEntry { at, packed, width, flags, .. } = self.entry(i);
+        let (at, width) = (at as usize, usize::from(width));
+        let bytes = flags.count_ones() as usize * MASK_BYTES + usize::from(packed) * width / 8;
+        match rows.filter(|rows| flags == 0 && rows.len() * LINE < bytes) {
+            Some(rows) => rows.iter().for_each(|&row| prefetch(&self.bytes, at + usize::from(row) * width / 8)),
+            None => (0..bytes / LINE + 2).for_each(|line| prefetch(&self.bytes, at + line * LINE)),
+        }
     }
 
     /// The least and greatest key of a block.
