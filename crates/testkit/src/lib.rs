@@ -1,13 +1,15 @@
-//! Real Kafka, etcd and S3 servers for tests: on free loopback ports, stopped on drop.
+//! Real Baton clusters, and Kafka, etcd and S3 servers, for tests: on free loopback ports, stopped on drop.
 //!
 //! Every call blocks, and panics if it fails. `scripts/test` installs what they need (a JDK, Maven and etcd).
 
+mod cluster;
 mod etcd;
 mod kafka;
 mod process;
 mod s3;
 
+pub use cluster::Cluster;
 pub use etcd::Etcd;
 pub use kafka::{Kafka, Producer};
-pub use process::free_port;
+pub use process::{free_port, wait_for};
 pub use s3::{ConditionalPuts, S3};
