@@ -1,9 +1,9 @@
-//! Times the writer and the reader on one thread, and prints what each column costs.
+//! Times the writer and the reader on one thread, and the kernels on each column.
 //!
 //! `cargo run --release -p baton-segment --example measure -- TABLE.json FILE.parquet...`
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Int64Type};
-use baton_segment::{BLOCK, Column, Mask, Rows, Segment, Split};
+use baton_segment::{BLOCK, Column, Rows, Segment, Split};
 use baton_types::{FileId, Offset, TableSpec};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use std::{error::Error, fs, hint::black_box, time::Instant};
@@ -84,19 +84,17 @@ fn read(name: &str, column: &Column) {
     let (mut keys, mut codes, key) = ([0; BLOCK], [0; BLOCK], column.block(column.blocks() / 2).max());
     let some: Vec<_> = (0..BLOCK as u16).step_by(20).collect();
     let wide = !column.kind().is_coded();
-    let kernels: [&mut dyn FnMut(_); 4] = [
+    let kernels: [&mut dyn FnMut(_); 3] = [
         &mut |block: baton_segment::Block<'_>| {
             if wide { block.unpack(&mut keys) } else { block.unpack_u32(0, &mut codes) }
         },
         &mut |block| _ = black_box(block.between(&(block.max()..=block.max()))),
         &mut |block| block.gather(&some[..block.rows() / 20], black_box(&mut [0; BLOCK / 20])),
-        &mut |block| _ = black_box(block.sum(&Mask::first(BLOCK))),
     ];
     print!("{name:<16}");
     kernels
         .into_iter()
         .for_each(|kernel| print!("{:>9.0}", time(column.blocks(), || blocks().for_each(&mut *kernel)).1));
-    print!("{:>9.0}", time(1, || column.prune(&(key..=key), 0..usize::MAX, |i| _ = black_box(i))).1);
     if let Some(index) = column.index().unwrap() {
         print!(
             "{:>9.0} for {:?} rows",
@@ -136,7 +134,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     report("verify, a row", count, || open().verify().unwrap());
     println!("{count} rows, {:.2} bytes a row", file.bytes().len() as f64 / count as f64);
 
-    println!("ns a block:        unpack  compare gather 5%     sum | prune (ns), index (ns)");
+    println!("ns a block:        unpack  compare gather 5% | index (ns)");
     let section = &file.sections()[0];
     section.columns().for_each(|(name, _)| read(name, section.column(name).unwrap().unwrap()));
     Ok(())

@@ -103,22 +103,6 @@ fn between_in<const SIZE: usize>(packed: Packed<'_>, low: u64, range: u64) -> Ma
     Mask::read(&bytes)
 }
 
-/// Needs a width of at most 57, so that no lane overflows.
-pub fn sum(packed: Packed<'_>, positions: &Mask) -> u128 {
-    let (bits, mut sums) = (positions.0.map(u64::to_le_bytes), _mm512_setzero_si512());
-    let bits = bits.as_flattened();
-    if packed.width <= 26 {
-        let bits = |i: usize| u16::from_le_bytes(bits.as_chunks().0[i]);
-        vectors::<4>(packed, |i, values| sums = _mm512_mask_add_epi32(sums, bits(i), sums, values));
-        let sums = _mm512_add_epi64(_mm512_srli_epi64::<32>(sums), _mm512_maskz_mov_epi32(0x5555, sums));
-        return _mm512_reduce_add_epi64(sums) as u128;
-    }
-    vectors::<8>(packed, |i, values| sums = _mm512_mask_add_epi64(sums, bits[i], sums, values));
-    let halves = [_mm512_srli_epi64::<32>(sums), _mm512_maskz_mov_epi32(0x5555, sums)];
-    let [high, low] = halves.map(|half| _mm512_reduce_add_epi64(half) as u128);
-    (high << 32) + low
-}
-
 /// Needs as many positions as `to` is long.
 pub fn gather<T: Lane>(packed: Packed<'_>, base: T, positions: &[u16], to: &mut [T]) {
     let (base, bytes, width) = (base.into() as u64, packed.bytes.as_ptr(), splat::<4>(packed.width.into()));

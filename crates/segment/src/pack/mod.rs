@@ -117,17 +117,6 @@ impl<'a> Packed<'a> {
         self.unpack(simd, low.wrapping_neg() as i64, &mut values);
         Mask::of(&values[..self.count], |value| value as u64 <= high - low)
     }
-
-    /// The sum of the values at some positions, all below [`Self::len`].
-    pub fn sum(self, simd: Simd, positions: &Mask) -> u128 {
-        assert!(self.count <= BLOCK);
-        if self.width <= 57 {
-            on!(simd, Avx512 => avx512::sum(self, positions));
-        }
-        let mut sum = 0;
-        positions.for_each(|i| sum += u128::from(self.get(i)));
-        sum
-    }
 }
 
 /// What values are unpacked into: four or eight plain bytes.

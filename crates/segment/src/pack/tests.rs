@@ -48,7 +48,6 @@ fn kernels_agree_with_arrays() {
             if bits <= 32 {
                 check_reads(simd, packed, random.random::<u32>(), &values, rows);
             }
-            assert_eq!(packed.sum(simd, &mask), rows.iter().map(|&row| u128::from(values[usize::from(row)])).sum());
             let [a, b] = [(); 2].map(|()| values[random.random_range(0..count)]);
             for (low, high) in [(a.min(b), a.max(b)), (a, a), (0, a), (a, most)] {
                 let expected = Mask::of(&values, |value| (low..=high).contains(&value));

@@ -182,24 +182,6 @@ impl<'a> Block<'a> {
         mask
     }
 
-    /// The exact sum of the keys of the rows in `rows`, nulls aside.
-    pub fn sum(&self, rows: &Mask) -> i128 {
-        let mut rows = *rows;
-        rows &= &self.keyed();
-        let (simd, least) = (Simd::best(), i128::from(self.min) * rows.count() as i128);
-        let Some(present) = self.present.map(Mask::read) else { return least + self.packed.sum(simd, &rows) as i128 };
-        let mut ranks = Mask::NONE;
-        if present.without(&rows).is_empty() {
-            ranks = Mask::first(self.packed.len());
-        } else {
-            let listed = &mut [0; BLOCK];
-            for (rank, &row) in present.list(listed).iter().enumerate() {
-                ranks.0[rank / 64] |= u64::from(rows.contains(row.into())) << (rank % 64);
-            }
-        }
-        least + self.packed.sum(simd, &ranks) as i128
-    }
-
     /// The rows that have a key.
     #[inline]
     fn keyed(&self) -> Mask {

@@ -9,7 +9,7 @@ use crate::{
 use baton_types::Value;
 use bytes::Bytes;
 use std::{
-    ops::{Bound, Range, RangeInclusive},
+    ops::{Bound, RangeInclusive},
     sync::OnceLock,
 };
 
@@ -171,31 +171,6 @@ impl Column {
     #[inline]
     pub fn zone_bounds(&self, i: usize) -> (i64, i64) {
         self.constant.map_or_else(|| self.zones[i], |key| (key, key))
-    }
-
-    /// Visits, in order, those of `blocks` whose bounds meet `keys`.
-    #[inline]
-    pub fn prune(&self, keys: &RangeInclusive<i64>, blocks: Range<usize>, mut visit: impl FnMut(usize)) {
-        let meets = |min: i64, max: i64| min.max(*keys.start()) <= max.min(*keys.end());
-        let end = blocks.end.min(self.blocks());
-        if !meets(self.min, self.max) {
-            return;
-        }
-        if self.constant.is_some() {
-            return (blocks.start..end).for_each(visit);
-        }
-        let directory = self.bytes.as_chunks().0;
-        for (zone, &(min, max)) in self.zones[..end.div_ceil(ZONE)].iter().enumerate().skip(blocks.start / ZONE) {
-            if meets(min, max) {
-                let near = blocks.start.max(zone * ZONE)..end.min((zone + 1) * ZONE);
-                for (entry, i) in directory.get(near.clone()).unwrap_or_default().iter().zip(near) {
-                    let BlockEntry { min, max, .. } = BlockEntry::read(entry);
-                    if meets(min, max) {
-                        visit(i);
-                    }
-                }
-            }
-        }
     }
 
     /// One row's key, or `None` for null. For many rows, use [`Self::block`].

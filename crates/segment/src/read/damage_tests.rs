@@ -60,7 +60,6 @@ fn exercise(column: &Column) {
         valid.for_each(|row| assert!((block.min()..=block.max()).contains(&keys[row])));
         some[..valid.count()].iter().step_by(50).for_each(|&key| _ = column.key_of(&column.value(key)));
         assert!(block.any_of(&[keys[0]]).without(&Mask::first(block.rows())).is_empty());
-        block.sum(&valid);
         if let Ok(Some(index)) = column.index() {
             let mut rows = Vec::new();
             index.rows(some[0], 0..usize::MAX, &mut rows);

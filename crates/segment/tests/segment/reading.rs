@@ -1,7 +1,7 @@
-//! Filters, kernels, pruning and indexes give what looking at every row gives.
+//! Filters, kernels, bounds and indexes give what looking at every row gives.
 
 use crate::model::{self, for_seeds};
-use baton_segment::{BLOCK, Column, Kind, Mask};
+use baton_segment::{BLOCK, Column, Kind, Mask, ZONE};
 use baton_types::Value;
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use std::ops::{Bound, RangeBounds};
@@ -33,22 +33,23 @@ fn ranges_and_sets_select_the_right_rows() {
             let set: Vec<_> = probes.sample(random, 3).collect();
             let mut listed: Vec<_> = set.iter().filter_map(|value| column.key_of(value)).collect();
             listed.sort();
-            let (keys, from, mut kept) = (column.keys_between(low, high), random.random_range(0..40), Vec::new());
-            column.prune(&keys, from..usize::MAX, |i| kept.push(i));
+            let keys = column.keys_between(low, high);
             for (i, values) in values.chunks(BLOCK).enumerate() {
                 let (block, values) = (column.block(i), values.iter().collect::<Vec<_>>());
                 let expected =
                     Mask::of(&values, |it| *it != Value::Null && RangeBounds::<Value>::contains(&(low, high), it));
                 assert_eq!(block.between(&keys), expected, "{low:?} to {high:?}");
                 assert_eq!(block.any_of(&listed), Mask::of(&values, |it| set.contains(&it)));
-                assert!(if i < from { !kept.contains(&i) } else { expected.is_empty() || kept.contains(&i) });
+                for (min, max) in [column.block_bounds(i), column.zone_bounds(i / ZONE)] {
+                    assert!(expected.is_empty() || min <= *keys.end() && *keys.start() <= max);
+                }
             }
         }
     });
 }
 
 #[test]
-fn unpacking_gathering_and_summing_agree() {
+fn unpacking_and_gathering_agree() {
     for_columns(|random, column, values, _| {
         for (i, values) in values.chunks(BLOCK).enumerate() {
             let (block, mut keys, mut some) = (column.block(i), [0; BLOCK], [0; BLOCK]);
@@ -62,7 +63,6 @@ fn unpacking_gathering_and_summing_agree() {
             let expected = || rows.iter().map(|&row| keys[usize::from(row)]);
             block.gather(&rows, &mut some);
             assert!(expected().eq(some[..rows.len()].iter().copied()));
-            assert_eq!(block.sum(&mask), rows.iter().filter_map(|&row| block.get(row.into())).map(i128::from).sum());
             if block.max().abs_diff(block.min()) < 1 << 32 {
                 let (mut narrow, less_five) = ([0; BLOCK], |key: i64| key.wrapping_sub(5) as u32);
                 block.unpack_u32(5, &mut narrow);
