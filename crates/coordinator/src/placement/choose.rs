@@ -3,14 +3,24 @@
 use super::{Key, Placement, Server};
 use baton_types::{FileId, NodeId, PartFile, TableId};
 use std::cmp::Reverse;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Only so many servers are compared. That keeps a choice cheap, gives each server many different partners, and stops
 /// an empty newcomer from drawing all the newest data, which is the most queried.
 const SAMPLE: usize = 8;
-/// A prime: steps of this length visit each of fewer servers once.
-const STRIDE: usize = 1_000_003;
 /// A server with this many neighbours of a part is as crowded as any.
 const CROWD: usize = 16;
+
+/// Each number below `count` once. The stride varies too: a fixed one falls in step with the servers' zones.
+fn shuffled(count: usize, seed: u64) -> impl Iterator<Item = usize> {
+    fn gcd(a: usize, b: usize) -> usize {
+        if b == 0 { a } else { gcd(b, a % b) }
+    }
+    let mixed = xxh3_64(&seed.to_le_bytes());
+    let (start, stride) = ((mixed >> 40) as usize, usize::from(mixed as u16));
+    let stride = (stride..).find(|stride| count == 0 || gcd(count, *stride) == 1).expect("there are primes");
+    (0..count).map(move |step| (start + step * stride) % count)
+}
 
 impl Placement {
     /// Whether a copy on `server` would be as far from those on `others` as the zones allow.
@@ -21,9 +31,8 @@ impl Placement {
     }
 
     pub(super) fn choose(&self, file: &PartFile, others: &[NodeId], may: impl Fn(&Server) -> bool) -> Option<NodeId> {
-        let (count, apart) = (self.servers.len(), self.apart(others));
-        let mixed = (file.file.id.nonce ^ (others.len() as u64) << 20).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let walk = (0..count).map(|step| &self.servers[((mixed >> 33) as usize + step * (STRIDE % count)) % count]);
+        let apart = self.apart(others);
+        let walk = shuffled(self.servers.len(), file.file.id.nonce ^ others.len() as u64).map(|it| &self.servers[it]);
         let mut sample: Vec<_> = walk.filter(|it| it.is_available() && apart(it) && may(it)).take(SAMPLE).collect();
         sample.sort_by_key(|server| server.load());
         let middling = sample.get(sample.len().checked_sub(1)? / 2)?.load();

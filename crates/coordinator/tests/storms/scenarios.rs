@@ -40,6 +40,11 @@ pub fn grow(parts: usize, servers: usize, grace: Duration) -> World {
 pub fn lose_a_node(world: &mut World) {
     let (lost, pace) = (NodeId(1), Pace::default());
     let held = world.placement.holding(lost);
+    // Until the repair is done, its queries go to the other copies.
+    let mut partners = BTreeMap::<_, u64>::new();
+    let its = world.parts().filter(|part| part.holders.contains(&lost));
+    its.flat_map(|part| &part.holders).filter(|it| **it != lost).for_each(|it| *partners.entry(*it).or_default() += 1);
+    let burden = *partners.values().max().unwrap() as f64 / held.parts as f64;
     world.down.insert(lost);
     world.pass(GRACE);
     assert!(world.moved.is_empty(), "nothing moves within the grace period");
@@ -64,10 +69,12 @@ pub fn lose_a_node(world: &mut World) {
     assert_eq!(world.take_moved_bytes(), held.bytes);
     world.settle();
     let found = format!(
-        "{} parts, {:.2} TB, repaired in {took:.0} s by {} of {survivors} survivors, the busiest taking {:.2}%; \
+        "{} parts, {:.2} TB, with at most {:.1}% of the other copies on one server; \
+         repaired in {took:.0} s by {} of {survivors} survivors, the busiest taking {:.2}%; \
          no part more than {disorder} places out of turn",
         held.parts,
         held.bytes as f64 / 1e12,
+        100.0 * burden,
         received.len(),
         100.0 * most as f64 / all as f64,
     );
