@@ -1,0 +1,156 @@
+//! Every commit, from the moment that any node learns of it, and every deletion from deep storage.
+
+use super::{Violation, ensure};
+use crate::world::World;
+use async_trait::async_trait;
+use baton_catalog::{Catalog, Commit, Op, TableOp};
+use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
+use baton_types::{FileId, Version};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::sync::SetOnce;
+
+const ONE_HISTORY: &str = "one history of commits";
+const NEEDED_FILE: &str = "no needed file is deleted";
+
+pub struct Ledger {
+    world: Arc<World>,
+    grace: Duration,
+    state: Mutex<State>,
+    /// The first.
+    pub violation: SetOnce<Violation>,
+}
+
+#[derive(Default)]
+struct State {
+    commits: Vec<(Bytes, Commit)>,
+    catalog: Arc<Catalog>,
+    in_use: BTreeSet<FileId>,
+    /// When each file that was once in use ceased to be.
+    retired: BTreeMap<FileId, Duration>,
+    deleted: BTreeSet<FileId>,
+}
+
+impl Ledger {
+    /// A query may rely on the files of its version for `grace`.
+    pub fn new(world: Arc<World>, grace: Duration) -> Arc<Self> {
+        Arc::new(Self { world, grace, state: Mutex::default(), violation: SetOnce::new() })
+    }
+
+    pub fn watch(self: &Arc<Self>, sequence: FileSequence) -> Arc<dyn Sequence> {
+        Arc::new(Watched { sequence, ledger: self.clone() })
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.state.lock().catalog.clone()
+    }
+
+    pub fn commits(&self) -> Vec<Commit> {
+        self.state.lock().commits.iter().map(|(_, commit)| commit.clone()).collect()
+    }
+
+    fn note_commit(&self, position: Version, bytes: &Bytes) {
+        _ = self.check_commit(position, bytes).map_err(|violation| self.violation.set(violation));
+    }
+
+    fn check_commit(&self, position: Version, bytes: &Bytes) -> Result<(), Violation> {
+        let mut state = self.state.lock();
+        if let Some((known, _)) = state.commits.get(position.0 as usize - 1) {
+            ensure!(known == bytes, ONE_HISTORY, "two nodes saw different commits at position {position}");
+            return Ok(());
+        }
+        let unusable = |why: String| Violation { checker: ONE_HISTORY, what: format!("commit {position}: {why}") };
+        let commit: Commit = baton_catalog::decode(bytes).map_err(|error| unusable(error.to_string()))?;
+        state.catalog = state.catalog.apply(commit.clone()).map_err(|error| unusable(error.to_string()))?.into();
+        for op in &commit.ops {
+            tracing::debug!("commit {position}: {op:?}");
+            self.world.count(name(op));
+        }
+        state.commits.push((bytes.clone(), commit));
+        let in_use: BTreeSet<_> = state.catalog.files().map(|file| file.id).collect();
+        let gone = in_use.intersection(&state.deleted).next();
+        ensure!(gone.is_none(), NEEDED_FILE, "commit {position} refers to {gone:?}, which has been deleted");
+        let State { in_use: before, retired, .. } = &mut *state;
+        retired.extend(before.difference(&in_use).map(|id| (*id, self.world.elapsed())));
+        *before = in_use;
+        Ok(())
+    }
+
+    pub fn note_deletion(&self, path: &str) {
+        if let Ok(id) = path.parse() {
+            self.world.count("files deleted from deep storage");
+            _ = self.check_deletion(id).map_err(|violation| self.violation.set(violation));
+        }
+    }
+
+    fn check_deletion(&self, id: FileId) -> Result<(), Violation> {
+        let mut state = self.state.lock();
+        state.deleted.insert(id);
+        ensure!(!state.in_use.contains(&id), NEEDED_FILE, "{id} is in version {}", state.catalog.version);
+        let unused_for = state.retired.get(&id).map_or(Duration::MAX, |since| self.world.elapsed() - *since);
+        ensure!(unused_for >= self.grace, NEEDED_FILE, "a query could pin {id} only {unused_for:?} ago");
+        Ok(())
+    }
+}
+
+fn name(op: &Op) -> &'static str {
+    match op {
+        Op::Lead { .. } => "ops: elections",
+        Op::RaiseFloor(_) => "ops: floors raised",
+        Op::Table(_, op) => match op {
+            TableOp::Checkpoint(_) => "ops: checkpoints",
+            TableOp::Seal { .. } => "ops: seals",
+            TableOp::Handoff { .. } => "ops: handoffs",
+            TableOp::Assign { .. } => "ops: assignments",
+            TableOp::Skip { .. } => "ops: skips",
+            TableOp::Update(_) => "ops: table updates",
+            TableOp::FinishLoad { .. } => "ops: loads and replacements",
+            TableOp::Rollback(_) => "ops: rollbacks",
+            TableOp::Delete { .. } => "ops: deletes",
+            TableOp::Expire(_) => "ops: expiries",
+            TableOp::Compact { .. } => "ops: compactions",
+            TableOp::Summarise { .. } => "ops: summaries",
+            _ => "ops: others",
+        },
+        _ => "ops: others",
+    }
+}
+
+struct Watched {
+    sequence: FileSequence,
+    ledger: Arc<Ledger>,
+}
+
+#[async_trait]
+impl Sequence for Watched {
+    async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
+        let appended = self.sequence.append(position, commit.clone()).await?;
+        if appended == Appended::Yes {
+            self.ledger.note_commit(position, &commit);
+        }
+        Ok(appended)
+    }
+
+    async fn read(&self, from: Version) -> Result<Read, StoreError> {
+        let read = self.sequence.read(from).await?;
+        match &read {
+            Read::Commits { commits, .. } => {
+                (from.0..)
+                    .zip(commits)
+                    .for_each(|(position, commit)| self.ledger.note_commit(Version(position), commit));
+            }
+            Read::Trimmed => self.ledger.world.count("readers overtaken by a trim"),
+        }
+        Ok(read)
+    }
+
+    async fn trim(&self, through: Version) -> Result<(), StoreError> {
+        self.ledger.world.count("trims");
+        self.sequence.trim(through).await
+    }
+}

@@ -1,0 +1,74 @@
+//! The checkers. `ledger` watches commits and deletions as they happen, `settling` what is left when all is quiet, and
+//! `promises` holds every answer against `model`, which has only the log and the clients' requests to go by.
+
+mod ledger;
+mod model;
+pub mod promises;
+pub mod settling;
+
+pub use ledger::Ledger;
+
+use crate::clients::{
+    events::Row,
+    queries::{Lines, Shape},
+};
+use baton_broker::QueryOptions;
+use baton_catalog::Op;
+use baton_types::{Interval, Intervals, Offset, Partition, QueryError, Version};
+use std::{collections::BTreeMap, time::Duration};
+
+#[derive(Clone, Debug)]
+pub struct Violation {
+    pub checker: &'static str,
+    pub what: String,
+}
+
+/// Returns the violation unless the condition holds.
+macro_rules! ensure {
+    ($holds:expr, $checker:expr, $($message:tt)*) => {
+        if !$holds {
+            return Err($crate::check::Violation { checker: $checker, what: format!($($message)*) });
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// All that the clients sent and got back.
+#[derive(Default)]
+pub struct History {
+    pub log: BTreeMap<Partition, Vec<Logged>>,
+    /// The rows of each load, by its id less one.
+    pub loads: Vec<Vec<Row>>,
+    /// With the version that was acknowledged, if one was.
+    pub proposals: Vec<(Op, Option<Version>)>,
+    /// In the order of their answers.
+    pub queries: Vec<Asked>,
+}
+
+pub struct Logged {
+    pub offset: Offset,
+    /// `None` if it is malformed.
+    pub row: Option<Row>,
+    /// When the log acknowledged it.
+    pub at: Duration,
+}
+
+pub struct Asked {
+    pub shape: Shape,
+    pub window: Interval,
+    pub options: QueryOptions,
+    pub at: Duration,
+    /// The newest version that any node had seen when it was asked.
+    pub head: Version,
+    /// How many queries had been answered by then.
+    pub answers_before: usize,
+    pub outcome: Result<Answered, QueryError>,
+}
+
+pub struct Answered {
+    pub version: Version,
+    pub offsets: Vec<Offset>,
+    pub missing: Intervals,
+    pub lines: Lines,
+    pub explained: Vec<String>,
+}

@@ -1,0 +1,143 @@
+//! Holds the history against the promises. Promise 4 needs a node to be lost, and is in `settling`.
+
+use super::{Answered, Asked, History, Violation, ensure, model::Model};
+use crate::{cluster::Cluster, world::ms};
+use baton_catalog::{Commit, Op, TableOp};
+use baton_types::{Intervals, Partition, QueryError};
+use std::time::Duration;
+
+const EXACTLY_ONCE: &str = "promise 1: every saved event counts exactly once";
+const ONE_VERSION: &str = "promise 2: one version of each chunk";
+const FRESH: &str = "promise 3: events become visible";
+const HONEST: &str = "promise 5: never silently incomplete";
+const FORWARDS: &str = "promise 6: answers never go backwards";
+const AVAILABLE: &str = "answers are complete when there is no excuse";
+const REQUESTS: &str = "a request is carried out at most once, and surely if acknowledged";
+
+/// This long after the last fault, answers are complete and have all that was logged before.
+pub const RECOVERY: Duration = ms(15_000);
+const VISIBLE_WHEN_HEALTHY: Duration = ms(2_500);
+/// Ingestion resumes within 5 s of a kill or a pause. An event may have just missed a checkpoint before that.
+const VISIBLE_ACROSS_A_FAULT: Duration = ms(6_000);
+
+/// The faults stopped at `calm`.
+pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
+    let (history, commits) = (cluster.history.lock(), cluster.ledger.commits());
+    let model = Model::new(&history, &commits);
+    for asked in &history.queries {
+        let in_context = |Violation { checker, what }| {
+            let Asked { shape, window, options, at, .. } = asked;
+            Violation { checker, what: format!("{what}\n  asked at {at:?}: {shape:?} of {window}, {options:?}") }
+        };
+        let checks = || {
+            is_honest(asked)?;
+            if let Ok(answered) = &asked.outcome {
+                goes_forwards(&history, asked, answered)?;
+                has_the_right_rows(&model, asked, answered)?;
+            }
+            match (cluster.scenario.gentle, asked.at >= calm + RECOVERY) {
+                (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
+                    is_complete_and_fresh(&history, asked, VISIBLE_WHEN_HEALTHY)
+                }
+                (true, _) => is_complete_and_fresh(&history, asked, VISIBLE_ACROSS_A_FAULT),
+                (_, true) => is_complete_and_fresh(&history, asked, RECOVERY),
+                _ => Ok(()),
+            }
+        };
+        checks().map_err(in_context)?;
+    }
+    let rejected = cluster.table().rejected;
+    ensure!(rejected == model.rejected, EXACTLY_ONCE, "{rejected} events count as rejected, not {}", model.rejected);
+    skips_only_what_was_lost(cluster, &commits)?;
+    requests_happen_once(&history, &commits)
+}
+
+fn is_honest(asked: &Asked) -> Result<(), Violation> {
+    use QueryError::*;
+    match &asked.outcome {
+        Ok(it) => ensure!(it.missing.is_empty() || asked.options.allow_partial, HONEST, "an unwanted partial answer"),
+        Err(Missing(missing)) => ensure!(!missing.is_empty(), HONEST, "the error does not say what is missing"),
+        Err(error) => ensure!(matches!(error, Unavailable(_) | Deadline | Overloaded(_)), HONEST, "{error:?}"),
+    }
+    Ok(())
+}
+
+fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
+    let version = answered.version;
+    let earlier = history.queries[..asked.answers_before].iter().filter_map(|earlier| earlier.outcome.as_ref().ok());
+    if let Some(earlier) = earlier.max_by_key(|earlier| earlier.version) {
+        let (theirs, ours) = (&earlier.offsets, &answered.offsets);
+        let reaches = theirs.len() <= ours.len() && theirs.iter().zip(ours).all(|(theirs, ours)| theirs <= ours);
+        ensure!(reaches, FORWARDS, "it has read {ours:?}, and an earlier answer {theirs:?}");
+    }
+    ensure!(version >= asked.head, FORWARDS, "it is of version {version}, but the head was at {}", asked.head);
+    Ok(())
+}
+
+/// One comparison keeps three promises. What differs says which is broken.
+fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
+    let Answered { version, offsets, missing, lines, explained } = answered;
+    for (partition, offset) in (0..).map(Partition).zip(offsets) {
+        let saved = model.saved(partition, *version);
+        ensure!(*offset == saved, EXACTLY_ONCE, "it claims offset {offset} of partition {partition}, not {saved}");
+    }
+    let wanted = Intervals::from(asked.window).subtract(missing);
+    let expected = asked.shape.expected(model.rows_at(*version).filter(|row| wanted.contains(row.time)));
+    if *lines == expected {
+        return Ok(());
+    }
+    let only =
+        |these: &'_ [Vec<_>], others: &[_]| these.iter().filter(|it| !others.contains(*it)).take(8).cloned().collect();
+    let (wrong, lacking): (Vec<_>, Vec<_>) = (only(lines, &expected), only(&expected, lines));
+    let replaced = model.replaced.iter().any(|(since, interval)| since <= version && wanted.overlaps(*interval));
+    let checker = if !missing.is_empty() {
+        HONEST
+    } else if replaced {
+        ONE_VERSION
+    } else {
+        EXACTLY_ONCE
+    };
+    let what =
+        format!("at version {version} it has {wrong:?} and lacks {lacking:?}\n  missing [{missing}], {explained:?}");
+    Err(Violation { checker, what })
+}
+
+fn is_complete_and_fresh(history: &History, asked: &Asked, within: Duration) -> Result<(), Violation> {
+    let answered = asked.outcome.as_ref().map_err(|error| Violation { checker: AVAILABLE, what: error.to_string() })?;
+    ensure!(answered.missing.is_empty(), AVAILABLE, "it lacks {}", answered.missing);
+    for (partition, log) in &history.log {
+        let read = answered.offsets.get(partition.0 as usize).copied().unwrap_or_default();
+        if let Some(unseen) = log.iter().find(|logged| logged.offset >= read) {
+            let (offset, at) = (unseen.offset, unseen.at);
+            ensure!(
+                at + within > asked.at,
+                FRESH,
+                "it lacks offset {offset} of partition {partition}, logged at {at:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn skips_only_what_was_lost(cluster: &Cluster, commits: &[Commit]) -> Result<(), Violation> {
+    for op in commits.iter().flat_map(|commit| &commit.ops) {
+        if let Op::Table(_, TableOp::Skip { partition, saved, resume, .. }) = op {
+            let lost = cluster.scenario.kafka && *resume <= cluster.kafka.kept()[partition.0 as usize].start;
+            ensure!(lost && saved <= resume, EXACTLY_ONCE, "partition {partition} skips from {saved} to {resume}");
+        }
+    }
+    Ok(())
+}
+
+fn requests_happen_once(history: &History, commits: &[Commit]) -> Result<(), Violation> {
+    // Others also commit aborts and skips.
+    let is_ours = |op: &Op| !matches!(op, Op::Table(_, TableOp::AbortLoad(_) | TableOp::Skip { .. }));
+    for (op, acknowledged) in history.proposals.iter().filter(|(op, _)| is_ours(op)) {
+        let copies = commits.iter().flat_map(|commit| commit.ops.iter().filter(|it| *it == op).map(|_| commit.version));
+        let (versions, sent) = (copies.collect::<Vec<_>>(), history.proposals.iter().filter(|it| it.0 == *op).count());
+        ensure!(versions.len() <= sent, REQUESTS, "{op:?} was sent {sent} times, and committed at {versions:?}");
+        let kept = acknowledged.is_none_or(|version| versions.first().is_some_and(|first| *first <= version));
+        ensure!(kept, REQUESTS, "{op:?} was acknowledged at {acknowledged:?}, and committed at {versions:?}");
+    }
+    Ok(())
+}

@@ -1,0 +1,90 @@
+//! After the faults and the clients have stopped: the cluster comes to rest, whole and tidy, and can lose any node.
+
+use super::{Violation, ensure};
+use crate::{
+    clients::queries::{Shape, ask},
+    cluster::Cluster,
+    faults::is_intact,
+    world::{Volume, ms},
+};
+use baton_broker::QueryOptions;
+use baton_catalog::Role;
+use baton_types::{FileId, FileRef, Interval, QueryId};
+use baton_wire::{Ingestion, NodeState};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const SETTLES: &str = "the cluster settles after the faults stop";
+const TWO_COPIES: &str = "promise 4: no single node has the only copy";
+const PATIENCE: Duration = ms(300_000);
+
+pub async fn settle(cluster: &Cluster) -> Result<(), Violation> {
+    let give_up = Instant::now() + PATIENCE;
+    loop {
+        let settled = is_at_rest(cluster).await.and_then(|()| has_exactly_its_files(cluster));
+        if settled.is_ok() || Instant::now() >= give_up {
+            return settled;
+        }
+        sleep(ms(1_000)).await;
+    }
+}
+
+async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
+    let status = cluster.status().await.ok_or(Violation { checker: SETTLES, what: "no coordinator leads".into() })?;
+    let table = cluster.table();
+    for (partition, log) in &cluster.history.lock().log {
+        let saved = table.tails.get(partition.0 as usize).map(|tail| tail.saved);
+        ensure!(
+            saved > log.last().map(|last| last.offset),
+            SETTLES,
+            "partition {partition} is at {saved:?}: {status:?}"
+        );
+    }
+    let reading = status.tables.iter().flat_map(|it| &it.partitions).all(|it| it.state == Ingestion::Reading);
+    let up = status.nodes.iter().all(|node| node.state == NodeState::Up);
+    ensure!(status.settled && reading && up, SETTLES, "{status:?}");
+    Ok(())
+}
+
+fn has_exactly_its_files(cluster: &Cluster) -> Result<(), Violation> {
+    let (catalog, table) = (cluster.ledger.catalog(), cluster.table());
+    for part in table.timeline.iter() {
+        let (copies, wanted) = (BTreeSet::from_iter(&part.holders).len(), usize::from(table.spec.replicas));
+        ensure!(copies == wanted, TWO_COPIES, "{} has {copies} holders, not {wanted}", part.id());
+    }
+    has_exactly(&cluster.deep, "deep storage", catalog.files().collect())?;
+    for server in cluster.with_role(Role::Server) {
+        let id = catalog.node(server.name).map(|(id, _)| id);
+        let placed = table.timeline.iter().filter(|part| id.is_some_and(|id| part.holders.contains(&id)));
+        has_exactly(&server.disk, server.name, placed.map(|part| part.file.file).collect())?;
+    }
+    Ok(())
+}
+
+fn has_exactly(volume: &Volume, name: &str, files: Vec<FileRef>) -> Result<(), Violation> {
+    let mut others: BTreeSet<FileId> = volume.state.lock().files.keys().filter_map(|path| path.parse().ok()).collect();
+    files.iter().for_each(|file| _ = others.remove(&file.id));
+    ensure!(others.is_empty(), SETTLES, "{name} keeps garbage: {others:?}");
+    let damaged = files.iter().find(|file| !is_intact(volume, file));
+    ensure!(damaged.is_none(), TWO_COPIES, "{name} lacks a good copy of {damaged:?}");
+    Ok(())
+}
+
+/// Destroys any one node. Even without deep storage's files, the others must have every row.
+pub async fn lose_a_node(cluster: &Arc<Cluster>) -> Result<(), Violation> {
+    let dice = &cluster.world.dice;
+    let role = dice.one_of([Role::Server, Role::Server, Role::Ingester, Role::Coordinator]);
+    let victim = dice.any(cluster.with_role(role)).expect("every role has a node");
+    victim.process().kill();
+    // A follower that is short of memory leaves a tail to deep storage.
+    if role != Role::Ingester || cluster.scenario.gentle {
+        cluster.deep.state.lock().unreadable = Some(FileId::FOLDER);
+    }
+    let options = QueryOptions { cache: false, ..QueryOptions::new(QueryId(0)) };
+    for shape in [Shape::EveryRow, Shape::ByKey] {
+        ask(cluster.clone(), shape, Interval::ALL, options).await;
+        let error = cluster.history.lock().queries.last().and_then(|asked| asked.outcome.as_ref().err().cloned());
+        ensure!(error.is_none(), TWO_COPIES, "without {}: {error:?}", victim.name);
+    }
+    Ok(())
+}

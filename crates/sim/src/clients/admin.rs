@@ -1,0 +1,198 @@
+//! The table's owner and the cluster's operator.
+
+use super::{
+    TABLE, TABLE_ID,
+    events::{HAUNT_LENGTH, HAUNTS, KEYS},
+    queries::key_is,
+};
+use crate::{cluster::Cluster, scenario::Change, world::ms};
+use baton_catalog::{Op, Role, TableOp};
+use baton_segment::{Rows, Split};
+use baton_types::{
+    Column, ColumnType, Interval, LoadId, Measure, Millis, Offset, Span, Summary, TableSpec,
+    scan::Filter,
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use baton_wire::{Ingestion, Status};
+use serde_json::json;
+use std::sync::Arc;
+use tokio::time::sleep;
+
+pub const MOST_PARTITIONS: u32 = 4;
+
+pub async fn create_table(cluster: &Cluster) {
+    let (scenario, dice) = (&cluster.scenario, &cluster.world.dice);
+    let column = |name, kind| json!({"name": name, "type": kind});
+    let spec = json!({
+        "name": TABLE,
+        "columns": [column("__time", "timestamp"), column("origin", "long"), column("key", "string"), column("value", "long")],
+        "source": if scenario.kafka { json!({"kafka": "kafka"}) } else { json!({"partitions": scenario.partitions}) },
+        "chunk": Span(scenario.chunk),
+        "retention": dice.one_of([None, None, Some("30d"), Some("1m")]),
+        "sort_by": dice.chance(0.7).then_some("key").as_slice(),
+        "indexes": dice.chance(0.3).then_some("key").as_slice(),
+        "summaries": dice.chance(0.8).then(|| summary(&["key", "origin"], "value")).as_slice(),
+    });
+    let spec = Arc::new(TableSpec::from_json(&spec.to_string()).expect("the table is valid"));
+    while cluster.ledger.catalog().tables.is_empty() {
+        sleep(ms(200)).await;
+        cluster.propose(Op::CreateTable(spec.clone())).await;
+    }
+}
+
+fn summary(by: &[&str], summed: &str) -> Summary {
+    let by = by.iter().map(|name| name.to_string()).collect();
+    Summary { by, aggregates: vec![Measure::Rows, Measure::Sum(summed.into())] }
+}
+
+/// Runs until it is dropped. Changes overlap.
+pub async fn keep_changing(cluster: &Arc<Cluster>) {
+    let world = &cluster.world;
+    loop {
+        sleep(world.dice.duration(300, 8_000)).await;
+        if let Some(change) = world.dice.any(&cluster.scenario.changes) {
+            world.start(cluster.clone().change(*change));
+        }
+    }
+}
+
+/// Skips what the log has lost, as `baton` tells an operator to.
+pub async fn keep_skipping(cluster: Arc<Cluster>) {
+    loop {
+        sleep(ms(1_500)).await;
+        let table = cluster.table();
+        for report in cluster.status().await.into_iter().flat_map(|it| it.tables).flat_map(|it| it.partitions) {
+            let tail = table.tails.get(report.partition.0 as usize);
+            if let (Ingestion::Stopped { resume, log, .. }, Some(tail)) = (report.state, tail) {
+                cluster.alter(TableOp::Skip { partition: report.partition, saved: tail.saved, resume, log }).await;
+            }
+        }
+    }
+}
+
+impl Cluster {
+    pub async fn status(&self) -> Option<Status> {
+        self.on_broker(|broker| async move { broker.status().await.ok() }).await?
+    }
+
+    /// `None` unless it is known to have been carried out.
+    async fn propose(&self, op: Op) -> Option<()> {
+        let sent = op.clone();
+        let version = self.on_broker(|broker| async move { broker.propose(sent).await.ok() }).await.flatten();
+        self.history.lock().proposals.push((op, version));
+        version.map(drop)
+    }
+
+    async fn alter(&self, op: TableOp) -> Option<()> {
+        self.propose(Op::Table(TABLE_ID, op)).await
+    }
+
+    async fn change(self: Arc<Self>, change: Change) {
+        let (dice, table) = (&self.world.dice, self.table());
+        match change {
+            Change::Load | Change::Replace => self.load(change == Change::Replace).await,
+            Change::Rollback => match dice.any(table.masks.iter().filter(|mask| mask.is_restorable())) {
+                Some(mask) => self.alter(TableOp::Rollback(mask.version)).await,
+                None => None,
+            },
+            Change::Delete => {
+                let filter = if dice.chance(0.3) { Filter::TRUE } else { key_is(dice.below(KEYS) as i64) };
+                self.alter(TableOp::Delete { interval: self.busy_interval(1), filter }).await
+            }
+            Change::Layout | Change::Settings => {
+                let mut spec = TableSpec::clone(&table.spec);
+                if change == Change::Layout {
+                    self.change_layout(&mut spec)
+                } else {
+                    self.change_settings(&mut spec)
+                }
+                self.alter(TableOp::Update(spec.into())).await
+            }
+            Change::Drain => self.drain().await,
+        };
+    }
+
+    /// Where there are rows, or soon will be. Its ends are multiples of `step`.
+    fn busy_interval(&self, step: Millis) -> Interval {
+        let (world, dice) = (&self.world, &self.world.dice);
+        let from = match dice.chance(0.7) {
+            true => world.now() - dice.spread(1, 60 * SECOND as u64) as Millis,
+            false => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis - MINUTE,
+        };
+        let to = from + dice.spread(SECOND as u64, 3 * MINUTE as u64) as Millis;
+        Interval::new(from / step * step, (to / step + 1) * step)
+    }
+
+    async fn load(&self, replaces: bool) -> Option<()> {
+        let (dice, spec) = (&self.world.dice, self.table().spec.clone());
+        let (interval, load) = (self.busy_interval(spec.chunk.0), {
+            let loads = &mut self.history.lock().loads;
+            loads.push(Vec::new());
+            LoadId(loads.len() as u64)
+        });
+        self.alter(TableOp::BeginLoad { load, replace: replaces.then_some(interval) }).await?;
+        let files = dice.below(3) + u64::from(!replaces);
+        for _ in 0..files {
+            sleep(dice.duration(10, 3_000)).await;
+            let mut file = Rows::new(&spec);
+            for _ in 0..dice.spread(1, 150) {
+                let mut row = self.row(interval.from + dice.below(interval.length() as u64) as Millis, load.0 as i64);
+                row.extra = row.extra.filter(|_| spec.column("extra").is_some());
+                file.push_json(&row.json(), Offset::default()).expect("the row is valid");
+                self.history.lock().loads[load.0 as usize - 1].push(row);
+            }
+            let bytes = file.write(&Split::default()).expect("the rows are valid")[0].bytes().clone();
+            self.on_broker(|broker| async move { broker.stage(TABLE_ID, load, bytes).await.ok() }).await??;
+        }
+        self.alter(if dice.chance(0.1) { TableOp::AbortLoad(load) } else { TableOp::FinishLoad { load, files } }).await
+    }
+
+    fn change_layout(&self, spec: &mut TableSpec) {
+        if spec.column("extra").is_none() {
+            spec.columns.push(Column { name: "extra".into(), kind: ColumnType::Long });
+        } else {
+            spec.sort_by =
+                self.world.dice.one_of([None, Some("key"), Some("value")]).map(Into::into).into_iter().collect();
+        }
+    }
+
+    fn change_settings(&self, spec: &mut TableSpec) {
+        let dice = &self.world.dice;
+        match dice.below(5) {
+            0 => {
+                let all = [
+                    summary(&["key", "origin"], "value"),
+                    summary(&["origin"], "value"),
+                    summary(&["origin"], "extra"),
+                ];
+                let known = all.len() - usize::from(spec.column("extra").is_none());
+                spec.summaries = all.into_iter().take(known).filter(|_| dice.chance(0.7)).collect();
+            }
+            1 => spec.retention = dice.one_of([None, Some(30 * DAY), Some(HOUR), Some(MINUTE)]).map(Span),
+            2 => spec.replicas = dice.one_of([2, 3]).min(self.scenario.servers as u8),
+            3 => spec.chunk = Span(dice.one_of([1, 2, 10]) * SECOND),
+            _ => match &mut spec.source.partitions {
+                Some(partitions) => *partitions = MOST_PARTITIONS.min(*partitions + 1),
+                None if self.kafka.kept().len() < MOST_PARTITIONS as usize => self.kafka.add_partition(Offset(0)),
+                None => {}
+            },
+        }
+    }
+
+    async fn drain(&self) -> Option<()> {
+        let (catalog, dice) = (self.ledger.catalog(), &self.world.dice);
+        let holds_data = |role| matches!(role, Role::Server | Role::Ingester);
+        let node = dice.any(catalog.nodes.iter().filter(|(_, node)| holds_data(node.role)).map(|(id, _)| *id))?;
+        self.propose(Op::Drain { node, draining: !catalog.draining.contains(&node) }).await
+    }
+
+    /// Takes back every drain, also one whose request was still on its way.
+    pub async fn keep_undraining(self: Arc<Self>) {
+        loop {
+            for node in self.ledger.catalog().draining.clone() {
+                self.propose(Op::Drain { node, draining: false }).await;
+            }
+            sleep(ms(500)).await;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The rows, and their producers.
+
+use super::TABLE_ID;
+use crate::{check::Logged, cluster::Cluster, world::ms};
+use baton_types::{
+    Millis, Offset, Partition,
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use bytes::Bytes;
+use std::sync::Arc;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+pub const KEYS: u64 = 3;
+/// Stray events gather near a few distances from the start, so that their summaries pay and their files overlap.
+pub const HAUNTS: [Millis; 7] = [-2 * MINUTE, -40 * MINUTE, -3 * HOUR, -2 * DAY, -45 * DAY, -400 * DAY, 3 * DAY];
+pub const HAUNT_LENGTH: Millis = 2 * MINUTE;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    pub time: Millis,
+    /// The number of its load, or 0 for the stream. Every query groups by it, which tells versions apart.
+    pub origin: i64,
+    pub key: i64,
+    /// Random, so that no two sets of rows have the same sum.
+    pub value: i64,
+    /// For a column that the table gains later.
+    pub extra: Option<i64>,
+}
+
+impl Row {
+    pub fn json(&self) -> Bytes {
+        let Self { time, origin, key, value, extra } = self;
+        let extra = extra.map_or("null".into(), |extra| extra.to_string());
+        format!(r#"{{"__time":{time},"origin":{origin},"key":"{key}","value":{value},"extra":{extra}}}"#).into()
+    }
+}
+
+impl Cluster {
+    pub fn row(&self, time: Millis, origin: i64) -> Row {
+        let (dice, random) = (&self.world.dice, || self.world.dice.below(1 << 40) as i64);
+        Row { time, origin, key: dice.below(KEYS) as i64, value: random(), extra: dice.chance(0.8).then(random) }
+    }
+
+    /// A record, and its row unless it is to be rejected.
+    fn event(&self) -> (Bytes, Option<Row>) {
+        let (world, dice) = (&self.world, &self.world.dice);
+        if dice.chance(0.02) {
+            return (Bytes::from(dice.one_of(["{", r#"{"value":1}"#, r#"{"__time":1,"value":"many"}"#])), None);
+        }
+        let time = match dice.chance(self.scenario.stray) {
+            true if dice.chance(0.3) => world.now() - dice.below(30 * SECOND as u64) as Millis,
+            true => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis,
+            false => world.now(),
+        };
+        let row = self.row(time, 0);
+        (row.json(), Some(row))
+    }
+}
+
+/// Until `stop`, and then until its last batch is acknowledged.
+pub async fn produce(cluster: &Arc<Cluster>, stop: &CancellationToken) {
+    let lanes = (0..super::admin::MOST_PARTITIONS).map(|partition| produce_into(cluster, Partition(partition), stop));
+    futures::future::join_all(lanes).await;
+}
+
+async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &CancellationToken) {
+    let (world, dice) = (&cluster.world, &cluster.world.dice);
+    let (log, longest_gap) = (cluster.log(&world.outside()), dice.one_of([600, 600, 4_000]));
+    for sequence in (1..).take_while(|_| !stop.is_cancelled()) {
+        sleep(dice.duration(100, longest_gap)).await;
+        let partitions = if cluster.scenario.kafka { cluster.kafka.kept().len() } else { cluster.table().tails.len() };
+        if partition.0 as usize >= partitions {
+            continue;
+        }
+        let (records, rows): (Vec<_>, Vec<_>) = (0..dice.spread(1, 12)).map(|_| cluster.event()).unzip();
+        let offsets: Vec<_> = if cluster.scenario.kafka {
+            let hole = || if dice.chance(0.1) { dice.spread(1, 20) } else { 0 };
+            records.into_iter().map(|record| cluster.kafka.append(partition, record, hole())).collect()
+        } else {
+            loop {
+                let append = log.append(TABLE_ID, partition, Some(("producer".into(), sequence)), records.clone());
+                match timeout(ms(2_000), append).await {
+                    Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(Offset).collect(),
+                    _ => sleep(ms(200)).await,
+                }
+            }
+        };
+        let logged = offsets.into_iter().zip(rows).map(|(offset, row)| Logged { offset, row, at: world.elapsed() });
+        cluster.history.lock().log.entry(partition).or_default().extend(logged);
+    }
+}

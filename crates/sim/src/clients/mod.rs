@@ -1,0 +1,20 @@
+//! What users do to the cluster: produce events, ask queries, and change the table. All of it goes in the history.
+
+pub mod admin;
+pub mod events;
+pub mod queries;
+
+use crate::cluster::Cluster;
+use baton_catalog::Table;
+use baton_types::TableId;
+use std::sync::Arc;
+
+const TABLE: &str = "events";
+pub const TABLE_ID: TableId = TableId(1);
+
+impl Cluster {
+    /// As of the newest commit. The clients start once it exists.
+    pub fn table(&self) -> Arc<Table> {
+        self.ledger.catalog().tables[&TABLE_ID].clone()
+    }
+}

@@ -1,0 +1,180 @@
+//! A few scans over sliding and random windows, with caches, summaries and partial answers on and off.
+
+use super::{
+    TABLE, TABLE_ID,
+    events::{HAUNT_LENGTH, HAUNTS, Row},
+};
+use crate::{
+    check::{Answered, Asked},
+    cluster::Cluster,
+    world::{World, ms},
+};
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
+use baton_broker::QueryOptions;
+use baton_types::{
+    Column, ColumnType, Grain, Interval, Millis, QueryId, Snapshot, TIME, TableScan, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::time::sleep;
+
+/// Sorted. The first cell of each is the origin.
+pub type Lines = Vec<Vec<Option<i64>>>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shape {
+    Totals,
+    ByKey,
+    /// Of one key, in buckets of this length.
+    Series(Millis),
+    /// The sum of the column that is added later.
+    Extra,
+    EveryRow,
+}
+
+const SERIES_KEY: i64 = 1;
+
+pub fn column(name: &str) -> Expr {
+    let kind = match name {
+        TIME => ColumnType::Timestamp,
+        "key" => ColumnType::String,
+        _ => ColumnType::Long,
+    };
+    Expr::Column(Column { name: name.into(), kind })
+}
+
+pub fn key_is(key: i64) -> Filter {
+    Filter::In(column("key"), vec![Value::String(key.to_string())])
+}
+
+impl Shape {
+    fn scan(self) -> Scan {
+        let groups = |key: Option<Expr>, summed| Output::Groups {
+            keys: [column("origin")].into_iter().chain(key).collect(),
+            aggregates: [Function::Rows, Function::Sum(column(summed))]
+                .map(|function| Aggregate { function, filter: Filter::TRUE })
+                .into(),
+        };
+        let (filter, output) = match self {
+            Self::Totals => (Filter::TRUE, groups(None, "value")),
+            Self::ByKey => (Filter::TRUE, groups(Some(column("key")), "value")),
+            Self::Series(step) => (key_is(SERIES_KEY), groups(Some(Expr::TimeFloor(Grain::every(step))), "value")),
+            Self::Extra => (Filter::TRUE, groups(None, "extra")),
+            Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
+        };
+        Scan { filter, output, top: None }
+    }
+
+    /// The right answer, worked out row by row.
+    pub fn expected(self, rows: impl Iterator<Item = Row>) -> Lines {
+        let (mut groups, mut lines) = (BTreeMap::<_, (i64, Option<i64>)>::new(), Lines::new());
+        for row in rows {
+            let (key, summed) = match self {
+                Self::Totals => (None, Some(row.value)),
+                Self::ByKey => (Some(row.key), Some(row.value)),
+                Self::Series(_) if row.key != SERIES_KEY => continue,
+                Self::Series(step) => (Some(row.time - row.time.rem_euclid(step)), Some(row.value)),
+                Self::Extra => (None, row.extra),
+                Self::EveryRow => {
+                    lines.push([row.origin, row.time, row.value].map(Some).into());
+                    continue;
+                }
+            };
+            let (count, sum) = groups.entry((row.origin, key)).or_default();
+            (*count, *sum) = (*count + 1, summed.map(|summed| summed + sum.unwrap_or(0)).or(*sum));
+        }
+        let line =
+            |((origin, key), (count, sum))| [origin].into_iter().chain(key).chain([count]).map(Some).chain([sum]);
+        lines.extend(groups.into_iter().map(|group| line(group).collect()));
+        lines.sort();
+        lines
+    }
+}
+
+fn lines(batch: &RecordBatch) -> Lines {
+    let cell = |column: &dyn Array, row: usize| match (
+        column.as_string_opt::<i32>(),
+        column.as_primitive_opt::<Int64Type>(),
+    ) {
+        _ if column.is_null(row) => None,
+        (Some(strings), _) => strings.value(row).parse().ok(),
+        (_, Some(longs)) => Some(longs.value(row)),
+        _ => Some(column.as_primitive::<TimestampMillisecondType>().value(row)),
+    };
+    let line = |row| batch.columns().iter().map(|column| cell(column, row)).collect();
+    let mut lines: Lines = (0..batch.num_rows()).map(line).collect();
+    lines.sort();
+    lines
+}
+
+fn window(world: &World) -> Interval {
+    let (dice, now) = (&world.dice, world.now());
+    let instant = || match dice.chance(0.6) {
+        true => now - dice.below(now.abs_diff(world.origin) + 1) as Millis,
+        false => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis,
+    };
+    match dice.below(10) {
+        0..3 => Interval::ALL,
+        3..8 => {
+            let (length, step) =
+                dice.one_of([(10 * SECOND, 1), (5 * MINUTE, SECOND), (4 * HOUR, MINUTE), (60 * DAY, 1)]);
+            Interval::new((now - length) / step * step, now)
+        }
+        _ => {
+            let (one, other) = (instant(), instant());
+            Interval::new(one.min(other), one.max(other) + 1)
+        }
+    }
+}
+
+/// Open loop: it does not wait for answers. Runs until it is dropped.
+pub async fn keep_asking(cluster: &Arc<Cluster>) {
+    let (world, dice) = (&cluster.world, &cluster.world.dice);
+    loop {
+        sleep(dice.duration(20, 900)).await;
+        let mut shapes = vec![Shape::Totals, Shape::Totals, Shape::ByKey, Shape::Series(dice.one_of([MINUTE, DAY]))];
+        shapes.extend(cluster.table().spec.column("extra").map(|_| Shape::Extra));
+        let shape = if dice.chance(0.04) { Shape::EveryRow } else { *dice.pick(&shapes) };
+        let options = QueryOptions {
+            timeout: ms(dice.one_of([2_000, 10_000])),
+            allow_partial: dice.chance(0.5),
+            cache: dice.chance(0.6),
+            summaries: dice.chance(0.7),
+            ..QueryOptions::new(QueryId(dice.word()))
+        };
+        world.start(ask(cluster.clone(), shape, window(world), options));
+    }
+}
+
+pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options: QueryOptions) {
+    let (world, head) = (&cluster.world, cluster.ledger.catalog().version);
+    let (at, answers_before) = (world.elapsed(), cluster.history.lock().queries.len());
+    let scan = TableScan { table: TABLE.into(), intervals: window.into(), scan: Arc::new(shape.scan()) };
+    let query = move |snapshot: Arc<dyn Snapshot>| {
+        let scan = scan.clone();
+        async move { Ok((snapshot.scan(&scan).await?, snapshot.explain(&scan))) }
+    };
+    let Some(answer) = cluster.on_broker(|broker| async move { broker.query(options, query).await }).await else {
+        return;
+    };
+    let outcome = answer.map(|answer| {
+        let (rows, explained) = answer.value;
+        for (word, what) in [("cache:", "answers that used a cache"), ("summary by", "answers that used a summary")] {
+            explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
+        }
+        Answered {
+            version: answer.as_of.catalog.version,
+            offsets: answer.as_of.catalog.tables[&TABLE_ID].tails.iter().map(|tail| tail.saved).collect(),
+            missing: answer.missing.iter().map(|missing| missing.interval).collect(),
+            lines: lines(&rows),
+            explained,
+        }
+    });
+    world.count(match &outcome {
+        Ok(answered) if answered.missing.is_empty() => "complete answers",
+        Ok(_) => "partial answers",
+        Err(_) => "errors",
+    });
+    cluster.history.lock().queries.push(Asked { shape, window, options, at, head, answers_before, outcome });
+}

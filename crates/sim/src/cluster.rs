@@ -1,0 +1,186 @@
+//! The machines, each of which starts its real role again whenever it dies.
+
+use crate::{
+    check::{History, Ledger},
+    scenario::{Fault, Scenario},
+    world::{Files, Kafka, KafkaClient, Network, Process, Volume, World, ms},
+};
+use baton_broker::Broker;
+use baton_catalog::{Node, Replica, Role};
+use baton_coordinator::Coordinator;
+use baton_ingest::Ingester;
+use baton_log::{Log, LogNode, Logs};
+use baton_scan::Pool;
+use baton_server::Server;
+use baton_storage::{FileSequence, StoreError};
+use baton_types::{EnvExt, FileId, Offset};
+use baton_wire::Handler;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+use tokio::time::sleep;
+
+pub const DEEP: &str = "deep-storage";
+const LOG: &str = "log";
+const INGESTERS: [&str; 3] = ["ingester-0", "ingester-1", "ingester-2"];
+const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
+const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
+const BROKERS: [&str; 2] = ["broker-0", "broker-1"];
+
+pub struct Machine {
+    pub name: &'static str,
+    pub role: Role,
+    pub disk: Arc<Volume>,
+    process: Mutex<Arc<Process>>,
+    broker: Mutex<Option<Arc<Broker>>>,
+}
+
+impl Machine {
+    /// The last that was started. It may be dead.
+    pub fn process(&self) -> Arc<Process> {
+        self.process.lock().clone()
+    }
+}
+
+pub struct Cluster {
+    pub world: Arc<World>,
+    pub scenario: Scenario,
+    pub machines: Vec<Machine>,
+    pub deep: Arc<Volume>,
+    pub kafka: Arc<Kafka>,
+    pub ledger: Arc<Ledger>,
+    pub history: Mutex<History>,
+    /// The files that faults have damaged in deep storage, with the fingerprint that this left.
+    pub damaged: Mutex<BTreeSet<(FileId, Option<u64>)>>,
+    network: Arc<Network>,
+}
+
+impl Cluster {
+    pub fn new(world: Arc<World>, scenario: Scenario) -> Arc<Self> {
+        let roles: [(Role, &[&'static str]); 5] = [
+            (Role::Log, if scenario.kafka { &[] } else { &[LOG] }),
+            (Role::Ingester, &INGESTERS[..scenario.ingesters]),
+            (Role::Server, &SERVERS[..scenario.servers]),
+            (Role::Coordinator, &COORDINATORS[..scenario.coordinators]),
+            (Role::Broker, &BROKERS),
+        ];
+        let machine = |role, name| {
+            let process = Mutex::new(world.process(name));
+            Machine { name, role, disk: Volume::disk(name), process, broker: Mutex::default() }
+        };
+        let machines = roles.iter().flat_map(|(role, names)| names.iter().map(|name| machine(*role, *name))).collect();
+        let (kafka, ledger) = (Arc::new(Kafka::default()), Ledger::new(world.clone(), scenario.garbage_grace));
+        for _ in 0..scenario.partitions {
+            kafka.add_partition(Offset(world.dice.one_of([0, 0, 1_000])));
+        }
+        let witness = ledger.clone();
+        let deep = Volume::deep(DEEP, move |path| witness.note_deletion(path));
+        let (history, damaged, network) = Default::default();
+        Arc::new(Self { world, scenario, machines, deep, kafka, ledger, history, damaged, network })
+    }
+
+    pub fn start(self: &Arc<Self>) {
+        (0..self.machines.len()).for_each(|index| self.world.start(self.clone().supervise(index)));
+    }
+
+    /// Frees all that the run has made.
+    pub fn end(&self) {
+        self.machines.iter().for_each(|machine| drop(machine.broker.lock().take()));
+        self.network.close();
+        self.world.end();
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(move |machine| machine.role == role)
+    }
+
+    /// Has some broker that is alive do `work`. `None` if there is none, or it dies.
+    pub async fn on_broker<T: Send + 'static, F>(&self, work: impl FnOnce(Arc<Broker>) -> F) -> Option<T>
+    where
+        F: Future<Output = T> + Send + 'static,
+    {
+        let running = self.machines.iter().filter_map(|it| Some((it.process(), it.broker.lock().clone()?)));
+        let (process, broker) = self.world.dice.any(running.filter(|(process, _)| process.is_alive()))?;
+        process.run(work(broker)).await
+    }
+
+    pub fn log(&self, process: &Arc<Process>) -> Arc<dyn Log> {
+        match self.scenario.kafka {
+            true => Arc::new(KafkaClient { kafka: self.kafka.clone(), process: process.clone() }),
+            false => Arc::new(Logs::new(self.network.socket(process), Some(LOG.into()))),
+        }
+    }
+
+    async fn supervise(self: Arc<Self>, index: usize) {
+        let (world, machine, mut old_disk) = (&self.world, &self.machines[index], Files::new());
+        loop {
+            let (this, process) = (self.clone(), machine.process());
+            process.start(async move {
+                let machine = &this.machines[index];
+                // As a service manager would, when the program exits because its storage fails.
+                while this.boot(machine).await.is_err() {
+                    sleep(ms(500)).await;
+                }
+            });
+            process.died.cancelled().await;
+            drop(machine.broker.lock().take());
+            if world.flushed.is_cancelled() {
+                return;
+            }
+            world.endure(world.dice.duration(50, if self.scenario.gentle { 6_000 } else { 25_000 })).await;
+            if machine.role == Role::Server && self.scenario.faults.contains(&Fault::Disk) && self.may_lose_copies() {
+                let mut disk = machine.disk.state.lock();
+                let other = std::mem::replace(&mut old_disk, disk.files.clone());
+                if world.dice.chance(0.6) {
+                    world.count("disks swapped for empty or old ones");
+                    disk.swap(if world.dice.chance(0.5) { other } else { Files::new() });
+                }
+            }
+            let next = world.process(machine.name);
+            next.skew.store(process.skew.load(Relaxed), Relaxed);
+            *machine.process.lock() = next;
+        }
+    }
+
+    /// No file that is in use is damaged in deep storage, so servers' copies are not the last.
+    pub fn may_lose_copies(&self) -> bool {
+        let (catalog, deep) = (self.ledger.catalog(), self.deep.state.lock());
+        let is_damaged = |id: FileId| self.damaged.lock().contains(&(id, deep.durable(&id.path())));
+        !catalog.files().any(|file| is_damaged(file.id))
+    }
+
+    async fn boot(&self, machine: &Machine) -> Result<(), StoreError> {
+        let (process, dice) = (machine.process(), &self.world.dice);
+        let (env, transport) = (process.clone(), self.network.socket(&process));
+        let (deep, disk, pool) = (self.deep.mount(&process), machine.disk.mount(&process), Arc::new(Pool::inline()));
+        let (name, coordinators) = (machine.name, self.with_role(Role::Coordinator).map(|it| it.name.into()).collect());
+        let node = Node { name: name.into(), role: machine.role, address: name.into(), zone: String::new() };
+        let handler: Arc<dyn Handler> = match machine.role {
+            Role::Log => LogNode::start(env, disk).await?,
+            Role::Ingester => {
+                let config = self.scenario.ingester(dice, node, coordinators);
+                Ingester::start(env, config, transport, deep, self.log(&process), pool)
+            }
+            Role::Server => Server::start(env, Scenario::server(dice, node, coordinators), transport, deep, disk, pool),
+            Role::Coordinator => {
+                let (config, replica) = (self.scenario.coordinator(dice, node, coordinators), self.replica(&process));
+                Coordinator::start(env, config, transport, replica.await?, deep, self.log(&process))
+            }
+            Role::Broker => {
+                let (config, replica) = (Scenario::broker(dice, node, coordinators), self.replica(&process).await?);
+                let broker = Broker::start(env, config, transport, replica, deep);
+                machine.broker.lock().insert(broker).clone()
+            }
+        };
+        self.network.listen(process, handler);
+        Ok(())
+    }
+
+    async fn replica(&self, process: &Arc<Process>) -> Result<Arc<Replica>, StoreError> {
+        let deep = self.deep.mount(process);
+        let sequence = self.ledger.watch(FileSequence::in_store(deep.clone()).await?);
+        Ok(Replica::start(process.clone(), sequence, deep))
+    }
+}

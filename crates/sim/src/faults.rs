@@ -1,0 +1,171 @@
+//! The faults that come at moments of their own. Those that come with a message or a write are the [`Weather`].
+//!
+//! [`Weather`]: crate::world::Weather
+
+use crate::{
+    cluster::{Cluster, DEEP, Machine},
+    scenario::Fault,
+    world::{Kafka, Volume, ms},
+};
+use baton_catalog::Role;
+use baton_segment::Segment;
+use baton_types::{FileId, FileRef, Millis, Partition, time::HOUR};
+use bytes::Bytes;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use tokio::time::sleep;
+
+/// Runs until it is dropped.
+pub async fn inflict(cluster: &Arc<Cluster>) {
+    let (world, scenario) = (&cluster.world, &cluster.scenario);
+    *world.weather.lock() = scenario.weather;
+    loop {
+        if scenario.gentle {
+            let spared = [Role::Log, Role::Broker];
+            let victim = world.dice.any(cluster.machines.iter().filter(|it| !spared.contains(&it.role)));
+            let victim = victim.expect("there are servers").process();
+            world.count("single faults");
+            if world.dice.chance(0.5) {
+                victim.kill()
+            } else {
+                victim.pause(world.dice.duration(100, 6_000))
+            }
+            sleep(ms(12_000 + world.dice.below(1_000))).await;
+        } else {
+            sleep(ms(1 + world.dice.below(2 * scenario.fault_gap.as_millis() as u64))).await;
+            if let Some(fault) = world.dice.any(&scenario.faults) {
+                world.start(cluster.clone().suffer(*fault));
+            }
+        }
+    }
+}
+
+/// Whether a volume has the file, whole.
+pub fn is_intact(volume: &Volume, file: &FileRef) -> bool {
+    let bytes = volume.state.lock().files.get(&file.id.path()).map(|(bytes, _)| bytes.clone());
+    bytes.is_some_and(|bytes| Segment::open(bytes, file).and_then(|segment| segment.verify()).is_ok())
+}
+
+impl Cluster {
+    async fn suffer(self: Arc<Self>, fault: Fault) {
+        let (world, dice) = (&self.world, &self.world.dice);
+        let (machine, length) = (dice.pick(&self.machines), dice.duration(200, 30_000));
+        let server = dice.any(self.with_role(Role::Server)).expect("there are servers");
+        tracing::info!(?fault, ?length, machine.name, server.name, "FAULT");
+        match fault {
+            Fault::Kill => {
+                world.count("kills");
+                machine.process().kill();
+            }
+            Fault::Pause => {
+                world.count("pauses");
+                machine.process().pause(length);
+            }
+            Fault::Cut => {
+                world.count("partitions");
+                let links = self.links_to_cut(machine);
+                tracing::info!(?links, "FAULT");
+                world.cuts.lock().extend(&links);
+                world.endure(length).await;
+                world.cuts.lock().retain(|link| !links.contains(link));
+            }
+            Fault::Skew => {
+                world.count("clock jumps");
+                let skew = dice.spread(10, 48 * HOUR as u64) as Millis * dice.one_of([-1, 0, 1]);
+                machine.process().skew.store(skew, Relaxed);
+            }
+            Fault::PowerLoss => {
+                world.count("power losses");
+                let everywhere = dice.chance(0.4);
+                for machine in self.machines.iter().filter(|it| everywhere || it.name == machine.name) {
+                    machine.process().kill();
+                    machine.disk.lose_power(world);
+                }
+                if everywhere {
+                    self.deep.lose_power(world);
+                }
+            }
+            Fault::DeepStorage | Fault::Disk => {
+                world.count("storage hung or full");
+                let (volume, hangs) = (if fault == Fault::Disk { &machine.disk } else { &self.deep }, dice.chance(0.5));
+                let set = |on| if hangs { volume.state.lock().hung = on } else { volume.state.lock().full = on };
+                set(true);
+                world.endure(length).await;
+                set(false);
+            }
+            Fault::DamagedCopy if self.may_lose_copies() => {
+                let path = dice.any(server.disk.state.lock().files.keys()).cloned();
+                path.inspect(|path| self.damage(&server.disk, path, "copies damaged"));
+            }
+            Fault::DamagedCopy => {}
+            Fault::DamagedOriginal => {
+                if let Some(id) = dice.any(self.replaceable_originals()) {
+                    self.damage(&self.deep, &id.path(), "files damaged in deep storage");
+                    self.damaged.lock().insert((id, self.deep.state.lock().durable(&id.path())));
+                }
+            }
+            Fault::DamagedCatalog => {
+                // Only ever the first of a commit's two copies.
+                let deep = self.deep.state.lock();
+                let has_twin = |path: &&String| {
+                    path.strip_suffix(".claim").is_some_and(|stem| deep.durable(&format!("{stem}.commit")).is_some())
+                };
+                let path = dice.any(deep.files.keys().filter(has_twin)).cloned();
+                drop(deep);
+                path.inspect(|path| self.damage(&self.deep, path, "commits damaged"));
+            }
+            Fault::LogRetention => {
+                world.count("logs truncated");
+                self.kafka.forget(Partition(dice.below(self.kafka.kept().len() as u64) as u32));
+            }
+        }
+    }
+
+    /// One link, all links into or out of a machine, or those between two halves of the cluster.
+    fn links_to_cut(&self, machine: &Machine) -> Vec<(&'static str, &'static str)> {
+        let dice = &self.world.dice;
+        let names = self.machines.iter().map(|it| it.name).chain([DEEP, Kafka::NAME]);
+        let (near, mut far): (Vec<_>, Vec<_>) = match dice.below(3) {
+            0 => names.partition(|_| dice.chance(0.5)),
+            _ => names.partition(|name| *name == machine.name),
+        };
+        if dice.chance(0.4) {
+            far.retain(|_| dice.chance(0.4));
+        }
+        let (out, back) = dice.one_of([(true, true), (true, false), (false, true)]);
+        let pairs = near.iter().flat_map(|one| far.iter().map(move |other| (*one, *other)));
+        pairs.flat_map(|(one, other)| [out.then_some((one, other)), back.then_some((other, one))]).flatten().collect()
+    }
+
+    /// The files in deep storage of which a good copy exists, or can be made.
+    fn replaceable_originals(&self) -> Vec<FileId> {
+        let (catalog, mut files) = (self.ledger.catalog(), Vec::new());
+        for table in catalog.tables.values() {
+            let is_held = |part: &&Arc<baton_catalog::Part>| {
+                let holders = part.holders.iter().filter_map(|id| catalog.nodes.get(id));
+                let machines = holders.filter_map(|node| self.machines.iter().find(|it| it.name == node.name));
+                machines.filter(|it| is_intact(&it.disk, &part.file.file)).count() >= 2
+            };
+            files.extend(table.timeline.iter().filter(is_held).map(|part| part.id()));
+            let stretches = table.tails.iter().flat_map(|tail| &tail.stretches);
+            let in_tails = stretches.flat_map(|stretch| &stretch.files).map(|file| file.file.id);
+            files.extend(in_tails.filter(|_| self.scenario.can_rebuild_tails()));
+        }
+        files
+    }
+
+    /// Flips a bit, cuts the file off, or removes it.
+    fn damage(&self, volume: &Volume, path: &str, what: &'static str) {
+        let (dice, mut state) = (&self.world.dice, volume.state.lock());
+        let Some((bytes, _)) = state.files.get(path).filter(|(bytes, _)| !bytes.is_empty()) else { return };
+        let (mut bytes, at) = (bytes.to_vec(), dice.below(bytes.len() as u64) as usize);
+        bytes[at] ^= 1 << dice.below(8);
+        tracing::info!(path, "FAULT: {what}");
+        self.world.count(what);
+        let damaged = match dice.below(4) {
+            0 => None,
+            1 => Some(Bytes::from(bytes).slice(..at)),
+            _ => Some(bytes.into()),
+        };
+        state.tamper(path, damaged);
+    }
+}

@@ -1,0 +1,138 @@
+//! The real roles, run from one seed on a fake clock, network and storage. See docs/simulation.md.
+//!
+//! ```text
+//! start ─► storm: faults, events, queries, changes ─► calm: events, queries ─► settle ─► lose a node ─► check
+//! ```
+
+mod check;
+mod clients;
+mod cluster;
+mod faults;
+mod scenario;
+mod world;
+
+pub use world::Whereabouts;
+
+use check::{Violation, promises, settling};
+use clients::{admin, events, queries};
+use cluster::Cluster;
+use parking_lot::Mutex;
+use scenario::Scenario;
+use std::{
+    collections::BTreeMap,
+    fmt,
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use world::{Dice, Weather, World, ms};
+
+/// No run needs nearly so long.
+const LONGEST_RUN: Duration = ms(1_200_000);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outcome {
+    pub seed: u64,
+    /// Of the order and the times of all steps.
+    pub digest: u64,
+    pub tally: BTreeMap<&'static str, u64>,
+    /// The checker that failed, and what it saw.
+    pub failure: Option<(&'static str, String)>,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seed = self.seed;
+        match &self.failure {
+            None => write!(f, "seed {seed} passes"),
+            Some((checker, what)) => write!(
+                f,
+                "seed {seed} FAILS {checker}\n  {what}\n  replay: cargo run -p baton-sim -- --first {seed} --seeds 1 --log info"
+            ),
+        }
+    }
+}
+
+pub fn run(seed: u64) -> Outcome {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = runtime.expect("a runtime without threads or sockets");
+    let _inside = runtime.enter();
+    let dice = Dice::new(seed);
+    let (scenario, origin) = (Scenario::draw(&dice), scenario::start_time(&dice));
+    tracing::info!(?scenario, origin);
+    let cluster = Cluster::new(World::new(dice, origin), scenario);
+    let (world, watched) = (&cluster.world, cluster.clone());
+    let checked = async move {
+        tokio::select! {
+            biased;
+            violation = watched.ledger.violation.wait() => Err(violation.clone()),
+            outcome = timeout(LONGEST_RUN, play(&watched)) => {
+                outcome.unwrap_or(Err(Violation { checker: "the run ends", what: "a client is stuck".into() }))
+            }
+        }
+    };
+    let (failure, digest) = match catch_unwind(AssertUnwindSafe(|| runtime.block_on(world.run(checked)))) {
+        Ok((outcome, digest)) => (outcome.err().map(|it| (it.checker, it.what)), digest),
+        Err(panic) => {
+            let message = panic.downcast_ref::<String>().cloned();
+            let message = message.or_else(|| panic.downcast_ref::<&str>().map(|message| message.to_string()));
+            (Some(("no node panics", message.unwrap_or_default())), 0)
+        }
+    };
+    let mut tally = world.tally.lock().clone();
+    tally.insert("simulated seconds", world.elapsed().as_secs());
+    cluster.end();
+    Outcome { seed, digest, tally, failure }
+}
+
+async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
+    let (world, stop) = (&cluster.world, CancellationToken::new());
+    cluster.start();
+    admin::create_table(cluster).await;
+    world.start(admin::keep_skipping(cluster.clone()));
+    let phases = async {
+        let storm = async { tokio::join!(biased; faults::inflict(cluster), admin::keep_changing(cluster)) };
+        sleep(ms(world.dice.below(4_000))).await;
+        _ = timeout(cluster.scenario.storm, storm).await;
+
+        tracing::info!("the faults stop");
+        let calm = world.elapsed();
+        *world.weather.lock() = Weather::default();
+        world.calm.cancel();
+        world.start(cluster.clone().keep_undraining());
+        sleep(promises::RECOVERY / 3).await;
+        world.flushed.cancel();
+        sleep(promises::RECOVERY).await;
+        stop.cancel();
+        calm
+    };
+    let asking = stop.run_until_cancelled(queries::keep_asking(cluster));
+    let (calm, ..) = tokio::join!(biased; phases, events::produce(cluster, &stop), asking);
+    // Wrong answers say more than what they lead to.
+    let settled = match settling::settle(cluster).await {
+        Ok(()) => settling::lose_a_node(cluster).await,
+        unsettled => unsettled,
+    };
+    promises::check(cluster, calm).and(settled)
+}
+
+/// Runs the seeds on `threads` threads, and shows each outcome to `seen` until that returns false.
+pub fn run_all(seeds: Range<u64>, threads: usize, seen: impl FnMut(Outcome) -> bool + Send) {
+    let shared = Mutex::new((seeds, seen));
+    let next = || shared.lock().0.next();
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(outcome) = next().map(run) {
+                    let (seeds, seen) = &mut *shared.lock();
+                    if !seen(outcome) {
+                        seeds.end = seeds.start;
+                    }
+                }
+            });
+        }
+    });
+}

@@ -1,0 +1,54 @@
+//! Runs seeds of the simulation, and says what they covered.
+
+use baton_sim::Whereabouts;
+use clap::Parser;
+use std::{collections::BTreeMap, fmt, process::ExitCode, thread::available_parallelism, time::Instant};
+use tracing_subscriber::fmt::format::Writer;
+
+#[derive(Parser)]
+#[command(about = "Runs Baton's roles on a fake clock, network and storage, and checks the promises")]
+struct Args {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 1_000)]
+    seeds: u64,
+    /// One for each core, unless given.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stop after so many failures.
+    #[arg(long, default_value_t = 10)]
+    failures: u64,
+    /// Show the nodes' logs: `info` has the faults, `debug` every commit.
+    #[arg(long)]
+    log: Option<String>,
+}
+
+fn stamp(to: &mut Writer<'_>) -> fmt::Result {
+    let Whereabouts { elapsed, process } = Whereabouts::current();
+    write!(to, "{:8.3} {process:13}", elapsed.as_secs_f64())
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    if let Some(filter) = &args.log {
+        let stamp: fn(&mut Writer<'_>) -> fmt::Result = stamp;
+        tracing_subscriber::fmt().with_env_filter(filter).with_timer(stamp).with_target(false).with_ansi(false).init();
+    }
+    let threads = args.threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
+    let (started, mut tally, mut ran, mut failed) = (Instant::now(), BTreeMap::<_, u64>::new(), 0, 0);
+    baton_sim::run_all(args.first..args.first.saturating_add(args.seeds), threads, |outcome| {
+        ran += 1;
+        if outcome.failure.is_some() {
+            failed += 1;
+            println!("{outcome}");
+        }
+        if ran % 10_000 == 0 {
+            println!("{ran} seeds so far");
+        }
+        outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failed < args.failures
+    });
+    tally.iter().for_each(|(what, count)| println!("{count:12} {what}"));
+    println!("{ran} seeds from {}, {failed} failed, in {:.0?}", args.first, started.elapsed());
+    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,146 @@
+//! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
+
+use crate::world::{Dice, Weather, ms};
+use baton_catalog::Node;
+use baton_types::{
+    Millis,
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Kill,
+    Pause,
+    Cut,
+    Skew,
+    PowerLoss,
+    DeepStorage,
+    Disk,
+    DamagedCopy,
+    DamagedOriginal,
+    DamagedCatalog,
+    LogRetention,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    Load,
+    Replace,
+    Rollback,
+    Delete,
+    /// A new column or sort key.
+    Layout,
+    /// Summaries, retention, replicas, chunks or partitions.
+    Settings,
+    Drain,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// One node at a time is killed or paused, and nothing else goes wrong. Then no query may fail.
+    pub gentle: bool,
+    pub storm: Duration,
+    pub weather: Weather,
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+    pub changes: Vec<Change>,
+    pub kafka: bool,
+    pub partitions: u32,
+    pub ingesters: usize,
+    pub servers: usize,
+    pub coordinators: usize,
+    pub chunk: Millis,
+    /// The share of events that are late or from the future.
+    pub stray: f64,
+    pub garbage_grace: Duration,
+}
+
+/// The first of a month, at midnight.
+const MONTH_START: Millis = 1_798_761_600_000;
+
+/// Shortly before a minute, an hour, a day or a month ends.
+pub fn start_time(dice: &Dice) -> Millis {
+    MONTH_START + dice.one_of([0, 9 * DAY, 9 * DAY + 5 * HOUR, 37 * MINUTE]) - dice.below(40_000) as Millis
+}
+
+impl Scenario {
+    pub fn draw(dice: &Dice) -> Self {
+        use {Change::*, Fault::*};
+        let (gentle, kafka) = (dice.chance(0.12), dice.chance(0.4));
+        let rate = |most: f64| if gentle || dice.chance(0.4) { 0.0 } else { most / dice.spread(1, 16) as f64 };
+        let (lost, repeated, slow, late, failed, struck) =
+            (rate(0.05), rate(0.05), rate(0.1), rate(0.01), rate(0.05), rate(0.02));
+        let all = [Kill, Pause, Cut, Skew, PowerLoss, DeepStorage, Disk, DamagedCopy, DamagedOriginal, DamagedCatalog];
+        let mut faults: Vec<_> = all.into_iter().filter(|_| dice.chance(0.5)).collect();
+        faults.extend((kafka && dice.chance(0.25)).then_some(LogRetention));
+        let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain];
+        Self {
+            gentle,
+            storm: if dice.chance(0.04) { ms(200_000) } else { dice.duration(20_000, 45_000) },
+            weather: Weather { lost, repeated, slow, late, failed, struck },
+            faults: if gentle { Vec::new() } else { faults },
+            fault_gap: dice.duration(1_000, 8_000),
+            changes: changes.into_iter().filter(|change| dice.chance(0.65) && !(gentle && *change == Drain)).collect(),
+            kafka,
+            partitions: 1 + dice.below(3) as u32,
+            ingesters: dice.one_of([2, 2, 3]),
+            servers: dice.one_of([2, 3, 3, 4]),
+            coordinators: if gentle { 2 } else { dice.one_of([1, 2, 2, 3]) },
+            chunk: dice.one_of([1, 2, 2, 5, 10, 60]) * SECOND,
+            stray: dice.one_of([0.0, 0.05, 0.3]),
+            garbage_grace: dice.duration(2_000, 6_000),
+        }
+    }
+
+    /// Whether the log can always give a tail's files again, byte for byte.
+    pub fn can_rebuild_tails(&self) -> bool {
+        !self.changes.contains(&Change::Layout) && !self.faults.contains(&Fault::LogRetention)
+    }
+
+    /// Sizes and delays are shrunk, so that a few thousand rows in a minute reach every limit. They differ between starts.
+    pub fn ingester(&self, dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_ingest::Config {
+        baton_ingest::Config {
+            checkpoint_interval: ms(dice.one_of([300, 1_000, 1_000])),
+            checkpoint_bytes: dice.spread(2_000, 100_000) as usize,
+            seal_rows: dice.spread(20, 300),
+            seal_lag: dice.duration(100, 30_000),
+            merge_after: dice.duration(1, 5_000),
+            linger: dice.duration(1, 3_000),
+            release_after: dice.duration(4_000, 20_000),
+            scrub_interval: ms(2_000),
+            memory_bytes: if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize },
+            ..baton_ingest::Config::new(node, coordinators)
+        }
+    }
+
+    pub fn server(dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_server::Config {
+        baton_server::Config {
+            open_files: dice.one_of([4, 1_000]),
+            read_through_bytes: dice.one_of([16 << 10, 1 << 20]),
+            scrub_pause: ms(300),
+            ..baton_server::Config::new(node, coordinators)
+        }
+    }
+
+    pub fn coordinator(&self, dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_coordinator::Config {
+        let mut config = baton_coordinator::Config {
+            repair_grace: dice.duration(1_000, 10_000),
+            release_delay: dice.duration(10, 3_000),
+            garbage_grace: self.garbage_grace,
+            rollback_window: dice.duration(3_000, 30_000),
+            load_timeout: ms(10_000),
+            snapshot_every: dice.spread(5, 100),
+            ..baton_coordinator::Config::new(node, coordinators)
+        };
+        config.policy.file_rows = dice.spread(100, 2_000);
+        config.policy.fan_in = dice.one_of([3, 4, 10]);
+        config.policy.summary_rows = dice.spread(30, 300);
+        config
+    }
+
+    pub fn broker(dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_broker::Config {
+        let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
+        baton_broker::Config { cache_bytes, ..baton_broker::Config::new(node, coordinators) }
+    }
+}

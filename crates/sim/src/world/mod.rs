@@ -1,0 +1,135 @@
+//! All that the roles take from outside, made from one seed: time, threads, the network, storage and Kafka.
+
+mod dice;
+mod kafka;
+mod network;
+mod scheduler;
+mod storage;
+
+pub use dice::Dice;
+pub use kafka::{Kafka, KafkaClient};
+pub use network::Network;
+pub use scheduler::{Process, Whereabouts};
+pub use storage::{Files, Volume};
+
+use baton_types::{Env, Millis};
+use parking_lot::Mutex;
+use scheduler::Scheduler;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// The chance of each small mishap, for every message and every call to storage.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub lost: f64,
+    pub repeated: f64,
+    pub slow: f64,
+    /// By up to minutes.
+    pub late: f64,
+    /// Storage says that it failed, before or after it did the work.
+    pub failed: f64,
+    /// A process is killed or paused right at a step of the protocol.
+    pub struck: f64,
+}
+
+pub struct World {
+    pub dice: Dice,
+    pub weather: Mutex<Weather>,
+    /// Cancelled when the faults stop.
+    pub calm: CancellationToken,
+    /// Cancelled some time later: all that is still on its way arrives.
+    pub flushed: CancellationToken,
+    /// From whom to whom nothing gets through.
+    pub cuts: Mutex<BTreeSet<(&'static str, &'static str)>>,
+    /// How often each thing of interest has happened, to show what the seeds cover.
+    pub tally: Mutex<BTreeMap<&'static str, u64>>,
+    scheduler: Scheduler,
+    /// The true time at `began`.
+    pub origin: Millis,
+    began: Instant,
+}
+
+impl World {
+    pub fn new(dice: Dice, origin: Millis) -> Arc<Self> {
+        Arc::new(Self {
+            dice,
+            weather: Mutex::default(),
+            calm: CancellationToken::new(),
+            flushed: CancellationToken::new(),
+            cuts: Mutex::default(),
+            tally: Mutex::default(),
+            scheduler: Scheduler::default(),
+            origin,
+            began: Instant::now(),
+        })
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// The true time, which no node knows.
+    pub fn now(&self) -> Millis {
+        self.origin + self.elapsed().as_millis() as Millis
+    }
+
+    pub fn count(&self, what: &'static str) {
+        *self.tally.lock().entry(what).or_default() += 1;
+    }
+
+    fn happens(&self, what: &'static str, chance: impl Fn(&Weather) -> f64) -> bool {
+        let happens = self.dice.chance(chance(&self.weather.lock()));
+        if happens {
+            self.count(what);
+        }
+        happens
+    }
+
+    pub fn is_cut(&self, from: &'static str, to: &'static str) -> bool {
+        self.cuts.lock().contains(&(from, to))
+    }
+
+    /// Waits for as long as a fault lasts: `length`, or until the faults stop.
+    pub async fn endure(&self, length: Duration) {
+        self.calm.run_until_cancelled(sleep(length)).await;
+    }
+
+    /// The time that a message or a write takes on its way.
+    async fn travel(&self, may_be_late: bool) {
+        if may_be_late && self.happens("late by seconds or minutes", |weather| weather.late) {
+            self.flushed.run_until_cancelled(sleep(self.dice.duration(1_000, 180_000))).await;
+        } else if self.happens("slow", |weather| weather.slow) {
+            sleep(self.dice.duration(5, 700)).await;
+        } else if let millis @ 1.. = self.dice.below(3) {
+            sleep(ms(millis)).await;
+        }
+    }
+
+    /// Sometimes kills or pauses one of the processes that are in the middle of a step.
+    fn strike(&self, involved: &[&Arc<Process>], is_step: impl FnOnce() -> bool) {
+        if self.dice.chance(self.weather.lock().struck) && is_step() {
+            let victim = *self.dice.pick(involved);
+            if victim.is_node() && self.dice.chance(0.6) {
+                self.count("killed at a step");
+                victim.kill();
+            } else if victim.is_node() {
+                self.count("paused at a step");
+                victim.pause(self.dice.duration(100, 40_000));
+            }
+        }
+    }
+
+    /// Starts a task that no fault touches.
+    pub fn start(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        self.outside().spawn(Box::pin(task));
+    }
+}

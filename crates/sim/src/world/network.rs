@@ -1,0 +1,111 @@
+//! Messages between processes: lost, slow, minutes late, repeated, or held up by a one-way cut.
+
+use super::{Process, World, ms};
+use async_trait::async_trait;
+use baton_wire::{CallError, Handler, Request, Transport, decode_request};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+
+type Listener = (Arc<Process>, Arc<dyn Handler>);
+
+/// A node's address is its name.
+#[derive(Default)]
+pub struct Network(Mutex<BTreeMap<&'static str, Listener>>);
+
+impl Network {
+    pub fn listen(&self, process: Arc<Process>, handler: Arc<dyn Handler>) {
+        let former = self.0.lock().insert(process.name, (process, handler));
+        drop(former);
+    }
+
+    pub fn close(&self) {
+        drop(std::mem::take(&mut *self.0.lock()));
+    }
+
+    pub fn socket(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Transport> {
+        Arc::new(Socket { network: self.clone(), process: process.clone() })
+    }
+}
+
+#[derive(Clone)]
+struct Socket {
+    network: Arc<Network>,
+    process: Arc<Process>,
+}
+
+fn is_step(request: &[u8]) -> bool {
+    use Request::*;
+    matches!(decode_request(request), Ok(Save(_) | Propose(_) | Hold(_) | Release(_) | RunJob(_) | AppendLog(_)))
+}
+
+fn broken() -> CallError {
+    CallError::Unreachable("the connection broke".into())
+}
+
+/// One way across the network. The sender of what is lost learns of it late, as it would from TCP.
+async fn cross(world: &World, from: &'static str, to: &'static str) -> Result<(), CallError> {
+    world.travel(true).await;
+    if world.happens("lost messages", |weather| weather.lost) {
+        sleep(world.dice.duration(1, 8_000)).await;
+        return Err(broken());
+    }
+    if world.is_cut(from, to) {
+        let give_up = Instant::now() + world.dice.duration(500, 12_000);
+        while world.is_cut(from, to) {
+            if Instant::now() >= give_up {
+                return Err(broken());
+            }
+            sleep(ms(400)).await;
+        }
+    }
+    Ok(())
+}
+
+impl Socket {
+    async fn deliver(self, address: String, request: Bytes, left: CancellationToken) -> Result<Bytes, CallError> {
+        let (world, from) = (&self.process.world, self.process.name);
+        let to = self.network.0.lock().get_key_value(&*address).map(|(name, _)| *name).ok_or_else(broken)?;
+        cross(world, from, to).await?;
+        let (callee, handler) = self.network.0.lock().get(to).cloned().ok_or_else(broken)?;
+        let (sent, stops) = (request.clone(), world.dice.chance(0.7));
+        let work = async move {
+            tokio::select! {
+                biased;
+                reply = handler.respond(&sent) => Some(reply),
+                () = left.cancelled(), if stops => None,
+            }
+        };
+        world.strike(&[&self.process, &callee], || is_step(&request));
+        let reply = callee.run(work).await.flatten();
+        world.strike(&[&self.process, &callee], || is_step(&request));
+        cross(world, to, from).await?;
+        reply.ok_or_else(broken)
+    }
+}
+
+#[async_trait]
+impl Transport for Socket {
+    async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError> {
+        let (world, left) = (&self.process.world, CancellationToken::new());
+        if !self.process.is_alive() {
+            return Err(broken());
+        }
+        if world.happens("repeated messages", |weather| weather.repeated) {
+            let again = self.clone().deliver(address.into(), request.clone(), CancellationToken::new());
+            let wait = world.flushed.clone().run_until_cancelled_owned(sleep(world.dice.duration(1, 120_000)));
+            world.start(async move { _ = (wait.await, again.await) });
+        }
+        let ((done, reply), delivery) =
+            (oneshot::channel(), self.clone().deliver(address.into(), request, left.clone()));
+        let _tells_the_callee = left.drop_guard();
+        // The message has a life of its own: it arrives even if its sender has died.
+        world.start(async move { _ = done.send(delivery.await) });
+        reply.await.unwrap_or_else(|_| Err(broken()))
+    }
+}
