@@ -13,6 +13,7 @@ pub async fn run(env: Arc<dyn Env>, shelf: Arc<Shelf>, bytes_per_second: u64, pa
     drop(files);
     loop {
         sleep(pause).await;
+        shelf.settle_doubts().await;
         let Some(id) = shelf.after(last).await else { continue };
         last = id;
         match shelf.mend(Wanted::Named(id)).await {

@@ -15,7 +15,7 @@ use quick_cache::{
     UnitWeighter,
     sync::{Cache, DefaultLifecycle},
 };
-use std::{collections::BTreeSet, ops::Bound, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Bound, sync::Arc, time::Duration};
 use tokio::{
     sync::{Semaphore, SetOnce, oneshot},
     time::{Instant, sleep, timeout},
@@ -44,6 +44,8 @@ pub struct Shelf {
     deep: Deep,
     /// The files on the disk that are not known to be damaged. Set once the disk has been listed.
     files: SetOnce<Mutex<BTreeSet<FileId>>>,
+    /// Not among the `files`, but a failed write or deletion may have left something of them on the disk.
+    in_doubt: Mutex<BTreeMap<FileId, Wanted>>,
     open: Cache<FileId, Arc<Mapped>, UnitWeighter, FixedState>,
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
@@ -59,6 +61,7 @@ impl Shelf {
             disk,
             deep,
             files: SetOnce::new(),
+            in_doubt: Mutex::default(),
             open: Cache::with(open_files, open_files as u64, UnitWeighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
             fetches: Semaphore::new(FETCHES_AT_ONCE),
@@ -180,9 +183,10 @@ impl Shelf {
 
     async fn install(&self, wanted: Wanted) -> Result<(), String> {
         let (id, files) = (wanted.id(), self.files.wait().await);
-        let _alone = self.lock(id).await;
+        let _alone = self.lock(id).lock().await;
         if let Err(error) = wanted.read(&*self.env, &*self.disk).await {
             self.forget(id);
+            self.in_doubt.lock().insert(id, wanted);
             let _turn = self.fetches.acquire().await;
             let segment = self.deep.fetch(wanted).await.map_err(|error| format!("deep storage: {error}"))?;
             // Writing a large file takes as long as it takes: the caller has the deadline.
@@ -196,24 +200,46 @@ impl Shelf {
             };
             written.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
         }
+        self.in_doubt.lock().remove(&id);
         files.lock().insert(id);
         Ok(())
     }
 
     pub async fn release(&self, id: FileId) -> Result<(), String> {
-        let files = self.files.wait().await;
-        let _alone = self.lock(id).await;
+        self.files.wait().await;
+        let _alone = self.lock(id).lock().await;
         // First, so that a scan which sees the file go does not fetch it again.
-        let had = self.forget(id);
-        let deleted = self.on_disk(self.disk.delete(&id.path())).await;
-        if had && deleted.is_err() {
-            files.lock().insert(id);
-        }
-        deleted.map_err(|error| error.to_string())
+        self.forget(id);
+        self.in_doubt.lock().insert(id, Wanted::Named(id));
+        self.delete(id).await
     }
 
-    async fn lock(&self, id: FileId) -> tokio::sync::MutexGuard<'_, ()> {
-        self.locks[id.nonce as usize % LOCKS].lock().await
+    async fn delete(&self, id: FileId) -> Result<(), String> {
+        self.on_disk(self.disk.delete(&id.path())).await.map_err(|error| error.to_string())?;
+        self.in_doubt.lock().remove(&id);
+        Ok(())
+    }
+
+    /// Deletes what failures have left behind, unless it is a good copy: that goes in the inventory, for the coordinator
+    /// to keep or release.
+    pub async fn settle_doubts(&self) {
+        let (files, doubts) = (self.files.wait().await, self.in_doubt.lock().clone());
+        for (id, wanted) in doubts {
+            let Ok(_alone) = self.lock(id).try_lock() else { continue };
+            match wanted.read(&*self.env, &*self.disk).await {
+                _ if !self.in_doubt.lock().contains_key(&id) => {}
+                Ok(_) => {
+                    self.in_doubt.lock().remove(&id);
+                    files.lock().insert(id);
+                }
+                Err(FetchError::Damaged(_)) => _ = self.delete(id).await,
+                Err(FetchError::Unavailable(_)) => {}
+            }
+        }
+    }
+
+    fn lock(&self, id: FileId) -> &tokio::sync::Mutex<()> {
+        &self.locks[id.nonce as usize % LOCKS]
     }
 
     /// Checks a file here and in deep storage, and mends either copy from the other. Returns its size.
