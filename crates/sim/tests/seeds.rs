@@ -1,0 +1,46 @@
+use baton_sim::{run, run_all};
+use std::collections::BTreeMap;
+
+const SEEDS: u64 = 1_000;
+
+/// A simulation in which little happens would pass too.
+const MUST_HAPPEN: [&str; 16] = [
+    "answers that used a cache",
+    "answers that used a summary",
+    "deep files restored",
+    "disks swapped for empty or old ones",
+    "killed at a step",
+    "late by seconds or minutes",
+    "ops: compactions",
+    "ops: deletes",
+    "ops: expiries",
+    "ops: handoffs",
+    "ops: rollbacks",
+    "ops: skips",
+    "partial answers",
+    "readers overtaken by a trim",
+    "unknown outcomes",
+    "unsynced changes lost",
+];
+
+#[test]
+fn the_promises_hold_for_a_thousand_seeds() {
+    let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
+    run_all(0..SEEDS, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+        outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
+        failures.is_empty()
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    for what in MUST_HAPPEN {
+        assert!(tally.get(what).is_some_and(|count| *count >= 20), "too few {what}: {tally:#?}");
+    }
+}
+
+#[test]
+fn a_seed_gives_the_same_run_every_time() {
+    for seed in 0..12 {
+        assert_eq!(run(seed), std::thread::spawn(move || run(seed)).join().unwrap());
+    }
+    assert_ne!(run(0).digest, run(1).digest);
+}
