@@ -1,0 +1,126 @@
+//! What a call costs, at both ends together: `cargo run --release -p baton-wire --example round_trip`.
+
+use async_trait::async_trait;
+use baton_testkit::cpu_time;
+use baton_types::{Offset, Partition, TableId};
+use baton_wire::*;
+use bytes::Bytes;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+use tokio::{net::TcpListener, runtime, task::JoinSet};
+
+static FILLER: [u8; 16 << 20] = [7; 16 << 20];
+const REQUEST_BYTES: usize = 300;
+const ADDRESS: &str = "127.0.0.1:0";
+
+/// Replies with as many bytes as the table's number says.
+struct Node;
+
+#[async_trait]
+impl Handler for Node {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        let Request::AppendLog(call) = request else { return Err(request.misdirected()) };
+        let batches = vec![Bytes::from_static(&FILLER[..call.table.0 as usize])];
+        answer::<FetchLog>(LogReply::Batches { log: Default::default(), first: Offset(0), batches, end: Offset(0) })
+    }
+}
+
+/// Returns the time that each call took.
+async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_bytes: u32) -> Vec<Duration> {
+    let (until, mut times) = (Instant::now() + Duration::from_secs(2), Vec::new());
+    while let start = Instant::now()
+        && start < until
+    {
+        let records = Bytes::from_static(&FILLER[..REQUEST_BYTES]);
+        let request =
+            Request::from(AppendLog { table: TableId(reply_bytes), partition: Partition(0), once: None, records });
+        transport.exchange(&address, postcard::to_stdvec(&request).unwrap().into()).await.unwrap();
+        times.push(start.elapsed());
+    }
+    times
+}
+
+async fn measure(transport: Arc<dyn Transport>, address: &str) {
+    for (callers, reply_bytes, beside_bulk) in
+        [(1, 2_000, false), (8, 2_000, false), (64, 2_000, false), (2, 16 << 20, false), (1, 2_000, true)]
+    {
+        let call = |bytes| keep_calling(transport.clone(), address.into(), bytes);
+        let (cpu, bulk) = (cpu_time(), JoinSet::from_iter((0..2).filter(|_| beside_bulk).map(|_| call(16 << 20))));
+        let mut times = JoinSet::from_iter((0..callers).map(|_| call(reply_bytes))).join_all().await.concat();
+        bulk.join_all().await;
+        times.sort();
+        let (calls, cpu) = (times.len(), (cpu_time() - cpu) / times.len() as u32);
+        let cost = if beside_bulk { "beside 16 MiB replies".into() } else { format!("{cpu:.1?} of CPU each") };
+        let (median, p99) = (times[calls / 2], times[calls * 99 / 100]);
+        println!(
+            "{callers} callers, {reply_bytes} B: {} calls/s, {cost}, median {median:.1?}, p99 {p99:.1?}",
+            calls / 2
+        );
+    }
+}
+
+fn main() {
+    let [server, client] =
+        [(); 2].map(|()| runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap());
+    let listener = server.block_on(TcpListener::bind(ADDRESS)).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    server.spawn(serve(listener, Arc::new(Node)));
+    client.block_on(measure(Arc::new(TcpTransport::default()), &address));
+    // TONIC
+    println!("tonic:");
+    let listener = server.block_on(TcpListener::bind(ADDRESS)).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    server.spawn(grpc::serve(listener));
+    client.block_on(async { measure(Arc::new(grpc::Client::connect(&address).await), &address).await });
+}
+
+/// The same calls as unary gRPC, with windows and frames sized for large replies.
+mod grpc {
+    use super::*;
+    use tonic::{body::Body, codegen::http, transport};
+    use tonic_prost::ProstCodec;
+
+    const WINDOW: u32 = 8 << 20;
+
+    pub async fn serve(listener: TcpListener) {
+        let respond = tower::service_fn(|request: tonic::Request<Bytes>| async move {
+            Ok(tonic::Response::new((&Node as &dyn Handler).respond(request.get_ref()).await))
+        });
+        let service = tower::service_fn(move |request: http::Request<Body>| async move {
+            Ok::<_, std::convert::Infallible>(
+                tonic::server::Grpc::new(ProstCodec::default()).unary(respond, request).await,
+            )
+        });
+        let incoming = transport::server::TcpIncoming::from(listener).with_nodelay(Some(true));
+        transport::Server::builder().serve_with_incoming(service, incoming).await.unwrap();
+    }
+
+    pub struct Client(transport::Channel);
+
+    impl Client {
+        pub async fn connect(address: &str) -> Self {
+            let endpoint =
+                transport::Endpoint::from_shared(format!("http://{address}")).unwrap().max_frame_size(64 << 10);
+            Self(
+                endpoint
+                    .initial_stream_window_size(WINDOW)
+                    .initial_connection_window_size(4 * WINDOW)
+                    .connect()
+                    .await
+                    .unwrap(),
+            )
+        }
+    }
+
+    #[async_trait]
+    impl Transport for Client {
+        async fn exchange(&self, _: &str, request: Bytes) -> Result<Bytes, CallError> {
+            let mut grpc = tonic::client::Grpc::new(self.0.clone()).max_decoding_message_size(usize::MAX);
+            grpc.ready().await.unwrap();
+            let path = http::uri::PathAndQuery::from_static("/baton.Node/Call");
+            Ok(grpc.unary(tonic::Request::new(request), path, ProstCodec::default()).await.unwrap().into_inner())
+        }
+    }
+}
