@@ -13,7 +13,6 @@ use tokio::{net::TcpListener, runtime, task::JoinSet};
 
 static FILLER: [u8; 16 << 20] = [7; 16 << 20];
 const REQUEST_BYTES: usize = 300;
-const ADDRESS: &str = "127.0.0.1:0";
 
 /// Replies with as many bytes as the table's number says.
 struct Node;
@@ -64,63 +63,8 @@ async fn measure(transport: Arc<dyn Transport>, address: &str) {
 fn main() {
     let [server, client] =
         [(); 2].map(|()| runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().unwrap());
-    let listener = server.block_on(TcpListener::bind(ADDRESS)).unwrap();
+    let listener = server.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     server.spawn(serve(listener, Arc::new(Node)));
     client.block_on(measure(Arc::new(TcpTransport::default()), &address));
-    // TONIC
-    println!("tonic:");
-    let listener = server.block_on(TcpListener::bind(ADDRESS)).unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    server.spawn(grpc::serve(listener));
-    client.block_on(async { measure(Arc::new(grpc::Client::connect(&address).await), &address).await });
-}
-
-/// The same calls as unary gRPC, with windows and frames sized for large replies.
-mod grpc {
-    use super::*;
-    use tonic::{body::Body, codegen::http, transport};
-    use tonic_prost::ProstCodec;
-
-    const WINDOW: u32 = 8 << 20;
-
-    pub async fn serve(listener: TcpListener) {
-        let respond = tower::service_fn(|request: tonic::Request<Bytes>| async move {
-            Ok(tonic::Response::new((&Node as &dyn Handler).respond(request.get_ref()).await))
-        });
-        let service = tower::service_fn(move |request: http::Request<Body>| async move {
-            Ok::<_, std::convert::Infallible>(
-                tonic::server::Grpc::new(ProstCodec::default()).unary(respond, request).await,
-            )
-        });
-        let incoming = transport::server::TcpIncoming::from(listener).with_nodelay(Some(true));
-        transport::Server::builder().serve_with_incoming(service, incoming).await.unwrap();
-    }
-
-    pub struct Client(transport::Channel);
-
-    impl Client {
-        pub async fn connect(address: &str) -> Self {
-            let endpoint =
-                transport::Endpoint::from_shared(format!("http://{address}")).unwrap().max_frame_size(64 << 10);
-            Self(
-                endpoint
-                    .initial_stream_window_size(WINDOW)
-                    .initial_connection_window_size(4 * WINDOW)
-                    .connect()
-                    .await
-                    .unwrap(),
-            )
-        }
-    }
-
-    #[async_trait]
-    impl Transport for Client {
-        async fn exchange(&self, _: &str, request: Bytes) -> Result<Bytes, CallError> {
-            let mut grpc = tonic::client::Grpc::new(self.0.clone()).max_decoding_message_size(usize::MAX);
-            grpc.ready().await.unwrap();
-            let path = http::uri::PathAndQuery::from_static("/baton.Node/Call");
-            Ok(grpc.unary(tonic::Request::new(request), path, ProstCodec::default()).await.unwrap().into_inner())
-        }
-    }
 }
