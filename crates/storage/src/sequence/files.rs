@@ -12,11 +12,12 @@
 //!   disregards what they found or made at or below it. So a file that a paused writer re-creates there fools nobody,
 //!   and neither does the absence of one.
 
-use super::{READ_COMMITS, checksum};
+use super::{READ_COMMITS, checksum, witness::Witness};
 use crate::{Appended, DirStore, Read, Sequence, Store, StoreError, store::dir::Dir};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
+use parking_lot::RwLock;
 use std::{
     path::Path,
     sync::{
@@ -36,6 +37,7 @@ pub struct FileSequence {
     dir: Option<DirStore>,
     /// Every position up to this one has been claimed, so a file that is missing there is not the head.
     claimed: AtomicU64,
+    witness: RwLock<Option<Witness>>,
 }
 
 impl FileSequence {
@@ -47,7 +49,7 @@ impl FileSequence {
     /// `store` must let exactly one of several racing `create`s succeed, and list what it has acknowledged.
     pub async fn in_store(store: Arc<dyn Store>) -> Result<Self, StoreError> {
         let claimed = highest(&store.list(COMMITS).await?).0.into();
-        Ok(Self { store, dir: None, claimed })
+        Ok(Self { store, dir: None, claimed, witness: RwLock::default() })
     }
 
     async fn floor(&self) -> Result<Version, StoreError> {
@@ -111,6 +113,20 @@ impl FileSequence {
         Ok(Some(commit))
     }
 
+    /// The short cut for a read of nothing new.
+    async fn is_surely_head(&self, next: Version) -> bool {
+        let Some(dir) = self.dir.as_ref().filter(|_| next.0 > 1 && !self.is_claimed(next)) else { return false };
+        if self.witness.read().as_ref().is_some_and(|witness| witness.next == next && witness.still_holds()) {
+            return true;
+        }
+        let find = move |dir: &Dir| {
+            let paths = [next.0 - 1, next.0, next.0 + 1].map(|position| dir.full_path(&commit_path(Version(position))));
+            // No trim has begun that would delete the witness, or has let a ghost take its place.
+            Witness::open(next, paths).filter(|_| dir.list(FLOOR).is_ok_and(|floors| highest(&floors) < next))
+        };
+        dir.reading(find).await.map(|witness| *self.witness.write() = Some(witness)).is_some()
+    }
+
     /// Reads without regard to the floor.
     async fn commits(&self, from: Version) -> Result<Read, StoreError> {
         let mut commits = Vec::new();
@@ -149,10 +165,7 @@ impl Sequence for FileSequence {
     }
 
     async fn read(&self, from: Version) -> Result<Read, StoreError> {
-        if let Some(dir) = &self.dir
-            && !self.is_claimed(from)
-            && dir.reading(move |dir| is_head(dir, from)).await
-        {
+        if self.is_surely_head(from).await {
             return Ok(Read::Commits { commits: Vec::new(), head: true });
         }
         let read = self.commits(from).await;
@@ -163,22 +176,13 @@ impl Sequence for FileSequence {
         created(self.store.create(&format!("{FLOOR}/{:016}", through.0), Bytes::new()).await)?;
         let floors = self.store.list(FLOOR).await?;
         let commits = self.store.list(COMMITS).await?;
-        // `through` itself stays, so that a sequence that was ever used is never empty.
+        // `through` itself stays, so that a sequence that was ever used is never empty. Witnesses rely on the order.
         let trimmed = commits.iter().filter(|path| position_of(path).is_some_and(|position| position < through));
         for path in trimmed.chain(&floors[..floors.len().saturating_sub(FLOORS_KEPT)]) {
             self.store.delete(path).await?;
         }
         Ok(())
     }
-}
-
-/// What [`FileSequence::read`] asks when nothing is new, in one visit to a blocking thread. `false` if in any doubt.
-fn is_head(dir: &Dir, from: Version) -> bool {
-    let exists = |position| dir.exists(&commit_path(Version(position)));
-    exists(from.0) == Some(false)
-        && exists(from.0 + 1) == Some(false)
-        && (from.0 <= 1 || exists(from.0 - 1) == Some(true))
-        && dir.list(FLOOR).is_ok_and(|floors| highest(&floors) < from)
 }
 
 /// Whether it was this call that made the file.

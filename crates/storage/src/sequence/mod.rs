@@ -4,6 +4,7 @@ mod checksum;
 pub mod etcd;
 pub mod files;
 pub mod memory;
+mod witness;
 
 use crate::StoreError;
 use async_trait::async_trait;

@@ -166,9 +166,8 @@ impl Dir {
         named.map_err(|error| self.error("write", copy, error))
     }
 
-    /// `None` if the disk does not say.
-    pub(crate) fn exists(&self, path: &str) -> Option<bool> {
-        self.root.join(path).try_exists().ok()
+    pub(crate) fn full_path(&self, path: &str) -> PathBuf {
+        self.root.join(path)
     }
 
     fn get(&self, path: &str) -> io::Result<Bytes> {

@@ -24,6 +24,26 @@ async fn keep_the_common_promises_in_s3() {
     common_promises(async || Arc::new(insist(async || FileSequence::in_store(store.clone()).await).await) as _).await;
 }
 
+#[tokio::test]
+async fn a_ghost_in_place_of_the_commit_that_a_reader_saw_last_does_not_fool_it() {
+    let dir = tempdir().unwrap();
+    let (reader, writer) = (in_dir(dir.path()).await, in_dir(dir.path()).await);
+    writer.append(Version(1), commit(1)).await.unwrap();
+    let path = dir.path().join(format!("sequence/commits/{:016}.commit", 1));
+    let ghost = fs::read(&path).unwrap();
+    for _ in 0..2 {
+        assert_eq!(reader.read(Version(2)).await, Ok(at_head([])));
+    }
+    for position in 2..=6 {
+        writer.append(Version(position), commit(position)).await.unwrap();
+    }
+    writer.trim(Version(5)).await.unwrap();
+    fs::write(path, ghost).unwrap();
+    for _ in 0..2 {
+        assert_eq!(reader.read(Version(2)).await, Ok(Read::Trimmed));
+    }
+}
+
 /// Yields before every operation, so that a test can stop a call between any two.
 struct Stepped(Arc<MemoryStore>);
 
