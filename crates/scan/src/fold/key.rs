@@ -1,5 +1,6 @@
 //! Finds each row's id in one key column of the partial, hashing each of a section's values at most once.
 
+use super::vocabulary::Numbering;
 use crate::{
     error::Result,
     partial::dictionary::Dictionary,
@@ -22,6 +23,8 @@ const PENDING: u32 = u32::MAX - 1;
 const MAX_SLOTS: u64 = 1 << 20;
 /// Clearing this many slots costs less than hashing one value.
 const SLOTS_PER_ROW: usize = 64;
+/// With a vocabulary, a table saves only one lookup for each row.
+const NUMBERED_ROWS_PER_SLOT: usize = 4;
 
 /// A way to give each row a small number, its slot, that decides its value.
 enum Slots<'a> {
@@ -116,11 +119,12 @@ impl<'a> Key<'a> {
         Ok(Self { slots: Slots::of(&term), term, ids: Vec::new(), rows_seen: 0 })
     }
 
-    /// Replaces `ids` with each row's. Only values that a row has enter the dictionary.
+    /// Replaces `ids` with each row's. Only values that a row has enter the dictionary: their numbers, if the
+    /// key has a numbering.
     pub fn ids(
         &mut self,
         batch: &Batch,
-        dictionary: &mut Dictionary,
+        (dictionary, mut numbering): (&mut Dictionary, Option<&mut Numbering>),
         scratch: &mut KeyScratch,
         ids: &mut Vec<u32>,
     ) -> Result<()> {
@@ -128,12 +132,20 @@ impl<'a> Key<'a> {
         let KeyScratch { slots: wanted, fresh, fresh_ids, values } = scratch;
         let Some((slots, count)) = &self.slots else {
             self.term.eval(batch, values)?;
-            dictionary.intern(values, ids);
+            match numbering {
+                Some(numbering) => numbering.ids_of_values(values, dictionary, ids),
+                None => dictionary.intern(values, ids),
+            }
             return Ok(());
         };
         slots.read(batch, &mut values.words, wanted);
-        if *count > self.rows_seen * SLOTS_PER_ROW {
-            dictionary.intern_cells(wanted.len(), |row| slots.value(wanted[row]), ids);
+        let rows_needed = if numbering.is_some() { count * NUMBERED_ROWS_PER_SLOT } else { count / SLOTS_PER_ROW };
+        let mut find = |wanted: &[u32], ids: &mut Vec<u32>| match (&mut numbering, slots) {
+            (Some(numbering), Slots::Keys(column)) => numbering.ids_of_slots(column, wanted, dictionary, ids),
+            _ => dictionary.intern_cells(wanted.len(), |row| slots.value(wanted[row]), ids),
+        };
+        if self.rows_seen < rows_needed {
+            find(wanted, ids);
             return Ok(());
         }
         self.ids.resize(*count, UNKNOWN);
@@ -149,7 +161,7 @@ impl<'a> Key<'a> {
             found += ((u64::from(*id) + 1) >> 32) as usize;
             *id = PENDING.min(*id);
         }
-        dictionary.intern_cells(found, |i| slots.value(fresh[i]), fresh_ids);
+        find(&fresh[..found], fresh_ids);
         fresh.iter().zip(fresh_ids).for_each(|(&slot, id)| self.ids[slot as usize] = *id);
         look_up(&self.ids, wanted, ids);
         Ok(())

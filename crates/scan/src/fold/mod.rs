@@ -2,11 +2,12 @@
 
 mod feed;
 mod key;
+pub(crate) mod vocabulary;
 
 use crate::{
     Input, Partial,
     error::Result,
-    partial::{Body, Groups, top, totals::Targets},
+    partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
     select::{
         Effort, Selector,
         batch::{Batch, Picked},
@@ -18,11 +19,18 @@ use crate::{
     vector::{Cell, Vector},
 };
 use baton_segment::{Column, Kind, Section};
-use baton_types::scan::{Expr, Order, Output, Scan};
+use baton_types::{
+    ColumnType,
+    scan::{Expr, Order, Output, Scan},
+};
 use feed::{Feed, FeedScratch, Grouped};
 use key::{Key, KeyScratch};
 use serde::{Deserialize, Serialize};
-use std::ops::{AddAssign, Range};
+use std::{
+    ops::{AddAssign, Range},
+    sync::Arc,
+};
+use vocabulary::{Numbering, Vocabulary};
 
 /// Enough to pay for a batch's fixed costs, and few enough for its arrays to stay in the first-level cache.
 const BATCH_ROWS: usize = 768;
@@ -104,6 +112,8 @@ pub(crate) struct Folder<'a> {
     pub stats: Stats,
     /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
     pub bar: i64,
+    /// For each key, or for none.
+    numberings: Vec<Option<Numbering<'a>>>,
     picked: Vec<Picked>,
     batch: Batch,
     scratch: Scratch,
@@ -121,8 +131,29 @@ struct Scratch {
 
 impl<'a> Folder<'a> {
     pub fn new(scan: &'a Scan) -> Self {
-        let (picked, batch, scratch) = Default::default();
-        Self { scan, partial: Partial::empty(scan), stats: Stats::default(), bar: i64::MAX, picked, batch, scratch }
+        let (numberings, picked, batch, scratch) = Default::default();
+        Self {
+            scan,
+            partial: Partial::empty(scan),
+            stats: Stats::default(),
+            bar: i64::MAX,
+            numberings,
+            picked,
+            batch,
+            scratch,
+        }
+    }
+
+    /// The keys that have a vocabulary hold its numbers in the partial, until [`spell`].
+    pub fn numbered(scan: &'a Scan, vocabularies: &'a [Option<Arc<Vocabulary>>]) -> Self {
+        let numberings = vocabularies.iter().map(|it| it.as_deref().map(Numbering::new)).collect();
+        let mut folder = Self { numberings, ..Self::new(scan) };
+        replace_dictionaries(&mut folder.partial, vocabularies, |_, _| Dictionary::new(ColumnType::Long));
+        folder
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.partial.heap_bytes() + self.numberings.iter().flatten().map(Numbering::heap_bytes).sum::<usize>()
     }
 
     /// Whether any rows will do, and it has enough.
@@ -177,7 +208,7 @@ impl<'a> Folder<'a> {
         };
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
-                add_to_groups(groups, batch, keys, feeds, *weights, scratch)?;
+                add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, scratch)?;
             }
             (Outputs::Rows(terms), Body::Rows(rows)) => {
                 scratch.columns.resize_with(terms.len(), Vector::default);
@@ -197,17 +228,36 @@ impl<'a> Folder<'a> {
     }
 }
 
+/// Puts the strings back into what [`Folder::numbered`] made.
+pub(crate) fn spell(partial: &mut Partial, vocabularies: &[Option<Arc<Vocabulary>>]) {
+    replace_dictionaries(partial, vocabularies, Vocabulary::spell);
+}
+
+fn replace_dictionaries(
+    partial: &mut Partial,
+    vocabularies: &[Option<Arc<Vocabulary>>],
+    new: impl Fn(&Vocabulary, &Dictionary) -> Dictionary,
+) {
+    let Body::Groups(groups) = &mut partial.0 else { return };
+    for (dictionary, vocabulary) in groups.keys.columns.iter_mut().zip(vocabularies) {
+        if let Some(vocabulary) = vocabulary {
+            *dictionary = new(vocabulary, dictionary);
+        }
+    }
+}
+
 fn add_to_groups(
     partial: &mut Groups,
     batch: &Batch,
-    keys: &mut [Key],
+    (keys, numberings): (&mut [Key], &mut [Option<Numbering>]),
     feeds: &mut [Feed],
     weights: Option<&Column>,
     scratch: &mut Scratch,
 ) -> Result<()> {
     for (column, key) in keys.iter_mut().enumerate() {
         let ids = if column == 0 { &mut scratch.groups } else { &mut scratch.ids };
-        key.ids(batch, &mut partial.keys.columns[column], &mut scratch.key, ids)?;
+        let numbering = numberings.get_mut(column).and_then(Option::as_mut);
+        key.ids(batch, (&mut partial.keys.columns[column], numbering), &mut scratch.key, ids)?;
         if column > 0 {
             partial.keys.combine(column, &mut scratch.groups, &scratch.ids);
         }

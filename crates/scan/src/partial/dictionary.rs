@@ -148,6 +148,13 @@ impl Dictionary {
         self.values.heap_bytes() + self.index.slots.capacity() * 8
     }
 
+    /// Gives an id to a word that it is known not to have.
+    #[inline]
+    pub fn add_new(&mut self, word: i64) -> u32 {
+        self.values.words.push(word);
+        self.len() as u32 - 1
+    }
+
     /// Replaces `ids` with the id of each of `incoming`.
     pub fn intern(&mut self, incoming: &Vector, ids: &mut Vec<u32>) {
         self.intern_cells(incoming.len(), |row| incoming.get(row), ids);

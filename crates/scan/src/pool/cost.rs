@@ -41,6 +41,7 @@ pub(super) struct Estimate {
     pub cost: Duration,
     /// The work that each further lane adds, since it finds the same groups again.
     pub per_lane: Duration,
+    pub selected: usize,
 }
 
 fn nanos(nanos: f64) -> Duration {
@@ -120,7 +121,11 @@ impl<'a> Tariff<'a> {
             groups = groups.max(self.most_groups(input.section()?));
         }
         let per_lane = groups.min(selected / 4.0) * PER_GROUP;
-        Ok(Estimate { cost: nanos(self.price(inputs.len(), blocks, selected) + per_lane), per_lane: nanos(per_lane) })
+        Ok(Estimate {
+            cost: nanos(self.price(inputs.len(), blocks, selected) + per_lane),
+            per_lane: nanos(per_lane),
+            selected: selected as usize,
+        })
     }
 
     /// Counts only what is plain from the columns that are open.

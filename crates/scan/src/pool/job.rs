@@ -5,7 +5,7 @@ use super::{Limits, Memory, conclude, queue::Slice};
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Reading, leading_column},
+    fold::{Folder, Reading, leading_column, spell, vocabulary::Vocabulary},
 };
 use baton_segment::{Section, ZONE};
 use baton_types::scan::Scan;
@@ -58,11 +58,20 @@ pub(super) fn goes_backwards(scan: &Scan) -> bool {
     leading_column(scan).is_some_and(|(_, order)| order.descending)
 }
 
+pub(super) struct Plan {
+    pub scan: Arc<Scan>,
+    pub inputs: Vec<Input>,
+    /// The inputs before this one are in `done`.
+    pub first: usize,
+    pub done: Partial,
+    /// For each key, or for none.
+    pub vocabularies: Vec<Option<Arc<Vocabulary>>>,
+    pub limits: Limits,
+    pub lanes: usize,
+}
+
 pub(super) struct Job {
-    scan: Arc<Scan>,
-    inputs: Vec<Input>,
-    limits: Limits,
-    lanes: usize,
+    plan: Plan,
     memory: Arc<Memory>,
     shared: Mutex<Shared>,
 }
@@ -100,33 +109,27 @@ struct Seat<'a> {
 }
 
 impl Job {
-    /// `done` holds the inputs that `claims` leave out.
-    pub fn new(
-        (scan, inputs, limits): (Arc<Scan>, Vec<Input>, Limits),
-        claims: VecDeque<Claim>,
-        done: (Partial, Stats),
-        lanes: usize,
-        memory: Arc<Memory>,
-    ) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
+    pub fn new(plan: Plan, stats: Stats, memory: Arc<Memory>) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
+        let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
         let shared = Shared {
             unclaimed_blocks: claims.iter().map(|claim| claim.blocks.len()).sum(),
             claims,
             seated: 0,
             claiming: 0,
-            spare: Some((done.0, 0)),
-            stats: done.1,
+            spare: None,
+            stats,
             bar: i64::MAX,
             bytes: 0,
             crowded: false,
             reply: Some(reply),
         };
-        (Arc::new(Self { scan, inputs, limits, lanes, memory, shared: Mutex::new(shared) }), outcome)
+        (Arc::new(Self { plan, memory, shared: Mutex::new(shared) }), outcome)
     }
 
     pub async fn lane(self: Arc<Self>) {
         let Some(mut seat) = self.join() else { return };
-        let mut folder = Folder::new(&self.scan);
+        let mut folder = Folder::numbered(&self.plan.scan, &self.plan.vocabularies);
         if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.partial, folder.stats)) {
             self.end(Err(error));
         }
@@ -144,7 +147,7 @@ impl Job {
     /// Whole inputs at first, since a lane pays for each dictionary that it meets; then less, so that all end together.
     fn claim(&self, backwards: bool) -> Option<Claim> {
         let mut shared = self.shared.lock();
-        let most = shared.unclaimed_blocks.div_ceil(self.lanes).next_multiple_of(STEP);
+        let most = shared.unclaimed_blocks.div_ceil(self.plan.lanes).next_multiple_of(STEP);
         let Some(next) = shared.claims.front_mut() else {
             shared.claiming -= 1;
             return None;
@@ -173,7 +176,7 @@ impl Drop for Job {
 impl<'a> Seat<'a> {
     /// Returns when there is nothing left to claim, or when this lane should make room.
     async fn work(&mut self, folder: &mut Folder<'a>) -> Result<()> {
-        let Job { scan, inputs, .. } = self.job;
+        let Plan { scan, inputs, .. } = &self.job.plan;
         let (backwards, mut slice) = (goes_backwards(scan), Slice::start());
         let mut current: Option<(usize, Reading)> = None;
         while let Some(mut claim) = self.job.claim(backwards) {
@@ -207,8 +210,8 @@ impl<'a> Seat<'a> {
 
     /// Accounts for the lane's memory. Returns whether to go on; if not, `rest` has been given back.
     fn report(&mut self, folder: &mut Folder, rest: &Claim) -> Result<bool> {
-        let Job { limits, memory, .. } = self.job;
-        let (bytes, mut shared) = (folder.partial.heap_bytes(), self.job.shared.lock());
+        let Job { plan: Plan { limits, .. }, memory, .. } = self.job;
+        let (bytes, mut shared) = (folder.heap_bytes(), self.job.shared.lock());
         let grew = bytes > self.bytes;
         self.hold(&mut shared, bytes);
         shared.bar = shared.bar.min(folder.bar);
@@ -216,7 +219,7 @@ impl<'a> Seat<'a> {
         if !shared.is_wanted() {
             return Err(ScanError::Internal("nobody is waiting".into()));
         }
-        limits.check(bytes)?;
+        limits.check(folder.partial.heap_bytes())?;
         let pool_is_full = grew && shared.bytes > FREE_BYTES && memory.used.load(Relaxed) > memory.budget;
         if shared.bytes <= limits.memory_bytes && !pool_is_full {
             return Ok(true);
@@ -229,6 +232,7 @@ impl<'a> Seat<'a> {
             shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.blocks.is_empty()));
             return Ok(false);
         }
+        limits.check(bytes / 2)?;
         if pool_is_full && shared.bytes <= limits.memory_bytes {
             return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
         }
@@ -242,9 +246,9 @@ impl<'a> Seat<'a> {
         shared.stats += stats;
         while let Some((spare, bytes)) = shared.spare.take().filter(|_| shared.is_wanted()) {
             self.bytes += bytes;
-            MutexGuard::unlocked(&mut shared, || partial.absorb(&job.scan, spare));
+            MutexGuard::unlocked(&mut shared, || partial.absorb(&job.plan.scan, spare));
             self.hold(&mut shared, partial.heap_bytes());
-            job.limits.check(self.bytes)?;
+            job.plan.limits.check(self.bytes)?;
         }
         self.left = true;
         shared.seated -= 1;
@@ -256,7 +260,9 @@ impl<'a> Seat<'a> {
         self.hold(&mut shared, 0);
         let stats = shared.stats;
         drop(shared);
-        job.end(conclude(&job.scan, (partial, stats), job.limits));
+        spell(&mut partial, &job.plan.vocabularies);
+        partial.absorb(&job.plan.scan, job.plan.done.clone());
+        job.end(conclude(&job.plan.scan, (partial, stats), job.plan.limits));
         Ok(())
     }
 }

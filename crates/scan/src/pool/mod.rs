@@ -8,13 +8,16 @@ mod queue;
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Reading, leading_column},
+    fold::{
+        Folder, Reading, leading_column,
+        vocabulary::{Vocabularies, Vocabulary},
+    },
     partial::Body,
 };
 use admission::Backlog;
-use baton_types::scan::{Output, Scan};
+use baton_types::scan::{Expr, Output, Scan};
 use cost::Tariff;
-use job::{Claim, Job, goes_backwards};
+use job::{Claim, Job, Plan, goes_backwards};
 use queue::Queue;
 use std::{
     sync::{Arc, atomic::AtomicUsize},
@@ -26,6 +29,9 @@ const ON_CALLER: Duration = Duration::from_micros(250);
 /// Each lane gets at least this much work, and at most this much more for the groups that it must find again.
 const LANE_WORK: Duration = Duration::from_millis(1);
 const MAX_LANE_OVERHEAD: Duration = Duration::from_millis(40);
+/// With fewer selected rows, or fewer strings in a file, a vocabulary saves too little.
+const NUMBERED_ROWS: usize = 4_096;
+const NUMBERED_STRINGS: usize = 1_024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limits {
@@ -66,13 +72,16 @@ struct Threads {
     queue: Queue,
     backlog: Backlog,
     memory: Arc<Memory>,
+    vocabularies: Vocabularies,
 }
 
 impl Pool {
-    /// Starts `threads` for cheap scans, and as many at a lower priority for expensive ones.
+    /// Starts `threads` for cheap scans, and as many at a lower priority for expensive ones. Their partials share
+    /// `memory_bytes`, and a quarter as much again goes to remembering what the codes of files stand for.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
         let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
-        Self(Some(Arc::new(Threads { count, queue: Queue::new(count), backlog: Backlog::default(), memory })))
+        let (queue, vocabularies) = (Queue::new(count), Vocabularies::new(memory_bytes / 4));
+        Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), memory, vocabularies })))
     }
 
     /// Runs every scan on its caller, with no thread and no clock: for the simulation and tests.
@@ -95,10 +104,28 @@ impl Pool {
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(LANE_WORK) } else { estimate.cost };
         let _admitted = threads.backlog.admit(cost, threads.count)?;
-        let (claims, lanes) = (Claim::all(&inputs, first, goes_backwards(&scan)), lanes.clamp(1, threads.count));
-        let (job, outcome) = Job::new((scan, inputs, limits), claims, done, lanes, threads.memory.clone());
+        let (lanes, (done, stats)) = (lanes.clamp(1, threads.count), done);
+        let many_rows = estimate.selected >= NUMBERED_ROWS;
+        let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
+        let plan = Plan { scan, inputs, first, done, vocabularies, limits, lanes };
+        let (job, outcome) = Job::new(plan, stats, threads.memory.clone());
         threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         outcome.await.unwrap_or_else(|_| Err(ScanError::Internal("the scan was lost".into())))
+    }
+}
+
+impl Threads {
+    /// For the keys that, judging by the largest input, have many strings, which repeat.
+    fn vocabularies_for(&self, scan: &Scan, inputs: &[Input]) -> Vec<Option<Arc<Vocabulary>>> {
+        let Output::Groups { keys, .. } = &scan.output else { return Vec::new() };
+        let largest = inputs.iter().filter_map(|input| input.section().ok()).max_by_key(|section| section.rows());
+        let of = |key: &Expr| {
+            let Expr::Column(key) = key else { return None };
+            let column = largest.filter(|it| it.is_open(&key.name))?.column(&key.name).ok()??;
+            let pays = (NUMBERED_STRINGS..=column.rows() / 3).contains(&column.dictionary().len());
+            pays.then(|| self.vocabularies.of(&key.name))
+        };
+        keys.iter().map(of).collect()
     }
 }
 

@@ -13,6 +13,8 @@ static EVERY_ROW: [u16; BLOCK] = {
     rows
 };
 
+const BLOCKS_AHEAD: usize = 8;
+
 /// Some rows of one block.
 #[derive(Clone, Copy)]
 pub(crate) struct Picked {
@@ -114,33 +116,33 @@ impl Batch {
 
     /// Lets `read` write an item for each row of each block.
     #[inline(always)]
-    fn read<T: Copy + Default>(&self, column: &Column, to: &mut Vec<T>, read: impl Fn(Block, &[u16], &mut [T])) {
+    fn read<T: Copy + Default>(&self, column: &Column, to: &mut Vec<T>, read: impl Fn(Block, &Mask, &[u16], &mut [T])) {
         to.resize(self.len(), T::default());
-        // Where rows are dense, the next batch probably has the next blocks. Else all that can be done is to have all
-        // of this batch's cache misses under way together.
-        let (ahead, dense) = (self.picked.len(), self.len() >= 32 * self.picked.len());
-        if !dense && !is_cached(column) {
-            self.blocks().for_each(|(block, rows, _)| column.prefetch(block, Some(rows)));
-        }
-        for (block, rows, start) in self.blocks() {
-            if dense && !is_cached(column) {
-                column.prefetch(block + ahead, None);
+        // Where rows are dense, the next batch probably has the next blocks. Else load what this one is about to need.
+        let (dense, cached) = (self.len() >= 32 * self.picked.len(), is_cached(column));
+        let mut ahead = self.blocks().take(if dense || cached { 0 } else { usize::MAX });
+        ahead.by_ref().take(BLOCKS_AHEAD).for_each(|(block, rows, _)| column.prefetch(block, Some(rows)));
+        for ((block, rows, start), picked) in self.blocks().zip(&self.picked) {
+            if let Some((block, rows, _)) = ahead.next() {
+                column.prefetch(block, Some(rows));
+            } else if dense && !cached {
+                column.prefetch(block + self.picked.len(), None);
             }
-            read(column.block(block), rows, &mut to[start..][..rows.len()]);
+            read(column.block(block), &picked.rows, rows, &mut to[start..][..rows.len()]);
         }
     }
 
     /// Each row's key. That of a null means nothing, unless the column is coded.
     pub fn keys(&self, column: &Column, to: &mut Vec<i64>) {
-        self.read(column, to, |block, rows, to| match to.try_into() {
+        self.read(column, to, |block, mask, rows, to| match to.try_into() {
             Ok(whole) => block.unpack(whole),
-            Err(_) => block.gather(rows, to),
+            Err(_) => block.gather_listed(mask, rows, to),
         });
     }
 
     /// Each row's key less `base`, which must fit.
     pub fn codes(&self, column: &Column, base: i64, to: &mut Vec<u32>) {
-        self.read(column, to, |block, rows, to| match to.try_into() {
+        self.read(column, to, |block, _, rows, to| match to.try_into() {
             Ok(whole) => block.unpack_u32(base, whole),
             Err(_) => block.gather_u32(base, rows, to),
         });

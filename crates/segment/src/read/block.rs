@@ -112,6 +112,30 @@ impl<'a> Block<'a> {
         self.gather_onto(self.min, rows, to);
     }
 
+    /// As [`Self::gather`], for the rows of `mask`, which `rows` lists. Of a sparse block it reads only those packed.
+    #[inline]
+    pub fn gather_listed(&self, mask: &Mask, rows: &[u16], to: &mut [i64]) {
+        let Some(present) = self.present.map(Mask::read) else { return self.gather(rows, to) };
+        pack::vectorized(
+            #[inline(always)]
+            || {
+                to.fill(self.min);
+                let (mut packed_before, mut listed_before) = (0, 0);
+                for (present, listed) in present.0.into_iter().zip(mask.0) {
+                    let mut both = present & listed;
+                    while both != 0 {
+                        let below = (both - 1) & !both;
+                        let value = self.packed.get((packed_before + (present & below).count_ones()) as usize);
+                        to[(listed_before + (listed & below).count_ones()) as usize] = self.min.plus(value);
+                        both &= both - 1;
+                    }
+                    packed_before += present.count_ones();
+                    listed_before += listed.count_ones();
+                }
+            },
+        );
+    }
+
     /// As [`Self::unpack_u32`], for some rows.
     #[inline]
     pub fn gather_u32(&self, base: i64, rows: &[u16], to: &mut [u32]) {

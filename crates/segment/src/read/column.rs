@@ -10,7 +10,10 @@ use baton_types::Value;
 use bytes::Bytes;
 use std::{
     ops::{Bound, RangeInclusive},
-    sync::OnceLock,
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 /// Blocks are pruned this many at a time first.
@@ -18,6 +21,7 @@ pub const ZONE: usize = 32;
 
 /// Invariant, even in a hostile file: every key lies within its block's bounds, and codes within the dictionary.
 pub struct Column {
+    serial: u64,
     kind: Kind,
     decimals: Option<u8>,
     rows: usize,
@@ -38,7 +42,9 @@ impl Column {
         check!(kind.is_coded() == entry.dictionary.is_some(), "a dictionary is missing or out of place");
         check!(decimals.is_none_or(|it| kind == Kind::Double && it <= double::MAX_DECIMALS), "bad decimals");
         let dictionary = entry.dictionary.map(|extent| Dictionary::open(fetch(body, extent)?, kind)).transpose()?;
+        static OPENED: AtomicU64 = AtomicU64::new(0);
         let mut column = Self {
+            serial: OPENED.fetch_add(1, Relaxed),
             kind,
             decimals,
             rows,
@@ -74,6 +80,12 @@ impl Column {
             self.has_nulls |= has_nulls;
         }
         Ok(())
+    }
+
+    /// Tells it from every other column that this process has opened, even from the same file.
+    #[inline]
+    pub fn serial(&self) -> u64 {
+        self.serial
     }
 
     #[inline]
@@ -153,7 +165,8 @@ impl Column {
         }
         let BlockEntry { at, packed, width, flags, .. } = self.entry(i);
         let (at, width) = (at as usize, usize::from(width));
-        let bytes = flags.count_ones() as usize * MASK_BYTES + usize::from(packed) * width / 8;
+        let masks = usize::from(flags & BlockEntry::NULLS) + usize::from(flags / BlockEntry::SPARSE);
+        let bytes = masks * MASK_BYTES + usize::from(packed) * width / 8;
         match rows.filter(|rows| flags == 0 && rows.len() * LINE < bytes) {
             Some(rows) => rows.iter().for_each(|&row| prefetch(&self.bytes, at + usize::from(row) * width / 8)),
             None => (0..bytes / LINE + 2).for_each(|line| prefetch(&self.bytes, at + line * LINE)),

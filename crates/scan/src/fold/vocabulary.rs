@@ -1,0 +1,153 @@
+//! Numbers for a column's strings that hold across files and queries, so that a large scan hashes no string twice.
+//!
+//! Every file has its own codes. Turning each (file, code) into a group by way of its string costs more than all else in
+//! a scan with many groups. So a pool remembers the number that each code stands for, as scans meet it. Their lanes
+//! group by these numbers, and strings are put back once, at the end. See journal/kernels.md.
+
+use crate::{partial::dictionary::Dictionary, select::batch::cell, vector::Vector};
+use baton_segment::{Column, prefetch};
+use baton_types::ColumnType;
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+/// By the column's name. When they outgrow their budget all are forgotten, and with them the files that have gone.
+pub(crate) struct Vocabularies {
+    budget: usize,
+    by_name: Mutex<BTreeMap<String, Arc<Vocabulary>>>,
+}
+
+impl Vocabularies {
+    pub fn new(budget: usize) -> Self {
+        Self { budget, by_name: Mutex::default() }
+    }
+
+    pub fn of(&self, column: &str) -> Arc<Vocabulary> {
+        let mut by_name = self.by_name.lock();
+        if by_name.values().map(|it| it.bytes.load(Relaxed)).sum::<usize>() > self.budget {
+            by_name.clear();
+        }
+        let new = || {
+            let strings = Mutex::new(Dictionary::new(ColumnType::String));
+            Arc::new(Vocabulary { strings, tables: Mutex::default(), bytes: AtomicUsize::new(0) })
+        };
+        by_name.entry(column.to_owned()).or_insert_with(new).clone()
+    }
+}
+
+pub(crate) struct Vocabulary {
+    /// Only grows, so a number never changes its meaning.
+    strings: Mutex<Dictionary>,
+    /// For each code its number plus 1, or 0. By [`Column::serial`] rather than by file, so that what was read from a
+    /// copy that went bad is not believed of the next copy.
+    tables: Mutex<BTreeMap<u64, Arc<[AtomicU32]>>>,
+    bytes: AtomicUsize,
+}
+
+/// One lane's use of a vocabulary for one key.
+pub(crate) struct Numbering<'a> {
+    vocabulary: &'a Vocabulary,
+    /// That of the column last read.
+    table: Option<(u64, Arc<[AtomicU32]>)>,
+    /// For each number its id in the lane's partial plus 1, or 0.
+    ids: Vec<u32>,
+    /// What this lane has made the vocabulary grow by.
+    added_bytes: usize,
+    missing: Vec<u32>,
+    found: Vec<u32>,
+}
+
+impl Vocabulary {
+    /// Turns a dictionary of numbers into that of their strings.
+    pub fn spell(&self, numbers: &Dictionary) -> Dictionary {
+        const AT_ONCE: usize = 4_096;
+        let mut spelled = Vector::new(ColumnType::String);
+        spelled.reserve(numbers.len());
+        for numbers in numbers.values().words.chunks(AT_ONCE) {
+            let guard = self.strings.lock();
+            let strings = guard.values();
+            numbers.iter().for_each(|&number| prefetch(&strings.words, number as usize));
+            numbers.iter().for_each(|&number| prefetch(strings.text(number as usize), 0));
+            numbers.iter().for_each(|&number| spelled.push(strings.get(number as usize)));
+        }
+        Dictionary::of(spelled)
+    }
+}
+
+impl<'a> Numbering<'a> {
+    pub fn new(vocabulary: &'a Vocabulary) -> Self {
+        Self { vocabulary, table: None, ids: Vec::new(), added_bytes: 0, missing: Vec::new(), found: Vec::new() }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.ids.capacity() * 4 + self.added_bytes
+    }
+
+    /// Replaces `ids` with those, in a dictionary of numbers, of a column's `slots`: its codes less the least.
+    pub fn ids_of_slots(&mut self, column: &Column, slots: &[u32], dictionary: &mut Dictionary, ids: &mut Vec<u32>) {
+        let table = match self.table.take() {
+            Some((serial, table)) if serial == column.serial() => table,
+            _ => self.table_of(column),
+        };
+        ids.clear();
+        ids.extend(slots.iter().map(|&slot| table[slot as usize].load(Relaxed).wrapping_sub(1)));
+        if ids.iter().fold(0, |max, &number| number.max(max)) == u32::MAX {
+            let mut missing = std::mem::take(&mut self.missing);
+            missing.clear();
+            missing.extend((0..).zip(&*ids).filter(|it| *it.1 == u32::MAX).map(|it| it.0));
+            let value = |i: usize| cell(column, column.min() + i64::from(slots[missing[i] as usize]));
+            self.learn(|strings, found| strings.intern_cells(missing.len(), value, found));
+            for (&row, &number) in missing.iter().zip(&self.found) {
+                table[slots[row as usize] as usize].store(number + 1, Relaxed);
+                ids[row as usize] = number;
+            }
+            self.missing = missing;
+        }
+        self.table = Some((column.serial(), table));
+        self.number_to_id(dictionary, ids);
+    }
+
+    /// As [`Self::ids_of_slots`], for a section that lacks the column.
+    pub fn ids_of_values(&mut self, values: &Vector, dictionary: &mut Dictionary, ids: &mut Vec<u32>) {
+        self.learn(|strings, found| strings.intern(values, found));
+        ids.clone_from(&self.found);
+        self.number_to_id(dictionary, ids);
+    }
+
+    fn learn(&mut self, intern: impl FnOnce(&mut Dictionary, &mut Vec<u32>)) {
+        let mut strings = self.vocabulary.strings.lock();
+        let before = strings.heap_bytes();
+        intern(&mut strings, &mut self.found);
+        self.added_bytes += strings.heap_bytes() - before;
+        self.vocabulary.bytes.fetch_add(strings.heap_bytes() - before, Relaxed);
+    }
+
+    fn table_of(&self, column: &Column) -> Arc<[AtomicU32]> {
+        let new = || {
+            let slots = (column.max() - column.min()) as usize + 1;
+            self.vocabulary.bytes.fetch_add(slots * 4, Relaxed);
+            (0..slots).map(|_| AtomicU32::new(0)).collect()
+        };
+        self.vocabulary.tables.lock().entry(column.serial()).or_insert_with(new).clone()
+    }
+
+    fn number_to_id(&mut self, dictionary: &mut Dictionary, numbers: &mut [u32]) {
+        let most = numbers.iter().fold(0, |max, &number| number.max(max)) as usize;
+        if self.ids.len() <= most {
+            self.ids.resize(most + 1, 0);
+        }
+        numbers.iter().for_each(|&number| prefetch(&self.ids, number as usize));
+        for number in numbers {
+            let id = &mut self.ids[*number as usize];
+            if *id == 0 {
+                *id = dictionary.add_new(i64::from(*number)) + 1;
+            }
+            *number = *id - 1;
+        }
+    }
+}
