@@ -1,5 +1,7 @@
 //! The bytes of partials and sketches: varints, and arrays narrowed to the fewest whole bytes that hold their range.
 
+use baton_segment::vectorized;
+
 /// Bytes that no writer of ours would have made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the partial aggregate is damaged, or belongs to another scan")]
@@ -34,7 +36,11 @@ impl Writer {
         if words.len() == 0 {
             return;
         }
-        let (min, max) = words.clone().fold((i64::MAX, i64::MIN), |(min, max), it| (min.min(it), max.max(it)));
+        let bounds = |(min, max): (i64, i64), it: i64| (min.min(it), max.max(it));
+        let (min, max) = vectorized(
+            #[inline(always)]
+            || words.clone().fold((i64::MAX, i64::MIN), bounds),
+        );
         self.number(min as u64);
         let offsets = words.map(|word| word.wrapping_sub(min) as u64);
         match max.abs_diff(min) {
@@ -80,20 +86,19 @@ impl<'a> Reader<'a> {
         self.take(count)
     }
 
-    pub fn words(&mut self) -> Result<Vec<i64>, Malformed> {
+    /// What [`Writer::words`] wrote.
+    pub fn array(&mut self) -> Result<Array<'a>, Malformed> {
         let count = self.number()?;
-        if count == 0 {
-            return Ok(Vec::new());
-        }
-        let (min, width) = (self.number()? as i64, self.number()?);
-        let bytes = self.take(count.checked_mul(width).ok_or(Malformed)?)?;
-        match width {
-            1 => Ok(widened::<1>(bytes, min)),
-            2 => Ok(widened::<2>(bytes, min)),
-            4 => Ok(widened::<4>(bytes, min)),
-            8 => Ok(widened::<8>(bytes, min)),
-            _ => Err(Malformed),
-        }
+        let (min, width) = if count == 0 { (0, 1) } else { (self.number()? as i64, self.number()?) };
+        Malformed::unless(matches!(width, 1 | 2 | 4 | 8))?;
+        Ok(Array { bytes: self.take(count.checked_mul(width).ok_or(Malformed)?)?, min, width: width as usize })
+    }
+
+    pub fn words(&mut self) -> Result<Vec<i64>, Malformed> {
+        let array = self.array()?;
+        let mut words = vec![0; array.len()];
+        array.copy_to(&mut words, |to, word| *to = word);
+        Ok(words)
     }
 
     pub fn end(self) -> Result<(), Malformed> {
@@ -101,11 +106,31 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn widened<const WIDTH: usize>(bytes: &[u8], min: i64) -> Vec<i64> {
-    let widen = |narrow: &[u8; WIDTH]| {
-        let mut wide = [0; 8];
-        wide[..WIDTH].copy_from_slice(narrow);
-        i64::from_le_bytes(wide).wrapping_add(min)
-    };
-    bytes.as_chunks::<WIDTH>().0.iter().map(widen).collect()
+pub(crate) struct Array<'a> {
+    bytes: &'a [u8],
+    min: i64,
+    width: usize,
+}
+
+impl Array<'_> {
+    pub fn len(&self) -> usize {
+        self.bytes.len() / self.width
+    }
+
+    pub fn copy_to<T>(&self, to: &mut [T], put: impl FnMut(&mut T, i64)) {
+        match self.width {
+            1 => self.widen::<1, T>(to, put),
+            2 => self.widen::<2, T>(to, put),
+            4 => self.widen::<4, T>(to, put),
+            _ => self.widen::<8, T>(to, put),
+        }
+    }
+
+    fn widen<const WIDTH: usize, T>(&self, to: &mut [T], mut put: impl FnMut(&mut T, i64)) {
+        for (to, narrow) in to.iter_mut().zip(self.bytes.as_chunks::<WIDTH>().0) {
+            let mut wide = [0; 8];
+            wide[..WIDTH].copy_from_slice(narrow);
+            put(to, i64::from_le_bytes(wide).wrapping_add(self.min));
+        }
+    }
 }

@@ -21,17 +21,26 @@ const MIB: usize = 1 << 20;
 static TABLE: LazyLock<TableSpec> = LazyLock::new(|| {
     let text = r#"{"name": "t", "sort_by": ["tenant"], "indexes": ["name"], "columns": [
         {"name": "__time", "type": "timestamp"}, {"name": "tenant", "type": "long"},
-        {"name": "name", "type": "string"}, {"name": "id", "type": "long"}]}"#;
+        {"name": "name", "type": "string"}, {"name": "id", "type": "long"}, {"name": "note", "type": "string"}]}"#;
     TableSpec::from_json(text).unwrap()
 });
 
-/// Row `i` has the time and id `i`, and belongs to the tenant `i % 97`.
+/// Row `i` has the time and id `i`, and belongs to the tenant `i % 97`. Notes are null in some rows, and in
+/// all of one file.
 static INPUTS: LazyLock<Vec<Input>> = LazyLock::new(|| {
     let file = |file: i64| {
         let ids = file * FILE_ROWS..(file + 1) * FILE_ROWS;
         let longs = |modulus: i64| Arc::new(Int64Array::from_iter_values(ids.clone().map(|i| i % modulus))) as ArrayRef;
         let names = Arc::new(StringArray::from_iter_values(ids.clone().map(|i| format!("n{}", i % NAMES))));
-        let columns = [("__time", longs(i64::MAX)), ("id", longs(i64::MAX)), ("tenant", longs(97)), ("name", names)];
+        let note = |i: i64| (file != 2 && i % 5 != file).then(|| format!("{}", i % 3_001 + file * 500));
+        let notes = Arc::new(StringArray::from_iter(ids.clone().map(note)));
+        let columns = [
+            ("note", notes as ArrayRef),
+            ("__time", longs(i64::MAX)),
+            ("id", longs(i64::MAX)),
+            ("tenant", longs(97)),
+            ("name", names),
+        ];
         let mut rows = Rows::new(&TABLE);
         rows.push_batch(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
         Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0)
@@ -60,7 +69,7 @@ fn longs(partial: &Partial, scan: &Scan, column: usize) -> Vec<i64> {
 #[tokio::test]
 async fn lanes_count_every_row_once() {
     let pool = Pool::new(8, 4096 * MIB);
-    for keys in [&[][..], &["tenant"], &["name"], &["name", "tenant"]] {
+    for keys in [&[][..], &["tenant"], &["name"], &["name", "tenant"], &["note"], &["tenant", "note"]] {
         let scan = grouped(keys, Filter::TRUE);
         let alone = run_here(&scan, &INPUTS, Limits::default()).unwrap().0.finish(&scan).unwrap();
         for outcome in join_all((0..2).map(|_| pool.run(scan.clone(), INPUTS.clone(), Limits::default()))).await {

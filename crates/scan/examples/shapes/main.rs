@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p baton-scan --example shapes -- DIR [FILES] [THREADS] [PART OF A NAME]`
 //!
-//! The files, of 6 million rows each, are kept in DIR for the next run.
+//! The files, of 6 million rows each, are kept in DIR for the next run. `MILLIS=2000` repeats each for longer.
 
 mod data;
 
@@ -80,10 +80,9 @@ fn cpu_time() -> Duration {
 /// The last result, and the median wall time and CPU time in microseconds.
 fn time<T>(mut work: impl FnMut() -> T) -> (T, f64, f64) {
     let (mut result, begin) = (work(), Instant::now());
+    let millis = std::env::var("MILLIS").map_or(100, |it| it.parse().unwrap());
     let mut runs = [Vec::new(), Vec::new()];
-    while runs[0].len() < 3
-        || begin.elapsed() < Duration::from_millis(if std::env::var_os("LONG").is_some() { 2000 } else { 100 })
-    {
+    while runs[0].len() < 3 || begin.elapsed() < Duration::from_millis(millis) {
         let (cpu, wall) = (cpu_time(), Instant::now());
         result = work();
         runs[0].push(wall.elapsed());

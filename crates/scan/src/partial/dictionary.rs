@@ -33,12 +33,8 @@ impl Slots {
         ((u64::from(hash) * self.slots.len() as u64) >> 32) as usize
     }
 
-    fn is_short_of(&self, more: usize) -> bool {
-        (self.len as usize + more) * 2 > self.slots.len()
-    }
-
     fn reserve(&mut self, more: usize) {
-        if self.is_short_of(more) {
+        if (self.len as usize + more) * 2 > self.slots.len() {
             let size = ((self.len as usize + more) * 2).next_power_of_two();
             for slot in std::mem::replace(&mut self.slots, vec![0; size]).into_iter().filter(|&slot| slot != 0) {
                 let place = self.probe((slot >> 32) as u32, |_| false);
@@ -204,6 +200,8 @@ impl Dictionary {
 pub(crate) struct Pairs {
     pairs: Vec<[u32; 2]>,
     index: PairIndex,
+    /// How many rows it has been given, merges aside.
+    rows: usize,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -224,9 +222,12 @@ fn hash_pair(seed: &RandomState, [left, right]: [u32; 2]) -> u32 {
 }
 
 impl Pairs {
-    /// A grid is chosen while it has at most this many cells for each pair, and kept until it has twice as many.
-    const CELLS_PER_PAIR: usize = 8;
     const FREE_CELLS: usize = 1 << 14;
+    /// As much memory as a hashed index takes.
+    const CELLS_PER_PAIR: usize = 8;
+    /// Clearing this many costs less than a grid saves on one row.
+    const CELLS_PER_ROW: usize = 16;
+    const MAX_CELLS_FOR_ROWS: usize = 1 << 24;
 
     pub fn as_slice(&self) -> &[[u32; 2]] {
         &self.pairs
@@ -243,7 +244,12 @@ impl Pairs {
 
     /// Replaces each of `left` with the id of its pair with `right`. All ids ever given are below `counts`.
     pub fn intern(&mut self, left: &mut [u32], right: &[u32], counts: [usize; 2]) {
-        self.choose_index(counts, left.len());
+        self.rows += left.len();
+        self.find_or_add(left, right, counts);
+    }
+
+    fn find_or_add(&mut self, left: &mut [u32], right: &[u32], counts: [usize; 2]) {
+        self.choose_index(counts);
         let pairs = &mut self.pairs;
         match &mut self.index {
             PairIndex::Unbuilt => unreachable!("just chosen"),
@@ -280,17 +286,20 @@ impl Pairs {
         }
     }
 
-    fn choose_index(&mut self, [lefts, rights]: [usize; 2], incoming: usize) {
+    /// A grid is chosen once it is affordable, and kept until it is twice as large as that.
+    fn choose_index(&mut self, [lefts, rights]: [usize; 2]) {
         let needed_shift = rights.next_power_of_two().trailing_zeros();
         let size = lefts << needed_shift;
-        let affordable = Self::FREE_CELLS + self.pairs.len() * Self::CELLS_PER_PAIR;
+        let for_rows = (self.rows.min(self.pairs.len() * 8) * Self::CELLS_PER_ROW).min(Self::MAX_CELLS_FOR_ROWS);
+        let affordable = Self::FREE_CELLS + for_rows.max(self.pairs.len() * Self::CELLS_PER_PAIR);
         match &mut self.index {
             PairIndex::Grid { cells, shift } if *shift == needed_shift && size <= 2 * affordable => {
                 cells.resize(size, 0)
             }
-            PairIndex::Hashed(index, _) if size > affordable || !index.is_short_of(incoming) => {}
+            PairIndex::Hashed(..) if size > affordable => {}
             _ if size <= affordable => {
-                let mut cells = vec![0; size];
+                let mut cells = Vec::with_capacity(size + size / 2);
+                cells.resize(size, 0);
                 for (&[left, right], id) in self.pairs.iter().zip(1..) {
                     cells[(left as usize) << needed_shift | right as usize] = id;
                 }
@@ -312,7 +321,7 @@ impl Pairs {
         for (ids, pairs) in ids.chunks_mut(BATCH).zip(other.pairs.chunks(BATCH)) {
             right.clear();
             right.extend(pairs.iter().map(|pair| rights[pair[1] as usize]));
-            self.intern(ids, &right, counts);
+            self.find_or_add(ids, &right, counts);
         }
         ids
     }
@@ -322,10 +331,16 @@ impl Pairs {
     }
 
     pub fn read(counts: [usize; 2], from: &mut Reader) -> Result<Self, Malformed> {
-        let (left, right) = (from.words()?, from.words()?);
-        let below = |ids: &[i64], count: usize| ids.iter().all(|&id| (id as u64) < count as u64);
-        Malformed::unless(left.len() == right.len() && below(&left, counts[0]) && below(&right, counts[1]))?;
-        let pairs = left.iter().zip(&right).map(|(&left, &right)| [left as u32, right as u32]).collect();
-        Ok(Self { pairs, index: PairIndex::Unbuilt })
+        let (left, right) = (from.array()?, from.array()?);
+        let mut pairs = vec![[0; 2]; left.len()];
+        let mut sound = left.len() == right.len();
+        for (half, ids) in [left, right].into_iter().enumerate() {
+            ids.copy_to(&mut pairs, |pair, id| {
+                sound &= (id as u64) < counts[half] as u64;
+                pair[half] = id as u32;
+            });
+        }
+        Malformed::unless(sound)?;
+        Ok(Self { pairs, ..Self::default() })
     }
 }

@@ -15,12 +15,16 @@ use std::time::Duration;
 
 /// In nanoseconds of one core, roughly as `examples/shapes.rs` measures them.
 const PER_INPUT: f64 = 2_000.0;
-const PER_BLOCK: f64 = 200.0;
+const PER_BLOCK: f64 = 350.0;
 const PER_VALUE: f64 = 1.5;
 /// For sketches and sets, and for each value that is returned as it is.
 const PER_SLOW_VALUE: f64 = 8.0;
 /// To find a group in one file, and to merge it with other lanes'.
-const PER_GROUP: f64 = 100.0;
+const PER_GROUP: f64 = 50.0;
+/// Where the keys could make more groups than there are rows, this many are taken to share one.
+const ROWS_PER_GROUP: f64 = 8.0;
+/// A lane gets at least this much work and, if lanes are costly, still at most about the second.
+const LANE_WORK: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(150)];
 
 /// Sections up to this size are checked so quickly, when first read, that any thread may do it.
 const SMALL_SECTION_ROWS: usize = 1 << 16;
@@ -40,8 +44,16 @@ pub(super) struct Tariff<'a> {
 pub(super) struct Estimate {
     pub cost: Duration,
     /// The work that each further lane adds, since it finds the same groups again.
-    pub per_lane: Duration,
+    per_lane: Duration,
     pub selected: usize,
+}
+
+impl Estimate {
+    /// As many as do not add more than half to the work.
+    pub fn lanes(&self) -> usize {
+        let [least, most] = LANE_WORK;
+        1 + self.cost.div_duration_f64((least + 2 * self.per_lane).min(most)) as usize
+    }
 }
 
 fn nanos(nanos: f64) -> Duration {
@@ -120,7 +132,7 @@ impl<'a> Tariff<'a> {
             selected += weight * left * rows;
             groups = groups.max(self.most_groups(input.section()?));
         }
-        let per_lane = groups.min(selected / 4.0) * PER_GROUP;
+        let per_lane = groups.min(selected / ROWS_PER_GROUP) * PER_GROUP;
         Ok(Estimate {
             cost: nanos(self.price(inputs.len(), blocks, selected) + per_lane),
             per_lane: nanos(per_lane),

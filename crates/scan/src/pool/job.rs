@@ -232,6 +232,7 @@ impl<'a> Seat<'a> {
             shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.blocks.is_empty()));
             return Ok(false);
         }
+        // What it adds to a vocabulary is not its own, but must be bounded too.
         limits.check(bytes / 2)?;
         if pool_is_full && shared.bytes <= limits.memory_bytes {
             return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));

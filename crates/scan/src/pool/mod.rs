@@ -26,9 +26,6 @@ use std::{
 
 /// A scan runs on its caller for about this long at most: a few times what handing it to a thread and back costs.
 const ON_CALLER: Duration = Duration::from_micros(250);
-/// Each lane gets at least this much work, and at most this much more for the groups that it must find again.
-const LANE_WORK: Duration = Duration::from_millis(1);
-const MAX_LANE_OVERHEAD: Duration = Duration::from_millis(40);
 /// With fewer selected rows, or fewer strings in a file, a vocabulary saves too little.
 const NUMBERED_ROWS: usize = 4_096;
 const NUMBERED_STRINGS: usize = 1_024;
@@ -100,11 +97,10 @@ impl Pool {
             return conclude(&scan, done, limits);
         }
         let estimate = tariff.estimate(&inputs[first..]).unwrap_or_default();
-        let lanes = estimate.cost.div_duration_f64(LANE_WORK + estimate.per_lane.min(MAX_LANE_OVERHEAD)) as usize;
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(LANE_WORK) } else { estimate.cost };
         let _admitted = threads.backlog.admit(cost, threads.count)?;
-        let (lanes, (done, stats)) = (lanes.clamp(1, threads.count), done);
+        let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS;
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
         let plan = Plan { scan, inputs, first, done, vocabularies, limits, lanes };
