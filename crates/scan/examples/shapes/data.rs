@@ -13,9 +13,11 @@ const LONGS: [&str; 4] = ["user_id", "bid", "cost", "latency"];
 pub fn table() -> TableSpec {
     let column = |kind: &'static str| move |name| format!(r#"{{"name": "{name}", "type": "{kind}"}}"#);
     let columns = [STRINGS.map(column("string")).join(","), LONGS.map(column("long")).join(",")].join(",");
+    let sort_by = std::env::var("SORT_BY").unwrap_or("advertiser".into());
+    let sort_by: Vec<_> = sort_by.split(',').collect();
     let text = format!(
         r#"{{"name": "events", "columns": [{{"name": "__time", "type": "timestamp"}}, {columns}],
-            "sort_by": ["advertiser"], "indexes": ["publisher"],
+            "sort_by": {sort_by:?}, "indexes": ["publisher", "advertiser"],
             "summaries": [{{"by": ["advertiser", "country"], "aggregates": ["SUM(cost)"]}}]}}"#
     );
     TableSpec::from_json(&text).unwrap()

@@ -2,7 +2,8 @@
 //!
 //! `cargo run --release -p baton-scan --example shapes -- DIR [FILES] [THREADS] [PART OF A NAME]`
 //!
-//! The files, of 6 million rows each, are kept in DIR for the next run. `MILLIS=2000` repeats each for longer.
+//! The files, of 6 million rows each, are kept in DIR for the next run. `MILLIS=2000` repeats each for longer, and
+//! `SORT_BY=country,ad_size,advertiser`, with another DIR, sorts the files that way.
 
 mod data;
 
@@ -144,6 +145,7 @@ fn main() {
         "device,os",
         "domain",
         "reach",
+        "campaign",
         "campaign,country",
         "days,event_type",
         "os",
