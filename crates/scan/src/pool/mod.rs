@@ -98,7 +98,7 @@ impl Pool {
         }
         let estimate = tariff.estimate(&inputs[first..]).unwrap_or_default();
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
-        let cost = if ends_early(&scan) { estimate.cost.min(LANE_WORK) } else { estimate.cost };
+        let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
         let _admitted = threads.backlog.admit(cost, threads.count)?;
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS;

@@ -169,7 +169,7 @@ impl<'a> Selector<'a> {
     }
 
     /// Those of `blocks` that the bounds do not rule out.
-    pub fn candidates(&self, blocks: Range<usize>) -> impl Iterator<Item = usize> {
+    pub fn candidates(&self, blocks: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
         let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
         let zones = zones.filter(|&zone| self.test.may_hold(&|column| column.zone_bounds(zone)));
         let near = zones.flat_map(move |zone| blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE));
@@ -197,10 +197,12 @@ impl<'a> Selector<'a> {
 
     fn look_up(&mut self, blocks: Range<usize>, picked: &mut Vec<Picked>) {
         self.listed.clear();
-        let first = self.candidates(blocks.clone()).next();
-        let (Some((index, keys)), Some(first)) = (&self.lookup, first) else { return };
+        let mut candidates = self.candidates(blocks);
+        let (Some((index, keys)), Some(first)) = (&self.lookup, candidates.next()) else { return };
+        let last = candidates.next_back().unwrap_or(first);
+        drop(candidates);
         for &key in keys {
-            index.rows(key, first * BLOCK..blocks.end * BLOCK, &mut self.listed);
+            index.rows(key, first * BLOCK..(last + 1) * BLOCK, &mut self.listed);
         }
         if keys.len() > 1 {
             self.listed.sort_unstable();
