@@ -15,7 +15,12 @@ use quick_cache::{
     UnitWeighter,
     sync::{Cache, DefaultLifecycle},
 };
-use std::{collections::{BTreeMap, BTreeSet}, ops::Bound, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{
     sync::{Semaphore, SetOnce, oneshot},
     time::{Instant, sleep, timeout},

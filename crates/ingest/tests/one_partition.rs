@@ -1,0 +1,209 @@
+//! An ingester, the built-in log, and a catalog that the test drives by hand: what the simulation does not look at.
+
+use arrow_array::{cast::AsArray, types::Int64Type};
+use async_trait::async_trait;
+use baton_catalog::{Catalog, Draft, Node, Op, Role, TableOp, Tail, TailPiece};
+use baton_ingest::{Config, Ingester};
+use baton_log::{Log, LogNode, Logs};
+use baton_scan::{Partial, Pool};
+use baton_storage::MemoryStore;
+use baton_types::{
+    Epoch, Intervals, NodeId, Offset, Partition, QueryId, SystemEnv, TableId, TableSpec,
+    scan::{Aggregate, Filter, Function, Output, Scan},
+};
+use baton_wire::*;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::{ops::Range, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+const TABLE: TableId = TableId(1);
+const PARTITION: Partition = Partition(0);
+const PATIENCE: Duration = Duration::from_secs(60);
+const MOMENT: Duration = Duration::from_millis(10);
+
+/// The network, and a coordinator that never hands off by itself.
+#[derive(Default)]
+struct Rig {
+    catalog: Mutex<Catalog>,
+    state: Mutex<Option<Ingestion>>,
+    log: Mutex<Option<Arc<dyn Handler>>>,
+    ingester: Mutex<Option<Arc<dyn Handler>>>,
+}
+
+#[async_trait]
+impl Transport for Rig {
+    async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError> {
+        let node = match (address, decode_request(&request)?) {
+            ("log", _) => self.log.lock().clone(),
+            ("ingester", _) => self.ingester.lock().clone(),
+            (_, Request::Heartbeat(beat)) => {
+                *self.state.lock() = beat.report.partitions.first().map(|report| report.state.clone());
+                let version = self.catalog.lock().version;
+                return answer::<Heartbeat>(Welcome { epoch: Epoch(1), version, caught_up: true });
+            }
+            (_, Request::WatchTails(_)) => {
+                sleep(MOMENT).await;
+                let catalog = self.catalog.lock();
+                let table = &catalog.tables[&TABLE];
+                let partitions =
+                    vec![AssignedPartition { partition: PARTITION, leads: true, tail: table.tails[0].clone() }];
+                let tables = vec![AssignedTable { id: TABLE, spec: table.spec.clone(), partitions }];
+                return answer::<WatchTails>(Assignments { version: catalog.version, tables });
+            }
+            (_, Request::Save(save)) => {
+                self.commit(Op::Table(TABLE, save.op))?;
+                return answer::<Save>(self.tail());
+            }
+            (_, other) => return Err(other.misdirected()),
+        };
+        Ok(node.unwrap().respond(&request).await)
+    }
+}
+
+impl Rig {
+    async fn start(tune: impl FnOnce(&mut Config)) -> Arc<Self> {
+        let rig = Arc::new(Self::default());
+        let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#;
+        rig.commit(Op::CreateTable(TableSpec::from_json(table).unwrap().into())).unwrap();
+        rig.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(1)), follower: None });
+        rig.wipe_log().await;
+        let node = Node { name: "i".into(), role: Role::Ingester, address: "ingester".into(), zone: String::new() };
+        let mut config = Config { checkpoint_interval: MOMENT, linger: MOMENT, ..Config::new(node, vec!["c".into()]) };
+        tune(&mut config);
+        let (deep, log, pool) = (Arc::new(MemoryStore::default()), Arc::new(rig.logs()), Arc::new(Pool::inline()));
+        *rig.ingester.lock() = Some(Ingester::start(Arc::new(SystemEnv), config, rig.clone(), deep, log, pool));
+        rig
+    }
+
+    async fn wipe_log(&self) {
+        let log = LogNode::start(Arc::new(SystemEnv), Arc::new(MemoryStore::default())).await.unwrap();
+        *self.log.lock() = Some(log);
+    }
+
+    fn logs(self: &Arc<Self>) -> Logs {
+        Logs::new(self.clone(), Some("log".into()))
+    }
+
+    fn commit(&self, op: Op) -> Result<(), CallError> {
+        let mut catalog = self.catalog.lock();
+        let mut draft = Draft::new(&catalog, 0, 0);
+        draft.add([op])?;
+        *catalog = draft.catalog().clone();
+        Ok(())
+    }
+
+    fn alter(&self, op: TableOp) {
+        self.commit(Op::Table(TABLE, op)).unwrap();
+    }
+
+    fn tail(&self) -> Arc<Tail> {
+        self.catalog.lock().tables[&TABLE].tails[0].clone()
+    }
+
+    fn hand_off(&self) {
+        let tail = self.tail();
+        if tail.cut < tail.sealed {
+            self.alter(TableOp::Handoff { partition: PARTITION, to: tail.sealed });
+        }
+    }
+
+    async fn append(self: &Arc<Self>, times: impl IntoIterator<Item = i64>) {
+        let records = times.into_iter().map(|time| format!(r#"{{"__time": {time}}}"#).into()).collect();
+        self.logs().append(TABLE, PARTITION, None, records).await.unwrap();
+    }
+
+    async fn saved(&self, offset: u64) {
+        until(async || (self.tail().saved == Offset(offset)).then_some(())).await;
+    }
+
+    /// The rows of these offsets, or why the ingester declines.
+    async fn count(&self, offsets: Range<u64>) -> Result<i64, String> {
+        let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
+        let scan =
+            Arc::new(Scan { filter: Filter::TRUE, output: Output::Groups { keys: vec![], aggregates }, top: None });
+        let (offsets, intervals) = (Offset(offsets.start)..Offset(offsets.end), Intervals::all());
+        let pieces =
+            vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
+        let request = RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through: false };
+        let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
+        let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
+        reply.declined.pop().map_or(Ok(rows.column(0).as_primitive::<Int64Type>().value(0)), |(_, why)| Err(why))
+    }
+}
+
+async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
+    let wait = async {
+        loop {
+            match look().await {
+                Some(found) => return found,
+                None => sleep(MOMENT).await,
+            }
+        }
+    };
+    timeout(PATIENCE, wait).await.expect("it never happened")
+}
+
+#[tokio::test]
+async fn it_answers_for_exactly_the_offsets_asked_or_declines() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
+    rig.append(0..100).await;
+    rig.saved(100).await;
+    rig.append(0..50).await;
+    rig.saved(150).await;
+    assert_eq!(rig.count(0..150).await, Ok(150));
+    assert_eq!(rig.count(99..120).await, Ok(21), "rule 3");
+    assert!(rig.count(100..151).await.unwrap_err().contains("from offset 150 yet"), "rule 5");
+
+    until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
+    rig.hand_off();
+    let declined = until(async || rig.count(99..150).await.inspect(|rows| assert_eq!(*rows, 51)).err()).await;
+    assert!(declined.contains("dropped"), "rule 4: {declined}");
+    assert_eq!(rig.count(100..150).await, Ok(50));
+}
+
+#[tokio::test]
+async fn events_from_a_thousand_old_chunks_make_one_more_file() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (10_000, Duration::ZERO)).await;
+    let now = 1_800_000_000_000;
+    rig.append((0..10_000).map(|i| if i % 10 == 0 { now - (i + 1) * 3_600_000 } else { now + i })).await;
+    until(async || (rig.tail().sealed == Offset(10_000)).then_some(())).await;
+    assert_eq!(rig.tail().stretches[0].files.iter().map(|file| file.rows()).collect::<Vec<_>>(), [9_000, 1_000]);
+}
+
+#[tokio::test]
+async fn without_handoffs_it_slows_within_its_memory_and_then_catches_up() {
+    const MEMORY: u64 = 1 << 20;
+    const EVENTS: i64 = 400_000;
+    let rig = Rig::start(|config| config.memory_bytes = MEMORY as usize).await;
+    for first in (0..EVENTS).step_by(1_000) {
+        rig.append((first..first + 1_000).map(|i| i * i * 7_919 % (1 << 40))).await;
+    }
+    let is_full = || matches!(&*rig.state.lock(), Some(Ingestion::Slowed(why)) if why.contains("memory"));
+    let tail = until(async || Some(rig.tail()).filter(|tail| is_full() && tail.sealed == tail.saved)).await;
+    let held: u64 = tail.stretches.iter().flat_map(|stretch| &stretch.files).map(|file| file.file.bytes).sum();
+    assert!(tail.saved < Offset(EVENTS as u64) && held < 2 * MEMORY, "{held} bytes up to {}", tail.saved);
+    until(async || {
+        rig.hand_off();
+        (rig.tail().saved == Offset(EVENTS as u64)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_log_that_starts_over_stops_the_partition_until_it_is_skipped() {
+    let rig = Rig::start(|_| ()).await;
+    rig.append(0..100).await;
+    rig.saved(100).await;
+    rig.wipe_log().await;
+    rig.append(0..130).await;
+    let stopped = async || match rig.state.lock().clone()? {
+        Ingestion::Stopped { resume, log, .. } => Some((resume, log)),
+        _ => None,
+    };
+    let (resume, log) = until(stopped).await;
+    assert_eq!((resume, rig.count(0..100).await), (Offset(0), Ok(100)));
+    rig.alter(TableOp::Skip { partition: PARTITION, saved: Offset(100), resume, log });
+    rig.saved(230).await;
+    assert_eq!(rig.count(105..230).await, Ok(125));
+}

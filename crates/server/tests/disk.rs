@@ -1,0 +1,200 @@
+//! A server on a real directory, with real mappings. The simulation cannot show what a mapping does.
+
+use arrow_array::{cast::AsArray, types::Int64Type};
+use async_trait::async_trait;
+use baton_catalog::{FilePiece, Node, Refusal, Role};
+use baton_scan::{Partial, Pool};
+use baton_segment::{Rows, Segment, Split};
+use baton_server::{Config, Server};
+use baton_storage::{DirStore, MemoryStore, Store};
+use baton_types::{
+    Column, ColumnType, EnvExt, Epoch, FileId, FileRef, Intervals, Offset, QueryId, SystemEnv, TableSpec, Version,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+};
+use baton_wire::{Call, CallError, Handler, Hold, Inventory, Mend, Piece, Release, RunScan, Transport, TransportExt};
+use bytes::Bytes;
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
+use tempfile::TempDir;
+
+const ROWS: i64 = 5_000;
+const PATIENCE: Duration = Duration::from_secs(60);
+const NEVER: Duration = Duration::from_secs(3_600);
+
+struct Direct(Option<Arc<dyn Handler>>);
+
+#[async_trait]
+impl Transport for Direct {
+    async fn exchange(&self, _: &str, request: Bytes) -> Result<Bytes, CallError> {
+        Ok(self.0.as_ref().ok_or(CallError::NotLeader)?.respond(&request).await)
+    }
+}
+
+struct Rig {
+    dir: TempDir,
+    deep: Arc<MemoryStore>,
+    server: Direct,
+}
+
+fn value(row: i64, salt: i64) -> i64 {
+    (row * row + salt) % 1_000_003
+}
+
+fn segment(salt: i64) -> Segment {
+    let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "v", "type": "long"}]}"#;
+    let mut rows = Rows::new(&TableSpec::from_json(table).unwrap());
+    for row in 0..ROWS {
+        rows.push_json(format!(r#"{{"__time": 0, "v": {}}}"#, value(row, salt)).as_bytes(), Offset(0)).unwrap();
+    }
+    rows.write(&Split::default()).unwrap().remove(0)
+}
+
+fn total(salt: i64) -> i64 {
+    (0..ROWS).map(|row| value(row, salt)).sum()
+}
+
+impl Rig {
+    fn new() -> Self {
+        let mut rig = Self { dir: TempDir::new().unwrap(), deep: Arc::default(), server: Direct(None) };
+        rig.restart(NEVER);
+        rig
+    }
+
+    fn restart(&mut self, scrub_pause: Duration) {
+        let node = Node { name: "s".into(), role: Role::Server, address: "s".into(), zone: String::new() };
+        let config = Config { scrub_pause, read_through_bytes: 64 << 10, ..Config::new(node, Vec::new()) };
+        let (disk, pool) = (Arc::new(DirStore::mapped(self.dir.path()).unwrap()), Arc::new(Pool::inline()));
+        let server = Server::start(Arc::new(SystemEnv), config, Arc::new(Direct(None)), self.deep.clone(), disk, pool);
+        self.server = Direct(Some(server));
+    }
+
+    async fn call<C: Call>(&self, call: C) -> Result<C::Reply, CallError> {
+        self.server.call("s", call, PATIENCE).await
+    }
+
+    async fn publish(&self, salt: i64) -> FileRef {
+        let (id, segment) = (SystemEnv.new_file(Version(1)), segment(salt));
+        self.deep.create(&id.path(), segment.bytes().clone()).await.unwrap();
+        segment.file_ref(id)
+    }
+
+    async fn held(&self, salt: i64) -> FileRef {
+        let file = self.publish(salt).await;
+        self.call(Hold { epoch: Epoch(1), files: vec![file] }).await.unwrap();
+        file
+    }
+
+    fn path(&self, file: FileRef) -> PathBuf {
+        self.dir.path().join(file.id.path())
+    }
+
+    /// `None` if it declines any.
+    async fn sum(&self, files: &[FileRef], read_through: bool) -> Option<i64> {
+        let function = Function::Sum(Expr::Column(Column { name: "v".into(), kind: ColumnType::Long }));
+        let output =
+            Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
+        let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None });
+        let piece = |&file| FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] };
+        let pieces = files.iter().map(piece).map(Piece::File).collect();
+        let reply = self.call(RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through }).await.unwrap();
+        assert_eq!(reply.covered as usize + reply.declined.len(), files.len());
+        let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
+        reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().value(0))
+    }
+
+    /// It may decline for a while, but must never be wrong.
+    async fn recovers(&self, file: FileRef, salt: i64) {
+        until(async || self.sum(&[file], false).await.inspect(|sum| assert_eq!(*sum, total(salt))).is_some()).await;
+        assert_eq!(fs::read(self.path(file)).unwrap(), segment(salt).bytes()[..]);
+    }
+}
+
+async fn until(holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, wait).await.expect("it never happened");
+}
+
+#[tokio::test]
+async fn damage_to_a_mapped_file_gives_no_wrong_answer_and_is_mended() {
+    let flip = |file: &fs::File, path: &PathBuf| file.write_all_at(&[!fs::read(path).unwrap()[4_000]], 4_000).unwrap();
+    let damages: [&dyn Fn(&fs::File, &PathBuf); 4] =
+        [&flip, &|file, _| file.set_len(100).unwrap(), &|_, path| fs::remove_file(path).unwrap(), &|_, path| {
+            fs::write(path, segment(9).bytes()).unwrap()
+        }];
+    for (damage, restarts) in damages.into_iter().flat_map(|damage| [(damage, false), (damage, true)]) {
+        let mut rig = Rig::new();
+        let file = rig.held(1).await;
+        assert_eq!(rig.sum(&[file], false).await, Some(total(1)));
+        // A file system's clock may tick as seldom as every 10 ms.
+        tokio::time::sleep(Duration::from_millis(25)).await;
+        damage(&fs::File::options().write(true).open(rig.path(file)).unwrap(), &rig.path(file));
+        if restarts {
+            rig.restart(NEVER);
+            if rig.call(Inventory { epoch: Epoch(1) }).await.unwrap().is_empty() {
+                rig.call(Hold { epoch: Epoch(1), files: vec![file] }).await.unwrap();
+            }
+        }
+        assert_eq!(rig.sum(&[file], true).await, Some(total(1)));
+        rig.recovers(file, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn it_declines_what_it_lacks_unless_it_may_read_through() {
+    let rig = Rig::new();
+    let mut files = vec![rig.held(0).await];
+    for salt in 1..20 {
+        files.push(rig.publish(salt).await);
+    }
+    assert_eq!(rig.sum(&files, false).await, None);
+    assert_eq!(rig.sum(&files, true).await, Some((0..20).map(total).sum()));
+    assert_eq!(rig.call(Inventory { epoch: Epoch(1) }).await, Ok(vec![files[0].id]));
+    let never_written = FileRef { id: FileId::default(), ..files[1] };
+    assert_eq!(rig.sum(&[never_written], true).await, None);
+}
+
+#[tokio::test]
+async fn a_replaced_coordinator_releases_nothing() {
+    let rig = Rig::new();
+    let file = rig.held(1).await;
+    rig.call(Inventory { epoch: Epoch(2) }).await.unwrap();
+    let late = rig.call(Release { epoch: Epoch(1), files: vec![file.id] }).await;
+    assert!(matches!(late, Err(CallError::Refused(Refusal::Stale(_)))) && rig.path(file).exists());
+    rig.call(Release { epoch: Epoch(2), files: vec![file.id] }).await.unwrap();
+    assert!(!rig.path(file).exists() && rig.sum(&[file], false).await.is_none());
+}
+
+#[tokio::test]
+async fn deep_storage_is_restored_from_a_good_copy_and_never_from_another() {
+    let mut rig = Rig::new();
+    let (asked, scrubbed, swapped) = (rig.held(1).await, rig.held(2).await, rig.held(3).await);
+    let is_whole = async |rig: &Rig, file: FileRef, salt| {
+        rig.deep.get(&file.id.path()).await.as_ref() == Ok(segment(salt).bytes())
+    };
+
+    rig.deep.restore(&asked.id.path(), "rubbish".into()).await.unwrap();
+    rig.call(Mend { files: vec![asked] }).await.unwrap();
+    assert!(is_whole(&rig, asked, 1).await);
+
+    rig.deep.delete(&scrubbed.id.path()).await.unwrap();
+    fs::write(rig.path(swapped), segment(9).bytes()).unwrap();
+    rig.restart(Duration::from_millis(1));
+    until(async || is_whole(&rig, scrubbed, 2).await).await;
+    rig.recovers(swapped, 3).await;
+    assert!(is_whole(&rig, swapped, 3).await);
+}
+
+#[tokio::test]
+async fn a_start_reads_no_file() {
+    let mut rig = Rig::new();
+    let file = rig.held(1).await;
+    for nonce in 0..15_000 {
+        fs::write(rig.dir.path().join(FileId { stamp: Version(0), nonce }.path()), "").unwrap();
+    }
+    rig.restart(NEVER);
+    assert_eq!(rig.call(Inventory { epoch: Epoch(1) }).await.unwrap().len(), 15_001);
+    assert_eq!(rig.sum(&[file], false).await, Some(total(1)));
+}
