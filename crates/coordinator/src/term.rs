@@ -134,8 +134,15 @@ impl Term {
 
     /// Starts a task that ends with the term.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.over.clone().run_until_cancelled_owned(task);
-        self.env.start(async { _ = task.await });
+        let over = self.over.clone();
+        self.env.start(async move {
+            // The end comes first: after it every commit fails at once, and a task that retries would never yield.
+            tokio::select! {
+                biased;
+                () = over.cancelled() => {}
+                () = task => {}
+            }
+        });
     }
 
     /// For handlers, which are not among the term's tasks.

@@ -2,7 +2,13 @@
 
 use baton_sim::Whereabouts;
 use clap::Parser;
-use std::{collections::BTreeMap, fmt, process::ExitCode, thread::available_parallelism, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    process::ExitCode,
+    thread::available_parallelism,
+    time::Instant,
+};
 use tracing_subscriber::fmt::format::Writer;
 
 #[derive(Parser)]
@@ -36,14 +42,20 @@ fn main() -> ExitCode {
     }
     let threads = args.threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
     let (started, mut tally, mut ran, mut failed) = (Instant::now(), BTreeMap::<_, u64>::new(), 0, 0);
+    let (mut done, mut oldest) = (BTreeSet::new(), args.first);
     baton_sim::run_all(args.first..args.first.saturating_add(args.seeds), threads, |outcome| {
         ran += 1;
         if outcome.failure.is_some() {
             failed += 1;
             println!("{outcome}");
         }
-        if ran % 10_000 == 0 {
-            println!("{ran} seeds so far");
+        done.insert(outcome.seed);
+        while done.remove(&oldest) {
+            oldest += 1;
+        }
+        // A seed whose task spins without ever yielding shows here.
+        if ran % 1_000 == 0 {
+            println!("{ran} seeds so far; the oldest that still runs is {oldest}");
         }
         outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         failed < args.failures
