@@ -1,16 +1,37 @@
-//! SQL over a [`Snapshot`].
+//! SQL over a [`Snapshot`](baton_types::Snapshot). docs/sql.md is the language's reference.
+//!
+//! ```text
+//! text ─ shape ─► plan cache ── hit ──────────────────────────────────────────┐
+//!                    │ miss                                                   ▼
+//!                    └► parse ─ rewrite ─ DataFusion ─ exact ─ pushdown ─► plan ─ bind ─► scans ─ execute ─► rows
+//! ```
+//!
+//! A plan is a few scan [`template`]s, and whatever must be computed from their results. Most often that is nothing.
 
-use baton_types::{
-    ColumnType, Millis, QueryError, Snapshot, TableScan, TableSpec, Value,
-    scan::{Expr, Filter, Output, Scan},
-};
+mod bounds;
+mod catalog;
+mod engine;
+mod error;
+mod exact;
+mod execute;
+mod explain;
+mod functions;
+mod information;
+mod parse;
+mod plan;
+mod pushdown;
+mod rewrite;
+mod shape;
+mod template;
+mod values;
+mod workers;
+
+pub use engine::Engine;
+pub use functions::calendar::{parse_time, parse_zone};
+
+use baton_types::{ColumnType, Millis, Value};
 use chrono_tz::Tz;
-use datafusion::{
-    arrow::{array::RecordBatch, datatypes::SchemaRef},
-    common::ScalarValue,
-    prelude::{SQLOptions, SessionConfig, SessionContext},
-};
-use std::sync::Arc;
+use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -58,57 +79,4 @@ pub struct Description {
     pub schema: SchemaRef,
     /// `None` where the query does not tell.
     pub parameters: Vec<Option<ColumnType>>,
-}
-
-pub struct Engine;
-
-fn invalid(error: impl ToString) -> QueryError {
-    QueryError::Invalid(error.to_string())
-}
-
-impl Engine {
-    pub fn new(_: Limits) -> Self {
-        Self
-    }
-
-    /// Dropping the future stops the query.
-    pub async fn run(
-        &self,
-        sql: &str,
-        parameters: &[Parameter],
-        _: Options,
-        snapshot: Arc<dyn Snapshot>,
-    ) -> Result<Rows, QueryError> {
-        let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
-        for table in snapshot.tables().iter().filter(|table| sql.contains(&table.name)) {
-            let output = Output::Rows(table.columns.iter().cloned().map(Expr::Column).collect());
-            let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None });
-            let scan = TableScan { table: table.name.clone(), intervals: baton_types::Intervals::all(), scan };
-            let columns = snapshot.scan(&scan).await?.columns().to_vec();
-            let batch = RecordBatch::try_new(table.arrow_schema().into(), columns).map_err(invalid)?;
-            context.register_batch(&table.name, batch).map_err(invalid)?;
-        }
-        let scalar = |parameter: &Parameter| match parameter.clone() {
-            Parameter::Timestamp(time) => ScalarValue::TimestampMillisecond(Some(time), None),
-            Parameter::Value(Value::Null) => ScalarValue::Null,
-            Parameter::Value(Value::Boolean(value)) => value.into(),
-            Parameter::Value(Value::Long(value)) => value.into(),
-            Parameter::Value(Value::Double(value)) => value.into(),
-            Parameter::Value(Value::String(value)) => value.into(),
-        };
-        let only_queries = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        let frame = context.sql_with_options(sql, only_queries).await.map_err(invalid)?;
-        let frame = frame.with_param_values(parameters.iter().map(scalar).collect::<Vec<_>>()).map_err(invalid)?;
-        Ok(Rows { schema: frame.schema().inner().clone(), batches: frame.collect().await.map_err(invalid)? })
-    }
-
-    /// The types of the result and of the parameters, without running anything.
-    pub async fn describe(&self, _: &str, _: Arc<dyn Snapshot>) -> Result<Description, QueryError> {
-        Err(QueryError::Unsupported("prepared statements are not supported".into()))
-    }
-
-    /// A `WHERE` clause as a filter that can run where the data is.
-    pub fn filter(&self, _: &str, _: &TableSpec) -> Result<Filter, QueryError> {
-        Err(QueryError::Unsupported("this condition cannot run where the data is".into()))
-    }
 }

@@ -1,0 +1,133 @@
+//! What the names in a query refer to.
+
+use crate::{
+    error::invalid,
+    functions::{self, Library},
+    information::View,
+    template::Template,
+};
+use baton_types::{Snapshot, TableSpec};
+use chrono_tz::Tz;
+use datafusion::{
+    arrow::datatypes::{DataType, SchemaRef},
+    common::{TableReference, config::ConfigOptions},
+    error::Result,
+    logical_expr::{
+        AggregateUDF, HigherOrderUDF, ScalarUDF, TableScan, TableSource, WindowUDF,
+        planner::{ContextProvider, ExprPlanner},
+    },
+};
+use std::{any::Any, cell::RefCell, sync::Arc};
+
+/// The schema that holds the users' tables, named as Druid's clients expect.
+pub const TABLES: &str = "druid";
+pub const SYSTEM: &str = "sys";
+pub const INFORMATION: &str = "INFORMATION_SCHEMA";
+
+/// A leaf of a plan. It holds no rows, so that plans can be kept.
+pub struct Source {
+    pub origin: Origin,
+    pub schema: SchemaRef,
+}
+
+pub enum Origin {
+    /// Pushdown turns every one of these into a scan.
+    Table(Arc<TableSpec>),
+    Scan(Template),
+    System(&'static str),
+    Information(View),
+}
+
+impl Source {
+    pub fn of(scan: &TableScan) -> Option<Arc<Self>> {
+        (scan.source.clone() as Arc<dyn Any + Send + Sync>).downcast().ok()
+    }
+}
+
+impl TableSource for Source {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+pub struct Names<'a> {
+    pub library: &'a Library,
+    pub options: &'a ConfigOptions,
+    pub zone: Option<Tz>,
+    pub snapshot: Option<&'a dyn Snapshot>,
+    /// The definitions that the plan relies on.
+    pub used: RefCell<Vec<Arc<TableSpec>>>,
+}
+
+impl Names<'_> {
+    fn find(&self, name: &TableReference) -> Option<Source> {
+        let snapshot = self.snapshot.filter(|_| name.catalog().is_none_or(|catalog| catalog == TABLES))?;
+        match name.schema().unwrap_or(TABLES) {
+            TABLES => {
+                let table = snapshot.table(name.table())?;
+                self.used.borrow_mut().push(table.clone());
+                Some(Source { schema: table.arrow_schema().into(), origin: Origin::Table(table) })
+            }
+            SYSTEM => {
+                let (name, schema) = snapshot.system_tables().into_iter().find(|(it, _)| *it == name.table())?;
+                Some(Source { schema, origin: Origin::System(name) })
+            }
+            schema if schema.eq_ignore_ascii_case(INFORMATION) => {
+                let view = View::ALL.into_iter().find(|view| view.name().eq_ignore_ascii_case(name.table()))?;
+                Some(Source { schema: view.schema(), origin: Origin::Information(view) })
+            }
+            _ => None,
+        }
+    }
+}
+
+impl ContextProvider for Names<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let missing = || invalid(format!("there is no table {name}; INFORMATION_SCHEMA.TABLES lists them"));
+        Ok(Arc::new(self.find(&name).ok_or_else(missing)?))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        &self.library.planners
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        functions::scalar(name, self.zone).or_else(|| self.library.scalars.get(name).cloned())
+    }
+
+    fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
+        None
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        self.library.aggregates.get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        self.library.windows.get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        self.options
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        functions::scalar_names().map(String::from).chain(self.library.scalars.keys().cloned()).collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        self.library.aggregates.keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        self.library.windows.keys().cloned().collect()
+    }
+}

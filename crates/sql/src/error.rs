@@ -1,0 +1,70 @@
+//! DataFusion's errors, sorted by what the client should do next.
+
+use baton_types::QueryError;
+use datafusion::{
+    arrow::error::ArrowError, common::SchemaError, error::DataFusionError, sql::sqlparser::parser::ParserError,
+};
+use std::any::Any;
+
+/// Carries an error of ours through DataFusion unchanged.
+pub fn carry(error: QueryError) -> DataFusionError {
+    DataFusionError::External(Box::new(error))
+}
+
+pub fn invalid(message: impl Into<String>) -> DataFusionError {
+    carry(QueryError::Invalid(message.into()))
+}
+
+pub fn unsupported(message: impl Into<String>) -> DataFusionError {
+    carry(QueryError::Unsupported(message.into()))
+}
+
+pub fn too_large(message: impl Into<String>) -> DataFusionError {
+    carry(QueryError::TooLarge(message.into()))
+}
+
+pub fn out_of_memory() -> QueryError {
+    QueryError::TooLarge("the query needs more memory than one query may have; narrow it, group it or limit it".into())
+}
+
+pub fn panicked(cause: Box<dyn Any + Send>) -> QueryError {
+    let message = cause.downcast_ref::<String>().map(String::as_str).or(cause.downcast_ref::<&str>().copied());
+    QueryError::Internal(message.unwrap_or("the SQL engine panicked").into())
+}
+
+pub fn classify(error: DataFusionError) -> QueryError {
+    let mut cause: Option<&(dyn std::error::Error + 'static)> = Some(&error);
+    while let Some(error) = cause {
+        if let Some(ours) = error.downcast_ref::<QueryError>() {
+            return ours.clone();
+        }
+        cause = error.source();
+    }
+    match error.find_root() {
+        DataFusionError::SQL(error, _) => match &**error {
+            ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+                QueryError::Syntax(message.clone())
+            }
+            ParserError::RecursionLimitExceeded => QueryError::TooLarge("the query is nested too deeply".into()),
+        },
+        DataFusionError::SchemaError(error, _) => QueryError::Invalid(match &**error {
+            SchemaError::FieldNotFound { field, valid_fields } => {
+                let near = valid_fields.iter().find(|it| it.name.eq_ignore_ascii_case(&field.name));
+                let hint = near.map_or(String::new(), |it| format!("; did you mean {}?", it.flat_name()));
+                format!("there is no column {}{hint}", field.flat_name())
+            }
+            other => other.to_string(),
+        }),
+        DataFusionError::ArrowError(error, _) => QueryError::Invalid(match &**error {
+            ArrowError::CastError(message) if message.contains("Cannot cast to Int64. Overflowing") => {
+                "a sum overflows a 64-bit integer; sum CAST(... AS DOUBLE) instead".into()
+            }
+            other => other.to_string(),
+        }),
+        DataFusionError::ResourcesExhausted(_) => out_of_memory(),
+        DataFusionError::NotImplemented(message) => QueryError::Unsupported(message.clone()),
+        // DataFusion also calls it internal when a function or an operator meets the wrong types.
+        DataFusionError::Internal(message) => QueryError::Invalid(message.clone()),
+        other => QueryError::Invalid(other.message().into_owned()),
+    }
+}

@@ -1,0 +1,139 @@
+//! Computes a query's rows from the results of its scans.
+
+use crate::{
+    catalog::Source,
+    error::{carry, out_of_memory},
+    plan::{Plan, Planner},
+};
+use datafusion::{
+    arrow::{
+        array::{ArrayRef, RecordBatch, RecordBatchOptions},
+        datatypes::SchemaRef,
+    },
+    common::tree_node::{Transformed, TransformedResult, TreeNode},
+    datasource::{MemTable, provider_as_source},
+    error::Result,
+    execution::{
+        TaskContext,
+        disk_manager::{DiskManagerBuilder, DiskManagerMode},
+        memory_pool::{GreedyMemoryPool, MemoryConsumer, MemoryPool},
+        runtime_env::RuntimeEnvBuilder,
+    },
+    logical_expr::{Expr, FetchType, LogicalPlan, SkipType, execution_props::ExecutionProps},
+    physical_expr::{PhysicalExpr, create_physical_expr},
+    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream},
+    physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner},
+};
+use futures::TryStreamExt;
+use std::sync::Arc;
+
+/// Above this many rows, computing columns is work for another thread.
+const MAX_DIRECT_ROWS: usize = 4_096;
+
+/// The whole of a plan that only picks or computes columns from one source's rows.
+pub struct Direct {
+    skip: usize,
+    columns: Vec<Arc<dyn PhysicalExpr>>,
+    computes: bool,
+}
+
+impl Direct {
+    pub fn of(plan: &LogicalPlan) -> Option<Self> {
+        let LogicalPlan::Projection(projection) = plan else { return None };
+        let (skip, input) = match &*projection.input {
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type().ok()?, limit.get_fetch_type().ok()?) {
+                (SkipType::Literal(skip), FetchType::Literal(None)) => (skip, &*limit.input),
+                _ => return None,
+            },
+            other => (0, other),
+        };
+        if !matches!(input, LogicalPlan::TableScan(scan) if scan.projection.is_none()) {
+            return None;
+        }
+        let compile =
+            |expr| create_physical_expr(expr, input.schema(), &ExecutionProps::new(), &Default::default()).ok();
+        let computes = projection.expr.iter().any(|expr| !matches!(expr.clone().unalias(), Expr::Column(_)));
+        Some(Self { skip, columns: projection.expr.iter().map(compile).collect::<Option<_>>()?, computes })
+    }
+
+    pub fn is_quick(&self, rows: &RecordBatch) -> bool {
+        !self.computes || rows.num_rows() <= MAX_DIRECT_ROWS
+    }
+
+    pub fn apply(&self, mut rows: RecordBatch, schema: &SchemaRef, mut memory: usize) -> Result<RecordBatch> {
+        if self.skip > 0 {
+            let skip = self.skip.min(rows.num_rows());
+            rows = rows.slice(skip, rows.num_rows() - skip);
+        }
+        let column = |column: &Arc<dyn PhysicalExpr>| {
+            let array = column.evaluate(&rows)?.into_array(rows.num_rows())?;
+            if self.computes {
+                memory = memory.checked_sub(array.get_buffer_memory_size()).ok_or_else(|| carry(out_of_memory()))?;
+            }
+            Ok(array)
+        };
+        batch(schema, self.columns.iter().map(column).collect::<Result<_>>()?, rows.num_rows())
+    }
+}
+
+fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    Ok(RecordBatch::try_new_with_options(
+        schema.clone(),
+        columns,
+        &RecordBatchOptions::new().with_row_count(Some(rows)),
+    )?)
+}
+
+/// The bytes that the rows take, not counting what else their buffers hold.
+pub fn bytes(rows: &RecordBatch) -> usize {
+    let size = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size());
+    rows.columns().iter().map(size).sum()
+}
+
+/// Runs the plan on DataFusion, in at most `memory` bytes and with no disk. `inputs` go with `plan.sources`.
+pub async fn operators(
+    planner: &Planner,
+    plan: &Plan,
+    inputs: Vec<RecordBatch>,
+    memory: usize,
+) -> Result<Vec<RecordBatch>> {
+    let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(memory));
+    let held = MemoryConsumer::new("rows").register(&pool);
+    held.try_grow(inputs.iter().map(bytes).sum())?;
+
+    let fill = |node: LogicalPlan| {
+        let LogicalPlan::TableScan(mut scan) = node else { return Ok(Transformed::no(node)) };
+        let source = Source::of(&scan);
+        let input = plan
+            .sources
+            .iter()
+            .zip(&inputs)
+            .find(|(it, _)| source.as_ref().is_some_and(|source| Arc::ptr_eq(it, source)));
+        if let Some((source, rows)) = input {
+            let rows = batch(&source.schema, rows.columns().to_vec(), rows.num_rows())?;
+            scan.source = provider_as_source(Arc::new(MemTable::try_new(source.schema.clone(), vec![vec![rows]])?));
+        }
+        Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
+    };
+    let logical = plan.logical.clone().transform_up_with_subqueries(fill).data()?;
+    let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, &planner.state).await?;
+    // A join can make billions of rows from one batch. It must yield between them, or it could not be cancelled.
+    let yielding = |node: Arc<dyn ExecutionPlan>| {
+        Ok(if node.name().contains("Join") {
+            Transformed::yes(Arc::new(CooperativeExec::new(node)) as _)
+        } else {
+            Transformed::no(node)
+        })
+    };
+    let physical = physical.transform_up(yielding).data()?;
+
+    let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
+    let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;
+    let context = TaskContext::from(&planner.state).with_runtime(runtime);
+    let (mut stream, mut batches) = (execute_stream(physical, Arc::new(context))?, Vec::new());
+    while let Some(rows) = stream.try_next().await? {
+        held.try_grow(bytes(&rows))?;
+        batches.push(batch(&plan.schema, rows.columns().to_vec(), rows.num_rows())?);
+    }
+    Ok(batches)
+}

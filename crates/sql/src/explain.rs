@@ -1,0 +1,174 @@
+//! `EXPLAIN`: the operators, each scan, and what the snapshot says about it.
+
+use crate::{Rows, catalog::Source, plan::Plan};
+use baton_types::{
+    ColumnType, Intervals, Snapshot, Span, TableScan, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output},
+    time::{self, Period},
+};
+use datafusion::{
+    arrow::{
+        array::{RecordBatch, StringArray},
+        datatypes::{DataType, Field, Schema, SchemaRef},
+    },
+    common::tree_node::TreeNodeRecursion,
+    error::Result,
+    logical_expr::LogicalPlan,
+};
+use std::{ops::Bound, sync::Arc};
+
+pub fn schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("PLAN", DataType::Utf8, true)]))
+}
+
+/// A row for each line. `scans` go with `plan.sources`, and `result` is there if the query was run.
+pub fn rows(plan: &Plan, scans: &[Option<TableScan>], snapshot: &dyn Snapshot, result: Option<&Rows>) -> Result<Rows> {
+    let mut lines = Vec::new();
+    let describe = |source: &Arc<Source>| {
+        let scan = scans[plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?].as_ref()?;
+        Some([scan_lines(scan), snapshot.explain(scan)].concat())
+    };
+    operator(&plan.logical, 0, &describe, &mut lines)?;
+    lines.extend(
+        result.map(|it| format!("Result: {} rows", it.batches.iter().map(RecordBatch::num_rows).sum::<usize>())),
+    );
+    Ok(Rows {
+        schema: schema(),
+        batches: vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?],
+    })
+}
+
+type Describe<'a> = &'a dyn Fn(&Arc<Source>) -> Option<Vec<String>>;
+
+fn operator(node: &LogicalPlan, depth: usize, describe: Describe, lines: &mut Vec<String>) -> Result<()> {
+    let indent = "  ".repeat(depth);
+    if let LogicalPlan::TableScan(table) = node
+        && let Some(details) = Source::of(table).and_then(|source| describe(&source))
+    {
+        lines.push(format!("{indent}Scan: {}", table.table_name));
+        lines.extend(details.iter().map(|line| format!("{indent}  {line}")));
+        return Ok(());
+    }
+    lines.push(format!("{indent}{}", node.display()).replace(crate::rewrite::REPEATED, "#"));
+    node.apply_subqueries(|subquery| {
+        operator(subquery, depth + 1, describe, lines).map(|()| TreeNodeRecursion::Continue)
+    })?;
+    node.inputs().into_iter().try_for_each(|input| operator(input, depth + 1, describe, lines))
+}
+
+fn join(parts: impl IntoIterator<Item = String>, separator: &str) -> String {
+    parts.into_iter().collect::<Vec<_>>().join(separator)
+}
+
+fn scan_lines(TableScan { intervals, scan, .. }: &TableScan) -> Vec<String> {
+    let time = match intervals {
+        _ if *intervals == Intervals::all() => String::new(),
+        _ if intervals.is_empty() => "none".into(),
+        _ => intervals.to_string(),
+    };
+    let (label, values, aggregates) = match &scan.output {
+        Output::Groups { keys, aggregates } => ("group by", keys, &aggregates[..]),
+        Output::Rows(values) => ("rows of", values, &[][..]),
+    };
+    let numbered =
+        |first: usize, items: Vec<String>| join(items.iter().zip(first..).map(|(it, n)| format!("{it} AS c{n}")), ", ");
+    let order = scan.top.iter().flat_map(|top| &top.order).map(|it| {
+        let nulls = ["", " NULLS LAST", " NULLS FIRST"]
+            [usize::from(it.nulls_first == it.descending) * (1 + usize::from(it.descending))];
+        format!("c{}{}{nulls}", it.column, if it.descending { " DESC" } else { "" })
+    });
+    let lines = [
+        ("time", time),
+        (
+            "where",
+            if scan.filter.is_true() {
+                String::new()
+            } else {
+                join(scan.filter.conjuncts().into_iter().map(filter), " AND ")
+            },
+        ),
+        (label, numbered(0, values.iter().map(expr).collect())),
+        ("aggregates", numbered(values.len(), aggregates.iter().map(aggregate).collect())),
+        ("order by", join(order, ", ")),
+        ("limit", scan.top.as_ref().and_then(|top| top.limit).map_or(String::new(), |limit| limit.to_string())),
+    ];
+    lines.into_iter().filter(|(_, text)| !text.is_empty()).map(|(label, text)| format!("{label}: {text}")).collect()
+}
+
+fn aggregate(Aggregate { function, filter: condition }: &Aggregate) -> String {
+    let argument = function.argument().map_or("*".into(), expr);
+    let call = match function {
+        Function::Rows | Function::Count(_) => format!("COUNT({argument})"),
+        Function::Sum(_) => format!("SUM({argument})"),
+        Function::Avg(_) => format!("AVG({argument})"),
+        Function::Min(_) => format!("MIN({argument})"),
+        Function::Max(_) => format!("MAX({argument})"),
+        Function::CountDistinct(_) => format!("COUNT(DISTINCT {argument})"),
+        Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
+        Function::ApproxQuantile(_, millionths) => {
+            format!("APPROX_QUANTILE({argument}, {})", f64::from(*millionths) / 1e6)
+        }
+    };
+    if condition.is_true() { call } else { format!("{call} FILTER (WHERE {})", filter(condition)) }
+}
+
+fn literal(value: &Value, kind: ColumnType) -> String {
+    match value {
+        Value::Long(millis) if kind == ColumnType::Timestamp => time::format(*millis),
+        other => other.to_string(),
+    }
+}
+
+fn expr(value: &Expr) -> String {
+    match value {
+        Expr::Column(column) => column.name.clone(),
+        Expr::Literal(value, kind) => literal(value, *kind),
+        Expr::TimeFloor(grain) => {
+            let period = match grain.period {
+                Period::Fixed { length, origin: 0 } => Span(length).to_string(),
+                Period::Fixed { length, origin } => format!("{} + {}", Span(length), Span(origin)),
+                Period::Months(months) => format!("{months}mo"),
+            };
+            format!("FLOOR(__time TO {period}{})", grain.zone.map_or(String::new(), |zone| format!(" IN {zone}")))
+        }
+        Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
+        Expr::Arithmetic(left, operator, right) => {
+            format!("({} {} {})", expr(left), ["+", "-", "*", "/", "%"][*operator as usize], expr(right))
+        }
+        Expr::Case(branches, otherwise) => {
+            let branches = branches.iter().map(|(when, then)| format!("WHEN {} THEN {}", filter(when), expr(then)));
+            format!("CASE {} ELSE {} END", join(branches, " "), expr(otherwise))
+        }
+    }
+}
+
+fn filter(condition: &Filter) -> String {
+    match condition {
+        Filter::All(parts) | Filter::Any(parts) if parts.is_empty() => condition.is_true().to_string(),
+        Filter::All(parts) => format!("({})", join(parts.iter().map(filter), " AND ")),
+        Filter::Any(parts) => format!("({})", join(parts.iter().map(filter), " OR ")),
+        Filter::Not(inner) => format!("NOT {}", filter(inner)),
+        Filter::IsNull(value) => format!("{} IS NULL", expr(value)),
+        Filter::In(value, list) => {
+            format!("{} IN ({})", expr(value), join(list.iter().map(|it| literal(it, value.kind())), ", "))
+        }
+        Filter::Range(value, from, to) => {
+            let side = |bound: &Bound<Value>, sign: &str| match bound {
+                Bound::Included(it) => Some(format!("{} {sign}= {}", expr(value), literal(it, value.kind()))),
+                Bound::Excluded(it) => Some(format!("{} {sign} {}", expr(value), literal(it, value.kind()))),
+                Bound::Unbounded => None,
+            };
+            join(side(from, ">").into_iter().chain(side(to, "<")), " AND ")
+        }
+        Filter::Like { value, pattern, ignore_case } => {
+            format!(
+                "{} {} {}",
+                expr(value),
+                if *ignore_case { "ILIKE" } else { "LIKE" },
+                Value::String(pattern.clone())
+            )
+        }
+        Filter::Equal(left, right) => format!("{} = {}", expr(left), expr(right)),
+        Filter::Less(left, right) => format!("{} < {}", expr(left), expr(right)),
+    }
+}

@@ -1,0 +1,139 @@
+//! The functions that a query may call: ours, and a chosen list of DataFusion's.
+
+pub mod calendar;
+mod numeric;
+mod scalar;
+mod text;
+pub mod time;
+
+pub use numeric::CHECKED;
+pub use scalar::Scalar;
+
+use crate::error::unsupported;
+use chrono_tz::Tz;
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::ScalarValue,
+    error::Result,
+    execution::SessionStateDefaults,
+    logical_expr::{
+        Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
+        Signature, Volatility, WindowUDF, function::AccumulatorArgs, planner::ExprPlanner,
+    },
+};
+use scalar::Definition;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// None of these reads a file or a clock, is random, or can return much more than it was given.
+const SCALARS: &str = "abs acos asin atan atan2 btrim cbrt ceil coalesce cos cot degrees ends_with exp floor greatest \
+    initcap isnan least left ln log log10 log2 lower ltrim nullif pi power radians reverse right round rtrim signum \
+    sin split_part sqrt starts_with substr tan translate trunc upper";
+
+const AGGREGATES: &str = "approx_percentile_cont avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
+    covar_samp first_value grouping last_value max median min percentile_cont stddev stddev_pop string_agg sum var \
+    var_pop";
+
+pub const APPROX_DISTINCT: &str = "approx_count_distinct";
+pub const NAMED: &str = "named";
+
+pub struct Library {
+    pub scalars: BTreeMap<String, Arc<ScalarUDF>>,
+    pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
+    pub windows: BTreeMap<String, Arc<WindowUDF>>,
+    pub planners: Vec<Arc<dyn ExprPlanner>>,
+}
+
+macro_rules! by_name {
+    ($functions:expr) => {
+        $functions
+            .flat_map(|it| {
+                let names = it.aliases().iter().cloned().chain([it.name().to_owned()]);
+                names.map(|name| (name, it.clone())).collect::<Vec<_>>()
+            })
+            .collect()
+    };
+}
+
+impl Library {
+    pub fn new() -> Self {
+        let listed = |list: &str, name: &str| list.split(' ').any(|it| it == name);
+        let scalars = SessionStateDefaults::default_scalar_functions().into_iter();
+        let named = Arc::new(ScalarUDF::from(Named(Signature::any(2, Volatility::Immutable))));
+        let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
+        let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
+        Self {
+            scalars: by_name!(scalars.filter(|it| listed(SCALARS, it.name())).chain([named])),
+            aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
+            windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
+            planners: SessionStateDefaults::default_expr_planners(),
+        }
+    }
+}
+
+fn definitions() -> impl Iterator<Item = &'static Definition> {
+    [time::FUNCTIONS, text::FUNCTIONS, numeric::FUNCTIONS].into_iter().flatten()
+}
+
+pub fn scalar_names() -> impl Iterator<Item = &'static str> {
+    definitions().flat_map(|it| it.names.split(' '))
+}
+
+/// One of our functions, working in `zone` unless a call names another.
+pub fn scalar(name: &str, zone: Option<Tz>) -> Option<Arc<ScalarUDF>> {
+    let definition = definitions().find(|it| it.names.split(' ').any(|it| it == name))?;
+    Some(Arc::new(Scalar::new(definition, zone).into()))
+}
+
+/// A call to one of ours, with arguments of exactly the right types.
+pub fn call(name: &str, zone: Option<Tz>, arguments: Vec<Expr>) -> Expr {
+    scalar(name, zone).expect("the planner names only functions that exist").call(arguments)
+}
+
+/// Its first argument. DataFusion leaves casts out of an expression's name, and so would mistake `SUM(x)` for
+/// `SUM(CAST(x AS DOUBLE))`. This keeps the names apart until they are fixed.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Named(Signature);
+
+impl ScalarUDFImpl for Named {
+    fn name(&self) -> &str {
+        NAMED
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments.first().cloned().unwrap_or(DataType::Null))
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(call.args.swap_remove(0))
+    }
+}
+
+/// Sketched where the data is. What is left above the scans is counted exactly instead, so this never runs.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct ApproxDistinct(Signature);
+
+impl AggregateUDFImpl for ApproxDistinct {
+    fn name(&self) -> &str {
+        APPROX_DISTINCT
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Int64)
+    }
+
+    fn default_value(&self, _: &DataType) -> Result<ScalarValue> {
+        Ok(0_i64.into())
+    }
+
+    fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Err(unsupported("APPROX_COUNT_DISTINCT cannot be used here"))
+    }
+}

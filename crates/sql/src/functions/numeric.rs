@@ -1,0 +1,73 @@
+//! Arithmetic that cannot wrap, bits, and numbers for people.
+
+use super::scalar::{Call, Definition, define};
+use crate::error::invalid;
+use baton_types::{
+    ColumnType::{Double, Long, String},
+    Value,
+    scan::Operator,
+};
+use datafusion::{error::Result, logical_expr::Operator as Sql};
+
+/// The functions that stand for operators on longs.
+pub const CHECKED: [(Sql, &str, Operator); 5] = [
+    (Sql::Plus, "add", Operator::Add),
+    (Sql::Minus, "subtract", Operator::Subtract),
+    (Sql::Multiply, "multiply", Operator::Multiply),
+    (Sql::Divide, "divide", Operator::Divide),
+    (Sql::Modulo, "remainder", Operator::Remainder),
+];
+
+const fn binary(name: &'static str, body: fn(&Call) -> Result<Value>) -> Definition {
+    define(name, &[Long, Long], 2..=2, Long, body)
+}
+
+const fn readable(name: &'static str, body: fn(&Call) -> Result<Value>) -> Definition {
+    define(name, &[Double, Long], 1..=2, String, body)
+}
+
+pub const FUNCTIONS: &[Definition] = &[
+    binary("add", |c| checked(c, "+", i64::checked_add)),
+    binary("subtract", |c| checked(c, "-", i64::checked_sub)),
+    binary("multiply", |c| checked(c, "*", i64::checked_mul)),
+    binary("divide", |c| checked(c, "/", i64::checked_div)),
+    binary("remainder", |c| checked(c, "%", |a, b| (b != 0).then(|| a.wrapping_rem(b)))),
+    binary("bitwise_and", |c| Ok(Value::Long(c.long(0) & c.long(1)))),
+    binary("bitwise_or", |c| Ok(Value::Long(c.long(0) | c.long(1)))),
+    binary("bitwise_xor", |c| Ok(Value::Long(c.long(0) ^ c.long(1)))),
+    binary("bitwise_shift_left", |c| Ok(Value::Long(c.long(0).wrapping_shl(c.long(1) as u32)))),
+    binary("bitwise_shift_right", |c| Ok(Value::Long(c.long(0).wrapping_shr(c.long(1) as u32)))),
+    define("bitwise_complement", &[Long], 1..=1, Long, |c| Ok(Value::Long(!c.long(0)))),
+    define("bitwise_convert_double_to_long_bits", &[Double], 1..=1, Long, |c| {
+        Ok(Value::Long(c.double(0).to_bits() as i64))
+    }),
+    define("bitwise_convert_long_bits_to_double", &[Long], 1..=1, Double, |c| {
+        Ok(Value::Double(f64::from_bits(c.long(0) as u64)))
+    }),
+    readable("human_readable_binary_byte_format", |c| scaled(c, 1024.0, "iB", " B")),
+    readable("human_readable_decimal_byte_format", |c| scaled(c, 1000.0, "B", " B")),
+    readable("human_readable_decimal_format", |c| scaled(c, 1000.0, "", "")),
+];
+
+fn checked(call: &Call, sign: &str, operation: fn(i64, i64) -> Option<i64>) -> Result<Value> {
+    let (left, right) = (call.long(0), call.long(1));
+    operation(left, right).map(Value::Long).ok_or_else(|| match right {
+        0 => invalid("division by zero; SAFE_DIVIDE gives null instead"),
+        _ => invalid(format!("{left} {sign} {right} overflows a 64-bit integer; cast to DOUBLE first")),
+    })
+}
+
+fn scaled(call: &Call, base: f64, unit: &str, plain_unit: &str) -> Result<Value> {
+    let digits @ 0..=3 = call.optional_long(1).unwrap_or(2) else {
+        return Err(invalid("the precision must be 0 to 3"));
+    };
+    let mut number = call.double(0).trunc();
+    let mut text = format!("{number}{plain_unit}");
+    for prefix in "KMGTPE".chars() {
+        if number.abs() >= base {
+            number /= base;
+            text = format!("{number:.0$} {prefix}{unit}", digits as usize);
+        }
+    }
+    Ok(Value::String(text))
+}

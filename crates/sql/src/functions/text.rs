@@ -1,0 +1,118 @@
+//! String functions. Lengths and places count characters, from 1.
+
+use super::scalar::{Call, Definition, check_length, define};
+use crate::error::invalid;
+use baton_types::{
+    ColumnType::{Boolean, Long, String as Text},
+    Value,
+};
+use datafusion::error::Result;
+use regex::{Regex, RegexBuilder};
+use std::rc::Rc;
+
+const MAX_REGEX_BYTES: usize = 1 << 20;
+
+pub const FUNCTIONS: &[Definition] = &[
+    define("concat textcat", &[Text], 1..=1000, Text, concat),
+    define("length strlen char_length character_length", &[Text], 1..=1, Long, |c| {
+        Ok(Value::Long(c.text(0).chars().count() as i64))
+    }),
+    define("strpos", &[Text, Text], 2..=2, Long, |c| {
+        Ok(Value::Long(c.text(0).find(c.text(1)).map_or(0, |at| c.text(0)[..at].chars().count() as i64 + 1)))
+    }),
+    define("contains_string contains", &[Text, Text], 2..=2, Boolean, |c| {
+        Ok(Value::Boolean(c.text(0).contains(c.text(1))))
+    }),
+    define("icontains_string", &[Text, Text], 2..=2, Boolean, |c| {
+        Ok(Value::Boolean(c.text(0).to_lowercase().contains(&c.text(1).to_lowercase())))
+    }),
+    define("lpad", &[Text, Long, Text], 2..=3, Text, |c| pad(c, |text, padding| padding + text)),
+    define("rpad", &[Text, Long, Text], 2..=3, Text, |c| pad(c, |text, padding| text.to_owned() + &padding)),
+    define("repeat", &[Text, Long], 2..=2, Text, |c| {
+        let times = c.long(1).max(0) as usize;
+        check_length(c.text(0).len().saturating_mul(times))?;
+        Ok(Value::String(c.text(0).repeat(times)))
+    }),
+    define("replace", &[Text, Text, Text], 3..=3, Text, |c| {
+        let (text, old, new) = (c.text(0), c.text(1), c.text(2));
+        if old.is_empty() {
+            return Ok(Value::String(text.into()));
+        }
+        check_length(text.len() + text.matches(old).count() * new.len().saturating_sub(old.len()))?;
+        Ok(Value::String(text.replace(old, new)))
+    }),
+    define("parse_long", &[Text, Long], 1..=2, Long, |c| {
+        let radix @ 2..=36 = c.optional_long(1).unwrap_or(10) else { return Err(invalid("the radix must be 2 to 36")) };
+        let digits = c.text(0).strip_prefix("0x").filter(|_| radix == 16).unwrap_or(c.text(0));
+        Ok(i64::from_str_radix(digits, radix as u32).map_or(Value::Null, Value::Long))
+    }),
+    define("regexp_like", &[Text, Text], 2..=2, Boolean, |c| Ok(Value::Boolean(regex(c)?.is_match(c.text(0))))),
+    define("regexp_extract", &[Text, Text, Long], 2..=3, Text, |c| {
+        let group = regex(c)?.captures(c.text(0)).and_then(|groups| groups.get(usize::try_from(c.long(2)).ok()?));
+        Ok(group.map_or(Value::Null, |group| Value::String(group.as_str().into())))
+    }),
+    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, regexp_replace),
+    define("like_escape", &[Text, Text], 2..=2, Text, like_escape),
+];
+
+fn concat(call: &Call) -> Result<Value> {
+    let Some(parts) = (0..call.count()).map(|place| call.optional_text(place)).collect::<Option<Vec<_>>>() else {
+        return Ok(Value::Null);
+    };
+    check_length(parts.iter().map(|part| part.len()).sum())?;
+    Ok(Value::String(parts.concat()))
+}
+
+fn pad(call: &Call, join: fn(&str, String) -> String) -> Result<Value> {
+    let length = call.long(1).max(0) as usize;
+    check_length(length)?;
+    let text: String = call.text(0).chars().take(length).collect();
+    let padding = call.optional_text(2).unwrap_or(" ").chars().cycle().take(length - text.chars().count());
+    Ok(Value::String(join(&text, padding.collect())))
+}
+
+fn regex(call: &Call) -> Result<Rc<Regex>> {
+    call.parsed(1, |pattern| {
+        RegexBuilder::new(pattern).size_limit(MAX_REGEX_BYTES).build().map_err(|error| invalid(error.to_string()))
+    })
+}
+
+/// Replaces every match. `$1` is the first group, and a backslash takes the next character as it is.
+fn regexp_replace(call: &Call) -> Result<Value> {
+    let (text, mut result, mut copied) = (call.text(0), String::new(), 0);
+    for groups in regex(call)?.captures_iter(text) {
+        result += &text[copied..groups.get_match().start()];
+        copied = groups.get_match().end();
+        let mut replacement = call.text(2).chars().peekable();
+        while let Some(c) = replacement.next() {
+            match (c, replacement.peek().and_then(|next| next.to_digit(10))) {
+                ('$', Some(group)) => {
+                    replacement.next();
+                    result += groups.get(group as usize).map_or("", |group| group.as_str());
+                }
+                ('\\', _) => result.extend(replacement.next()),
+                _ => result.push(c),
+            }
+            check_length(result.len())?;
+        }
+    }
+    Ok(Value::String(result + &text[copied..]))
+}
+
+/// A `LIKE` pattern with its own escape character, as one that escapes with a backslash.
+fn like_escape(call: &Call) -> Result<Value> {
+    let escape: char = call.text(1).parse().map_err(|_| invalid("ESCAPE takes one character"))?;
+    let (mut given, mut pattern) = (call.text(0).chars(), String::new());
+    while let Some(c) = given.next() {
+        match c {
+            _ if c == escape => {
+                let escaped = given.next().ok_or_else(|| invalid("the LIKE pattern ends in its escape character"))?;
+                pattern.extend("%_\\".contains(escaped).then_some('\\').into_iter().chain([escaped]));
+            }
+            '\\' => pattern += "\\\\",
+            _ => pattern.push(c),
+        }
+    }
+    check_length(pattern.len())?;
+    Ok(Value::String(pattern))
+}

@@ -1,0 +1,174 @@
+//! Time functions, and what pushdown needs to know about them.
+
+use super::{
+    calendar::{self, Length, Pattern},
+    scalar::{Call, Definition, check_length, define},
+};
+use crate::error::invalid;
+use baton_types::{
+    ColumnType::{Long, String as Text, Timestamp},
+    Grain, Millis, Value,
+    time::{DAY, HOUR, MINUTE, Period, SECOND},
+};
+use chrono::{Datelike, SecondsFormat, Timelike};
+use datafusion::error::Result;
+
+/// How a string becomes a time, and what it does with a fraction of a millisecond.
+pub const ROUND_DOWN: &str = "to_timestamp";
+pub const ROUND_UP: &str = "to_timestamp_up";
+/// Gives a time that equals no other.
+pub const ROUND_NEVER: &str = "to_timestamp_exact";
+
+pub const FUNCTIONS: &[Definition] = &[
+    define("time_floor", &[Timestamp, Text, Timestamp, Text], 2..=4, Timestamp, |c| {
+        Ok(Value::Long(period_grain(c)?.floor(c.time(0)?)))
+    }),
+    define("time_ceil", &[Timestamp, Text, Timestamp, Text], 2..=4, Timestamp, |c| {
+        Ok(Value::Long(ceil(&period_grain(c)?, c.time(0)?)))
+    }),
+    define("date_trunc", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
+        Ok(Value::Long(unit_grain(c)?.floor(c.time(1)?)))
+    }),
+    define("date_ceil", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
+        Ok(Value::Long(ceil(&unit_grain(c)?, c.time(1)?)))
+    }),
+    define("time_shift", &[Timestamp, Text, Long, Text], 3..=4, Timestamp, |c| {
+        c.parsed(1, Length::parse)?.add_to(c.time(0)?, c.long(2), c.zone(3)?).map(Value::Long)
+    }),
+    define("timestampadd", &[Text, Long, Timestamp], 3..=3, Timestamp, |c| {
+        let unit = *c.parsed(0, Length::unit)?;
+        let unit = unit.fixed().map_or(unit, |millis| Length { millis, ..Length::default() });
+        unit.add_to(c.time(2)?, c.long(1), c.query_zone()).map(Value::Long)
+    }),
+    define("add_interval", &[Timestamp, Long, Long], 3..=3, Timestamp, |c| {
+        Length { months: c.long(1), days: 0, millis: c.long(2) }.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
+    }),
+    define("timestampdiff", &[Text, Timestamp, Timestamp], 3..=3, Long, difference),
+    define("time_extract", &[Timestamp, Text, Text], 2..=3, Long, |c| {
+        let time = calendar::local(c.time(0)?, c.zone(2)?)?;
+        Ok(Value::Long(c.parsed(1, field)?.0(&time)))
+    }),
+    define("time_parse", &[Text, Text, Text], 1..=3, Timestamp, |c| {
+        let time = match c.optional_text(1) {
+            Some(_) => c.parsed(1, Pattern::parse)?.read(c.text(0), c.zone(2)?),
+            None => calendar::parse_time(c.text(0), c.zone(2)?),
+        };
+        Ok(time.map_or(Value::Null, Value::Long))
+    }),
+    define("time_format", &[Timestamp, Text, Text], 1..=3, Text, |c| {
+        let time = calendar::local(c.time(0)?, c.zone(2)?)?;
+        check_length(c.text(1).len() * 8)?;
+        Ok(Value::String(match c.optional_text(1) {
+            Some(_) => c.parsed(1, Pattern::parse)?.write(time),
+            None => time.to_rfc3339_opts(SecondsFormat::Millis, true),
+        }))
+    }),
+    define("millis_to_timestamp", &[Long], 1..=1, Timestamp, |c| Ok(Value::Long(c.long(0)))),
+    define("timestamp_to_millis", &[Timestamp], 1..=1, Long, |c| Ok(Value::Long(c.long(0)))),
+    define("interval_start", &[Text], 1..=1, Timestamp, |c| Ok(Value::Long(interval(c)?[0]))),
+    define("interval_end", &[Text], 1..=1, Timestamp, |c| Ok(Value::Long(interval(c)?[1]))),
+    define(ROUND_DOWN, &[Text], 1..=1, Timestamp, |c| read(c, c.text(0), |time| time).map(Value::Long)),
+    define(ROUND_UP, &[Text], 1..=1, Timestamp, |c| read(c, c.text(0), |time| time + 1).map(Value::Long)),
+    define(ROUND_NEVER, &[Text], 1..=1, Timestamp, |c| read(c, c.text(0), |_| Millis::MIN).map(Value::Long)),
+];
+
+fn period_grain(call: &Call) -> Result<Grain> {
+    let origin = call.optional_long(2).map(|_| call.time(2)).transpose()?;
+    call.parsed(1, Length::parse)?.grain(origin, call.zone(3)?)
+}
+
+fn unit_grain(call: &Call) -> Result<Grain> {
+    call.parsed(0, Length::unit)?.grain(None, call.zone(2)?)
+}
+
+/// The first start of a bucket at or after `time`.
+pub fn ceil(grain: &Grain, time: Millis) -> Millis {
+    let bucket = grain.bucket(time);
+    if bucket.from == time { time } else { bucket.to }
+}
+
+fn read(call: &Call, text: &str, round: fn(Millis) -> Millis) -> Result<Millis> {
+    match calendar::read_time(text, call.query_zone()) {
+        Some((time, inexact)) => Ok(if inexact { round(time) } else { time }),
+        None => Err(invalid(format!("{text:?} is not a time; write it like 2027-01-04 08:00:00"))),
+    }
+}
+
+/// Reads `start/end`, `start/period` or `period/end`.
+fn interval(call: &Call) -> Result<[Millis; 2]> {
+    let wrong = || invalid(format!("{:?} is not an interval; write it like 2027-01-04/P1D", call.text(0)));
+    let (start, end) = call.text(0).split_once('/').ok_or_else(wrong)?;
+    let time = |text| read(call, text, |time| time + 1);
+    let ends = match (start.starts_with('P'), end.starts_with('P')) {
+        (true, _) => [Length::parse(start)?.add_to(time(end)?, -1, call.query_zone())?, time(end)?],
+        (_, true) => [time(start)?, Length::parse(end)?.add_to(time(start)?, 1, call.query_zone())?],
+        _ => [time(start)?, time(end)?],
+    };
+    if ends[0] <= ends[1] { Ok(ends) } else { Err(wrong()) }
+}
+
+/// The whole units from the first time to the second.
+fn difference(call: &Call) -> Result<Value> {
+    let (unit, from, to) = (*call.parsed(0, Length::unit)?, call.time(1)?, call.time(2)?);
+    if let Some(length) = unit.fixed() {
+        return Ok(Value::Long((to - from) / length));
+    }
+    let month =
+        |time| calendar::local(time, call.query_zone()).map(|it| i64::from(it.year()) * 12 + i64::from(it.month()));
+    let (months, direction) = (month(to)? - month(from)?, (to - from).signum());
+    let reached = Length { months, ..Length::default() }.add_to(from, 1, call.query_zone())?;
+    let whole = if (reached - to).signum() == direction { months - direction } else { months };
+    Ok(Value::Long(whole / unit.months))
+}
+
+type Field = fn(&chrono::DateTime<chrono_tz::Tz>) -> i64;
+
+/// How to extract a field, and a length of wall time over which it does not change.
+fn field(name: &str) -> Result<(Field, Millis)> {
+    Ok(match name.to_ascii_uppercase().as_str() {
+        "EPOCH" => (|it| it.timestamp(), SECOND),
+        "MILLISECOND" => (|it| it.timestamp_subsec_millis().into(), 1),
+        "SECOND" => (|it| it.second().into(), SECOND),
+        "MINUTE" => (|it| it.minute().into(), MINUTE),
+        "HOUR" => (|it| it.hour().into(), HOUR),
+        "DAY" => (|it| it.day().into(), DAY),
+        "DOW" | "ISODOW" => (|it| it.weekday().number_from_monday().into(), DAY),
+        "DOY" => (|it| it.ordinal().into(), DAY),
+        "WEEK" => (|it| it.iso_week().week().into(), DAY),
+        "MONTH" => (|it| it.month().into(), DAY),
+        "QUARTER" => (|it| it.quarter().into(), DAY),
+        "YEAR" => (|it| it.year().into(), DAY),
+        "ISOYEAR" => (|it| it.iso_week().year().into(), DAY),
+        "DECADE" => (|it| it.year().div_euclid(10).into(), DAY),
+        "CENTURY" => (|it| (it.year() + 99).div_euclid(100).into(), DAY),
+        "MILLENNIUM" => (|it| (it.year() + 999).div_euclid(1000).into(), DAY),
+        _ => return Err(invalid(format!("{name:?} is not a field of a time; use HOUR, DAY, DOW, MONTH and so on"))),
+    })
+}
+
+/// What a function does with its time, once its other arguments are known.
+pub enum Effect {
+    Floor(Grain),
+    /// Its result is the same for all times in one of these buckets.
+    Within(Grain),
+    Shift(Millis),
+}
+
+/// Also gives the place of the argument that is that time.
+pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
+    let within = |length, zone| Effect::Within(Grain { period: Period::Fixed { length, origin: 0 }, zone });
+    Some(match name {
+        "time_floor" => (0, Effect::Floor(period_grain(call).ok()?)),
+        "date_trunc" => (1, Effect::Floor(unit_grain(call).ok()?)),
+        "time_extract" => (0, within(field(call.text(1)).ok()?.1, call.zone(2).ok()?)),
+        "time_format" => (0, within(Pattern::parse(call.optional_text(1)?).ok()?.finest, call.zone(2).ok()?)),
+        "time_shift" if call.zone(3).ok()?.is_none() => {
+            (0, Effect::Shift(Length::parse(call.text(1)).ok()?.fixed()?.checked_mul(call.optional_long(2)?)?))
+        }
+        "timestampadd" => {
+            (2, Effect::Shift(Length::unit(call.text(0)).ok()?.fixed()?.checked_mul(call.optional_long(1)?)?))
+        }
+        "add_interval" if call.optional_long(1)? == 0 => (0, Effect::Shift(call.optional_long(2)?)),
+        _ => return None,
+    })
+}

@@ -1,0 +1,130 @@
+//! `INFORMATION_SCHEMA`, with the columns that Druid's has.
+
+use crate::{
+    catalog::{INFORMATION, SYSTEM, TABLES},
+    values,
+};
+use baton_types::{ColumnType, Snapshot, Value};
+use datafusion::{
+    arrow::{
+        array::RecordBatch,
+        datatypes::{Field, Schema, SchemaRef},
+    },
+    error::Result,
+};
+
+#[derive(Clone, Copy, Debug)]
+pub enum View {
+    Schemata,
+    Tables,
+    Columns,
+}
+
+const NUMBERS: [&str; 8] = [
+    "ORDINAL_POSITION",
+    "CHARACTER_MAXIMUM_LENGTH",
+    "CHARACTER_OCTET_LENGTH",
+    "NUMERIC_PRECISION",
+    "NUMERIC_PRECISION_RADIX",
+    "NUMERIC_SCALE",
+    "DATETIME_PRECISION",
+    "JDBC_TYPE",
+];
+
+/// The columns that are not named here are null.
+type Row = Vec<(&'static str, Value)>;
+
+fn text(text: &str) -> Value {
+    Value::String(text.into())
+}
+
+fn kind(column: &str) -> ColumnType {
+    if NUMBERS.contains(&column) { ColumnType::Long } else { ColumnType::String }
+}
+
+impl View {
+    pub const ALL: [Self; 3] = [Self::Schemata, Self::Tables, Self::Columns];
+
+    pub fn name(self) -> &'static str {
+        ["SCHEMATA", "TABLES", "COLUMNS"][self as usize]
+    }
+
+    fn columns(self) -> impl Iterator<Item = &'static str> {
+        let names = match self {
+            Self::Schemata => {
+                "CATALOG_NAME SCHEMA_NAME SCHEMA_OWNER DEFAULT_CHARACTER_SET_CATALOG DEFAULT_CHARACTER_SET_SCHEMA \
+                 DEFAULT_CHARACTER_SET_NAME SQL_PATH"
+            }
+            Self::Tables => "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME TABLE_TYPE IS_JOINABLE IS_BROADCAST",
+            Self::Columns => {
+                "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME ORDINAL_POSITION COLUMN_DEFAULT IS_NULLABLE \
+                 DATA_TYPE CHARACTER_MAXIMUM_LENGTH CHARACTER_OCTET_LENGTH NUMERIC_PRECISION NUMERIC_PRECISION_RADIX \
+                 NUMERIC_SCALE DATETIME_PRECISION CHARACTER_SET_NAME COLLATION_NAME JDBC_TYPE"
+            }
+        };
+        names.split(' ')
+    }
+
+    pub fn schema(self) -> SchemaRef {
+        Schema::new(self.columns().map(|name| Field::new(name, kind(name).arrow(), true)).collect::<Vec<_>>()).into()
+    }
+
+    pub fn rows(self, snapshot: &dyn Snapshot) -> Result<RecordBatch> {
+        let rows = match self {
+            Self::Schemata => [TABLES, INFORMATION, SYSTEM]
+                .map(|schema| vec![("CATALOG_NAME", text(TABLES)), ("SCHEMA_NAME", text(schema))])
+                .into(),
+            Self::Tables => tables(snapshot).map(|(row, _)| row).collect::<Vec<_>>(),
+            Self::Columns => tables(snapshot)
+                .flat_map(|(table, schema)| {
+                    let fields = schema.fields().iter().zip(1..);
+                    fields.map(|(field, place)| [table.clone(), column(field, place)].concat()).collect::<Vec<_>>()
+                })
+                .collect(),
+        };
+        let cell = |row: &Row, name| Ok(row.iter().find(|(it, _)| *it == name).map_or(Value::Null, |it| it.1.clone()));
+        let columns = self.columns().map(|name| values::array(rows.iter().map(|row| cell(row, name)), kind(name)));
+        Ok(RecordBatch::try_new(self.schema(), columns.collect::<Result<_>>()?)?)
+    }
+}
+
+fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = (Row, SchemaRef)> {
+    let row = |schema: &str, name: &str| {
+        vec![
+            ("TABLE_CATALOG", text(TABLES)),
+            ("TABLE_SCHEMA", text(schema)),
+            ("TABLE_NAME", text(name)),
+            ("TABLE_TYPE", text(if schema == TABLES { "TABLE" } else { "SYSTEM_TABLE" })),
+            ("IS_JOINABLE", text("NO")),
+            ("IS_BROADCAST", text("NO")),
+        ]
+    };
+    let users = snapshot.tables().into_iter().map(move |table| (row(TABLES, &table.name), table.arrow_schema().into()));
+    let views = View::ALL.map(|view| (row(INFORMATION, view.name()), view.schema()));
+    users
+        .chain(views)
+        .chain(snapshot.system_tables().into_iter().map(move |(name, schema)| (row(SYSTEM, name), schema)))
+}
+
+fn column(field: &Field, place: i64) -> Row {
+    let number = |precision, scale| {
+        let radix = ("NUMERIC_PRECISION_RADIX", Value::Long(10));
+        vec![("NUMERIC_PRECISION", Value::Long(precision)), radix, ("NUMERIC_SCALE", scale)]
+    };
+    let (name, jdbc, mut row) = match values::nearest_kind(field.data_type()) {
+        ColumnType::Timestamp => ("TIMESTAMP", 93, vec![("DATETIME_PRECISION", Value::Long(3))]),
+        ColumnType::String => ("VARCHAR", 12, vec![("CHARACTER_SET_NAME", text("UTF-8"))]),
+        ColumnType::Long => ("BIGINT", -5, number(19, Value::Long(0))),
+        ColumnType::Double => ("DOUBLE", 8, number(15, Value::Null)),
+        ColumnType::Boolean => ("BOOLEAN", 16, Vec::new()),
+    };
+    row.extend([
+        ("COLUMN_NAME", text(field.name())),
+        ("ORDINAL_POSITION", Value::Long(place)),
+        ("COLUMN_DEFAULT", text("")),
+        ("IS_NULLABLE", text(if field.is_nullable() { "YES" } else { "NO" })),
+        ("DATA_TYPE", text(name)),
+        ("JDBC_TYPE", Value::Long(jdbc)),
+    ]);
+    row
+}

@@ -1,0 +1,143 @@
+//! Text to a syntax tree. Only queries get past here, and only with numbered placeholders.
+
+use crate::{
+    bounds,
+    error::{carry, invalid, unsupported},
+    shape,
+};
+use baton_types::{ColumnType, QueryError};
+use datafusion::{
+    error::Result,
+    sql::sqlparser::{
+        ast::{Expr, Query, Statement},
+        dialect::Dialect,
+        keywords::Keyword,
+        parser::{Parser, ParserError},
+        tokenizer::{Token, TokenWithSpan, Tokenizer},
+    },
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mode {
+    Run,
+    Explain,
+    ExplainAnalyze,
+}
+
+/// Placeholders are numbered from 1: first the client's parameters, then the lifted literals.
+pub struct Parsed {
+    pub mode: Mode,
+    pub query: Box<Query>,
+    pub parameters: usize,
+    pub lifted: Vec<ColumnType>,
+}
+
+/// Standard SQL and little more, so that few words are reserved.
+#[derive(Debug)]
+struct Baton;
+
+impl Dialect for Baton {
+    fn is_identifier_start(&self, c: char) -> bool {
+        c.is_alphabetic() || c == '_'
+    }
+
+    fn is_identifier_part(&self, c: char) -> bool {
+        c.is_alphanumeric() || c == '_' || c == '$'
+    }
+
+    fn is_delimited_identifier_start(&self, c: char) -> bool {
+        c == '"'
+    }
+
+    fn supports_filter_during_aggregation(&self) -> bool {
+        true
+    }
+
+    fn supports_group_by_expr(&self) -> bool {
+        true
+    }
+
+    fn supports_unicode_string_literal(&self) -> bool {
+        true
+    }
+
+    fn supports_string_escape_constant(&self) -> bool {
+        true
+    }
+
+    fn allow_extract_single_quotes(&self) -> bool {
+        true
+    }
+}
+
+fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
+    bounds::check_text(text)?;
+    let mut tokens = Tokenizer::new(&Baton, text).tokenize_with_location().map_err(ParserError::from)?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    bounds::check_tokens(&tokens)?;
+    Ok(tokens)
+}
+
+fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+    Parser::new(&Baton).with_recursion_limit(bounds::MAX_NESTING).with_tokens_with_locations(tokens)
+}
+
+pub fn expression(text: &str) -> Result<Expr> {
+    let mut parser = parser(tokens(text)?);
+    let expression = parser.parse_expr()?;
+    parser.expect_token(&Token::EOF)?;
+    Ok(expression)
+}
+
+/// `is_shape` says that the text comes from [`shape::of`], not from a client.
+pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
+    let mut tokens = tokens(text)?;
+    let (parameters, lifted) = number_placeholders(&mut tokens, is_shape)?;
+    let mut parser = parser(tokens);
+    let mode =
+        match (parser.parse_keywords(&[Keyword::EXPLAIN, Keyword::ANALYZE]), parser.parse_keyword(Keyword::EXPLAIN)) {
+            (true, _) => Mode::ExplainAnalyze,
+            (_, true) => Mode::Explain,
+            _ => Mode::Run,
+        };
+    if mode != Mode::Run {
+        let _ = parser.parse_keywords(&[Keyword::PLAN, Keyword::FOR]);
+    }
+    let Statement::Query(query) = parser.parse_statement()? else { return Err(only_queries()) };
+    while parser.consume_token(&Token::SemiColon) {}
+    if parser.peek_token_ref().token != Token::EOF {
+        parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;
+    }
+    Ok(Parsed { mode, query, parameters, lifted })
+}
+
+pub fn only_queries() -> datafusion::error::DataFusionError {
+    unsupported("SQL can only read: use SELECT or EXPLAIN. Tables are made and loaded with the baton command")
+}
+
+fn number_placeholders(tokens: &mut [TokenWithSpan], is_shape: bool) -> Result<(usize, Vec<ColumnType>)> {
+    let (mut marks, mut highest, mut lifted) = (0, 0, Vec::new());
+    for token in tokens {
+        let Token::Placeholder(name) = &mut token.token else { continue };
+        if name == "?" {
+            marks += 1;
+            *name = format!("${marks}");
+        } else if let Some(kind) = shape::lifted_kind(name).filter(|_| is_shape) {
+            lifted.push((name, kind));
+        } else if let Some(number @ 1..) = name.strip_prefix('$').and_then(|digits| digits.parse::<u16>().ok()) {
+            highest = highest.max(usize::from(number));
+        } else {
+            let message = format!("{name} is not a parameter{}; write ? or $1, $2 and so on", token.span.start);
+            return Err(carry(QueryError::Syntax(message)));
+        }
+    }
+    if marks > 0 && highest > 0 {
+        return Err(invalid("write parameters either as ? or as $1, not both ways"));
+    }
+    let parameters = marks + highest;
+    let number = |(i, (name, kind)): (usize, (&mut String, ColumnType))| {
+        *name = format!("${}", parameters + i + 1);
+        kind
+    };
+    Ok((parameters, lifted.into_iter().enumerate().map(number).collect()))
+}

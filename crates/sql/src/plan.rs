@@ -1,0 +1,226 @@
+//! From text to a plan, one step after another.
+
+use crate::{
+    Description, bounds,
+    catalog::{Names, Source},
+    error::{invalid, unsupported},
+    exact,
+    execute::Direct,
+    functions::Library,
+    parse::{self, Mode},
+    pushdown::{self, Translator},
+    rewrite::{self, Now},
+    shape::{Argument, Shape},
+    values,
+};
+use baton_types::{ColumnType, Millis, Snapshot, TableSpec, scan::Filter};
+use chrono_tz::Tz;
+use datafusion::{
+    arrow::datatypes::{DataType, Field, Schema, SchemaRef},
+    common::{
+        DFSchema,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    execution::{SessionState, SessionStateBuilder},
+    logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, Projection, cast},
+    optimizer::{Analyzer, Optimizer, OptimizerContext},
+    prelude::SessionConfig,
+    sql::{
+        planner::{PlannerContext, SqlToRel},
+        sqlparser::ast::Statement,
+    },
+};
+use std::sync::Arc;
+
+/// The others either gain nothing here or, like splitting `COUNT(DISTINCT)` in two, hide what could be pushed down.
+const RULES: [&str; 16] = [
+    "rewrite_set_comparison",
+    "optimize_unions",
+    "simplify_expressions",
+    "replace_distinct_aggregate",
+    "decorrelate_predicate_subquery",
+    "scalar_subquery_to_join",
+    "decorrelate_lateral_join",
+    "extract_equijoin_predicate",
+    "eliminate_duplicated_expr",
+    "eliminate_filter",
+    "eliminate_cross_join",
+    "eliminate_limit",
+    "eliminate_outer_join",
+    "push_down_limit",
+    "push_down_filter",
+    "optimize_projections",
+];
+
+pub struct Plan {
+    pub mode: Mode,
+    /// Of the query's rows, whatever the mode.
+    pub schema: SchemaRef,
+    pub logical: LogicalPlan,
+    pub sources: Vec<Arc<Source>>,
+    /// Set if the result needs no operator of DataFusion's.
+    pub direct: Option<Direct>,
+    /// It is valid for as long as these definitions are.
+    pub tables: Vec<Arc<TableSpec>>,
+}
+
+/// All that is set up once.
+pub struct Planner {
+    pub state: SessionState,
+    library: Library,
+    analyzer: Analyzer,
+    optimizer: Optimizer,
+}
+
+/// A query whose names are resolved, but not yet its types.
+struct Resolved {
+    mode: Mode,
+    logical: LogicalPlan,
+    tables: Vec<Arc<TableSpec>>,
+}
+
+impl Planner {
+    pub fn new() -> Self {
+        let mut config = SessionConfig::new().with_target_partitions(1);
+        let options = config.options_mut();
+        options.sql_parser.enable_ident_normalization = false;
+        options.sql_parser.map_string_types_to_utf8view = false;
+        options.sql_parser.default_null_ordering = "nulls_min".into();
+        options.execution.time_zone = None;
+        // All of a scan's columns are nullable, even those that the operators above were planned not to be.
+        options.execution.skip_physical_aggregate_schema_check = true;
+        options.execution.sort_spill_reservation_bytes = 0;
+        let mut optimizer = Optimizer::new();
+        optimizer.rules.retain(|rule| RULES.contains(&rule.name()));
+        assert_eq!(optimizer.rules.len(), RULES.len(), "DataFusion has renamed a rule");
+        let state = SessionStateBuilder::new().with_config(config).build();
+        Self { state, library: Library::new(), analyzer: Analyzer::new(), optimizer }
+    }
+
+    /// Plans a client's text, with every value in view.
+    pub fn plan(&self, query: &Shape, now: Millis, snapshot: &dyn Snapshot) -> Result<Plan> {
+        let plan = self.finish(self.resolve(query, Some(now), snapshot)?, query.zone)?;
+        if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
+    }
+
+    /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
+    /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
+    pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<Plan>> {
+        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape.zone)?;
+        Ok((!has_placeholders(&plan.logical)?).then_some(plan))
+    }
+
+    pub fn describe(&self, text: String, snapshot: &dyn Snapshot) -> Result<Description> {
+        let count = parse::query(&text, false)?.parameters;
+        let mut query = Shape { text, parameters: vec![Argument::Slot(None); count], zone: None };
+        let inferred = self.resolve(&query, Some(0), snapshot)?.logical.get_parameter_types()?;
+        let kind =
+            |number| inferred.get(&format!("${number}"))?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
+        let parameters: Vec<_> = (1..=count).map(kind).collect();
+        query.parameters = parameters.iter().map(|kind| Argument::Slot(*kind)).collect();
+        let resolved = self.resolve(&query, Some(0), snapshot)?;
+        let schema = match resolved.mode {
+            Mode::Run => result_schema(self.analyze(resolved.logical, None)?.schema()),
+            Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
+        };
+        Ok(Description { schema, parameters })
+    }
+
+    pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
+        let mut condition = parse::expression(text)?;
+        rewrite::apply(&mut condition, &[], Now::Refused)?;
+        let schema = Arc::new(DFSchema::try_from(table.arrow_schema())?);
+        let condition =
+            SqlToRel::new(&self.names(None, None)).sql_to_expr(condition, &schema, &mut PlannerContext::new())?;
+        let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
+        let plan = self.analyze(LogicalPlanBuilder::from(rows).filter(condition)?.build()?, None)?;
+        let simplify = self.optimizer.rules.iter().filter(|rule| rule.name() == "simplify_expressions").cloned();
+        let pushed = match self.optimize(&Optimizer::with_rules(simplify.collect()), plan)? {
+            LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
+            _ => None,
+        };
+        pushed.ok_or_else(|| {
+            unsupported(
+                "this condition cannot run where the data is; use comparisons, IN, LIKE, AND, OR and NOT on columns",
+            )
+        })
+    }
+
+    fn names<'a>(&'a self, zone: Option<Tz>, snapshot: Option<&'a dyn Snapshot>) -> Names<'a> {
+        Names { library: &self.library, options: self.state.config_options(), zone, snapshot, used: Default::default() }
+    }
+
+    /// Without `now`, the text is a shape's.
+    fn resolve(&self, query: &Shape, now: Option<Millis>, snapshot: &dyn Snapshot) -> Result<Resolved> {
+        let mut parsed = parse::query(&query.text, now.is_none())?;
+        if parsed.parameters != query.parameters.len() {
+            let given = query.parameters.len();
+            return Err(invalid(format!("the query has {} parameters, but {given} were given", parsed.parameters)));
+        }
+        let given = query.parameters.iter().map(|it| if let Argument::Slot(kind) = it { *kind } else { None });
+        let kinds = given.chain(parsed.lifted.into_iter().chain([ColumnType::Timestamp]).map(Some));
+        let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
+        rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;
+        let names = self.names(query.zone, Some(snapshot));
+        let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
+        let logical =
+            SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
+        Ok(Resolved { mode: parsed.mode, logical, tables: names.used.take() })
+    }
+
+    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
+        bounds::check_plan(&plan)?;
+        exact::expressions(self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?, zone)
+    }
+
+    fn optimize(&self, optimizer: &Optimizer, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let context = OptimizerContext::new_with_config_options(self.state.config_options().clone());
+        optimizer.optimize(plan, &context, |_, _| {})
+    }
+
+    fn finish(&self, Resolved { mode, logical, tables }: Resolved, zone: Option<Tz>) -> Result<Plan> {
+        let logical = self.analyze(logical, zone)?;
+        let schema = result_schema(logical.schema());
+        let logical = self.optimize(&self.optimizer, with_types(logical, &schema)?)?;
+        let logical = exact::aggregates(pushdown::push_down(logical)?)?;
+        let mut sources = Vec::new();
+        logical.apply_with_subqueries(|node| {
+            if let LogicalPlan::TableScan(scan) = node {
+                sources.extend(Source::of(scan));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok(Plan { mode, schema, direct: Direct::of(&logical), logical, sources, tables })
+    }
+}
+
+fn result_schema(schema: &DFSchema) -> SchemaRef {
+    let field = |field: &Arc<Field>| {
+        let name = field.name().split(rewrite::REPEATED).next().unwrap_or_default();
+        Field::new(name, values::nearest_kind(field.data_type()).arrow(), true)
+    };
+    Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()))
+}
+
+fn with_types(plan: LogicalPlan, wanted: &Schema) -> Result<LogicalPlan> {
+    let types = |schema: &Schema| schema.fields().iter().map(|it| it.data_type().clone()).collect::<Vec<DataType>>();
+    if types(plan.schema().as_arrow()) == types(wanted) {
+        return Ok(plan);
+    }
+    let columns = plan.schema().columns().into_iter().zip(types(wanted)).enumerate();
+    let columns =
+        columns.map(|(place, (column, to))| cast(Expr::Column(column), to).alias(format!("#{place}"))).collect();
+    Projection::try_new(columns, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+fn has_placeholders(plan: &LogicalPlan) -> Result<bool> {
+    let found = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            expr.apply(|it| {
+                Ok(if let Expr::Placeholder(_) = it { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+            })
+        })
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
+}

@@ -1,0 +1,106 @@
+//! Pushes a whole `GROUP BY` into the scan.
+
+use super::{Access, Outputs, Translator, translate::literal};
+use crate::{functions::APPROX_DISTINCT, template};
+use baton_types::{
+    ColumnType, TIME, Value,
+    scan::{self, Filter, Function},
+};
+use datafusion::logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when};
+
+pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
+    let schema = aggregate.input.schema();
+    let (table, mut outputs, mut columns) = (Translator(&access.table), Outputs::default(), Vec::new());
+    for key in &aggregate.group_expr {
+        columns.push(outputs.value(table.key(&access.inline(key, schema)?)?));
+    }
+    for call in &aggregate.aggr_expr {
+        let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };
+        let (function, filter) = translate(&call, table)?;
+        columns.push(outputs.simplest(function, filter)?);
+    }
+    if columns.is_empty() {
+        outputs.aggregate(Function::Rows, Filter::TRUE);
+    }
+    (access.outputs, access.columns, access.grouped) = (outputs, columns, true);
+    Some(())
+}
+
+pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Function, Filter)> {
+    let (name, call) = (call.func.name(), &call.params);
+    let filter = call.filter.as_ref().map_or(Some(Filter::TRUE), |filter| table.filter(filter))?;
+    let number = |expr| table.value(expr).filter(|value| value.kind().is_number());
+    // These take longs as they are, which is more exact, and is what a summary keeps.
+    let uncast = |expr| number(expr).map(|value| if let scan::Expr::ToDouble(long) = value { *long } else { value });
+    let function = match (name, &call.args[..], call.distinct) {
+        ("count", [value], true) => Function::CountDistinct(table.key(value)?),
+        ("count", [value], false) => Function::Count(table.value(value)?),
+        ("sum", [value], false) => Function::Sum(number(value)?),
+        ("avg", [value], false) => Function::Avg(uncast(value)?),
+        ("min" | "bool_and", [value], _) => Function::Min(table.value(value)?),
+        ("max" | "bool_or", [value], _) => Function::Max(table.value(value)?),
+        (APPROX_DISTINCT, [value], _) => Function::ApproxDistinct(table.key(value)?),
+        ("approx_percentile_cont", [value, fraction, ..], false) => {
+            let Value::Double(fraction @ 0.0..=1.0) = literal(fraction)? else { return None };
+            let descending = call.order_by.first().is_some_and(|order| !order.asc);
+            let fraction = if descending { 1.0 - fraction } else { fraction };
+            Function::ApproxQuantile(uncast(value)?, (fraction * 1e6).round() as u32)
+        }
+        _ => return None,
+    };
+    Some(without_case(function, filter))
+}
+
+/// Summaries serve a filtered aggregate of a column. So `SUM(CASE WHEN c THEN x END)` becomes `SUM(x) FILTER (WHERE c)`.
+fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter) {
+    use Function::*;
+    if let Count(value)
+    | Sum(value)
+    | Avg(value)
+    | Min(value)
+    | Max(value)
+    | CountDistinct(value)
+    | ApproxDistinct(value)
+    | ApproxQuantile(value, _) = &mut function
+        && let Some((when, then, Value::Null)) = single_branch(value)
+    {
+        (filter, *value) = (template::all([filter, when.clone()]), then.clone());
+    }
+    match &function {
+        Count(scan::Expr::Literal(value, _)) if *value != Value::Null => (Rows, filter),
+        Count(scan::Expr::Column(column)) if column.name == TIME => (Rows, filter),
+        _ => (function, filter),
+    }
+}
+
+fn single_branch(value: &scan::Expr) -> Option<(&Filter, &scan::Expr, &Value)> {
+    let scan::Expr::Case(branches, otherwise) = value else { return None };
+    let ([(when, then)], scan::Expr::Literal(otherwise, _)) = (&branches[..], &**otherwise) else { return None };
+    Some((when, then, otherwise))
+}
+
+impl Outputs {
+    /// Like [`Self::aggregate`], but gets `SUM(CASE WHEN c THEN x ELSE 0 END)` and `SUM(1)` from plainer ones.
+    pub fn simplest(&mut self, function: Function, filter: Filter) -> Option<Expr> {
+        let Function::Sum(value) = &function else { return Some(self.aggregate(function, filter)) };
+        let (chosen, then, zero) = match single_branch(value) {
+            Some((chosen, then, Value::Long(0))) => (chosen.clone(), then, lit(0_i64)),
+            Some((chosen, then, Value::Double(0.0))) => (chosen.clone(), then, lit(0.0)),
+            _ => (Filter::TRUE, value, lit(0_i64)),
+        };
+        let with = |more: Filter| template::all([filter.clone(), more]);
+        if *then == scan::Expr::Literal(Value::Long(1), ColumnType::Long) {
+            let count = self.aggregate(Function::Rows, with(chosen));
+            if filter.is_true() && !self.values.is_empty() {
+                return Some(count); // a group has a row, so its sum is not null
+            }
+            return when(self.aggregate(Function::Rows, filter).gt(zero), count).end().ok();
+        }
+        let sum = self.aggregate(Function::Sum(then.clone()), with(chosen.clone()));
+        if chosen.is_true() {
+            return Some(sum);
+        }
+        let others = self.aggregate(Function::Rows, with(template::not(chosen)));
+        when(sum.clone().is_null().and(others.gt(lit(0_i64))), zero).otherwise(sum).ok()
+    }
+}

@@ -1,0 +1,254 @@
+//! Turns each table access, with as much of the operators above it as can be done exactly, into one scan.
+
+mod aggregate;
+mod regroup;
+mod translate;
+
+pub use translate::Translator;
+
+use crate::{
+    catalog::{Origin, Source},
+    error::invalid,
+    template::{Condition, Template},
+};
+use baton_types::{
+    TIME, TableSpec,
+    scan::{self, Filter, Order, Output, Scan, Top},
+};
+use datafusion::{
+    common::{
+        Column, DFSchema,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::Result,
+    logical_expr::{
+        Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, SortExpr, TableScan,
+        utils::{conjunction, split_conjunction_owned},
+    },
+};
+use std::sync::Arc;
+
+pub fn push_down(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_down_with_subqueries(|node| {
+        let pushed = match (Access::of(&node), &node) {
+            (Some(access), _) => Some(access.finish(node.schema())?),
+            (None, LogicalPlan::Aggregate(aggregate)) => regroup::in_two_steps(aggregate)?,
+            _ => None,
+        };
+        Ok(pushed.map_or(Transformed::no(node), Transformed::yes))
+    })
+    .data()
+}
+
+/// A chain of operators over one table, flattened.
+struct Access {
+    table: Arc<TableSpec>,
+    conditions: Vec<Condition>,
+    /// The conditions that a scan cannot check. While there are any, nothing later is pushed.
+    residual: Vec<Expr>,
+    outputs: Outputs,
+    grouped: bool,
+    top: Option<Top>,
+    /// The rows to drop from the start. The limit in `top` includes them.
+    skip: usize,
+    /// The chain's columns, in terms of the table's or, once grouped, of the scan's.
+    columns: Vec<Expr>,
+}
+
+/// The columns of a scan, each asked for once.
+#[derive(Default)]
+struct Outputs {
+    values: Vec<scan::Expr>,
+    /// These come after all the values, so none may be added before the last value is.
+    aggregates: Vec<scan::Aggregate>,
+}
+
+fn place_in<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter().position(|it| *it == item).unwrap_or_else(|| {
+        list.push(item);
+        list.len() - 1
+    })
+}
+
+fn column(name: impl Into<String>) -> Expr {
+    Expr::Column(Column::new_unqualified(name))
+}
+
+/// A column of the scan's result.
+fn output(place: usize) -> Expr {
+    column(format!("c{place}"))
+}
+
+impl Outputs {
+    fn value(&mut self, value: scan::Expr) -> Expr {
+        output(place_in(&mut self.values, value))
+    }
+
+    fn aggregate(&mut self, function: scan::Function, filter: Filter) -> Expr {
+        output(self.values.len() + place_in(&mut self.aggregates, scan::Aggregate { function, filter }))
+    }
+
+    /// Asks the scan for what `expr` is computed from, with time as coarse as will do, and refers to that instead.
+    fn inputs_of(&mut self, expr: Expr, table: Translator) -> Result<Expr> {
+        expr.transform_down(|expr| {
+            let replaced = match (translate::resolution(&expr), &expr) {
+                (Some(grain), _) => {
+                    let floor = scan::Expr::TimeFloor(grain);
+                    let is_floor = table.value(&expr).as_ref() == Some(&floor);
+                    let floor = self.value(floor);
+                    if is_floor { floor } else { substitute(expr, |_| Ok(floor.clone()))? }
+                }
+                (None, Expr::Column(_)) => {
+                    self.value(table.value(&expr).ok_or_else(|| invalid("a column is unknown"))?)
+                }
+                _ => return Ok(Transformed::no(expr)),
+            };
+            Ok(Transformed::new(replaced, true, datafusion::common::tree_node::TreeNodeRecursion::Jump))
+        })
+        .data()
+    }
+}
+
+fn substitute(expr: Expr, with: impl Fn(&Column) -> Result<Expr>) -> Result<Expr> {
+    expr.transform_up(|expr| match expr {
+        Expr::Column(column) => with(&column).map(Transformed::yes),
+        Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),
+        other => Ok(Transformed::no(other)),
+    })
+    .data()
+}
+
+/// Computes `columns` from `input`, under the names of `schema`.
+pub fn project_as(input: LogicalPlan, columns: Vec<Expr>, schema: &DFSchema) -> Result<LogicalPlan> {
+    let named = columns
+        .into_iter()
+        .zip(schema.iter())
+        .map(|(it, (table, field))| it.alias_qualified(table.cloned(), field.name()));
+    Projection::try_new(named.collect(), Arc::new(input)).map(LogicalPlan::Projection)
+}
+
+impl Access {
+    fn of(plan: &LogicalPlan) -> Option<Self> {
+        let [input] = plan.inputs()[..] else {
+            return if let LogicalPlan::TableScan(scan) = plan { Self::table(scan) } else { None };
+        };
+        let mut access = Self::of(input)?;
+        let inline = |access: &Self, expr: &Expr| access.inline(expr, input.schema());
+        match plan {
+            LogicalPlan::SubqueryAlias(_) => {}
+            LogicalPlan::Projection(it) => {
+                access.columns = it.expr.iter().map(|expr| inline(&access, expr)).collect::<Option<_>>()?;
+            }
+            LogicalPlan::Filter(it) if access.is_rows() => {
+                for part in split_conjunction_owned(inline(&access, &it.predicate)?) {
+                    match Translator(&access.table).condition(&part, true) {
+                        Some(condition) => access.conditions.push(condition),
+                        None => access.residual.push(part),
+                    }
+                }
+            }
+            _ if !access.residual.is_empty() => return None,
+            LogicalPlan::Aggregate(it) if access.is_rows() => aggregate::push(&mut access, it)?,
+            LogicalPlan::Sort(it) if access.top.is_none() => {
+                let order = it.expr.iter().map(|sort| access.order(sort, input.schema())).collect::<Option<_>>()?;
+                access.top = Some(Top { order, limit: it.fetch.map(|rows| rows as u64) });
+            }
+            LogicalPlan::Limit(it) => {
+                let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
+                    (it.get_skip_type().ok()?, it.get_fetch_type().ok()?)
+                else {
+                    return None;
+                };
+                access.skip = access.skip.checked_add(skip)?;
+                let top = access.top.get_or_insert(Top { order: Vec::new(), limit: None });
+                top.limit =
+                    top.limit.into_iter().chain(fetch.map(|rows| rows.saturating_add(access.skip) as u64)).min();
+            }
+            _ => return None,
+        }
+        Some(access)
+    }
+
+    fn table(scan: &TableScan) -> Option<Self> {
+        let source = Source::of(scan)?;
+        let Origin::Table(table) = &source.origin else { return None };
+        Some(Self {
+            table: table.clone(),
+            conditions: Vec::new(),
+            residual: Vec::new(),
+            outputs: Outputs::default(),
+            grouped: false,
+            top: None,
+            skip: 0,
+            columns: scan.projected_schema.fields().iter().map(|field| column(field.name())).collect(),
+        })
+    }
+
+    fn is_rows(&self) -> bool {
+        !self.grouped && self.top.is_none()
+    }
+
+    /// An expression over the chain's columns, which `schema` names, in terms of what those are computed from.
+    fn inline(&self, expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+        let is_correlated = |expr: &Expr| match expr {
+            Expr::ScalarSubquery(subquery) => Ok(!subquery.outer_ref_columns.is_empty()),
+            other => Ok(matches!(other, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))),
+        };
+        if expr.exists(is_correlated).ok()? {
+            return None;
+        }
+        substitute(expr.clone(), |column| Ok(self.columns[schema.index_of_column(column)?].clone())).ok()
+    }
+
+    fn order(&mut self, sort: &SortExpr, schema: &DFSchema) -> Option<Order> {
+        let expr = self.inline(&sort.expr, schema)?;
+        let column = if self.grouped {
+            (0..self.outputs.values.len() + self.outputs.aggregates.len()).find(|place| output(*place) == expr)?
+        } else {
+            place_in(&mut self.outputs.values, Translator(&self.table).value(&expr)?)
+        };
+        Some(Order { column, descending: !sort.asc, nulls_first: sort.nulls_first })
+    }
+
+    fn finish(mut self, schema: &DFSchema) -> Result<LogicalPlan> {
+        let mut columns = std::mem::take(&mut self.columns);
+        if !self.grouped {
+            columns = columns.into_iter().map(|it| self.inputs_of(it)).collect::<Result<_>>()?;
+            self.read_residual()?;
+            if self.outputs.values.is_empty() {
+                self.inputs_of(column(TIME))?;
+            }
+        }
+        project_as(self.scan()?, columns, schema)
+    }
+
+    fn inputs_of(&mut self, expr: Expr) -> Result<Expr> {
+        self.outputs.inputs_of(expr, Translator(&self.table))
+    }
+
+    /// Makes the residual conditions refer to the scan's columns.
+    fn read_residual(&mut self) -> Result<()> {
+        self.residual =
+            std::mem::take(&mut self.residual).into_iter().map(|it| self.inputs_of(it)).collect::<Result<_>>()?;
+        Ok(())
+    }
+
+    /// The scan, then the residual conditions or the offset.
+    fn scan(self) -> Result<LogicalPlan> {
+        let Outputs { values, aggregates } = self.outputs;
+        let output = if self.grouped { Output::Groups { keys: values, aggregates } } else { Output::Rows(values) };
+        let top = self.top.filter(|top| top.limit.is_some() || !top.order.is_empty());
+        let scan = Scan { filter: Filter::TRUE, output, top };
+        let schema = scan.schema().into();
+        let origin = Origin::Scan(Template::new(self.table.name.clone(), Condition::All(self.conditions), scan));
+        let name = datafusion::common::TableReference::bare(self.table.name.as_str());
+        let mut plan = LogicalPlanBuilder::scan(name, Arc::new(Source { origin, schema }), None)?;
+        if let Some(residual) = conjunction(self.residual) {
+            plan = plan.filter(residual)?;
+        }
+        if self.skip > 0 {
+            plan = plan.limit(self.skip, None)?;
+        }
+        plan.build()
+    }
+}

@@ -1,0 +1,203 @@
+//! For a `GROUP BY` that cannot be pushed whole: the scan groups by what the keys and the residual conditions are
+//! computed from, and those finer groups are grouped again. `UPPER(country)` then costs a row per country.
+
+use super::{Access, Translator, aggregate, column, place_in, project_as, translate};
+use crate::functions::{self, APPROX_DISTINCT};
+use baton_types::{
+    ColumnType,
+    scan::{self, Filter, Function},
+};
+use datafusion::{
+    arrow::datatypes::DataType,
+    common::tree_node::{Transformed, TreeNode},
+    error::Result,
+    functions_aggregate::expr_fn::{max, min, sum},
+    logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, cast, expr::AggregateFunction, lit, when},
+};
+use std::sync::Arc;
+
+/// How one aggregate is put together from the finer groups.
+enum Step {
+    /// From the same aggregate of each. It has a condition of its own if the scan cannot check its `FILTER`.
+    Merge(Function, Filter, Option<Expr>),
+    /// Repeated rows do not change it, so its arguments become keys and it stays as it is.
+    Again(AggregateFunction),
+    /// A count, sum or average of something that a scan cannot compute: each value counts as often as it has rows.
+    Weigh(AggregateFunction),
+    /// The value in the first or last row, which is the one whose own first or last time is.
+    ByTime(AggregateFunction),
+}
+
+pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
+    let Some(mut access) = Access::of(&aggregate.input).filter(Access::is_rows) else { return Ok(None) };
+    let inline =
+        |list: &[Expr]| list.iter().map(|it| access.inline(it, aggregate.input.schema())).collect::<Option<Vec<_>>>();
+    let originals: Vec<Expr> = match &aggregate.group_expr[..] {
+        [Expr::GroupingSet(sets)] => sets.distinct_expr().into_iter().cloned().collect(),
+        plain => plain.to_vec(),
+    };
+    let (Some(keys), Some(calls)) = (inline(&originals), inline(&aggregate.aggr_expr)) else { return Ok(None) };
+    let Some(steps) = calls.into_iter().map(|call| step(call, &access)).collect::<Option<Vec<_>>>() else {
+        return Ok(None);
+    };
+
+    let keys = keys.into_iter().map(|key| finer_key(key, &mut access)).collect::<Result<Vec<_>>>()?;
+    let steps = steps.into_iter().map(|step| step.read_inputs(&mut access)).collect::<Result<Vec<_>>>()?;
+    access.read_residual()?;
+    access.grouped = true;
+    if access.outputs.values.is_empty() {
+        // Without keys a scan gives a row even where there are none.
+        access.residual.push(access.outputs.aggregate(Function::Rows, Filter::TRUE).gt(lit(0_i64)));
+    }
+    let mut second = Second { access, calls: Vec::new() };
+    let kinds = aggregate.aggr_expr.iter().map(|call| call.get_type(aggregate.input.schema()));
+    let results =
+        steps.into_iter().zip(kinds).map(|(step, kind)| second.result(step, kind?)).collect::<Result<Vec<_>>>()?;
+
+    // The keys get names of their own, since two that differed may now be the same expression.
+    let key = |place: usize| format!("k{place}");
+    let scan = second.access.scan()?;
+    let named = keys.into_iter().enumerate().map(|(place, it)| it.alias(key(place)));
+    let finer = Projection::try_new(
+        scan.schema().columns().into_iter().map(Expr::Column).chain(named).collect(),
+        Arc::new(scan),
+    )?;
+    let rename = |expr: Expr| {
+        let place = originals.iter().position(|it| *it == expr);
+        Ok(Transformed::yes(place.map_or(expr, |place| column(key(place)))))
+    };
+    let groups = aggregate.group_expr.iter().cloned().map(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(rename),
+        _ => rename(expr),
+    });
+    let groups = groups.map(|it| Ok(it?.data)).collect::<Result<_>>()?;
+    let calls: Vec<_> = second.calls.into_iter().enumerate().map(|(place, it)| it.alias(format!("a{place}"))).collect();
+    let count = calls.len();
+    let plan = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(LogicalPlan::Projection(finer)), groups, calls)?);
+    let keys = plan.schema().columns().into_iter().take(plan.schema().fields().len() - count).map(Expr::Column);
+    let columns = keys.chain(results).collect();
+    project_as(plan, columns, &aggregate.schema).map(Some)
+}
+
+/// Whether a scan may compute this also for rows that a condition above it will drop.
+fn cannot_fail(expr: &Expr) -> bool {
+    let can_fail = |expr: &Expr| {
+        Ok(matches!(expr, Expr::ScalarFunction(call) if functions::CHECKED.iter().any(|op| op.1 == call.name())))
+    };
+    !expr.exists(can_fail).unwrap_or(true)
+}
+
+fn finer_key(key: Expr, access: &mut Access) -> Result<Expr> {
+    match Translator(&access.table).key(&key).filter(|_| access.residual.is_empty() || cannot_fail(&key)) {
+        Some(value) => Ok(access.outputs.value(value)),
+        None => access.inputs_of(key),
+    }
+}
+
+fn step(expr: Expr, access: &Access) -> Option<Step> {
+    let safe = cannot_fail(&expr);
+    let Expr::AggregateFunction(call) = expr else { return None };
+    let table = Translator(&access.table);
+    let mut pushed = call.clone();
+    let above = pushed.params.filter.take_if(|filter| table.filter(filter).is_none()).map(|filter| *filter);
+    if (safe || (access.residual.is_empty() && above.is_none()))
+        && let Some((function, filter)) = aggregate::translate(&pushed, table)
+        && !matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
+    {
+        return Some(Step::Merge(function, filter, above));
+    }
+    let by_time = matches!(&call.params.order_by[..], [order] if translate::is_time(&order.expr));
+    Some(match (call.func.name(), call.params.distinct) {
+        ("first_value", false) if by_time => Step::ByTime(call),
+        ("min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "first_value" | APPROX_DISTINCT, _) => {
+            Step::Again(call)
+        }
+        ("count" | "sum" | "avg" | "string_agg", true) => Step::Again(call),
+        ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weigh(call),
+        _ => return None,
+    })
+}
+
+impl Step {
+    /// Makes keys of what it needs, and refers to those.
+    fn read_inputs(mut self, access: &mut Access) -> Result<Self> {
+        let inputs: Vec<&mut Expr> = match &mut self {
+            Self::Merge(_, _, above) => above.iter_mut().collect(),
+            Self::ByTime(call) => call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect(),
+            Self::Again(call) | Self::Weigh(call) => {
+                let order = call.params.order_by.iter_mut().map(|order| &mut order.expr);
+                call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).chain(order).collect()
+            }
+        };
+        for input in inputs {
+            *input = access.inputs_of(input.clone())?;
+        }
+        Ok(self)
+    }
+}
+
+/// The second step's aggregates.
+struct Second {
+    access: Access,
+    calls: Vec<Expr>,
+}
+
+impl Second {
+    fn add(&mut self, mut call: Expr, filter: Option<Expr>) -> Expr {
+        if let (Expr::AggregateFunction(call), Some(filter)) = (&mut call, filter) {
+            call.params.filter = Some(Box::new(filter));
+        }
+        column(format!("a{}", place_in(&mut self.calls, call)))
+    }
+
+    fn result(&mut self, step: Step, kind: DataType) -> Result<Expr> {
+        let or_zero = |count: Expr| when(count.clone().is_null(), lit(0_i64)).otherwise(count);
+        let double = |number| cast(number, DataType::Float64);
+        match step {
+            Step::Again(call) => Ok(self.add(Expr::AggregateFunction(call), None)),
+            Step::ByTime(mut call) => {
+                let order = &mut call.params.order_by[0];
+                let time = scan::Expr::Column(baton_types::Column {
+                    name: baton_types::TIME.into(),
+                    kind: ColumnType::Timestamp,
+                });
+                let edge = if order.asc { Function::Min(time) } else { Function::Max(time) };
+                order.expr = self.access.outputs.aggregate(edge, Filter::TRUE);
+                Ok(self.add(Expr::AggregateFunction(call), None))
+            }
+            Step::Merge(function, filter, above) => {
+                let mut merge = |how: fn(Expr) -> Expr, function: Function| {
+                    let partial = self.access.outputs.simplest(function, filter.clone()).unwrap_or_default();
+                    self.add(how(partial), above.clone())
+                };
+                match function {
+                    Function::Rows | Function::Count(_) => or_zero(merge(sum, function)),
+                    Function::Min(_) => Ok(merge(min, function)),
+                    Function::Max(_) => Ok(merge(max, function)),
+                    Function::Avg(value) => {
+                        let count = merge(sum, Function::Count(value.clone()));
+                        let long = value.kind() == ColumnType::Long;
+                        let total = Function::Sum(if long { scan::Expr::ToDouble(Box::new(value)) } else { value });
+                        Ok(merge(sum, total) / double(count))
+                    }
+                    _ => Ok(merge(sum, function)),
+                }
+            }
+            Step::Weigh(mut call) => {
+                let rows = self.access.outputs.aggregate(Function::Rows, Filter::TRUE);
+                let (value, filter) = (call.params.args.remove(0), call.params.filter.map(|filter| *filter));
+                // DataFusion would compute the argument for the rows that FILTER drops, too.
+                let value = filter.map_or(Ok(value.clone()), |filter| when(filter, value).end())?;
+                let counted = when(value.clone().is_not_null(), rows.clone()).end()?;
+                Ok(match (call.func.name(), kind) {
+                    ("count", _) => or_zero(self.add(sum(counted), None))?,
+                    ("sum", DataType::Int64) => {
+                        self.add(sum(functions::call("multiply", None, vec![value, rows])), None)
+                    }
+                    ("sum", _) => self.add(sum(value * double(rows)), None),
+                    _ => self.add(sum(value * double(rows)), None) / double(self.add(sum(counted), None)),
+                })
+            }
+        }
+    }
+}

@@ -1,0 +1,272 @@
+//! DataFusion's expressions as a scan's. `None` means that a scan cannot compute exactly the same.
+
+use crate::{
+    functions::{
+        CHECKED, Scalar,
+        time::{self, Effect},
+    },
+    template::{self, Comparison, Condition, Hole},
+    values,
+};
+use baton_types::{
+    ColumnType, Grain, TIME, TableSpec, Value,
+    scan::{self, Filter},
+    time::Period,
+};
+use datafusion::{
+    common::DFSchema,
+    logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, expr::ScalarFunction},
+};
+
+/// Translates expressions over this table's columns.
+#[derive(Clone, Copy)]
+pub struct Translator<'a>(pub &'a TableSpec);
+
+impl Translator<'_> {
+    /// Holds where the SQL condition is true. It must have no holes.
+    pub fn filter(self, expr: &Expr) -> Option<Filter> {
+        self.condition(expr, true)?.bind(&[]).ok()
+    }
+
+    /// Holds where the SQL condition is `wanted`. Where it is null, neither holds.
+    pub fn condition(self, expr: &Expr, wanted: bool) -> Option<Condition> {
+        // For tests that are never null.
+        let either = |test: Condition, holds: bool| if holds { test } else { Condition::Not(Box::new(test)) };
+        Some(match expr {
+            Expr::Alias(alias) => self.condition(&alias.expr, wanted)?,
+            Expr::Not(inner) => self.condition(inner, !wanted)?,
+            Expr::IsTrue(inner) => either(self.condition(inner, true)?, wanted),
+            Expr::IsNotTrue(inner) => either(self.condition(inner, true)?, !wanted),
+            Expr::IsFalse(inner) => either(self.condition(inner, false)?, wanted),
+            Expr::IsNotFalse(inner) => either(self.condition(inner, false)?, !wanted),
+            Expr::IsNull(inner) | Expr::IsUnknown(inner) => either(self.is_null(inner)?, wanted),
+            Expr::IsNotNull(inner) | Expr::IsNotUnknown(inner) => either(self.is_null(inner)?, !wanted),
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+                Operator::And | Operator::Or => {
+                    let parts = vec![self.condition(left, wanted)?, self.condition(right, wanted)?];
+                    if (*op == Operator::And) == wanted { Condition::All(parts) } else { Condition::Any(parts) }
+                }
+                Operator::IsDistinctFrom | Operator::IsNotDistinctFrom => {
+                    let nulls = Condition::All(vec![self.is_null(left)?, self.is_null(right)?]);
+                    let same = Condition::Any(vec![self.compare(left, Operator::Eq, right)?, nulls]);
+                    either(same, (*op == Operator::IsNotDistinctFrom) == wanted)
+                }
+                _ => self.compare(left, if wanted { *op } else { op.negate()? }, right)?,
+            },
+            Expr::Between(it) => {
+                let inside = it.expr.clone().gt_eq(*it.low.clone()).and(it.expr.clone().lt_eq(*it.high.clone()));
+                self.condition(&inside, wanted != it.negated)?
+            }
+            Expr::InList(it) => {
+                let list = it.list.iter().map(hole).collect::<Option<_>>()?;
+                Condition::In { value: self.operand(&it.expr)?, list, negated: it.negated == wanted }
+            }
+            Expr::Like(it) if it.escape_char.is_none_or(|escape| escape == '\\') => {
+                self.like(&it.expr, text(&it.pattern)?, it.case_insensitive, wanted != it.negated)?
+            }
+            Expr::ScalarFunction(call) if call.name() == "contains_string" => {
+                let part = text(&call.args[1])?.replace('\\', "\\\\").replace('%', "\\%").replace('_', "\\_");
+                self.like(&call.args[0], format!("%{part}%"), false, wanted)?
+            }
+            _ => match hole(expr) {
+                Some(hole) => Condition::Is(hole, Value::Boolean(wanted)),
+                None => Condition::Fixed(Filter::In(self.operand(expr)?, vec![Value::Boolean(wanted)])),
+            },
+        })
+    }
+
+    fn is_null(self, expr: &Expr) -> Option<Condition> {
+        match hole(expr) {
+            Some(hole) => Some(Condition::Is(hole, Value::Null)),
+            None => Some(Condition::Fixed(Filter::IsNull(self.operand(expr)?))),
+        }
+    }
+
+    fn like(self, value: &Expr, pattern: String, ignore_case: bool, wanted: bool) -> Option<Condition> {
+        // Implementations disagree on a backslash before anything else, and on the case of letters beyond ASCII.
+        let plain = pattern.replace("\\\\", "").replace("\\%", "").replace("\\_", "");
+        if plain.contains('\\') || (ignore_case && !pattern.is_ascii()) {
+            return None;
+        }
+        let value = self.operand(value).filter(|value| value.kind() == ColumnType::String)?;
+        let (known, like) = (template::not_null(&value), Filter::Like { value, pattern, ignore_case });
+        Some(Condition::Fixed(if wanted { like } else { template::all([known, template::not(like)]) }))
+    }
+
+    fn compare(self, left: &Expr, op: Operator, right: &Expr) -> Option<Condition> {
+        let (value, op, bound) = match (hole(left), hole(right)) {
+            (_, Some(bound)) => (self.operand(left)?, op, bound),
+            (Some(bound), _) => (self.operand(right)?, op.swap()?, bound),
+            _ => return self.compare_values(left, op, right).map(Condition::Fixed),
+        };
+        let comparison = match op {
+            Operator::Eq | Operator::NotEq => {
+                return Some(Condition::In { value, list: vec![bound], negated: op == Operator::NotEq });
+            }
+            Operator::Lt => Comparison::Less,
+            Operator::LtEq => Comparison::AtMost,
+            Operator::GtEq => Comparison::AtLeast,
+            Operator::Gt => Comparison::Greater,
+            _ => return None,
+        };
+        Some(Condition::Compare(value, comparison, bound))
+    }
+
+    fn compare_values(self, left: &Expr, op: Operator, right: &Expr) -> Option<Filter> {
+        let (left, right) = (one_zero(self.operand(left)?), one_zero(self.operand(right)?));
+        let known = [template::not_null(&left), template::not_null(&right)];
+        let opposite = |filter| template::all(known.into_iter().chain([template::not(filter)]));
+        Some(match op {
+            Operator::Eq => Filter::Equal(left, right),
+            Operator::NotEq => opposite(Filter::Equal(left, right)),
+            Operator::Lt => Filter::Less(left, right),
+            Operator::GtEq => opposite(Filter::Less(left, right)),
+            Operator::Gt => Filter::Less(right, left),
+            Operator::LtEq => opposite(Filter::Less(right, left)),
+            _ => return None,
+        })
+    }
+
+    /// A value to compare. There, a time and its milliseconds are the same.
+    fn operand(self, expr: &Expr) -> Option<scan::Expr> {
+        match expr {
+            Expr::ScalarFunction(call) if call.name() == "timestamp_to_millis" => self.plain(&call.args[0]),
+            _ => self.plain(expr),
+        }
+    }
+
+    /// A value to return or aggregate, which may be a condition's.
+    pub fn value(self, expr: &Expr) -> Option<scan::Expr> {
+        let boolean = |value| scan::Expr::Literal(value, ColumnType::Boolean);
+        let is_test = match expr {
+            Expr::BinaryExpr(it) => it.op.supports_propagation() || it.op.is_logic_operator(),
+            other => {
+                matches!(other, Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) | Expr::Like(_))
+            }
+        };
+        if !is_test {
+            return self.plain(expr);
+        }
+        let branch = |wanted| Some((self.condition(expr, wanted)?.bind(&[]).ok()?, boolean(Value::Boolean(wanted))));
+        Some(scan::Expr::Case(vec![branch(true)?, branch(false)?], Box::new(boolean(Value::Null))))
+    }
+
+    /// A value to group by or to count the distinct ones of. Stored doubles have only one zero; computed ones have two.
+    pub fn key(self, expr: &Expr) -> Option<scan::Expr> {
+        self.value(expr).map(one_zero)
+    }
+
+    fn plain(self, expr: &Expr) -> Option<scan::Expr> {
+        let arithmetic = |left, operator, right| {
+            let (left, right) = (self.plain(left)?, self.plain(right)?);
+            let fits = left.kind().is_number() && left.kind() == right.kind();
+            fits.then(|| scan::Expr::Arithmetic(Box::new(left), operator, Box::new(right)))
+        };
+        match expr {
+            Expr::Alias(alias) => self.plain(&alias.expr),
+            Expr::Column(column) => self.0.column(&column.name).cloned().map(scan::Expr::Column),
+            Expr::Literal(it, _) => Some(scan::Expr::Literal(values::value(it)?, values::kind(&it.data_type())?)),
+            Expr::Cast(cast) if values::kind(cast.field.data_type()) == Some(ColumnType::Double) => {
+                let long = self.plain(&cast.expr).filter(|value| value.kind() == ColumnType::Long)?;
+                Some(scan::Expr::ToDouble(Box::new(long)))
+            }
+            Expr::BinaryExpr(it) => arithmetic(&it.left, CHECKED.iter().find(|op| op.0 == it.op)?.2, &it.right),
+            Expr::Case(case) => self.case(case),
+            Expr::ScalarFunction(call) => match (call.name(), &call.args[..], effect(call)) {
+                (_, _, Some((time, Effect::Floor(grain)))) if is_time(time) => Some(scan::Expr::TimeFloor(grain)),
+                ("nullif", [value, unless], _) => {
+                    let (equal, value) = (self.filter(&value.clone().eq(unless.clone()))?, self.plain(value)?);
+                    Some(scan::Expr::Case(
+                        vec![(equal, scan::Expr::Literal(Value::Null, value.kind()))],
+                        Box::new(value),
+                    ))
+                }
+                (name, [left, right], _) => arithmetic(left, CHECKED.iter().find(|op| op.1 == name)?.2, right),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    fn case(self, case: &Case) -> Option<scan::Expr> {
+        let branch = |(when, then): &(Box<Expr>, Box<Expr>)| {
+            let when = match &case.expr {
+                Some(subject) => self.filter(&Expr::eq(*subject.clone(), *when.clone()))?,
+                None => self.filter(when)?,
+            };
+            Some((when, self.plain(then)?))
+        };
+        let branches = case.when_then_expr.iter().map(branch).collect::<Option<Vec<_>>>()?;
+        let otherwise = match &case.else_expr {
+            Some(otherwise) => self.plain(otherwise)?,
+            None => scan::Expr::Literal(Value::Null, branches.first()?.1.kind()),
+        };
+        let alike = branches.iter().all(|(_, then)| then.kind() == otherwise.kind());
+        alike.then(|| scan::Expr::Case(branches, Box::new(otherwise)))
+    }
+}
+
+/// Adding zero turns a negative zero into the positive one, and changes nothing else.
+fn one_zero(value: scan::Expr) -> scan::Expr {
+    if value.kind() != ColumnType::Double || matches!(value, scan::Expr::Column(_) | scan::Expr::ToDouble(_)) {
+        return value;
+    }
+    let zero = scan::Expr::Literal(Value::Double(0.0), ColumnType::Double);
+    scan::Expr::Arithmetic(Box::new(value), scan::Operator::Add, Box::new(zero))
+}
+
+fn hole(expr: &Expr) -> Option<Hole> {
+    Some(match expr {
+        Expr::Literal(scalar, _) => Hole::Literal(values::value(scalar)?),
+        Expr::Placeholder(placeholder) => Hole::Slot(placeholder.id.get(1..)?.parse::<usize>().ok()?.checked_sub(1)?),
+        Expr::ScalarFunction(call) => {
+            Hole::Call(Scalar::of(call)?.clone(), call.args.iter().map(hole).collect::<Option<_>>()?)
+        }
+        Expr::Cast(cast) => {
+            let inner = Box::new(hole(&cast.expr)?);
+            let from = values::kind(&cast.expr.get_type(&DFSchema::empty()).ok()?)?;
+            Hole::Cast(inner, from, values::kind(cast.field.data_type())?)
+        }
+        _ => return None,
+    })
+}
+
+pub fn literal(expr: &Expr) -> Option<Value> {
+    if let Expr::Literal(scalar, _) = expr { values::value(scalar) } else { None }
+}
+
+fn text(expr: &Expr) -> Option<String> {
+    if let Value::String(text) = literal(expr)? { Some(text) } else { None }
+}
+
+pub fn is_time(expr: &Expr) -> bool {
+    matches!(expr, Expr::Column(column) if column.name == TIME)
+}
+
+/// For a call that is all literals but for its time: that time, and what is done with it.
+fn effect(call: &ScalarFunction) -> Option<(&Expr, Effect)> {
+    let arguments: Vec<_> = call.args.iter().map(literal).collect();
+    let known = Scalar::of(call)?.with(arguments.iter().map(|it| it.clone().unwrap_or(Value::Null)).collect());
+    let (time, effect) = time::effect(call.name(), &known)?;
+    let others_known = arguments.iter().enumerate().all(|(place, it)| place == time || it.is_some());
+    others_known.then(|| (&call.args[time], effect))
+}
+
+/// Buckets within which `expr` is the same, if it is a function of `__time` alone and we know of any.
+pub fn resolution(expr: &Expr) -> Option<Grain> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    let (time, Effect::Floor(grain) | Effect::Within(grain)) = effect(call)? else { return None };
+    if is_time(time) {
+        return Some(grain);
+    }
+    let Expr::ScalarFunction(inner) = time else { return None };
+    match (effect(inner)?, grain.period) {
+        ((time, Effect::Shift(by)), Period::Fixed { length, origin }) if is_time(time) && grain.zone.is_none() => {
+            Some(Grain {
+                period: Period::Fixed { length, origin: origin.checked_sub(by)?.rem_euclid(length) },
+                zone: None,
+            })
+        }
+        _ => None,
+    }
+}

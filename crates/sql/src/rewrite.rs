@@ -1,0 +1,354 @@
+//! Our SQL, which is Druid's, as a syntax tree that DataFusion can plan.
+
+use crate::{
+    Parameter, bounds,
+    error::{invalid, unsupported},
+    parse,
+    shape::Argument,
+};
+use baton_types::{Millis, Value};
+use datafusion::{
+    error::{DataFusionError, Result},
+    sql::sqlparser::ast::{
+        self, BinaryOperator, CastKind, CeilFloorKind, DataType, DateTimeField, Expr, FunctionArg, FunctionArgExpr,
+        FunctionArguments, Ident, Query, Select, SelectItem, SetExpr, UnaryOperator, VisitMut, VisitorMut,
+        visit_expressions, visit_expressions_mut,
+    },
+};
+use std::{collections::HashSet, mem, ops::ControlFlow};
+
+/// Functions that are written in terms of others: the names, the numbers of arguments, and the meaning.
+const MACROS: &[(&[&str], &[usize], &str)] = &[
+    (&["time_in_interval"], &[2], "$1 >= interval_start($2) AND $1 < interval_end($2)"),
+    (&["date_part"], &[2], "time_extract($2, $1)"),
+    (&["nvl", "ifnull"], &[2], "coalesce($1, $2)"),
+    (&["safe_divide"], &[2], "CASE WHEN $2 <> 0 THEN $1 / $2 END"),
+    (&["mod"], &[2], "$1 % $2"),
+    (&["div"], &[2], "CAST($1 AS BIGINT) / CAST($2 AS BIGINT)"),
+    (&["truncate"], &[1], "trunc($1)"),
+    (&["truncate"], &[2], "trunc($1, $2)"),
+    (&["earliest"], &[1, 2], "first_value($1 ORDER BY __time ASC NULLS LAST)"),
+    (&["latest"], &[1, 2], "first_value($1 ORDER BY __time DESC NULLS LAST)"),
+    (&["earliest_by"], &[2, 3], "first_value($1 ORDER BY $2 ASC NULLS LAST)"),
+    (&["latest_by"], &[2, 3], "first_value($1 ORDER BY $2 DESC NULLS LAST)"),
+    (&["any_value"], &[1, 2, 3], "min($1)"),
+    (&["variance"], &[1], "var_samp($1)"),
+    (&["listagg", "string_agg"], &[1], "string_agg($1, '')"),
+    (&["listagg", "string_agg"], &[3], "string_agg($1, $2)"),
+    (&["listagg"], &[2], "string_agg($1, $2)"),
+    (&["approx_quantile", "approx_quantile_ds"], &[2, 3], "approx_percentile_cont($1, $2)"),
+    (&["approx_median"], &[1], "approx_percentile_cont($1, 0.5)"),
+    (
+        &[
+            "approx_distinct",
+            "approx_count_distinct_builtin",
+            "approx_count_distinct_ds_hll",
+            "approx_count_distinct_ds_theta",
+        ],
+        &[1, 2, 3],
+        "approx_count_distinct($1)",
+    ),
+];
+
+/// DataFusion gives these unsigned or narrow integers, on which arithmetic behaves differently.
+const OTHER_INTEGERS: [&str; 6] = ["row_number", "rank", "dense_rank", "ntile", "grouping", "regr_count"];
+
+/// Ends the name of a column that repeats an earlier one's, since DataFusion wants them to differ.
+pub const REPEATED: char = '\0';
+
+/// What `NOW()` becomes.
+#[derive(Clone, Copy)]
+pub enum Now {
+    Known(Millis),
+    /// The placeholder with this number.
+    Slot(usize),
+    Refused,
+}
+
+pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now) -> Result<()> {
+    match tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }) {
+        ControlFlow::Break(error) => Err(error),
+        ControlFlow::Continue(()) => Ok(()),
+    }
+}
+
+struct Rewriter<'a> {
+    parameters: &'a [Argument],
+    now: Now,
+    depth: usize,
+    /// The terms that macros have repeated.
+    copied: usize,
+}
+
+fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+impl VisitorMut for Rewriter<'_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        flow(match (&*query.body, &query.with) {
+            (SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_), _) => {
+                Err(parse::only_queries())
+            }
+            (_, Some(with)) if with.recursive => Err(unsupported("WITH RECURSIVE is not supported")),
+            _ => Ok(()),
+        })
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        name_columns(&mut select.projection);
+        flow(if select.into.is_some() { Err(parse::only_queries()) } else { Ok(()) })
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.depth += 1;
+        balance(expr);
+        // The sign is part of the literal, or the smallest long could not be written.
+        if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = expr
+            && let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = &**inner
+        {
+            *expr = number(format!("-{digits}"));
+        }
+        flow(bounds::check(self.depth <= bounds::MAX_DEPTH, "is nested too deeply"))
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        self.depth -= 1;
+        flow(self.rewrite(take(expr)).map(|rewritten| *expr = rewritten))
+    }
+}
+
+impl Rewriter<'_> {
+    fn rewrite(&mut self, expr: Expr) -> Result<Expr> {
+        match expr {
+            Expr::Value(ref literal) => match &literal.value {
+                ast::Value::Placeholder(name) => {
+                    let index = name.get(1..).and_then(|digits| digits.parse::<usize>().ok()?.checked_sub(1));
+                    match index.and_then(|index| self.parameters.get(index)) {
+                        Some(Argument::Known(parameter)) => self.literal(parameter),
+                        _ => Ok(expr),
+                    }
+                }
+                ast::Value::Number(digits, _)
+                    if !digits.contains(['.', 'e', 'E']) && digits.parse::<i64>().is_err() =>
+                {
+                    Err(invalid(format!("{digits} overflows a 64-bit integer; write {digits}.0 for a double")))
+                }
+                _ => Ok(expr),
+            },
+            Expr::TypedString(typed) => self.cast(CastKind::Cast, Expr::Value(typed.value), typed.data_type),
+            Expr::Cast { kind, expr, data_type, format: None } => self.cast(kind, *expr, data_type),
+            Expr::Extract { field, expr, .. } => self.expand("time_extract($1, $2)", [*expr, unit(&field)]),
+            Expr::Floor { expr, field: CeilFloorKind::DateTimeField(field) } if field != DateTimeField::NoDateTime => {
+                self.expand("date_trunc($1, $2)", [unit(&field), *expr])
+            }
+            Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(field) } if field != DateTimeField::NoDateTime => {
+                self.expand("date_ceil($1, $2)", [unit(&field), *expr])
+            }
+            Expr::AtTimeZone { .. } => Err(unsupported(
+                "AT TIME ZONE is not supported; give the zone to DATE_TRUNC, TIME_FLOOR or TIME_FORMAT",
+            )),
+            Expr::Position { expr, r#in } => self.expand("strpos($1, $2)", [*r#in, *expr]),
+            Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
+                self.expand("concat($1, $2)", [*left, *right])
+            }
+            // Backslash is the only escape that DataFusion knows.
+            Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
+                let pattern = Box::new(self.expand("like_escape($1, $2)", [*pattern, *escape])?);
+                Ok(Expr::Like { negated, any, expr, pattern, escape_char: None })
+            }
+            Expr::Function(function) => self.call(function),
+            other => Ok(other),
+        }
+    }
+
+    fn literal(&mut self, parameter: &Parameter) -> Result<Expr> {
+        Ok(match parameter {
+            Parameter::Timestamp(time) => return self.expand("millis_to_timestamp($1)", [number(time.to_string())]),
+            Parameter::Value(Value::Null) => Expr::value(ast::Value::Null),
+            Parameter::Value(Value::Boolean(it)) => Expr::value(ast::Value::Boolean(*it)),
+            Parameter::Value(Value::Long(it)) => number(it.to_string()),
+            Parameter::Value(Value::Double(it)) => number(format!("{it:?}")),
+            Parameter::Value(Value::String(it)) => string(it.clone()),
+        })
+    }
+
+    /// There are five types, and every other is read as the nearest. A date is a time at midnight.
+    fn cast(&mut self, kind: CastKind, value: Expr, to: DataType) -> Result<Expr> {
+        let name = to.to_string();
+        let name = name.split(['(', ' ']).next().unwrap_or_default().to_ascii_uppercase();
+        let nearest = match name.as_str() {
+            "TINYINT" | "SMALLINT" | "INT" | "INTEGER" | "BIGINT" | "INT2" | "INT4" | "INT8" | "LONG" => "BIGINT",
+            "FLOAT" | "FLOAT4" | "FLOAT8" | "REAL" | "DOUBLE" | "DECIMAL" | "NUMERIC" => "DOUBLE",
+            "CHAR" | "CHARACTER" | "VARCHAR" | "TEXT" | "STRING" => "VARCHAR",
+            "BOOLEAN" | "BOOL" => "BOOLEAN",
+            "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" => "TIMESTAMP(3)",
+            _ => {
+                return Err(unsupported(format!(
+                    "there is no type {to}; use BIGINT, DOUBLE, VARCHAR, BOOLEAN or TIMESTAMP"
+                )));
+            }
+        };
+        let cast = if matches!(kind, CastKind::TryCast | CastKind::SafeCast) { "TRY_CAST" } else { "CAST" };
+        let form = match name.as_str() {
+            "DATE" => format!("date_trunc('day', {cast}($1 AS {nearest}))"),
+            _ => format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')"),
+        };
+        self.expand(&form, [value])
+    }
+
+    fn now(&mut self) -> Result<Expr> {
+        match self.now {
+            Now::Known(time) => self.literal(&Parameter::Timestamp(time)),
+            Now::Slot(number) => Ok(Expr::value(ast::Value::Placeholder(format!("${number}")))),
+            Now::Refused => Err(invalid("this condition must not depend on the current time")),
+        }
+    }
+
+    fn call(&mut self, mut function: ast::Function) -> Result<Expr> {
+        let name = function.name.to_string().to_ascii_lowercase();
+        let mut arguments = arguments(&mut function);
+        match (name.as_str(), &mut arguments[..]) {
+            ("now" | "current_timestamp" | "localtimestamp", []) => return self.now(),
+            ("current_date", []) => {
+                let now = self.now()?;
+                return self.expand("date_trunc('day', $1)", [now]);
+            }
+            ("timestampadd" | "timestampdiff", [first, ..]) => {
+                if let Expr::Identifier(unit) = first {
+                    **first = string(mem::take(&mut unit.value));
+                }
+            }
+            _ => {}
+        }
+        if OTHER_INTEGERS.contains(&name.as_str()) {
+            return self.expand("CAST($1 AS BIGINT)", [Expr::Function(function)]);
+        }
+        let fits = |(names, counts, _): &&(&[&str], &[usize], &str)| {
+            names.contains(&name.as_str()) && counts.contains(&arguments.len())
+        };
+        let Some((_, _, form)) = MACROS.iter().find(fits) else { return Ok(Expr::Function(function)) };
+        let mut expanded = self.expand(form, arguments.into_iter().map(take))?;
+        let FunctionArguments::List(list) = function.args else { return Ok(expanded) };
+        match &mut expanded {
+            Expr::Function(ast::Function {
+                args: FunctionArguments::List(inner), filter, over, within_group, ..
+            }) => {
+                inner.duplicate_treatment = list.duplicate_treatment;
+                inner.clauses.extend(list.clauses);
+                (*filter, *over, *within_group) = (function.filter, function.over, function.within_group);
+            }
+            _ if function.filter.is_some() || function.over.is_some() => {
+                return Err(invalid(format!("{} is not an aggregate", function.name)));
+            }
+            _ => {}
+        }
+        Ok(expanded)
+    }
+
+    /// `form` with the arguments in place of `$1`, `$2` and so on.
+    fn expand(&mut self, form: &str, arguments: impl IntoIterator<Item = Expr>) -> Result<Expr> {
+        let mut arguments: Vec<_> = arguments.into_iter().zip(1..).map(|(it, n)| (format!("${n}"), it)).collect();
+        let mut expanded = parse::expression(form)?;
+        // Arguments go in on the way up, so their own placeholders are not looked at.
+        let _ = visit_expressions_mut(&mut expanded, |expr| {
+            if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr
+                && let Some((name, argument)) = arguments.iter_mut().find(|(it, _)| it == name)
+            {
+                *expr = if form.matches(name.as_str()).count() == 1 {
+                    take(argument)
+                } else {
+                    let _ = visit_expressions(argument, |_| {
+                        self.copied += 1;
+                        ControlFlow::<()>::Continue(())
+                    });
+                    argument.clone()
+                };
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        bounds::check(self.copied <= bounds::MAX_TERMS / 10, "has too many terms")?;
+        Ok(expanded)
+    }
+}
+
+fn take(expr: &mut Expr) -> Expr {
+    mem::replace(expr, Expr::value(ast::Value::Null))
+}
+
+fn number(digits: String) -> Expr {
+    Expr::value(ast::Value::Number(digits, false))
+}
+
+fn string(text: String) -> Expr {
+    Expr::value(ast::Value::SingleQuotedString(text))
+}
+
+fn unit(field: &DateTimeField) -> Expr {
+    string(field.to_string().trim_matches('\'').to_owned())
+}
+
+fn arguments(function: &mut ast::Function) -> Vec<&mut Expr> {
+    let FunctionArguments::List(list) = &mut function.args else { return Vec::new() };
+    let plain = list.args.iter_mut().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr),
+        _ => None,
+    });
+    plain.collect::<Option<_>>().unwrap_or_default()
+}
+
+/// Names a computed column by its place, as Druid does. So no name depends on a literal.
+fn name_columns(items: &mut [SelectItem]) {
+    let mut taken = HashSet::new();
+    for (place, item) in items.iter_mut().enumerate() {
+        let (expr, mut name, keep) = match item {
+            SelectItem::ExprWithAlias { expr, alias } => (expr, alias.value.clone(), true),
+            SelectItem::UnnamedExpr(expr) => {
+                let column = match &*expr {
+                    Expr::Identifier(name) => Some(name.value.clone()),
+                    Expr::CompoundIdentifier(names) => names.last().map(|name| name.value.clone()),
+                    _ => None,
+                };
+                let keep = column.is_some();
+                (expr, column.unwrap_or_else(|| format!("EXPR${place}")), keep)
+            }
+            _ => continue,
+        };
+        if !taken.insert(name.clone()) {
+            name = format!("{name}{REPEATED}{place}");
+        } else if keep {
+            continue;
+        }
+        *item = SelectItem::ExprWithAlias { expr: take(expr), alias: Ident::with_quote('"', name) };
+    }
+}
+
+/// Turns a long chain of `AND` or of `OR` into a shallow tree with the operands in the same order.
+fn balance(expr: &mut Expr) {
+    let Expr::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } = expr else { return };
+    let op = op.clone();
+    let mut operands = Vec::new();
+    let mut rest = take(expr);
+    loop {
+        match rest {
+            Expr::BinaryOp { left, op: same, right } if same == op => {
+                operands.push(*right);
+                rest = *left;
+            }
+            first => break operands.push(first),
+        }
+    }
+    operands.reverse();
+    while operands.len() > 1 {
+        let mut level = mem::take(&mut operands).into_iter();
+        while let Some(left) = level.next() {
+            operands.push(match level.next() {
+                Some(right) => Expr::BinaryOp { left: Box::new(left), op: op.clone(), right: Box::new(right) },
+                None => left,
+            });
+        }
+    }
+    *expr = operands.remove(0);
+}

@@ -1,0 +1,245 @@
+//! A query's text with the literals of its `WHERE` clauses lifted out: the key of the plan cache.
+//!
+//! The shape is itself SQL, with a typed placeholder where each literal stood, and it is the shape that gets planned.
+//! The planner never sees a lifted value, so the plan cannot depend on one. Which literals are lifted is therefore
+//! only a matter of speed. What must hold is that this lexer and the parser agree on where literals start and end, so
+//! it gives up on any text where they might not.
+
+use crate::{Parameter, functions::calendar};
+use baton_types::{ColumnType, TIME, Value};
+use chrono_tz::Tz;
+use smallvec::SmallVec;
+
+const MAX_TEXT_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lift {
+    /// Every value that something is compared with, and every parameter.
+    Values,
+    /// Only times. For queries with a compared value that the plan does depend on.
+    Times,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Shape {
+    pub text: String,
+    pub parameters: Vec<Argument>,
+    pub zone: Option<Tz>,
+}
+
+/// What planning is told about a parameter.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Argument {
+    Known(Parameter),
+    /// Its value comes when the plan is bound.
+    Slot(Option<ColumnType>),
+}
+
+/// The letters that give a lifted literal's type, as in `$s`. They are numbered in the order of the text.
+const TAGS: [(&str, ColumnType); 4] =
+    [("$t", ColumnType::Timestamp), ("$s", ColumnType::String), ("$l", ColumnType::Long), ("$d", ColumnType::Double)];
+
+pub fn lifted_kind(placeholder: &str) -> Option<ColumnType> {
+    TAGS.iter().find(|(tag, _)| *tag == placeholder).map(|(_, kind)| *kind)
+}
+
+/// Appends the lifted literals to `slots`.
+pub fn of(sql: &str, parameters: &[Parameter], zone: Option<Tz>, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
+    if sql.len() > MAX_TEXT_BYTES {
+        return None;
+    }
+    let argument = |parameter: &Parameter| match parameter.kind() {
+        Some(kind) if lift == Lift::Values || kind == ColumnType::Timestamp => Argument::Slot(Some(kind)),
+        _ => Argument::Known(parameter.clone()),
+    };
+    let lexer = Lexer { sql, zone, lift, slots, text: String::with_capacity(sql.len()), copied: 0 };
+    Some(Shape { text: lexer.run()?, parameters: parameters.iter().map(argument).collect(), zone })
+}
+
+/// The token before this one, as far as it matters.
+#[derive(Clone, Copy, PartialEq)]
+enum After {
+    /// A comparison, `BETWEEN` or `AND`.
+    Comparison,
+    In,
+    /// A function whose first argument is a time to be read.
+    Reader,
+    InInterval,
+    /// The word `TIMESTAMP` or `DATE`, which started here.
+    Timestamp(usize),
+    Date(usize),
+    Open,
+    Comma,
+    Other,
+}
+
+#[derive(Clone, Copy)]
+struct Brackets {
+    in_where: bool,
+    opened_after: After,
+}
+
+struct Lexer<'a> {
+    sql: &'a str,
+    zone: Option<Tz>,
+    lift: Lift,
+    slots: &'a mut Vec<Value>,
+    text: String,
+    /// `text` is the shape of `sql[..copied]`.
+    copied: usize,
+}
+
+fn is_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'$'
+}
+
+impl Lexer<'_> {
+    fn run(mut self) -> Option<String> {
+        let (sql, bytes) = (self.sql, self.sql.as_bytes());
+        let mut outer = SmallVec::<[Brackets; 8]>::new();
+        let mut here = Brackets { in_where: false, opened_after: After::Other };
+        let (mut at, mut after, mut about_time) = (0, After::Other, false);
+        while let Some(&byte) = bytes.get(at) {
+            let start = at;
+            at += 1;
+            after = match byte {
+                b' ' | b'\t' | b'\n' | b'\r' => continue,
+                b'a'..=b'z' | b'A'..=b'Z' | b'_' => {
+                    at += bytes[at..].iter().take_while(|byte| is_word(**byte)).count();
+                    if matches!(bytes.get(at), Some(b'\'' | b'"' | b'&')) {
+                        return None; // E'...', U&'...' and the like have their own escapes
+                    }
+                    let word = &sql[start..at];
+                    let next = keyword(word, start, after, &mut here.in_where);
+                    about_time = word == TIME || (about_time && next != After::Other);
+                    next
+                }
+                b'"' => {
+                    at = self.closing(start)?;
+                    about_time = &sql[start + 1..at - 1] == TIME;
+                    After::Other
+                }
+                b'\'' | b'0'..=b'9' => {
+                    at = if byte == b'\'' { self.closing(start)? } else { self.number_end(start)? };
+                    if here.in_where {
+                        self.literal(start, at, after, here.opened_after, about_time);
+                    }
+                    After::Other
+                }
+                b'(' => {
+                    outer.push(here);
+                    here.opened_after = after;
+                    After::Open
+                }
+                b')' => {
+                    here = outer.pop()?;
+                    After::Other
+                }
+                b'-' | b'/' if matches!(bytes.get(start..=at), Some(b"--" | b"/*")) => {
+                    at = self.comment(start)?;
+                    continue;
+                }
+                b'$' if bytes.get(at).is_some_and(u8::is_ascii_digit) => {
+                    at = self.number_end(at)?;
+                    After::Other
+                }
+                b'=' | b'<' | b'>' => After::Comparison,
+                b',' => After::Comma,
+                b'*' | b'.' | b'+' | b'-' | b'/' | b'%' | b'!' | b'|' | b':' | b';' | b'?' | b'~' => After::Other,
+                _ => return None,
+            };
+        }
+        self.text.push_str(&sql[self.copied..]);
+        Some(self.text)
+    }
+
+    /// The end of the quoted text that opens at `start`.
+    fn closing(&self, start: usize) -> Option<usize> {
+        let bytes = self.sql.as_bytes();
+        let mut at = start;
+        while bytes.get(at) == Some(&bytes[start]) {
+            at += 2 + bytes[at + 1..].iter().position(|byte| *byte == bytes[start])?;
+        }
+        Some(at)
+    }
+
+    fn number_end(&self, start: usize) -> Option<usize> {
+        let bytes = self.sql.as_bytes();
+        let end = start + bytes[start..].iter().take_while(|byte| is_word(**byte) || **byte == b'.').count();
+        (!matches!(bytes.get(end), Some(b'\'' | b'"' | b'&')) && !bytes[start..end].contains(&b'$')).then_some(end)
+    }
+
+    /// Leaves a comment out of the shape, since some clients number their queries in one. Returns its end.
+    fn comment(&mut self, start: usize) -> Option<usize> {
+        let rest = &self.sql[start + 2..];
+        let length = match self.sql.as_bytes()[start] {
+            b'-' => rest.find('\n').unwrap_or(rest.len()),
+            _ => rest.find("*/")? + 2,
+        };
+        let apart = self.sql[..start].bytes().next_back().is_none_or(|byte| byte.is_ascii_whitespace());
+        let plain = !rest[..length].trim_end().contains('\r') && !rest[..length].contains("/*");
+        (apart && plain).then(|| self.replace(start, start + 2 + length, ""))
+    }
+
+    fn literal(&mut self, start: usize, end: usize, after: After, opened_after: After, about_time: bool) {
+        let text = &self.sql[start..end];
+        let quoted = text.strip_prefix('\'').and_then(|text| text.strip_suffix('\''));
+        match (after, opened_after) {
+            (After::Timestamp(word), _) => {
+                if let Some((time, false)) = quoted.and_then(|text| calendar::read_time(text, self.zone)) {
+                    self.lift(word, end, Value::Long(time), ColumnType::Timestamp);
+                }
+                return;
+            }
+            (After::Date(word), _) if quoted.is_some() => {
+                self.replace(word, start, "CAST(");
+                self.literal(start, end, After::Open, After::Reader, true);
+                self.replace(end, end, "AS DATE)");
+                return;
+            }
+            (After::Open, After::Reader) | (After::Comma, After::InInterval) => {}
+            (After::Comparison, _) | (After::Open | After::Comma, After::In)
+                if about_time || self.lift == Lift::Values => {}
+            _ => return,
+        }
+        if let Some(text) = quoted {
+            self.lift(start, end, Value::String(text.replace("''", "'")), ColumnType::String);
+        } else if let Ok(long) = text.parse() {
+            self.lift(start, end, Value::Long(long), ColumnType::Long);
+        } else if let (true, Ok(double)) = (text.contains('.'), text.parse()) {
+            self.lift(start, end, Value::Double(double), ColumnType::Double);
+        }
+    }
+
+    fn lift(&mut self, start: usize, end: usize, value: Value, kind: ColumnType) {
+        self.slots.push(value);
+        self.replace(start, end, TAGS.iter().find(|(_, it)| *it == kind).map_or("", |(tag, _)| tag));
+    }
+
+    fn replace(&mut self, start: usize, end: usize, with: &str) -> usize {
+        self.text.extend([&self.sql[self.copied..start], " ", with, " "]);
+        self.copied = end;
+        end
+    }
+}
+
+fn keyword(word: &str, start: usize, after: After, in_where: &mut bool) -> After {
+    let mut upper = [0; 20];
+    let Some(upper) = upper.get_mut(..word.len()) else { return After::Other };
+    upper.copy_from_slice(word.as_bytes());
+    upper.make_ascii_uppercase();
+    match &*upper {
+        b"AND" | b"BETWEEN" => return After::Comparison,
+        b"IN" => return After::In,
+        b"TIME_PARSE" | b"MILLIS_TO_TIMESTAMP" | b"CAST" => return After::Reader,
+        b"TIME_IN_INTERVAL" => return After::InInterval,
+        b"TIMESTAMP" => return After::Timestamp(start),
+        b"DATE" => return After::Date(start),
+        b"WHERE" => *in_where = after != After::Open, // not an aggregate's FILTER (WHERE ...)
+        b"SELECT" | b"GROUP" | b"HAVING" | b"ORDER" | b"LIMIT" | b"OFFSET" | b"WINDOW" | b"QUALIFY" => {
+            *in_where = false
+        }
+        _ => {}
+    }
+    After::Other
+}

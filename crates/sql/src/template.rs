@@ -1,0 +1,255 @@
+//! A scan with holes for the values that its filter compares with. Binding fills them, and takes the time out.
+//!
+//! Literals and lifted values take the same path through here, so a cached plan binds to the scan that planning
+//! afresh would give, or to one that selects the same rows.
+
+use crate::{
+    functions::{Scalar, time},
+    values,
+};
+use baton_types::{
+    ColumnType, Grain, Interval, Intervals, TIME, TableScan, Value,
+    scan::{Expr, Filter, Scan},
+};
+use datafusion::error::Result;
+use std::{
+    ops::Bound::{self, Excluded, Included, Unbounded},
+    sync::Arc,
+};
+
+pub struct Template {
+    table: String,
+    condition: Condition,
+    /// Has the filter that the condition gives if only times change, so that binding can return this very `Arc`.
+    scan: Arc<Scan>,
+}
+
+/// A value that is known once the query's literals, parameters and time are.
+#[derive(Clone)]
+pub enum Hole {
+    Literal(Value),
+    Slot(usize),
+    Call(Scalar, Vec<Hole>),
+    Cast(Box<Hole>, ColumnType, ColumnType),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Comparison {
+    Less,
+    AtMost,
+    AtLeast,
+    Greater,
+}
+
+/// A [`Filter`] with holes. Like it, it holds or does not.
+#[derive(Clone)]
+pub enum Condition {
+    Fixed(Filter),
+    All(Vec<Condition>),
+    Any(Vec<Condition>),
+    Not(Box<Condition>),
+    Compare(Expr, Comparison, Hole),
+    /// SQL's `IN`, or its `NOT IN`, is true.
+    In {
+        value: Expr,
+        list: Vec<Hole>,
+        negated: bool,
+    },
+    /// The hole has this value.
+    Is(Hole, Value),
+}
+
+impl Template {
+    pub fn new(table: String, condition: Condition, mut scan: Scan) -> Self {
+        let parts = if let Condition::All(parts) = &condition { &parts[..] } else { &[] };
+        scan.filter = split(all(parts.iter().filter_map(|part| part.bind(&[]).ok()))).1;
+        Self { table, condition, scan: Arc::new(scan) }
+    }
+
+    pub fn bind(&self, slots: &[Value]) -> Result<TableScan> {
+        let (intervals, filter) = split(self.condition.bind(slots)?);
+        let scan = if filter == self.scan.filter {
+            self.scan.clone()
+        } else {
+            Arc::new(Scan { filter, output: self.scan.output.clone(), top: self.scan.top.clone() })
+        };
+        Ok(TableScan { table: self.table.clone(), intervals, scan })
+    }
+}
+
+impl Hole {
+    pub fn fill(&self, slots: &[Value]) -> Result<Value> {
+        let unknown = || crate::error::invalid("a parameter has no value");
+        match self {
+            Self::Literal(value) => Ok(value.clone()),
+            Self::Slot(slot) => slots.get(*slot).cloned().ok_or_else(unknown),
+            Self::Call(function, arguments) => {
+                function.evaluate(&function.with(arguments.iter().map(|it| it.fill(slots)).collect::<Result<_>>()?))
+            }
+            Self::Cast(hole, from, to) => {
+                values::value(&values::scalar(hole.fill(slots)?, *from).cast_to(&to.arrow())?).ok_or_else(unknown)
+            }
+        }
+    }
+}
+
+impl Condition {
+    pub fn bind(&self, slots: &[Value]) -> Result<Filter> {
+        let each = |parts: &[Self]| parts.iter().map(|part| part.bind(slots)).collect::<Result<Vec<_>>>();
+        Ok(match self {
+            Self::Fixed(filter) => filter.clone(),
+            Self::All(parts) => all(each(parts)?),
+            Self::Any(parts) => any(each(parts)?),
+            Self::Not(inner) => not(inner.bind(slots)?),
+            Self::Is(hole, value) => constant(hole.fill(slots)? == *value),
+            Self::Compare(value, comparison, hole) => compare(value, *comparison, hole.fill(slots)?),
+            Self::In { value, list, negated } => {
+                let mut list = list.iter().map(|hole| hole.fill(slots)).collect::<Result<Vec<_>>>()?;
+                let count = list.len();
+                list.retain(|it| !matches!(it, Value::Null));
+                match (negated, list.len() < count) {
+                    (false, _) => one_of(value.clone(), list),
+                    (true, true) => constant(false),
+                    (true, false) => all([not_null(value), not(one_of(value.clone(), list))]),
+                }
+            }
+        })
+    }
+}
+
+fn constant(holds: bool) -> Filter {
+    if holds { Filter::TRUE } else { Filter::Any(Vec::new()) }
+}
+
+pub fn not_null(value: &Expr) -> Filter {
+    not(Filter::IsNull(value.clone()))
+}
+
+pub fn not(filter: Filter) -> Filter {
+    match filter {
+        Filter::Not(inner) => *inner,
+        Filter::All(parts) if parts.is_empty() => constant(false),
+        Filter::Any(parts) if parts.is_empty() => constant(true),
+        other => Filter::Not(Box::new(other)),
+    }
+}
+
+/// Keeps the order, since an earlier condition may guard a later one's division.
+pub fn all(parts: impl IntoIterator<Item = Filter>) -> Filter {
+    let mut flat = Vec::new();
+    for part in parts {
+        match part {
+            Filter::Any(none) if none.is_empty() => return constant(false),
+            Filter::All(inner) => flat.extend(inner),
+            other => flat.push(other),
+        }
+    }
+    if flat.len() == 1 { flat.remove(0) } else { Filter::All(flat) }
+}
+
+/// Joins neighbouring lists, which is how a short `IN` comes back from DataFusion.
+pub fn any(parts: impl IntoIterator<Item = Filter>) -> Filter {
+    let mut flat = Vec::new();
+    for part in parts {
+        match (part, flat.last_mut()) {
+            (part, _) if part.is_true() => return part,
+            (Filter::Any(inner), _) => flat.extend(inner),
+            (Filter::In(value, more), Some(Filter::In(same, list))) if value == *same => {
+                list.extend(more);
+                list.sort();
+                list.dedup();
+            }
+            (other, _) => flat.push(other),
+        }
+    }
+    if flat.len() == 1 { flat.remove(0) } else { Filter::Any(flat) }
+}
+
+/// In SQL the two zeros are equal, but a scan orders doubles by their bits.
+fn zeros(value: &Value) -> Option<[Value; 2]> {
+    matches!(value, Value::Double(double) if *double == 0.0).then_some([Value::Double(-0.0), Value::Double(0.0)])
+}
+
+fn one_of(value: Expr, mut list: Vec<Value>) -> Filter {
+    list.extend(list.iter().find_map(zeros).into_iter().flatten());
+    list.sort_unstable();
+    list.dedup();
+    if list.is_empty() { constant(false) } else { Filter::In(value, list) }
+}
+
+fn compare(value: &Expr, comparison: Comparison, bound: Value) -> Filter {
+    if bound == Value::Null {
+        return constant(false);
+    }
+    let lower = matches!(comparison, Comparison::Less | Comparison::AtLeast);
+    let bound = zeros(&bound).map_or(bound, |[negative, positive]| if lower { negative } else { positive });
+    let (from, to) = match comparison {
+        Comparison::Less => (Unbounded, Excluded(bound)),
+        Comparison::AtMost => (Unbounded, Included(bound)),
+        Comparison::AtLeast => (Included(bound), Unbounded),
+        Comparison::Greater => (Excluded(bound), Unbounded),
+    };
+    Filter::Range(value.clone(), from, to)
+}
+
+/// The times at which the filter can hold, and what is left to check at those times.
+fn split(filter: Filter) -> (Intervals, Filter) {
+    let mut parts = if let Filter::All(parts) = filter { parts } else { vec![filter] };
+    let mut intervals = Intervals::all();
+    parts.retain(|part| {
+        let Some((times, exact)) = times(part) else { return true };
+        intervals = intervals.intersect(&times);
+        !exact
+    });
+    (intervals, all(parts))
+}
+
+/// The times at which the filter can hold, unless that is any, and whether it holds for every row at those times.
+fn times(filter: &Filter) -> Option<(Intervals, bool)> {
+    match filter {
+        Filter::All(parts) => {
+            Some(parts.iter().fold((Intervals::all(), true), |(common, exact), part| match times(part) {
+                Some((times, also_exact)) => (common.intersect(&times), exact && also_exact),
+                None => (common, false),
+            }))
+        }
+        Filter::Any(parts) => {
+            let parts = parts.iter().map(times).collect::<Option<Vec<_>>>()?;
+            Some((parts.iter().flat_map(|(times, _)| times.iter()).collect(), parts.iter().all(|(_, exact)| *exact)))
+        }
+        Filter::Not(inner) => {
+            times(inner).filter(|(_, exact)| *exact).map(|(it, _)| (Intervals::all().subtract(&it), true))
+        }
+        Filter::IsNull(value) => grain(value).map(|_| (Intervals::default(), true)),
+        Filter::Range(value, from, to) => Some((span(&grain(value)?, from.as_ref(), to.as_ref())?.into(), true)),
+        Filter::In(value, list) => {
+            let grain = grain(value)?;
+            Some((list.iter().map(|it| span(&grain, Included(it), Included(it))).collect::<Option<_>>()?, true))
+        }
+        _ => None,
+    }
+}
+
+fn grain(value: &Expr) -> Option<Grain> {
+    match value {
+        Expr::Column(column) if column.name == TIME => Some(Grain::every(1)),
+        Expr::TimeFloor(grain) => Some(grain.clone()),
+        _ => None,
+    }
+}
+
+/// The times whose floor lies between the bounds. Floors never decrease, so that is one interval.
+fn span(grain: &Grain, from: Bound<&Value>, to: Bound<&Value>) -> Option<Interval> {
+    let Interval { from: first, to: end } = Interval::ALL;
+    let reaching = |value: &Value, more: i64| match value {
+        Value::Long(time) if time.saturating_add(more) <= grain.floor(first) => Some(first),
+        Value::Long(time) => Some(time::ceil(grain, time.saturating_add(more).min(end))),
+        _ => None,
+    };
+    let edge = |bound, unbounded, past_included: i64| match bound {
+        Unbounded => Some(unbounded),
+        Included(value) => reaching(value, past_included),
+        Excluded(value) => reaching(value, 1 - past_included),
+    };
+    Some(Interval::new(edge(from, first, 0)?, edge(to, end, 1)?))
+}

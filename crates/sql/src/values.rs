@@ -1,0 +1,93 @@
+//! Between our five types and Arrow's many.
+
+use crate::Parameter;
+use baton_types::{ColumnType, Value};
+use datafusion::{
+    arrow::{
+        array::{ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray},
+        datatypes::DataType,
+    },
+    common::ScalarValue,
+    error::Result,
+};
+use std::sync::Arc;
+
+const KINDS: [ColumnType; 5] =
+    [ColumnType::Timestamp, ColumnType::String, ColumnType::Long, ColumnType::Double, ColumnType::Boolean];
+
+/// The type that is exactly `arrow`.
+pub fn kind(arrow: &DataType) -> Option<ColumnType> {
+    KINDS.into_iter().find(|kind| kind.arrow() == *arrow)
+}
+
+/// The type as which a client is shown `arrow`.
+pub fn nearest_kind(arrow: &DataType) -> ColumnType {
+    match arrow {
+        DataType::Boolean => ColumnType::Boolean,
+        DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 => ColumnType::Timestamp,
+        _ if arrow.is_integer() => ColumnType::Long,
+        _ if arrow.is_numeric() => ColumnType::Double,
+        _ => ColumnType::String,
+    }
+}
+
+pub fn value(scalar: &ScalarValue) -> Option<Value> {
+    Some(match scalar {
+        _ if scalar.is_null() => Value::Null,
+        ScalarValue::Boolean(Some(it)) => Value::Boolean(*it),
+        ScalarValue::Int64(Some(it)) | ScalarValue::TimestampMillisecond(Some(it), None) => Value::Long(*it),
+        ScalarValue::Float64(Some(it)) => Value::Double(*it),
+        ScalarValue::Utf8(Some(it)) => Value::String(it.clone()),
+        _ => return None,
+    })
+}
+
+/// `kind` tells a time from a long, and gives a null its type.
+pub fn scalar(value: Value, kind: ColumnType) -> ScalarValue {
+    match value {
+        Value::Null => ScalarValue::try_from(kind.arrow()).unwrap_or(ScalarValue::Null),
+        Value::Long(it) if kind == ColumnType::Timestamp => ScalarValue::TimestampMillisecond(Some(it), None),
+        Value::Long(it) => it.into(),
+        Value::Boolean(it) => it.into(),
+        Value::Double(it) => it.into(),
+        Value::String(it) => it.into(),
+    }
+}
+
+/// A value of another type counts as null.
+pub fn array(values: impl Iterator<Item = Result<Value>>, kind: ColumnType) -> Result<ArrayRef> {
+    macro_rules! collect {
+        ($array:ty, $variant:path) => {{
+            let items = values.map(|value| Ok(if let $variant(it) = value? { Some(it) } else { None }));
+            Arc::new(items.collect::<Result<$array>>()?)
+        }};
+    }
+    Ok(match kind {
+        ColumnType::Timestamp => collect!(TimestampMillisecondArray, Value::Long),
+        ColumnType::String => collect!(StringArray, Value::String),
+        ColumnType::Long => collect!(Int64Array, Value::Long),
+        ColumnType::Double => collect!(Float64Array, Value::Double),
+        ColumnType::Boolean => collect!(BooleanArray, Value::Boolean),
+    })
+}
+
+impl Parameter {
+    /// A null has none.
+    pub(crate) fn kind(&self) -> Option<ColumnType> {
+        Some(match self {
+            Self::Timestamp(_) => ColumnType::Timestamp,
+            Self::Value(Value::Null) => return None,
+            Self::Value(Value::Boolean(_)) => ColumnType::Boolean,
+            Self::Value(Value::Long(_)) => ColumnType::Long,
+            Self::Value(Value::Double(_)) => ColumnType::Double,
+            Self::Value(Value::String(_)) => ColumnType::String,
+        })
+    }
+
+    pub(crate) fn value(&self) -> Value {
+        match self {
+            Self::Timestamp(time) => Value::Long(*time),
+            Self::Value(value) => value.clone(),
+        }
+    }
+}

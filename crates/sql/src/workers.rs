@@ -1,0 +1,65 @@
+//! Threads for planning and for heavy operators, so that neither holds up the threads that serve dashboards.
+
+use crate::error;
+use baton_types::QueryError;
+use futures::FutureExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+/// Planning recurses as deep as [`crate::bounds`] allows. Only the pages that it touches take memory.
+const STACK_BYTES: usize = 256 << 20;
+
+/// Without a runtime, all work runs on the caller's thread. Either way a panic becomes an error.
+pub struct Workers(Option<Runtime>);
+
+impl Workers {
+    pub fn new(threads: usize) -> Self {
+        Self((threads > 0).then(|| {
+            Builder::new_multi_thread()
+                .worker_threads(threads)
+                .max_blocking_threads(2 * threads)
+                .thread_name("sql")
+                .thread_stack_size(STACK_BYTES)
+                .build()
+                .expect("a runtime without I/O needs only threads")
+        }))
+    }
+
+    /// Has threads of its own, so that it never waits for a join.
+    pub async fn plan<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> datafusion::error::Result<T> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let work = || catch_unwind(AssertUnwindSafe(work)).map_err(error::panicked)?.map_err(error::classify);
+        let Some(runtime) = &self.0 else { return work() };
+        AbortOnDropHandle::new(runtime.spawn_blocking(work)).await.map_err(|_| QueryError::Cancelled)?
+    }
+
+    pub async fn execute<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = datafusion::error::Result<T>> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let work =
+            async { AssertUnwindSafe(work).catch_unwind().await.map_err(error::panicked)?.map_err(error::classify) };
+        let Some(runtime) = &self.0 else { return work.await };
+        AbortOnDropHandle::new(runtime.spawn(work)).await.map_err(|_| QueryError::Cancelled)?
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Plans for a caller that cannot wait asynchronously.
+pub fn with_deep_stack<T: Send>(work: impl FnOnce() -> datafusion::error::Result<T> + Send) -> Result<T, QueryError> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+        let thread = thread.map_err(|error| QueryError::Overloaded(format!("no thread to plan on: {error}")))?;
+        thread.join().map_err(error::panicked)?.map_err(error::classify)
+    })
+}
