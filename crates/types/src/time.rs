@@ -257,30 +257,32 @@ impl Grain {
         self.bucket(time).from
     }
 
-    /// An interval that holds `time`, starts at the bucket's start, and has one [`Self::floor`] from `time` to its end.
-    /// In UTC that is the whole bucket.
+    /// The bucket that holds `time`. Buckets neither overlap nor leave gaps, in any zone.
+    ///
+    /// A bucket lasts for as long as the wall clock stays in one period. So a day may have 23 or 25 hours, and starts
+    /// at 01:00 if midnight was skipped. A period shorter than a day also ends when the clock shows its start again.
     pub fn bucket(&self, time: Millis) -> Interval {
         let Some(zone) = self.zone else { return self.period.bucket(time) };
-        let shift = |at: Millis| {
-            let at = DateTime::from_timestamp_millis(at).unwrap_or_default().naive_utc();
-            Millis::from(zone.offset_from_utc_datetime(&at).fix().local_minus_utc()) * SECOND
-        };
-        let here = shift(time);
+        let here = offset(zone, time);
         let wall = self.period.bucket(time + here);
-        // Keep this instant's offset if it also held at the bucket's start; else take the one that did.
-        let earlier = shift(wall.from - here);
-        let from = if shift(wall.from - earlier) == earlier {
-            wall.from - earlier
-        } else {
-            wall.from - earlier.min(shift(wall.from - earlier)) // the start fell into a gap that the clocks skipped
-        };
-        // Stop at the next change of offset. Changes are far enough apart that a day's step misses none.
-        let (mut same, mut to) = (time, wall.to - here);
-        while same + 1 < to {
-            let probe = (same + DAY).min(if shift(to - 1) == here { to - 1 } else { same + (to - same) / 2 });
-            if shift(probe) == here { same = probe } else { to = probe }
+        let changes = [wall.from, wall.to].map(|edge| Change::near(zone, edge));
+        if changes.iter().all(|change| change.before == change.after) {
+            return Interval::new(wall.from - changes[0].after, wall.to - changes[1].after);
         }
-        Interval::new(from.min(time), to)
+        let is_short = matches!(self.period, Period::Fixed { length, .. } if length < DAY);
+        let is_edge = |at: &Millis| {
+            let (shown, shown_before) = (at + offset(zone, *at), at - 1 + offset(zone, at - 1));
+            let period = self.period.bucket(shown);
+            !period.contains(shown_before) || (is_short && shown == period.from)
+        };
+        // At an edge the clock either shows one of the period's ends, or jumps over it.
+        let near = |edge: Millis, change: &Change| [edge - change.before, edge - change.after, change.at];
+        let edges = near(wall.from, &changes[0]).into_iter().chain(near(wall.to, &changes[1])).filter(is_edge);
+        let from = edges.clone().filter(|edge| *edge <= time).max();
+        Interval::new(
+            from.unwrap_or(wall.from - here),
+            edges.filter(|edge| *edge > time).min().unwrap_or(wall.to - here),
+        )
     }
 
     /// Whether, within `window`, no bucket of `level` straddles two of these buckets.
@@ -293,20 +295,42 @@ impl Grain {
             Period::Fixed { length, origin } => length % unit == 0 && origin % unit == 0,
             Period::Months(_) => true,
         };
-        if !on_wall || self.zone.is_none() {
-            return on_wall;
+        let Some(zone) = self.zone.filter(|_| on_wall) else { return on_wall };
+        // The zone's offsets, and the instants at which they change, must be whole units too.
+        let [from, to] = [window.from, window.to].map(|time| time.clamp(CHANGES.from, CHANGES.to));
+        (from..=to + DAY).step_by(2 * DAY as usize).all(|time| {
+            let Change { before, after, at } = Change::near(zone, time);
+            before % unit == 0 && after % unit == 0 && (before == after || at % unit == 0)
+        })
+    }
+}
+
+/// The years 1800 to 2100. The zone tables have no change of offset outside.
+const CHANGES: Interval = Interval { from: -5_364_662_400_000, to: 4_133_980_800_000 };
+
+/// How far the zone's clocks are ahead of UTC.
+fn offset(zone: Tz, at: Millis) -> Millis {
+    let at = DateTime::from_timestamp_millis(at).unwrap_or_default().naive_utc();
+    Millis::from(zone.offset_from_utc_datetime(&at).fix().local_minus_utc()) * SECOND
+}
+
+/// A zone's change of offset, or with equal offsets the lack of one.
+struct Change {
+    before: Millis,
+    after: Millis,
+    at: Millis,
+}
+
+impl Change {
+    /// Within a day of `time`. No zone has changed twice in two days.
+    fn near(zone: Tz, time: Millis) -> Self {
+        let (mut earlier, mut at) = (time - DAY, time + DAY);
+        let (before, after) = (offset(zone, earlier), offset(zone, at));
+        while before != after && earlier + 1 < at {
+            let middle = earlier.midpoint(at);
+            if offset(zone, middle) == before { earlier = middle } else { at = middle }
         }
-        // The zone's days, and its changes of offset, must fall on the level's boundaries too.
-        let days = Self { period: Period::Fixed { length: DAY, origin: 0 }, zone: self.zone };
-        let mut at = window.from;
-        while at < window.to {
-            let day = days.bucket(at);
-            if day.from % unit != 0 || day.to % unit != 0 {
-                return false;
-            }
-            at = day.to;
-        }
-        true
+        Self { before, after, at }
     }
 }
 
