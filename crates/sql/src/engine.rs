@@ -79,18 +79,26 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         let cached = if options.plan_cache { self.cached(sql, parameters, options, &snapshot).await } else { None };
+        let afresh = |may_regroup| {
+            let parameters = parameters.iter().cloned().map(Argument::Known).collect();
+            self.afresh(Shape { text: sql.into(), parameters, zone: options.time_zone }, may_regroup, snapshot.clone())
+        };
         let bound = match cached {
             Some(bound) => bound,
-            None => {
-                let parameters = parameters.iter().cloned().map(Argument::Known).collect();
-                let query = Shape { text: sql.into(), parameters, zone: options.time_zone };
-                let (planner, snapshot) = (self.planner.clone(), snapshot.clone());
-                let plan = self.workers.plan(move || planner.plan(&query, snapshot.now(), &*snapshot)).await?;
-                Bound::new(Arc::new(plan), &[])?
-            }
+            None => afresh(true).await?,
         };
         let result = match bound.plan.mode {
-            Mode::Run => return self.execute(&bound, &*snapshot).await,
+            Mode::Run => {
+                return match self.execute(&bound, &*snapshot).await {
+                    Err(QueryError::Invalid(message)) if bound.plan.regroups && message.contains("overflows") => {
+                        match self.execute(&afresh(false).await?, &*snapshot).await {
+                            Err(QueryError::TooLarge(_)) => Err(QueryError::Invalid(message)),
+                            from_rows => from_rows,
+                        }
+                    }
+                    result => result,
+                };
+            }
             Mode::Explain => None,
             Mode::ExplainAnalyze => Some(self.execute(&bound, &*snapshot).await?),
         };
@@ -106,6 +114,12 @@ impl Engine {
     /// A `WHERE` clause as a filter that can run where the data is. Its conditions on time stay in it.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
         crate::workers::with_deep_stack(|| self.planner.filter(text, table))
+    }
+
+    async fn afresh(&self, query: Shape, may_regroup: bool, snapshot: Arc<dyn Snapshot>) -> Result<Bound, QueryError> {
+        let planner = self.planner.clone();
+        let plan = self.workers.plan(move || planner.plan(&query, may_regroup, &*snapshot)).await?;
+        Bound::new(Arc::new(plan), &[])
     }
 
     /// Whatever goes wrong here, planning the client's own text says it better.

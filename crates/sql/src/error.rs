@@ -56,7 +56,7 @@ pub fn classify(error: DataFusionError) -> QueryError {
             other => other.to_string(),
         }),
         DataFusionError::ArrowError(error, _) => QueryError::Invalid(match &**error {
-            ArrowError::CastError(message) if message.contains("Cannot cast to Int64. Overflowing") => {
+            ArrowError::CastError(message) if message.ends_with("is out of range Int64") => {
                 "a sum overflows a 64-bit integer; sum CAST(... AS DOUBLE) instead".into()
             }
             other => other.to_string(),
@@ -65,6 +65,17 @@ pub fn classify(error: DataFusionError) -> QueryError {
         DataFusionError::NotImplemented(message) => QueryError::Unsupported(message.clone()),
         // DataFusion also calls it internal when a function or an operator meets the wrong types.
         DataFusionError::Internal(message) => QueryError::Invalid(message.clone()),
-        other => QueryError::Invalid(other.message().into_owned()),
+        other => QueryError::Invalid(wrong_arguments(&other.message()).unwrap_or_else(|| other.message().into())),
     }
+}
+
+/// The gist of DataFusion's page about a call that fits no signature.
+fn wrong_arguments(message: &str) -> Option<String> {
+    let (reasons, rest) = message.split_once(". No function matches the given name and argument types '")?;
+    let call = rest.split_once('\'')?.0;
+    let call = [("Int64", "long"), ("Float64", "double"), ("Utf8", "string"), ("Timestamp(ms)", "timestamp")]
+        .iter()
+        .fold(call.to_owned(), |call, (theirs, ours)| call.replace(theirs, ours));
+    let remedy = reasons.split_once("External error: ").map_or("cast its arguments", |(_, ours)| ours);
+    Some(format!("there is no function {call}; {remedy}"))
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     functions::{
-        self, APPROX_DISTINCT, CHECKED, NAMED,
+        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pushdown::project_as,
@@ -64,6 +64,9 @@ impl Rewriter<'_> {
     fn rewrite(&self, expr: Expr) -> Result<Expr> {
         Ok(match expr {
             Expr::ScalarFunction(mut call) if call.name() == NAMED => call.args.swap_remove(0),
+            Expr::ScalarFunction(mut call) if WHOLE.contains(&call.name()) && self.is_long(&call.args[0])? => {
+                call.args.swap_remove(0)
+            }
             Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,
             Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
             Expr::Negative(value) if self.is_long(&value)? => self.call("subtract", vec![lit(0_i64), *value]),
@@ -149,9 +152,17 @@ fn is_read(expr: &Expr) -> bool {
         if call.name() == ROUND_DOWN && matches!(call.args[..], [Expr::Literal(..) | Expr::Placeholder(_)]))
 }
 
-/// For the aggregates that were not pushed down: sums longs in 128 bits, and counts distinct values exactly.
-pub fn aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let node = |plan: LogicalPlan| {
+/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, and sorts both zeros alike.
+pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let node = |mut plan: LogicalPlan| {
+        if let LogicalPlan::Sort(sort) = &mut plan {
+            for order in &mut sort.expr {
+                if order.expr.get_type(sort.input.schema())? == DataType::Float64 {
+                    order.expr = order.expr.clone() + lit(0.0);
+                }
+            }
+            return Ok(Transformed::yes(plan));
+        }
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
             return Ok(Transformed::no(plan));
         }

@@ -9,7 +9,7 @@ use baton_types::{ColumnType, QueryError};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
-        ast::{Expr, Query, Statement},
+        ast::{Expr, Query},
         dialect::Dialect,
         keywords::Keyword,
         parser::{Parser, ParserError},
@@ -103,7 +103,12 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     if mode != Mode::Run {
         let _ = parser.parse_keywords(&[Keyword::PLAN, Keyword::FOR]);
     }
-    let Statement::Query(query) = parser.parse_statement()? else { return Err(only_queries()) };
+    if matches!(&parser.peek_token_ref().token,
+        Token::Word(word) if !matches!(word.keyword, Keyword::SELECT | Keyword::WITH | Keyword::VALUES | Keyword::NoKeyword))
+    {
+        return Err(only_queries());
+    }
+    let query = parser.parse_query()?;
     while parser.consume_token(&Token::SemiColon) {}
     if parser.peek_token_ref().token != Token::EOF {
         parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;

@@ -61,6 +61,8 @@ pub struct Plan {
     pub sources: Vec<Arc<Source>>,
     /// Set if the result needs no operator of DataFusion's.
     pub direct: Option<Direct>,
+    /// Whether it adds up the aggregates of finer groups. One of those may overflow although the total would not.
+    pub regroups: bool,
     /// It is valid for as long as these definitions are.
     pub tables: Vec<Arc<TableSpec>>,
 }
@@ -99,15 +101,15 @@ impl Planner {
     }
 
     /// Plans a client's text, with every value in view.
-    pub fn plan(&self, query: &Shape, now: Millis, snapshot: &dyn Snapshot) -> Result<Plan> {
-        let plan = self.finish(self.resolve(query, Some(now), snapshot)?, query.zone)?;
+    pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Plan> {
+        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query.zone, may_regroup)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
 
     /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
     /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<Plan>> {
-        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape.zone)?;
+        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape.zone, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
 
@@ -179,11 +181,17 @@ impl Planner {
         optimizer.optimize(plan, &context, |_, _| {})
     }
 
-    fn finish(&self, Resolved { mode, logical, tables }: Resolved, zone: Option<Tz>) -> Result<Plan> {
+    fn finish(
+        &self,
+        Resolved { mode, logical, tables }: Resolved,
+        zone: Option<Tz>,
+        may_regroup: bool,
+    ) -> Result<Plan> {
         let logical = self.analyze(logical, zone)?;
         let schema = result_schema(logical.schema());
         let logical = self.optimize(&self.optimizer, with_types(logical, &schema)?)?;
-        let logical = exact::aggregates(pushdown::push_down(logical)?)?;
+        let (logical, regroups) = pushdown::push_down(logical, may_regroup)?;
+        let logical = exact::operators(logical)?;
         let mut sources = Vec::new();
         logical.apply_with_subqueries(|node| {
             if let LogicalPlan::TableScan(scan) = node {
@@ -191,7 +199,7 @@ impl Planner {
             }
             Ok(TreeNodeRecursion::Continue)
         })?;
-        Ok(Plan { mode, schema, direct: Direct::of(&logical), logical, sources, tables })
+        Ok(Plan { mode, schema, direct: Direct::of(&logical), logical, sources, regroups, tables })
     }
 }
 

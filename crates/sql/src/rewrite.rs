@@ -66,10 +66,7 @@ pub enum Now {
 }
 
 pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now) -> Result<()> {
-    match tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }) {
-        ControlFlow::Break(error) => Err(error),
-        ControlFlow::Continue(()) => Ok(()),
-    }
+    tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }).break_value().map_or(Ok(()), Err)
 }
 
 struct Rewriter<'a> {
@@ -93,13 +90,13 @@ impl VisitorMut for Rewriter<'_> {
                 Err(parse::only_queries())
             }
             (_, Some(with)) if with.recursive => Err(unsupported("WITH RECURSIVE is not supported")),
-            _ => Ok(()),
+            _ => fetch_as_limit(query).map(|()| order_by_places(query)),
         })
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         name_columns(&mut select.projection);
-        flow(if select.into.is_some() { Err(parse::only_queries()) } else { Ok(()) })
+        flow(if select.into.is_some() { Err(parse::only_queries()) } else { self.resolve_ordinals(select) })
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
@@ -160,8 +157,39 @@ impl Rewriter<'_> {
                 Ok(Expr::Like { negated, any, expr, pattern, escape_char: None })
             }
             Expr::Function(function) => self.call(function),
-            other => Ok(other),
+            Expr::Nested(inner) => Ok(*inner),
+            mut other => {
+                for operand in operands(&mut other).into_iter().filter(|operand| is_operation(operand)) {
+                    *operand = self.expand("named($1, '')", [take(operand)])?;
+                }
+                Ok(other)
+            }
         }
+    }
+
+    /// DataFusion knows `GROUP BY 1`, but not `GROUP BY ROLLUP (1)`.
+    fn resolve_ordinals(&mut self, select: &mut Select) -> Result<()> {
+        let ast::GroupByExpr::Expressions(groups, _) = &mut select.group_by else { return Ok(()) };
+        for group in groups {
+            let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = group else { continue };
+            for key in sets.iter_mut().flatten() {
+                let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = key else {
+                    continue;
+                };
+                let mut columns = select.projection.iter().map_while(column);
+                let column = digits.parse::<usize>().ok().and_then(|place| columns.nth(place.checked_sub(1)?));
+                *key = self.copy(column.ok_or_else(|| invalid(format!("there is no column {digits} to group by")))?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn copy(&mut self, expr: &Expr) -> Result<Expr> {
+        let _ = visit_expressions(expr, |_| {
+            self.copied += 1;
+            ControlFlow::<()>::Continue(())
+        });
+        bounds::check(self.copied <= bounds::MAX_TERMS / 10, "has too many terms").map(|()| expr.clone())
     }
 
     fn literal(&mut self, parameter: &Parameter) -> Result<Expr> {
@@ -253,24 +281,16 @@ impl Rewriter<'_> {
         let mut arguments: Vec<_> = arguments.into_iter().zip(1..).map(|(it, n)| (format!("${n}"), it)).collect();
         let mut expanded = parse::expression(form)?;
         // Arguments go in on the way up, so their own placeholders are not looked at.
-        let _ = visit_expressions_mut(&mut expanded, |expr| {
-            if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr
-                && let Some((name, argument)) = arguments.iter_mut().find(|(it, _)| it == name)
-            {
-                *expr = if form.matches(name.as_str()).count() == 1 {
-                    take(argument)
-                } else {
-                    let _ = visit_expressions(argument, |_| {
-                        self.copied += 1;
-                        ControlFlow::<()>::Continue(())
-                    });
-                    argument.clone()
-                };
-            }
-            ControlFlow::<()>::Continue(())
+        let filled = visit_expressions_mut(&mut expanded, |expr| {
+            let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr else {
+                return ControlFlow::Continue(());
+            };
+            let is_only_use = form.matches(name.as_str()).count() == 1;
+            let arguments = arguments.iter_mut().filter(|(it, _)| it == name);
+            let argument = arguments.map(|(_, it)| if is_only_use { Ok(take(it)) } else { self.copy(it) }).next();
+            flow(argument.map_or(Ok(()), |argument| argument.map(|argument| *expr = argument)))
         });
-        bounds::check(self.copied <= bounds::MAX_TERMS / 10, "has too many terms")?;
-        Ok(expanded)
+        filled.break_value().map_or(Ok(expanded), Err)
     }
 }
 
@@ -297,6 +317,56 @@ fn arguments(function: &mut ast::Function) -> Vec<&mut Expr> {
         _ => None,
     });
     plain.collect::<Option<_>>().unwrap_or_default()
+}
+
+/// Those that may need brackets, which DataFusion leaves out of names unless the operator is `AND` or `OR`.
+fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => Vec::new(),
+        Expr::BinaryOp { left, right, .. } => vec![left, right],
+        Expr::UnaryOp { expr, .. } | Expr::IsNull(expr) | Expr::IsNotNull(expr) => vec![expr],
+        Expr::IsTrue(expr) | Expr::IsNotTrue(expr) | Expr::IsFalse(expr) | Expr::IsNotFalse(expr) => vec![expr],
+        _ => Vec::new(),
+    }
+}
+
+fn is_operation(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryOp { .. } | Expr::UnaryOp { .. })
+}
+
+fn fetch_as_limit(query: &mut Query) -> Result<()> {
+    let Some(fetch) = query.fetch.take() else { return Ok(()) };
+    let none = ast::LimitClause::LimitOffset { limit: None, offset: None, limit_by: Vec::new() };
+    match query.limit_clause.get_or_insert(none) {
+        ast::LimitClause::LimitOffset { limit: limit @ None, .. } if !fetch.with_ties && !fetch.percent => {
+            *limit = Some(fetch.quantity.unwrap_or_else(|| number("1".into())));
+            Ok(())
+        }
+        _ => Err(unsupported("FETCH takes a number of rows, without TIES, PERCENT or LIMIT")),
+    }
+}
+
+/// Refers by its place to a computed column that `ORDER BY` spells out, so that its alias cannot hide its inputs.
+fn order_by_places(query: &mut Query) {
+    let (SetExpr::Select(select), Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(orders), .. })) =
+        (&*query.body, &mut query.order_by)
+    else {
+        return;
+    };
+    for order in orders.iter_mut().filter(|it| !matches!(it.expr, Expr::Identifier(_) | Expr::Value(_))) {
+        let mut columns = select.projection.iter().map_while(column);
+        if let Some(place) = columns.position(|column| *column == order.expr) {
+            order.expr = number((place + 1).to_string());
+        }
+    }
+}
+
+/// `None` for a `*`.
+fn column(item: &SelectItem) -> Option<&Expr> {
+    match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }
 }
 
 /// Names a computed column by its place, as Druid does. So no name depends on a literal.

@@ -144,7 +144,9 @@ impl Length {
             "century" => (1_200, 0, 0),
             "millennium" => (12_000, 0, 0),
             _ => {
-                return Err(invalid(format!("{name:?} is not a unit of time; use second, minute, hour, day and so on")));
+                return Err(invalid(format!(
+                    "{name:?} is not a unit of time; use second, minute, hour, day and so on"
+                )));
             }
         };
         Ok(Self { months, days, millis })
@@ -179,7 +181,9 @@ impl Length {
             }
             (None, months @ 1..=12_000) if (self.days, self.millis) == (0, 0) => Period::Months(months as u16),
             _ => {
-                return Err(invalid("a bucket's period must be positive, and either months and years or shorter units"));
+                return Err(invalid(
+                    "a bucket's period must be positive, and either months and years or shorter units",
+                ));
             }
         };
         if wall.is_some_and(|wall| Grain { period, zone: None }.floor(wall) != wall) {

@@ -18,7 +18,7 @@ use datafusion::{
     execution::SessionStateDefaults,
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, Volatility, WindowUDF, function::AccumulatorArgs, planner::ExprPlanner,
+        Signature, TypeSignature, Volatility, WindowUDF, function::AccumulatorArgs, planner::ExprPlanner,
     },
 };
 use scalar::Definition;
@@ -34,6 +34,7 @@ const AGGREGATES: &str = "approx_percentile_cont avg bit_and bit_or bit_xor bool
     var_pop";
 
 pub const APPROX_DISTINCT: &str = "approx_count_distinct";
+pub const WHOLE: [&str; 3] = ["floor", "ceil", "trunc"];
 pub const NAMED: &str = "named";
 
 pub struct Library {
@@ -62,7 +63,7 @@ impl Library {
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
         Self {
-            scalars: by_name!(scalars.filter(|it| listed(SCALARS, it.name())).chain([named])),
+            scalars: by_name!(scalars.filter(|it| listed(SCALARS, it.name())).map(keeping_longs).chain([named])),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
             planners: SessionStateDefaults::default_expr_planners(),
@@ -89,7 +90,40 @@ pub fn call(name: &str, zone: Option<Tz>, arguments: Vec<Expr>) -> Expr {
     scalar(name, zone).expect("the planner names only functions that exist").call(arguments)
 }
 
-/// Its first argument. DataFusion leaves casts out of an expression's name, and so would mistake `SUM(x)` for
+/// Rounds to a whole number. A long stays one, where DataFusion's function would make a double of it and lose digits.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Whole(Arc<ScalarUDF>, Signature);
+
+impl ScalarUDFImpl for Whole {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(arguments.first().cloned().unwrap_or(DataType::Null))
+    }
+
+    /// Calls on longs are gone by now.
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        self.0.invoke_with_args(call)
+    }
+}
+
+fn keeping_longs(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    use DataType::{Float64, Int64};
+    if !WHOLE.contains(&function.name()) {
+        return function;
+    }
+    let digits = (function.name() == "trunc").then(|| vec![Float64, Int64]);
+    let forms = [vec![Int64], vec![Float64]].into_iter().chain(digits).map(TypeSignature::Exact);
+    Arc::new(Whole(function, Signature::one_of(forms.collect(), Volatility::Immutable)).into())
+}
+
+/// Its first argument. DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for
 /// `SUM(CAST(x AS DOUBLE))`. This keeps the names apart until they are fixed.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Named(Signature);

@@ -28,16 +28,20 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-pub fn push_down(plan: LogicalPlan) -> Result<LogicalPlan> {
-    plan.transform_down_with_subqueries(|node| {
+/// Also says whether any aggregate was [`regroup`]ed, which it does only if it `may_regroup`.
+pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, bool)> {
+    let mut regrouped = false;
+    let plan = plan.transform_down_with_subqueries(|node| {
         let pushed = match (Access::of(&node), &node) {
             (Some(access), _) => Some(access.finish(node.schema())?),
-            (None, LogicalPlan::Aggregate(aggregate)) => regroup::in_two_steps(aggregate)?,
+            (None, LogicalPlan::Aggregate(aggregate)) if may_regroup => {
+                regroup::in_two_steps(aggregate)?.inspect(|_| regrouped = true)
+            }
             _ => None,
         };
         Ok(pushed.map_or(Transformed::no(node), Transformed::yes))
-    })
-    .data()
+    })?;
+    Ok((plan.data, regrouped))
 }
 
 /// A chain of operators over one table, flattened.
@@ -205,7 +209,7 @@ impl Access {
         let column = if self.grouped {
             (0..self.outputs.values.len() + self.outputs.aggregates.len()).find(|place| output(*place) == expr)?
         } else {
-            place_in(&mut self.outputs.values, Translator(&self.table).value(&expr)?)
+            place_in(&mut self.outputs.values, Translator(&self.table).key(&expr)?)
         };
         Some(Order { column, descending: !sort.asc, nulls_first: sort.nulls_first })
     }

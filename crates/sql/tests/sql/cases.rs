@@ -1,0 +1,54 @@
+//! Runs the files in `cases/`: a query, a line `----`, what it gives, and an empty line.
+//!
+//! A line `# zone NAME` sets the time zone for its query, and `# names` shows the columns' names and types.
+//! `UPDATE=1 cargo test -p baton-sql cases` rewrites what is expected; read the difference as you would read code.
+
+use crate::fixture::{Fixture, lines};
+use baton_sql::{Options, parse_zone};
+use std::{fs, path::Path};
+
+async fn answer(case: &str, sql: &str, plan_cache: bool) -> String {
+    let time_zone = case.lines().find_map(|line| parse_zone(line.strip_prefix("# zone ")?).unwrap());
+    match Fixture::sample().run(sql, &[], Options { time_zone, plan_cache }).await {
+        Ok(rows) => {
+            let names: Vec<_> =
+                rows.schema.fields().iter().map(|it| format!("{}: {}", it.name(), it.data_type())).collect();
+            let names = case.lines().any(|line| line == "# names").then(|| names.join(" | "));
+            names.into_iter().chain(lines(&rows)).map(|line| line + "\n").collect()
+        }
+        Err(error) => {
+            let kind = format!("{error:?}");
+            format!("{}: {}\n", kind.split('(').next().unwrap(), error.to_string().lines().next().unwrap())
+        }
+    }
+}
+
+#[tokio::test]
+async fn give_what_their_files_say() {
+    let mut failures = Vec::new();
+    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/sql/cases")).unwrap() {
+        let (path, mut updated) = (file.unwrap().path(), Vec::new());
+        for case in fs::read_to_string(&path).unwrap().trim_end().split("\n\n") {
+            let question = case.split("\n----").next().unwrap();
+            let sql = question.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
+            let given = answer(question, &sql, false).await;
+            let mut expect = |other: &str, source: &str| {
+                failures.extend((other != given).then(|| format!("{sql}\ngives\n{given}but {source}\n{other}")));
+            };
+            expect(&answer(question, &sql, true).await, "through the plan cache");
+            if sql.starts_with("SELECT") && sql.contains("FROM events") && !sql.contains("APPROX") {
+                let plain = answer(question, &sql.replace("FROM events", "FROM sys.plain"), false).await;
+                let both_fail = [&plain, &given].iter().all(|it| it.starts_with("Invalid"));
+                expect(if both_fail { &given } else { &plain }, "without pushdown");
+            }
+            updated.push(format!("{question}\n----\n{given}"));
+            if std::env::var_os("UPDATE").is_none() {
+                expect(&format!("{case}\n")[question.len() + "\n----\n".len()..], "its file says");
+            }
+        }
+        if std::env::var_os("UPDATE").is_some() {
+            fs::write(&path, updated.join("\n")).unwrap();
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

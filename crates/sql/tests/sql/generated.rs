@@ -1,0 +1,194 @@
+//! Random queries must give the same rows pushed down as not, and the same from a cached plan as from a fresh one.
+//!
+//! Each query's form is asked several times with other literals, so that later ones run on the plan of the first.
+//! `SEEDS=0..100000 cargo test -p baton-sql generated` runs more, and a failure names its seed.
+
+use crate::fixture::{Fixture, lines};
+use baton_sql::{Options, parse_zone};
+use baton_types::{
+    QueryError,
+    time::{self, DAY, HOUR, MINUTE},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+
+/// What each `{symbol}` can become. The first choice of each ends the recursion.
+const GRAMMAR: &[(&str, &str)] = &[
+    (
+        "query",
+        "SELECT {aggregate} AS x, {aggregate} AS y FROM events WHERE {where}
+        SELECT {key} AS k, {aggregate} AS x, {aggregate} AS y FROM events WHERE {where} GROUP BY 1
+        SELECT {aggregate} AS x, {key} AS k, {key} AS l FROM events WHERE {where} GROUP BY l, 2
+        SELECT {key} AS k, {exact} AS x FROM events WHERE {where} GROUP BY 1 ORDER BY x {order}, k {order} {limit}
+        SELECT {key} AS k, {exact} AS x FROM events WHERE {where} GROUP BY 1 HAVING {exact} > {n} ORDER BY 1 {limit}
+        SELECT {key} AS k, {value} AS v FROM events WHERE {where} ORDER BY 2 {order}, 1 {order} {limit}
+        SELECT domain, {key} FROM events WHERE {where} ORDER BY __time {order}, 1, 2 {limit}
+        SELECT {value} AS v FROM events WHERE {where}
+        SELECT DISTINCT {key} AS k FROM events WHERE {where} ORDER BY 1 {order} {limit}
+        SELECT domain, {floor}, {aggregate} FROM events WHERE {where} GROUP BY ROLLUP (1, 2)
+        SELECT won, GROUPING(won), {aggregate} FROM events WHERE {where} GROUP BY GROUPING SETS ((won), ())
+        SELECT MAX(x), COUNT(*) FROM (SELECT {key} AS k, {exact} AS x FROM events WHERE {where} GROUP BY 1) WHERE x > {n}
+        SELECT k, SUM(v) FROM (SELECT {time} AS k, {long} AS v FROM events WHERE {test}) WHERE k {op} {t} GROUP BY k
+        SELECT COUNT(*), MIN(k) FROM (SELECT {key} AS k FROM events ORDER BY 1 {order} {limit}) WHERE k IS NOT NULL
+        SELECT k FROM (SELECT {key} AS k FROM events WHERE {where} ORDER BY 1 LIMIT 9 OFFSET 2) ORDER BY 1 {order} {limit}
+        SELECT {floor} AS t, SUM({exact}) OVER (ORDER BY MIN(__time)) FROM events WHERE {where} GROUP BY 1
+        SELECT {aggregate} FROM events WHERE {where} AND domain IN (SELECT {string} FROM events WHERE {where})
+        SELECT {aggregate} FROM events WHERE {where} AND cost > (SELECT MIN({long}) FROM events WHERE {where})
+        SELECT {string}, 1 FROM events WHERE {where} UNION SELECT Country, {exact} FROM events WHERE {where} GROUP BY 1
+        SELECT a.k, x, y FROM (SELECT {string} k, {exact} x FROM events WHERE {where} GROUP BY 1) a LEFT JOIN \
+            (SELECT {string} k, {exact} y FROM events WHERE {where} GROUP BY 1) b ON a.k = b.k",
+    ),
+    ("order", "ASC\nDESC\nASC NULLS LAST\nDESC NULLS FIRST"),
+    ("limit", "LIMIT 3\n \nLIMIT 1\nLIMIT 0\nLIMIT 4 OFFSET 2\nOFFSET 3\nLIMIT 1000"),
+    ("where", "TRUE\n{test}\n{when}\n{when} AND {test}\n{test} AND {test}\n__time >= {t} AND __time < {t} AND domain = {s}"),
+    (
+        "test",
+        "won\n{when}\nNOT ({test})\n({test} OR {test})\n({test} AND {test})\n({test}) IS NOT TRUE\n({test}) IS FALSE
+        {string} {op} {s}\n{long} {op} {n}\n{n} {op} {long}\n{double} {op} {d}\n{long} {op} {d}\n{double} {op} {n}
+        {long} {op} {long}\n{double} {op} {double}\n{string} {op} {string}\nbig {op} {n}\nbig {op} 9223372036854775807
+        {string} {not} IN ({s}, {s})\n{long} {not} IN ({n}, {n}, {n}, {n})\nprice {not} IN ({d}, {d}, {d}, {d})
+        {long} {not} IN ({n}, NULL)\n{long} {not} BETWEEN {n} AND {n}\n{value} IS {not} NULL\ncost {op} '{n}'
+        {string} IS {not} DISTINCT FROM {s}\n{long} IS {not} DISTINCT FROM {long}\nwon {op} FALSE\n{n} {op} {n}
+        {string} {not} LIKE {like}\n{string} {not} ILIKE {like}\nREGEXP_LIKE(domain, '^[ab]')
+        CONTAINS_STRING({string}, {s})\ndomain = {s} AND domain = {s}",
+    ),
+    (
+        "when",
+        "__time {op} {t}\n{time} {op} {t}\n{t} {op} {time}\n{time} {not} BETWEEN {t} AND {t}\n{time} {not} IN ({t}, {t})
+        ({when} OR {when})\nNOT ({when})\n(__time >= {t} AND __time < {t} AND {test} OR __time > {t})
+        TIME_IN_INTERVAL({time}, '2026-11-01T0{digit}/PT{digit}H')\nTIMESTAMP_TO_MILLIS(__time) {op} {ms}
+        EXTRACT(HOUR FROM __time) {op} {n}",
+    ),
+    (
+        "t",
+        "TIMESTAMP {text}\nTIMESTAMP {text}\nTIME_PARSE({text})\nCAST({text} AS TIMESTAMP)\nMILLIS_TO_TIMESTAMP({ms})
+        CAST(TIME_PARSE({text}) AS DATE)\nDATE '2026-11-0{digit}'\nNOW() - INTERVAL '{digit}' HOUR\nCURRENT_DATE
+        TIME_FLOOR(CURRENT_TIMESTAMP, 'PT1H')\nTIMESTAMPADD(HOUR, -{digit}, NOW())",
+    ),
+    ("op", "=\n<>\n<\n<=\n>\n>="),
+    ("not", " \nNOT"),
+    ("like", "'a%'\n'%'\n'_.com'\n'%\\_\\%%'\n''\n'%E'\n'ü%'\n'a.com'"),
+    ("key", "domain\nCountry\n{value}\n{value}\n{floor}\n({test})\nbig"),
+    ("value", "won\n{string}\n{long}\n{double}\n{time}"),
+    (
+        "string",
+        "domain\nCountry\ndomain\nUPPER({string})\nCOALESCE({string}, {s})\nCASE WHEN {test} THEN {string} ELSE {s} END
+        NULLIF({string}, {s})\nSUBSTRING({string}, 1, 1)\n{string} || Country\nTIME_FORMAT(__time, 'EEE HH')",
+    ),
+    (
+        "long",
+        "cost\ncost\ncost\n({long} + {long})\n({long} - {n})\n({long} * {n})\n({long} / 3)\n({long} % 4)\n(-{long})
+        SAFE_DIVIDE({long}, {long})\nCASE WHEN {test} THEN {long} END\nCASE WHEN {test} THEN {long} ELSE 0 END
+        CASE WHEN {test} THEN 1 ELSE 0 END\nCASE Country WHEN {s} THEN {n} WHEN {s} THEN {long} END\nLENGTH({string})
+        ABS({long})\nNVL({long}, {n})\nEXTRACT(DAY FROM __time)\nTIME_EXTRACT(__time, 'HOUR', 'Australia/Lord_Howe')",
+    ),
+    (
+        "double",
+        "price\nprice\nCAST({long} AS DOUBLE)\n({double} * {d})\n({double} + {long})\n({double} / 4)\n(-{double})
+        CASE WHEN {test} THEN {double} ELSE 0 END\nFLOOR({double})",
+    ),
+    ("time", "__time\n__time\n{floor}\n{floor}\n(__time + INTERVAL '1' HOUR)\nTIME_CEIL(__time, 'PT1H')"),
+    (
+        "floor",
+        "DATE_TRUNC('hour', __time)\nDATE_TRUNC('day', __time, 'America/Havana')\nFLOOR(__time TO MONTH)
+        TIME_FLOOR(CAST(__time AS TIMESTAMP), 'PT15M')\nTIME_FLOOR(__time, 'PT90M', NULL, 'America/New_York')
+        TIME_FLOOR(__time, 'PT6H', TIMESTAMP '2026-01-01 01:00:00')\nCAST(__time AS DATE)\nTIME_FLOOR(__time, 'P1W')
+        TIME_SHIFT(TIME_FLOOR(TIME_SHIFT(__time, 'P1D', 1), 'P1W'), 'P1D', -1)",
+    ),
+    (
+        "exact",
+        "COUNT(*)\nCOUNT({value})\nSUM({long})\nMIN({long})\nMAX({long})\nCOUNT(DISTINCT {key})\nSUM(DISTINCT {long})
+        COUNT(*) FILTER (WHERE {test})\nSUM({long}) FILTER (WHERE {test})\nSUM(1)",
+    ),
+    (
+        "aggregate",
+        "COUNT(*)\n{exact}\n{exact}\n{exact}\nAVG({long})\nAVG({double})\nSUM({double})\nMIN({value})\nMAX({value})
+        MAX(big)\nAVG({long}) FILTER (WHERE {test})\nCOUNT(DISTINCT {key}) FILTER (WHERE {test})\nBOOL_OR({test})
+        MIN({string}) FILTER (WHERE {test})\nSAFE_DIVIDE(1.0 * {exact}, {exact})\nLATEST({floor})\nEARLIEST({floor})",
+    ),
+];
+
+const STRINGS: [&str; 8] = ["a.com", "b.org", "", "de", "DE", "ü_%", "it's", "日本"];
+
+fn instant(random: &mut StdRng) -> i64 {
+    // Around the night on which New York's and Havana's clocks go back.
+    let step = *[15 * MINUTE, HOUR, HOUR, DAY].choose(random).unwrap();
+    time::parse("2026-11-01T05:00").unwrap()
+        + step * random.random_range(-8..8)
+        + [0, 0, 0, -1, 1].choose(random).unwrap()
+}
+
+fn event(random: &mut StdRng) -> String {
+    let mut event = json!({
+        "domain": STRINGS.choose(random), "Country": STRINGS[2..5].choose(random), "cost": random.random_range(-3..9),
+        "big": ([i64::MIN, i64::MAX, i64::MAX - 1, 0, 5].choose(random)), "won": random.random_bool(0.5),
+        "price": ([0.0, -0.0, 0.5, -1.25, 3.0].choose(random)),
+    });
+    event.as_object_mut().unwrap().retain(|_, _| random.random_bool(0.85));
+    event["__time"] = Value::from(instant(random));
+    event.to_string()
+}
+
+/// `form` decides the query's form, and `random` its literals.
+fn expand(symbol: &str, depth: usize, form: &mut StdRng, random: &mut StdRng) -> String {
+    let Some((_, choices)) = GRAMMAR.iter().find(|(name, _)| *name == symbol) else {
+        return match symbol {
+            "s" => format!("'{}'", STRINGS.choose(random).unwrap().replace('\'', "''")),
+            "n" => random.random_range(0..7).to_string(),
+            "d" => (*["0.0", "0.5", "3.0", "0.0", "2.5", "-0.0"].choose(random).unwrap()).into(),
+            "digit" => random.random_range(1..4).to_string(),
+            "ms" => instant(random).to_string(),
+            "text" => {
+                let text = time::format(instant(random)).replace('T', " ");
+                format!("'{}'", text.replace('Z', ["", "", "", "", "Z", "5", "+01:00"].choose(random).unwrap()))
+            }
+            _ => panic!("there is no symbol {symbol}"),
+        };
+    };
+    let choices: Vec<_> = choices.lines().map(str::trim).collect();
+    let is_deep = depth > 4 && choices.iter().any(|choice| choice.contains('{'));
+    let mut parts = choices[if is_deep { 0 } else { form.random_range(0..choices.len()) }].split('{');
+    let start = parts.next().unwrap().to_owned();
+    parts.fold(start, |text, part| {
+        let (symbol, rest) = part.split_once('}').unwrap();
+        text + &expand(symbol, depth + 1, form, random) + rest
+    })
+}
+
+#[tokio::test]
+async fn queries_agree_with_and_without_pushdown_and_cache() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..1200".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let mut random = StdRng::seed_from_u64(0);
+    let fixture = Fixture::new(&(0..200).map(|_| event(&mut random)).collect::<Vec<_>>());
+    let mut failures = Vec::new();
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        let mut random = StdRng::seed_from_u64(!seed);
+        for round in 0..3 {
+            let sql = expand("query", 0, &mut StdRng::seed_from_u64(seed), &mut random);
+            let time_zone =
+                parse_zone(["UTC", "UTC", "America/New_York", "Asia/Kolkata"][(seed as usize + round / 2) % 4])
+                    .unwrap();
+            *fixture.now.lock() = instant(&mut random);
+            let answer = async |sql: &str, plan_cache| {
+                let mut lines = lines(&fixture.run(sql, &[], Options { time_zone, plan_cache }).await?);
+                if !sql.rsplit(')').next().unwrap().contains("ORDER BY") {
+                    lines.sort();
+                }
+                Ok::<_, QueryError>(lines)
+            };
+            let plain = answer(&sql.replace("FROM events", "FROM sys.plain"), false).await;
+            let (fresh, cached) = (answer(&sql, false).await, answer(&sql, true).await);
+            if plain.is_err() || plain != fresh || plain != cached {
+                let shown = |it| format!("{it:?}").chars().take(400).collect::<String>();
+                let (plain, fresh, cached) = (shown(plain), shown(fresh), shown(cached));
+                failures.push(format!(
+                    "seed {seed} in {time_zone:?}: {sql}\nplain  {plain}\nfresh  {fresh}\ncached {cached}"
+                ));
+                break;
+            }
+        }
+        fixture.scans.lock().clear();
+    }
+    assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures[..failures.len().min(12)].join("\n\n"));
+}
