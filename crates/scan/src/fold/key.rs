@@ -3,7 +3,7 @@
 use super::vocabulary::Numbering;
 use crate::{
     error::Result,
-    partial::dictionary::Dictionary,
+    partial::dictionary::{Dictionary, UNKNOWN, look_up},
     select::{
         batch::{Batch, cell},
         term::Term,
@@ -17,8 +17,7 @@ use baton_types::{
     time::{HOUR, MINUTE, Period},
 };
 
-const UNKNOWN: u32 = u32::MAX;
-const PENDING: u32 = u32::MAX - 1;
+const PENDING: u32 = UNKNOWN - 1;
 /// Numbers and times get a table only if it is at most this long. Strings always may.
 const MAX_SLOTS: u64 = 1 << 20;
 /// Clearing this many slots costs less than hashing one value.
@@ -149,6 +148,7 @@ impl<'a> Key<'a> {
             return Ok(());
         }
         self.ids.resize(*count, UNKNOWN);
+        ids.resize(wanted.len(), 0);
         if look_up(&self.ids, wanted, ids) {
             return Ok(());
         }
@@ -166,14 +166,4 @@ impl<'a> Key<'a> {
         look_up(&self.ids, wanted, ids);
         Ok(())
     }
-}
-
-/// Returns whether all were known.
-fn look_up(table: &[u32], slots: &[u32], ids: &mut Vec<u32>) -> bool {
-    ids.resize(slots.len(), 0);
-    ids.iter_mut().zip(slots).for_each(|(id, &slot)| *id = table[slot as usize]);
-    vectorized(
-        #[inline(always)]
-        || ids.iter().fold(0, |max, &id| id.max(max)),
-    ) != UNKNOWN
 }

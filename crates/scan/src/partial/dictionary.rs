@@ -7,7 +7,7 @@ use crate::{
     codec::{Malformed, Reader, Writer},
     vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, prefetch};
+use baton_segment::{BLOCK, prefetch, vectorized};
 use baton_types::ColumnType;
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
@@ -17,6 +17,28 @@ const AHEAD: usize = 32;
 
 /// Smaller tables are likely to be in the processor's cache.
 const CACHED: usize = 1 << 13;
+
+pub(crate) const UNKNOWN: u32 = u32::MAX;
+
+/// Writes the entries at `places`, which are within the table, to `ids`. Returns whether none is [`UNKNOWN`].
+pub(crate) fn look_up(table: &[u32], places: &[u32], ids: &mut [u32]) -> bool {
+    vectorized(
+        #[inline(always)]
+        || {
+            let (first, last) = places.iter().fold((u32::MAX, 0), |(min, max), &it| (min.min(it), max.max(it)));
+            let table = &table[..=last as usize];
+            if first == last {
+                ids.fill(table[last as usize]);
+            } else {
+                // SAFETY: no place is beyond `last`. Without a check for each, this becomes vector gathers.
+                ids.iter_mut()
+                    .zip(places)
+                    .for_each(|(id, &place)| *id = unsafe { *table.get_unchecked(place as usize) });
+            }
+            ids.iter().fold(0, |max, &id| id.max(max)) != UNKNOWN
+        },
+    )
+}
 
 /// An open-addressed index from hashes to ids. Ours rather than hashbrown's, because that one cannot prefetch.
 #[derive(Clone, Debug, Default)]
@@ -208,7 +230,7 @@ pub(crate) struct Pairs {
 enum PairIndex {
     #[default]
     Unbuilt,
-    /// The pair's id plus 1, or 0, at `left << shift | right`.
+    /// The pair's id, or [`UNKNOWN`], at `left << shift | right`.
     Grid {
         cells: Vec<u32>,
         shift: u32,
@@ -254,18 +276,26 @@ impl Pairs {
         match &mut self.index {
             PairIndex::Unbuilt => unreachable!("just chosen"),
             PairIndex::Grid { cells, shift } => {
-                let (cells, shift) = (cells.as_mut_slice(), *shift);
-                let place = |left: u32, right: u32| (left as usize) << shift | right as usize;
-                if cells.len() > 16 * CACHED {
-                    left.iter().zip(right).for_each(|(&left, &right)| prefetch(cells, place(left, right)));
-                }
-                for (left, &right) in left.iter_mut().zip(right) {
-                    let cell = &mut cells[place(*left, right)];
-                    if *cell == 0 {
-                        pairs.push([*left, right]);
-                        *cell = pairs.len() as u32;
+                for (left, right) in left.chunks_mut(BLOCK / 4).zip(right.chunks(BLOCK / 4)) {
+                    let (places, shift) = (&mut [0; BLOCK / 4][..left.len()], *shift);
+                    places
+                        .iter_mut()
+                        .zip(&*left)
+                        .zip(right)
+                        .for_each(|((to, left), right)| *to = left << shift | right);
+                    if look_up(cells, places, left) {
+                        continue;
                     }
-                    *left = *cell - 1;
+                    for ((id, &place), &right) in
+                        left.iter_mut().zip(&*places).zip(right).filter(|it| *it.0.0 == UNKNOWN)
+                    {
+                        let cell = &mut cells[place as usize];
+                        if *cell == UNKNOWN {
+                            *cell = pairs.len() as u32;
+                            pairs.push([place >> shift, right]);
+                        }
+                        *id = *cell;
+                    }
                 }
             }
             PairIndex::Hashed(index, seed) => {
@@ -286,21 +316,21 @@ impl Pairs {
         }
     }
 
-    /// A grid is chosen once it is affordable, and kept until it is twice as large as that.
+    /// A grid is chosen once it is affordable, and kept until it is twice as large as that. Its places fit 32 bits.
     fn choose_index(&mut self, [lefts, rights]: [usize; 2]) {
         let needed_shift = rights.next_power_of_two().trailing_zeros();
         let size = lefts << needed_shift;
         let for_rows = (self.rows.min(self.pairs.len() * 8) * Self::CELLS_PER_ROW).min(Self::MAX_CELLS_FOR_ROWS);
-        let affordable = Self::FREE_CELLS + for_rows.max(self.pairs.len() * Self::CELLS_PER_PAIR);
+        let affordable = Self::FREE_CELLS + for_rows.max(self.pairs.len() * Self::CELLS_PER_PAIR).min(1 << 30);
         match &mut self.index {
             PairIndex::Grid { cells, shift } if *shift == needed_shift && size <= 2 * affordable => {
-                cells.resize(size, 0)
+                cells.resize(size, UNKNOWN)
             }
             PairIndex::Hashed(..) if size > affordable => {}
             _ if size <= affordable => {
                 let mut cells = Vec::with_capacity(size + size / 2);
-                cells.resize(size, 0);
-                for (&[left, right], id) in self.pairs.iter().zip(1..) {
+                cells.resize(size, UNKNOWN);
+                for (&[left, right], id) in self.pairs.iter().zip(0..) {
                     cells[(left as usize) << needed_shift | right as usize] = id;
                 }
                 self.index = PairIndex::Grid { cells, shift: needed_shift };

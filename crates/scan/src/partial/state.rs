@@ -2,7 +2,7 @@
 
 use super::{
     dictionary::{Dictionary, Pairs},
-    totals::{Counts, Sums, Targets},
+    totals::{Counts, Sums, Targets, raise},
 };
 use crate::{
     codec::{Malformed, Reader, Writer},
@@ -107,10 +107,7 @@ impl State {
             Kept::DoubleSum(sums) => {
                 targets.for_each(|row, group| sums[group as usize] += to_double(words[row]) * weight(row) as f64);
             }
-            Kept::Extreme { words: best, flip } => {
-                let flip = *flip;
-                targets.fold(best, (words, |word| word ^ flip), (i64::MIN, i64::max));
-            }
+            Kept::Extreme { words: best, flip } => raise(best, targets, words, *flip),
             Kept::LeastText(each) => targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row)))),
             Kept::GreatestText(each) => {
                 targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row))))

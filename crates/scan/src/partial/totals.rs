@@ -1,7 +1,7 @@
 //! Arrays with a number for each group, and the loops that add rows to them.
 
 use crate::codec::{Malformed, Reader, Writer};
-use baton_segment::vectorized;
+use baton_segment::{BLOCK, Mask, vectorized};
 
 /// Up to this many neighbouring groups are [`Targets::Few`].
 const FEW: usize = 64;
@@ -85,6 +85,39 @@ impl<'a> Targets<'a> {
             }),
         }
     }
+}
+
+/// If few of `values` matter, finds them with vector instructions, visits them with their groups, and returns true.
+#[inline(always)]
+fn visit_if_few(each: &[u32], values: &[i64], matters: impl Fn(i64) -> bool, mut visit: impl FnMut(u32, i64)) -> bool {
+    vectorized(
+        #[inline(always)]
+        || {
+            let sample = &values[..values.len().min(64)];
+            if sample.iter().filter(|&&value| matters(value)).count() * 4 > sample.len() {
+                return false;
+            }
+            for (each, values) in each.chunks(BLOCK).zip(values.chunks(BLOCK)) {
+                Mask::of(values, &matters)
+                    .list(&mut [0; BLOCK])
+                    .iter()
+                    .for_each(|&row| visit(each[usize::from(row)], values[usize::from(row)]));
+            }
+            true
+        },
+    )
+}
+
+/// Raises each group's `best` to the greatest of its `words ^ flip`. After a while few words can raise any.
+pub(crate) fn raise(best: &mut [i64], targets: Targets, words: &[i64], flip: i64) {
+    if let Targets::Few { each, first, count } = targets {
+        let lowest = best[first as usize..][..count].iter().fold(i64::MAX, |min, &it| min.min(it));
+        let raise = |group: u32, word: i64| best[group as usize] = best[group as usize].max(word ^ flip);
+        if visit_if_few(each, words, |word| word ^ flip > lowest, raise) {
+            return;
+        }
+    }
+    targets.fold(best, (words, |word| word ^ flip), (i64::MIN, i64::max));
 }
 
 /// A count for each group. It may stop short, and the rest are 0: so a count that stays 0 costs nothing.
@@ -201,7 +234,9 @@ impl Sums {
         match targets {
             Targets::Same { group, .. } => values.iter().for_each(|&value| add(group, value)),
             Targets::Few { each, .. } | Targets::Each(each) => {
-                each.iter().zip(values).for_each(|(&to, &it)| add(to, it))
+                if !visit_if_few(each, values, |value| value != 0, &mut add) {
+                    each.iter().zip(values).for_each(|(&group, &value)| add(group, value));
+                }
             }
         }
     }
