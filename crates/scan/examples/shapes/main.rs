@@ -1,6 +1,6 @@
 //! Times each shape of query over files like those of a year of 300 million events.
 //!
-//! `cargo run --release -p baton-scan --example shapes -- DIR [FILES] [THREADS] [PART OF A NAME]`
+//! `cargo run --release -p baton-scan --example shapes -- DIR [FILES] [THREADS] [PARTS OF NAMES | crowd]`
 //!
 //! The files, of 6 million rows each, are kept in DIR for the next run. `MILLIS=2000` repeats each for longer, and
 //! `SORT_BY=country,ad_size,advertiser`, with another DIR, sorts the files that way.
@@ -15,6 +15,7 @@ use baton_types::{
     time::{DAY, HOUR, SECOND},
 };
 use std::{
+    cell::{Cell, LazyCell},
     ops::Bound,
     path::Path,
     sync::Arc,
@@ -115,6 +116,37 @@ fn summarise(inputs: &[Input]) -> Input {
     Input::whole(file.finish(&Intervals::all()).unwrap(), 0)
 }
 
+/// How long a cheap scan takes, alone and while fifty that each make millions of groups are asked over and over.
+async fn crowd(pool: &Pool, history: &[Input]) {
+    let (cheap, huge) = (shape("country", is("advertiser", &[50])), shape("campaign,country", is("ad_size", &[1])));
+    let (answered, refused) = (Cell::new(0), Cell::new(0));
+    let client = |_| async {
+        loop {
+            let outcome = pool.run(huge.clone(), history.to_vec(), Limits::default()).await;
+            if outcome.is_ok() { &answered } else { &refused }.update(|count| count + 1);
+            tokio::task::spawn_blocking(|| drop(outcome));
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    for clients in [0, 50] {
+        let mut waits = Vec::new();
+        let measure = async {
+            for _ in 0..1_000 {
+                let start = Instant::now();
+                pool.run(cheap.clone(), history.to_vec(), Limits::default()).await.unwrap();
+                waits.push(start.elapsed());
+                tokio::time::sleep(Duration::from_millis(3)).await;
+            }
+        };
+        tokio::select! {
+            () = measure => waits.sort(),
+            _ = futures::future::join_all((0..clients).map(client)), if clients > 0 => unreachable!("they go on"),
+        }
+        println!("beside {clients}: median {:?}, p99 {:?}", waits[500], waits[990]);
+    }
+    println!("of the huge ones {} were answered and {} refused", answered.get(), refused.get());
+}
+
 fn main() {
     let args: Vec<_> = std::env::args().collect();
     let number = |i: usize, default: usize| args.get(i).map_or(default, |it| it.parse().unwrap());
@@ -125,9 +157,14 @@ fn main() {
         files.into_iter().map(|file| file.join().unwrap()).collect()
     });
     let tail: Vec<_> = (0..8).map(|i| Input::whole(data::file(12_500, Interval::new(i, i + SECOND)), 0)).collect();
-    let summaries = std::cell::LazyCell::new(|| vec![summarise(&history[..1])]);
-    let (pool, runtime) =
-        (Pool::new(number(3, 1), 8 << 30), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    let summaries = LazyCell::new(|| vec![summarise(&history[..1])]);
+    let (pool, runtime) = (
+        Pool::new(number(3, 1), 8 << 30),
+        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap(),
+    );
+    if args.get(4).is_some_and(|name| name == "crowd") {
+        return runtime.block_on(crowd(&pool, &history));
+    }
 
     let filters = [
         ("all", Filter::TRUE),

@@ -1,0 +1,53 @@
+# Scheduling scans
+
+A node gets thousands of scans a second that take 20 µs, among a few that take a core for a second. The first must not wait
+for the second, and the second must neither starve nor exhaust memory. Figures are from `examples/shapes` on the busy machine
+that [kernels.md](kernels.md) describes.
+
+## Three places to run
+
+- **On the caller.** Handing a scan to a thread and back means two wake-ups, which a scan of 20 µs cannot afford. So `Pool::run` simply starts: it
+  prunes each input and folds it at once while the work so far, by a tariff for blocks and rows, stays under 250 µs. There is no
+  separate planning pass to pay for. A large column that has not been checked yet is never opened here.
+- **Cheap threads**, for the rest of a scan that is estimated at up to 8 ms.
+- **Expensive threads**, at a lower priority, for all others and for any that turns out to take longer than 8 ms. Several
+  processes share the cores, and only the kernel can make one process's analyst yield to another's dashboard.
+
+The estimate prunes up to 8 inputs, drawn by size, and runs the filter on 4 blocks of each. Bounds alone would not do: on skewed
+data `country = x` selects from 0.05% to 14% of the rows. Only the order of work and admission depend on it, never a result.
+
+## Order
+
+Work runs in slices of 1 ms, and is due at its arrival plus four times its cost. Cheapest-first would starve large scans;
+round robin would keep every large partial in memory at once. Neither was built.
+
+`shapes DIR 16 8 crowd` times a scan of 1.2 ms, alone and beside 50 clients that each ask for 2.6 million groups, on 8 threads:
+
+| | Median | p99 |
+|---|---|---|
+| Alone | 2.1 ms | 10.3 ms |
+| Beside 50 | 1.6 ms | 10.3 ms |
+
+That is one run, and the p99 is the machine's other load. Of the large scans 65 were answered and 13 refused.
+
+## Lanes
+
+A scan runs in lanes, each with a partial of its own. They claim whole files first, then smaller stretches, and merge in pairs
+as they finish. We chose this over partitioning by hash because it needs no second kind of partial.
+
+We guessed that more lanes cost little. With few groups that is so: 16 threads took 212 ms of CPU where one took 214. But each
+lane finds the same groups again. With 2.6 million groups, a rule that gave a lane 40 ms of work took **1,363 ms of CPU against
+368, and ended hardly sooner** (335 ms). Now a scan gets as many lanes as add about half to its work, but at least one for each
+150 ms. Further lanes are queued behind other scans' first, and one that finds nothing left costs nothing.
+
+This is the weak spot: millions of groups do not get much faster with more cores. Partitioning by key would mend that.
+
+## Admission and memory
+
+- A scan is refused at once if the scans that would run before it, those of its cost class and cheaper, would keep the threads
+  busy for 250 ms (cheap) or 2 s (expensive). Expensive scans therefore never get a cheap one refused.
+- Lanes report their memory after every slice. Over the query's limit or the pool's, they leave one by one and merge, since
+  they mostly hold the same groups. Only the last fails: as too large if it alone is over the query's limit, as overloaded if
+  others hold the pool. A scan under 4 MiB is never refused for memory. No group is dropped, and nothing spills to disk.
+- The limits are not hard. An array doubles before it is counted, and a finished partial is its caller's to account for.
+- Dropping the future closes a channel, which lanes see after their slice. A merge of two lanes is not sliced.
