@@ -31,9 +31,8 @@ pub(crate) fn look_up(table: &[u32], places: &[u32], ids: &mut [u32]) -> bool {
                 ids.fill(table[last as usize]);
             } else {
                 // SAFETY: no place is beyond `last`. Without a check for each, this becomes vector gathers.
-                ids.iter_mut()
-                    .zip(places)
-                    .for_each(|(id, &place)| *id = unsafe { *table.get_unchecked(place as usize) });
+                let entry = |place: u32| unsafe { *table.get_unchecked(place as usize) };
+                ids.iter_mut().zip(places).for_each(|(id, &place)| *id = entry(place));
             }
             ids.iter().fold(0, |max, &id| id.max(max)) != UNKNOWN
         },
