@@ -2,7 +2,7 @@
 
 use super::message::{self, Json, Name, Named, Reply};
 use crate::{ApiError, Code};
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use baton_catalog::TableOp;
 use baton_types::{Env, LoadId, SystemEnv};
 use serde::Deserialize;
@@ -10,8 +10,9 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 
 const MAX_FILE_BYTES: usize = 1 << 30;
-/// Further uploads wait unread.
-static UPLOADS: Semaphore = Semaphore::const_new(4);
+/// In MiB; further uploads wait unread. Each waits for a commit, so small ones must be let in by the hundred.
+static UPLOADS: Semaphore = Semaphore::const_new(4 * (MAX_FILE_BYTES >> 20));
+const LEAST_UPLOAD_MIB: u64 = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,7 +38,8 @@ pub async fn begin(named: Named, Json(begin): Json<Begin>) -> Reply {
 }
 
 pub async fn upload(Named { service, table }: Named, load: Name, body: Body) -> Reply {
-    let (load, _place) = (id(load)?, UPLOADS.acquire().await);
+    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_FILE_BYTES as u64);
+    let (load, _room) = (id(load)?, UPLOADS.acquire_many((bytes >> 20).max(LEAST_UPLOAD_MIB) as u32).await);
     let rows = service.broker.stage(table.id, load, message::read(body, MAX_FILE_BYTES).await?).await?;
     Ok(json!({"rows": rows}).into())
 }
