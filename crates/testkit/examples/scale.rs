@@ -76,7 +76,10 @@ fn query(cluster: &Cluster, numbers: Range<u64>) -> (Duration, Value) {
 fn metric(cluster: &Cluster, name: &str) -> f64 {
     let url = format!("{}/metrics", cluster.node("coordinator-0")["url"].as_str().unwrap());
     let text = cluster.request("GET", &url, &[], b"").1;
-    text.lines().filter(|line| line.starts_with(name)).filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    text.lines()
+        .filter(|line| line.starts_with(name))
+        .filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok())
+        .sum()
 }
 
 fn status(cluster: &Cluster) -> Value {
@@ -115,7 +118,8 @@ fn usage(cluster: &Cluster, name: &str) -> (f64, String) {
     let process = processes.find(|process| read(process, "cmdline").contains(&dir)).unwrap();
     let ticks: f64 = read(&process, "stat").split(' ').skip(13).take(2).map(|it| it.parse::<f64>().unwrap()).sum();
     let status = read(&process, "status");
-    let mib = |name| status.split(name).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10;
+    let mib =
+        |name| status.split(name).nth(1).unwrap().split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10;
     (ticks / 100.0, format!("{} MiB resident, {} at the peak", mib("VmRSS:"), mib("VmHWM:")))
 }
 
