@@ -6,3 +6,10 @@
   [segment-format.md](segment-format.md#what-went-wrong).
 - **Half a surrogate pair in an ignored field rejected its event.** Found by the differential test against serde_json.
 - **Asking for a constant column's zone bounds panicked.** Found by the generated scans.
+
+## Storage and the log
+
+- **A writer could fill a hole in the middle of the file sequence**, where both files of a commit had been deleted, and be told
+  that it had won. Found by the test that damages each copy in each way. Writers now look one position ahead, as readers do.
+- **A damaged snapshot of the built-in log stayed the newest by name**, so the log would have been lost again at every start.
+  Found by reading the recovery while writing the damage test; it has a test of its own now.

@@ -1,0 +1,69 @@
+# The catalog's sequence: files, trimming, and etcd
+
+Timings are from a 32-core virtual machine with a load average of 30 to 75, so CPU times are the ones to trust.
+`cargo run --release -p baton-storage --example head_read` repeats them.
+
+## The problem
+
+"Create file N unless it exists" is a complete consensus protocol until old files are deleted. Then a writer that was paused
+can create N again and be told that it won, and a paused reader finds N missing and takes it for the head. Besides, a
+file's name is visible before it is durable, and the head is read for every query.
+
+## Trimming
+
+| Option | |
+|---|---|
+| Delete only what is older than any pause | A timer would carry correctness. No |
+| Leave an empty file for each trimmed commit | 20 commits a second are 630 million inodes a year |
+| Folders of commits, each created from inside the one before and removed by a rename | Sound, and needs no extra look. But S3 has neither folders nor renames |
+| **A floor, raised before a trim and read after each access** | One more listing for each operation. Works on any store |
+
+We took the floor. Ghost files can still be made, but nobody believes them, and the next trim removes them. A test stops a
+writer, a reader and a trim after every combination of steps (1,764 of them).
+
+## Only durable commits
+
+A reader could sync the folder whenever it sees a new commit. We did not build that: it puts a journal commit, behind whatever
+compaction is writing, in front of all waiting queries several times a second. Instead the writer makes a second file once
+the first is durable, and readers look for that one. It needs no sync, since every process that starts finds the claim, and
+it is the second copy that repairs damage. A claim without it was never acknowledged, so readers may ignore it; the next
+writer completes it. An append takes 2 to 6 ms here.
+
+## Reading nothing new
+
+| | CPU a read |
+|---|---|
+| Three `stat`s and a listing of the floor, on a blocking thread | 84 µs |
+| Three lookups with `openat2(RESOLVE_CACHED)`, on the caller's thread | **2.2 µs** |
+| etcd, our side only | 150 to 280 µs (0.75 to 1.1 ms of waiting) |
+| S3 on loopback, both sides | 1.4 to 1.8 ms |
+
+We had guessed 15 µs for the visit to another thread. At 84 µs, and reads back to back, it would take most of a core of a busy
+broker. Plain `stat`s on the caller's thread would stop the whole broker when storage hangs. `RESOLVE_CACHED` fails rather than
+waits, and then we take the slow way. There is no such call for listing the floor, so the short cut needs another argument
+(`witness.rs`): trims delete in ascending order, so while the very inode of the last commit is in place, the next was not trimmed.
+
+## etcd
+
+An append is a compare-and-swap on one `head` key, so trimming cannot fool a writer there. We wrote out the five requests
+that we use with `prost`: the `etcd-client` crate needs `protoc`, and we wanted to choose the member for each attempt. A paused
+member holds a request without refusing it, so waiting for an error is no failover. We send the request to the next member
+after 30 ms (150 ms for writes), and take the first answer.
+
+The slowest call during each fault, with 8 clients and an election timeout of 300 ms, in two runs of
+`cargo test -p baton-storage --test sequences losing -- --nocapture`:
+
+| Fault | Read | Append |
+|---|---|---|
+| A follower killed | 33, 166 ms | 28, 164 ms |
+| A follower paused | 25, 14 ms | 15, 13 ms |
+| The leader killed | 348, 381 ms | 671, 472 ms |
+| The leader paused | 460, 307 ms | 327, 472 ms |
+
+Clients stay with the member that answered last, so the follower may have had no client. No call gave a wrong answer.
+
+## What is left
+
+- Two neighbouring commits that lose both their files look like the head to a running reader that has not reached them, and
+  so does the newest commit if it loses both. A process that starts lists the folder, and notices the first case.
+- NFS caches absent names; see [the guide](../docs/catalog.md).
