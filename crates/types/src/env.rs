@@ -85,7 +85,7 @@ impl Env for SystemEnv {
 /// Makes the calling thread yield to the others on this machine, those of other processes included.
 pub fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
-        // SAFETY: takes plain integers. On Linux it affects the calling thread alone.
-        unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
+        // SAFETY: takes a plain integer. On Linux it affects the calling thread alone.
+        unsafe { libc::nice(niceness) };
     }
 }
