@@ -7,7 +7,7 @@ use crate::{
     scenario::Fault,
     world::{Kafka, Volume, ms},
 };
-use baton_catalog::Role;
+use baton_catalog::{Catalog, Part, Role};
 use baton_segment::Segment;
 use baton_types::{FileId, FileRef, Millis, Partition, time::HOUR};
 use bytes::Bytes;
@@ -94,24 +94,20 @@ impl Cluster {
             }
             Fault::DamagedCopy if self.may_lose_copies() => {
                 let path = dice.any(server.disk.state.lock().files.keys()).cloned();
-                path.inspect(|path| self.damage(&server.disk, path, "copies damaged"));
+                path.inspect(|path| self.damage(&server.disk, path, true, "copies damaged"));
             }
             Fault::DamagedCopy => {}
             Fault::DamagedOriginal => {
                 if let Some(id) = dice.any(self.replaceable_originals()) {
-                    self.damage(&self.deep, &id.path(), "files damaged in deep storage");
+                    self.damage(&self.deep, &id.path(), true, "files damaged in deep storage");
                     self.damaged.lock().insert((id, self.deep.state.lock().durable(&id.path())));
                 }
             }
             Fault::DamagedCatalog => {
-                // Only ever the first of a commit's two copies.
-                let deep = self.deep.state.lock();
-                let has_twin = |path: &&String| {
-                    path.strip_suffix(".claim").is_some_and(|stem| deep.durable(&format!("{stem}.commit")).is_some())
-                };
-                let path = dice.any(deep.files.keys().filter(has_twin)).cloned();
-                drop(deep);
-                path.inspect(|path| self.damage(&self.deep, path, "commits damaged"));
+                if let Some(path) = dice.any(self.spare_catalog_files()) {
+                    // The absence of the second copy of the newest commit cannot be told from the head.
+                    self.damage(&self.deep, &path, path.ends_with(".claim"), "catalog files damaged");
+                }
             }
             Fault::LogRetention => {
                 world.count("logs truncated");
@@ -140,7 +136,7 @@ impl Cluster {
     fn replaceable_originals(&self) -> Vec<FileId> {
         let (catalog, mut files) = (self.ledger.catalog(), Vec::new());
         for table in catalog.tables.values() {
-            let is_held = |part: &&Arc<baton_catalog::Part>| {
+            let is_held = |part: &&Arc<Part>| {
                 let holders = part.holders.iter().filter_map(|id| catalog.nodes.get(id));
                 let machines = holders.filter_map(|node| self.machines.iter().find(|it| it.name == node.name));
                 machines.filter(|it| is_intact(&it.disk, &part.file.file)).count() >= 2
@@ -153,8 +149,27 @@ impl Cluster {
         files
     }
 
+    /// Either copy of a commit while the other is good, and any snapshot while there are others and all are good.
+    fn spare_catalog_files(&self) -> Vec<String> {
+        let deep = self.deep.state.lock();
+        let durable = |path: &str| deep.files.get(path).filter(|it| deep.durable(path) == Some(it.1)).map(|it| &it.0);
+        let mut spare = Vec::new();
+        for stem in deep.files.keys().filter_map(|path| path.strip_suffix(".claim")) {
+            let copies = [format!("{stem}.claim"), format!("{stem}.commit")];
+            if durable(&copies[0]).is_some() && durable(&copies[0]) == durable(&copies[1]) {
+                spare.extend(copies);
+            }
+        }
+        let snapshots: Vec<_> = deep.files.keys().filter(|path| path.contains("snapshots/")).cloned().collect();
+        let is_good = |path: &String| durable(path).is_some_and(|it| baton_catalog::decode::<Catalog>(it).is_ok());
+        if snapshots.len() > 1 && snapshots.iter().all(is_good) && self.world.dice.chance(0.4) {
+            return snapshots;
+        }
+        spare
+    }
+
     /// Flips a bit, cuts the file off, or removes it.
-    fn damage(&self, volume: &Volume, path: &str, what: &'static str) {
+    fn damage(&self, volume: &Volume, path: &str, may_remove: bool, what: &'static str) {
         let (dice, mut state) = (&self.world.dice, volume.state.lock());
         let Some((bytes, _)) = state.files.get(path).filter(|(bytes, _)| !bytes.is_empty()) else { return };
         let (mut bytes, at) = (bytes.to_vec(), dice.below(bytes.len() as u64) as usize);
@@ -162,7 +177,7 @@ impl Cluster {
         tracing::info!(path, "FAULT: {what}");
         self.world.count(what);
         let damaged = match dice.below(4) {
-            0 => None,
+            0 if may_remove => None,
             1 => Some(Bytes::from(bytes).slice(..at)),
             _ => Some(bytes.into()),
         };

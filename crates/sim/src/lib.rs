@@ -102,7 +102,7 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
         let calm = world.elapsed();
         *world.weather.lock() = Weather::default();
         world.calm.cancel();
-        world.start(cluster.clone().keep_undraining());
+        world.start(cluster.clone().keep_tidying());
         sleep(promises::RECOVERY / 3).await;
         world.flushed.cancel();
         sleep(promises::RECOVERY).await;

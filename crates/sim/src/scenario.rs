@@ -34,6 +34,8 @@ pub enum Change {
     /// Summaries, retention, replicas, chunks or partitions.
     Settings,
     Drain,
+    /// Creates another table, or drops it.
+    OtherTable,
 }
 
 #[derive(Clone, Debug)]
@@ -74,7 +76,7 @@ impl Scenario {
         let all = [Kill, Pause, Cut, Skew, PowerLoss, DeepStorage, Disk, DamagedCopy, DamagedOriginal, DamagedCatalog];
         let mut faults: Vec<_> = all.into_iter().filter(|_| dice.chance(0.5)).collect();
         faults.extend((kafka && dice.chance(0.25)).then_some(LogRetention));
-        let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain];
+        let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain, OtherTable];
         Self {
             gentle,
             storm: if dice.chance(0.04) { ms(200_000) } else { dice.duration(20_000, 45_000) },

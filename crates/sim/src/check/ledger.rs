@@ -101,6 +101,7 @@ impl Ledger {
 fn name(op: &Op) -> &'static str {
     match op {
         Op::Lead { .. } => "ops: elections",
+        Op::DropTable(_) => "ops: tables dropped",
         Op::RaiseFloor(_) => "ops: floors raised",
         Op::Table(_, op) => match op {
             TableOp::Checkpoint(_) => "ops: checkpoints",

@@ -2,7 +2,7 @@
 //! the clients' changes. It knows nothing of files, seals, handoffs, compaction or summaries.
 
 use super::History;
-use crate::clients::{events::Row, queries::key_is};
+use crate::clients::{TABLE_ID, events::Row, queries::key_is};
 use baton_catalog::{Commit, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Partition, Version};
 use std::collections::BTreeMap;
@@ -39,7 +39,7 @@ impl Model {
         let mut model = Self::default();
         for commit in commits {
             for op in &commit.ops {
-                if let Op::Table(_, op) = op {
+                if let Op::Table(TABLE_ID, op) = op {
                     model.apply(history, commit.version, op);
                 }
             }

@@ -42,7 +42,7 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
     }
     let reading = status.tables.iter().flat_map(|it| &it.partitions).all(|it| it.state == Ingestion::Reading);
     let up = status.nodes.iter().all(|node| node.state == NodeState::Up);
-    ensure!(status.settled && reading && up, SETTLES, "{status:?}");
+    ensure!(status.settled && status.tables.len() == 1 && reading && up, SETTLES, "{status:?}");
     Ok(())
 }
 

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 
 pub const MOST_PARTITIONS: u32 = 4;
+const OTHER_TABLE: &str = "other";
 
 pub async fn create_table(cluster: &Cluster) {
     let (scenario, dice) = (&cluster.scenario, &cluster.world.dice);
@@ -62,7 +63,7 @@ pub async fn keep_skipping(cluster: Arc<Cluster>) {
         sleep(ms(1_500)).await;
         let table = cluster.table();
         for report in cluster.status().await.into_iter().flat_map(|it| it.tables).flat_map(|it| it.partitions) {
-            let tail = table.tails.get(report.partition.0 as usize);
+            let tail = table.tails.get(report.partition.0 as usize).filter(|_| report.table == TABLE_ID);
             if let (Ingestion::Stopped { resume, log, .. }, Some(tail)) = (report.state, tail) {
                 cluster.alter(TableOp::Skip { partition: report.partition, saved: tail.saved, resume, log }).await;
             }
@@ -109,6 +110,13 @@ impl Cluster {
                 self.alter(TableOp::Update(spec.into())).await
             }
             Change::Drain => self.drain().await,
+            Change::OtherTable => match self.ledger.catalog().table(OTHER_TABLE) {
+                Some(other) => self.propose(Op::DropTable(other.id)).await,
+                None => {
+                    let spec = TableSpec { name: OTHER_TABLE.into(), ..TableSpec::clone(&table.spec) };
+                    self.propose(Op::CreateTable(spec.into())).await
+                }
+            },
         };
     }
 
@@ -186,11 +194,14 @@ impl Cluster {
         self.propose(Op::Drain { node, draining: !catalog.draining.contains(&node) }).await
     }
 
-    /// Takes back every drain, also one whose request was still on its way.
-    pub async fn keep_undraining(self: Arc<Self>) {
+    /// Takes back every drain and drops the other table, also if a request was still on its way.
+    pub async fn keep_tidying(self: Arc<Self>) {
         loop {
             for node in self.ledger.catalog().draining.clone() {
                 self.propose(Op::Drain { node, draining: false }).await;
+            }
+            if let Some(other) = self.ledger.catalog().table(OTHER_TABLE) {
+                self.propose(Op::DropTable(other.id)).await;
             }
             sleep(ms(500)).await;
         }

@@ -13,7 +13,7 @@ use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use baton_broker::QueryOptions;
 use baton_types::{
     Column, ColumnType, Grain, Interval, Millis, QueryId, Snapshot, TIME, TableScan, Value,
-    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -26,6 +26,8 @@ pub type Lines = Vec<Vec<Option<i64>>>;
 pub enum Shape {
     Totals,
     ByKey,
+    /// The groups of `ByKey` with the largest sums.
+    Top,
     /// Of one key, in buckets of this length.
     Series(Millis),
     /// The sum of the column that is added later.
@@ -34,6 +36,9 @@ pub enum Shape {
 }
 
 const SERIES_KEY: i64 = 1;
+const TOP: usize = 2;
+/// Of `ByKey`.
+const SUM_COLUMN: usize = 3;
 
 pub fn column(name: &str) -> Expr {
     let kind = match name {
@@ -58,12 +63,13 @@ impl Shape {
         };
         let (filter, output) = match self {
             Self::Totals => (Filter::TRUE, groups(None, "value")),
-            Self::ByKey => (Filter::TRUE, groups(Some(column("key")), "value")),
+            Self::ByKey | Self::Top => (Filter::TRUE, groups(Some(column("key")), "value")),
             Self::Series(step) => (key_is(SERIES_KEY), groups(Some(Expr::TimeFloor(Grain::every(step))), "value")),
             Self::Extra => (Filter::TRUE, groups(None, "extra")),
             Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
         };
-        Scan { filter, output, top: None }
+        let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
+        Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }) }
     }
 
     /// The right answer, worked out row by row.
@@ -72,7 +78,7 @@ impl Shape {
         for row in rows {
             let (key, summed) = match self {
                 Self::Totals => (None, Some(row.value)),
-                Self::ByKey => (Some(row.key), Some(row.value)),
+                Self::ByKey | Self::Top => (Some(row.key), Some(row.value)),
                 Self::Series(_) if row.key != SERIES_KEY => continue,
                 Self::Series(step) => (Some(row.time - row.time.rem_euclid(step)), Some(row.value)),
                 Self::Extra => (None, row.extra),
@@ -87,6 +93,10 @@ impl Shape {
         let line =
             |((origin, key), (count, sum))| [origin].into_iter().chain(key).chain([count]).map(Some).chain([sum]);
         lines.extend(groups.into_iter().map(|group| line(group).collect()));
+        if self == Self::Top {
+            lines.sort_by_key(|line| std::cmp::Reverse(line[SUM_COLUMN]));
+            lines.truncate(TOP);
+        }
         lines.sort();
         lines
     }
@@ -108,22 +118,36 @@ fn lines(batch: &RecordBatch) -> Lines {
     lines
 }
 
-fn window(world: &World) -> Interval {
-    let (dice, now) = (&world.dice, world.now());
-    let instant = || match dice.chance(0.6) {
-        true => now - dice.below(now.abs_diff(world.origin) + 1) as Millis,
-        false => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis,
-    };
-    match dice.below(10) {
-        0..3 => Interval::ALL,
-        3..8 => {
-            let (length, step) =
-                dice.one_of([(10 * SECOND, 1), (5 * MINUTE, SECOND), (4 * HOUR, MINUTE), (60 * DAY, 1)]);
-            Interval::new((now - length) / step * step, now)
+#[derive(Clone, Copy)]
+enum Window {
+    Fixed(Interval),
+    /// From `length` ago, rounded down to `step`, until now.
+    Sliding {
+        length: Millis,
+        step: Millis,
+    },
+}
+
+impl Window {
+    fn draw(world: &World) -> Self {
+        let (dice, now) = (&world.dice, world.now());
+        let instant = || match dice.chance(0.6) {
+            true => now - dice.below(now.abs_diff(world.origin) + 1) as Millis,
+            false => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis,
+        };
+        let (length, step) = dice.one_of([(10 * SECOND, 1), (5 * MINUTE, SECOND), (4 * HOUR, MINUTE), (60 * DAY, 1)]);
+        let (one, other) = (instant(), instant());
+        match dice.below(10) {
+            0..3 => Self::Fixed(Interval::ALL),
+            3..8 => Self::Sliding { length, step },
+            _ => Self::Fixed(Interval::new(one.min(other), one.max(other) + 1)),
         }
-        _ => {
-            let (one, other) = (instant(), instant());
-            Interval::new(one.min(other), one.max(other) + 1)
+    }
+
+    fn at(self, now: Millis) -> Interval {
+        match self {
+            Self::Fixed(interval) => interval,
+            Self::Sliding { length, step } => Interval::new((now - length) / step * step, now),
         }
     }
 }
@@ -132,18 +156,19 @@ fn window(world: &World) -> Interval {
 pub async fn keep_asking(cluster: &Arc<Cluster>) {
     let (world, dice) = (&cluster.world, &cluster.world.dice);
     loop {
-        sleep(dice.duration(20, 900)).await;
-        let mut shapes = vec![Shape::Totals, Shape::Totals, Shape::ByKey, Shape::Series(dice.one_of([MINUTE, DAY]))];
+        let mut shapes = vec![Shape::Totals, Shape::ByKey, Shape::Top, Shape::Series(dice.one_of([MINUTE, DAY]))];
         shapes.extend(cluster.table().spec.column("extra").map(|_| Shape::Extra));
-        let shape = if dice.chance(0.04) { Shape::EveryRow } else { *dice.pick(&shapes) };
-        let options = QueryOptions {
-            timeout: ms(dice.one_of([2_000, 10_000])),
-            allow_partial: dice.chance(0.5),
-            cache: dice.chance(0.6),
-            summaries: dice.chance(0.7),
-            ..QueryOptions::new(QueryId(dice.word()))
-        };
-        world.start(ask(cluster.clone(), shape, window(world), options));
+        let (shape, window) =
+            (if dice.chance(0.04) { Shape::EveryRow } else { *dice.pick(&shapes) }, Window::draw(world));
+        let (cache, summaries) = (dice.chance(0.5), dice.chance(0.7));
+        // As a dashboard does, which is what uses the cache.
+        for _ in 0..if cache { dice.spread(1, 10) } else { 1 } {
+            sleep(dice.duration(4, 1_500)).await;
+            let (timeout, allow_partial) = (ms(dice.one_of([2_000, 10_000])), dice.chance(0.5));
+            let options =
+                QueryOptions { timeout, allow_partial, cache, summaries, ..QueryOptions::new(QueryId(dice.word())) };
+            world.start(ask(cluster.clone(), shape, window.at(world.now()), options));
+        }
     }
 }
 
