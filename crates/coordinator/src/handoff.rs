@@ -33,10 +33,18 @@ pub(crate) async fn run(term: Arc<Term>) {
 async fn hand_off(term: &Arc<Term>, table: TableId, partition: Partition, tail: Arc<Tail>) -> (TableId, Partition) {
     let started = Instant::now();
     let seals = tail.stretches_in(&(tail.cut..tail.sealed));
-    let seals = &seals[..seals.len().min(SEALS_AT_ONCE)];
-    let to = seals.last().map_or(tail.sealed, |seal| seal.offsets.end);
-    let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
-    match load_and_commit(term, table, &files, TableOp::Handoff { partition, to }).await {
+    let first = |count: usize| async move {
+        let seals = &seals[..seals.len().min(count)];
+        let to = seals.last().expect("a seal is waiting").offsets.end;
+        let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
+        load_and_commit(term, table, &files, TableOp::Handoff { partition, to }).await
+    };
+    // A seal with a damaged file must get to the front, which is where ingesters look for one to repair.
+    let outcome = match first(SEALS_AT_ONCE).await {
+        Err(_) if seals.len() > 1 => first(1).await,
+        outcome => outcome,
+    };
+    match outcome {
         Ok(()) => {
             term.report(table, "handoff", None);
             metrics::histogram!("baton_handoff_seconds").record(started.elapsed());
