@@ -63,7 +63,7 @@ impl Ingester {
                         let skip = TableOp::Skip { partition: slot.partition, saved: tail.saved, resume, log };
                         self.commit(slot, skip, |now| now.epoch != epoch).await;
                     } else {
-                        let stopped = Ingestion::Stopped { reason: reason.clone(), resume, log };
+                        let stopped = Ingestion::Stopped { reason: reason.clone(), saved: tail.saved, resume, log };
                         if slot.status.lock().reading.replace(stopped.clone()) != Some(stopped) {
                             tracing::error!(table = %slot.table, partition = %slot.partition, reason, "stopped");
                         }

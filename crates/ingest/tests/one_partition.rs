@@ -198,12 +198,12 @@ async fn a_log_that_starts_over_stops_the_partition_until_it_is_skipped() {
     rig.wipe_log().await;
     rig.append(0..130).await;
     let stopped = async || match rig.state.lock().clone()? {
-        Ingestion::Stopped { resume, log, .. } => Some((resume, log)),
+        Ingestion::Stopped { saved, resume, log, .. } => Some((saved, resume, log)),
         _ => None,
     };
-    let (resume, log) = until(stopped).await;
+    let (saved, resume, log) = until(stopped).await;
     assert_eq!((resume, rig.count(0..100).await), (Offset(0), Ok(100)));
-    rig.alter(TableOp::Skip { partition: PARTITION, saved: Offset(100), resume, log });
+    rig.alter(TableOp::Skip { partition: PARTITION, saved, resume, log });
     rig.saved(230).await;
     assert_eq!(rig.count(105..230).await, Ok(125));
 }

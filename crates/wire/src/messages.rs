@@ -109,6 +109,8 @@ pub enum Ingestion {
     /// The log has lost what comes next. An operator can skip to `resume`, in the log's own offsets.
     Stopped {
         reason: String,
+        /// Where it stopped. A skip must name this, not a later `saved`: a report can be older than the catalog.
+        saved: Offset,
         resume: Offset,
         log: LogIdentity,
     },

@@ -91,13 +91,13 @@ pub async fn skip(named: Named, Options(mode): Options<Mode>, Json(Skip { partit
     let status = super::cluster::leader_status(&named.service).await?;
     let reports = status.tables.iter().filter(|table| table.id == named.table.id).flat_map(|table| &table.partitions);
     let state = reports.filter(|report| report.partition == partition).map(|report| &report.state).next();
-    let (Some(Ingestion::Stopped { reason, resume, log }), Some(tail)) =
+    let (Some(Ingestion::Stopped { reason, saved, resume, log }), Some(tail)) =
         (state, named.table.tails.get(partition.0 as usize))
     else {
         return Err(Code::Conflict.because(format!("partition {partition} has not stopped; see `baton status`")));
     };
     if mode.dry_run {
-        return Ok(json!({"from": tail.log_offset(tail.saved), "to": resume, "reason": reason}).into());
+        return Ok(json!({"from": tail.log_offset(*saved), "to": resume, "reason": reason}).into());
     }
-    named.change(TableOp::Skip { partition, saved: tail.saved, resume: *resume, log: *log }).await
+    named.change(TableOp::Skip { partition, saved: *saved, resume: *resume, log: *log }).await
 }

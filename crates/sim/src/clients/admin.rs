@@ -61,11 +61,10 @@ pub async fn keep_changing(cluster: &Arc<Cluster>) {
 pub async fn keep_skipping(cluster: Arc<Cluster>) {
     loop {
         sleep(ms(1_500)).await;
-        let table = cluster.table();
         for report in cluster.status().await.into_iter().flat_map(|it| it.tables).flat_map(|it| it.partitions) {
-            let tail = table.tails.get(report.partition.0 as usize).filter(|_| report.table == TABLE_ID);
-            if let (Ingestion::Stopped { resume, log, .. }, Some(tail)) = (report.state, tail) {
-                cluster.alter(TableOp::Skip { partition: report.partition, saved: tail.saved, resume, log }).await;
+            if let Ingestion::Stopped { saved, resume, log, .. } = report.state {
+                let skip = TableOp::Skip { partition: report.partition, saved, resume, log };
+                cluster.propose(Op::Table(report.table, skip)).await;
             }
         }
     }
