@@ -20,7 +20,7 @@ together. The machine had 32 cores and a load average near 30, so waits are roug
 | A small call beside two streams of those: median, p99 | 13 µs, 18 ms | 117 µs, 22 ms |
 
 A later run of ours alone gave 16, 22 and 10 µs. At 30,000 calls a second the difference is three to four cores of sixteen,
-so we kept ours, at about 550 lines. tonic stays for etcd.
+so we kept ours, at about 600 lines. tonic stays for etcd.
 
 Large replies are no better than tonic's, and at 2.4 ms a MiB far from the speed of a copy; the figure includes encoding the
 reply into a fresh buffer. The p99 beside them is also worse than 64 KiB frames should allow. We have not looked into either.

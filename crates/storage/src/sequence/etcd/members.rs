@@ -30,7 +30,8 @@ pub const QUICK: [Duration; 2] = [Duration::from_millis(30), Duration::from_mill
 pub const HEAVY: [Duration; 2] = [Duration::from_millis(150), Duration::from_millis(300)];
 /// The wait after a member's refusal.
 const PAUSE: Duration = Duration::from_millis(5);
-const GIVE_UP: Duration = Duration::from_secs(3);
+/// Less than the catalog waits for a call, or we would never get as far as making new connections.
+const GIVE_UP: Duration = Duration::from_millis(1500);
 const RESPONSE_BYTES: usize = 64 << 20;
 
 pub struct Members {
