@@ -30,6 +30,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 const PRIMING_AT_ONCE: usize = 8;
+const LONGEST_PRIMING: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args, Debug)]
 #[command(next_help_heading = "Queries")]
@@ -131,12 +132,13 @@ impl Asker {
         }
     }
 
-    /// Opens every dashboard, a few at a time.
+    /// Opens every dashboard, a few at a time. Those that it does not get to will count as first openings.
     async fn prime(&self) {
         let viewers = self.audience.lock().viewers();
         let questions = (0..viewers).flat_map(|viewer| self.audience.lock().dashboard(viewer, now()));
         let ask = |question| self.ask(question, Instant::now());
-        futures::stream::iter(questions).for_each_concurrent(PRIMING_AT_ONCE, ask).await;
+        let in_time = futures::stream::iter(questions).take_until(tokio::time::sleep(LONGEST_PRIMING));
+        in_time.for_each_concurrent(PRIMING_AT_ONCE, ask).await;
     }
 
     /// Asks for `seconds`, and waits for the answers. A thread keeps the time, since tokio's timers are a millisecond coarse.

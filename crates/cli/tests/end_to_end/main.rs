@@ -1,0 +1,9 @@
+//! Whole clusters of real processes, driven from outside. Every answer is compared with SQLite's over the same rows.
+//!
+//! `SEED=N` makes other rows and other queries.
+
+mod bench;
+mod history;
+mod queries;
+mod stream;
+mod support;

@@ -1,0 +1,80 @@
+//! Generated queries, over rows in every kind of place, while they move from one to the next.
+
+use crate::support::{
+    Mode, Site,
+    rows::{DAY, HOUR, MINUTE, SECOND},
+};
+use serde_json::json;
+
+/// Loads, and a stream with many late events, left until they are compacted and summarised. Then some that are not.
+fn stocked_site() -> Site {
+    let mut site = Site::start(json!({}), &[]);
+    for partition in 0..6 {
+        let [loaded, streamed] = [1_000, 500].map(|count| site.dice.rows(count, |dice| dice.time()));
+        site.load(&loaded);
+        site.append(partition % 4, &streamed);
+    }
+    site.settle();
+    let rows = site.dice.rows(200, |dice| dice.time());
+    site.load(&rows);
+    for origin in ["load", "compaction", "summary"] {
+        assert!(site.segments(&format!("origin = '{origin}'")) > 0, "no segment comes from {origin}");
+    }
+    site
+}
+
+#[track_caller]
+fn expect_none(differences: &[String]) {
+    assert!(
+        differences.is_empty(),
+        "{} differences:\n{}",
+        differences.len(),
+        differences[..differences.len().min(20)].join("\n")
+    );
+}
+
+#[test]
+fn generated_queries_agree_with_sqlite() {
+    let mut site = stocked_site();
+    let (mut differences, mut summarised) = (Vec::new(), 0);
+    for i in 0..2_000 {
+        if i % 20 == 0 {
+            site.trickle(20);
+        }
+        let sql = site.dice.query();
+        match Mode::ALL.iter().map(|mode| site.compare(&sql, *mode)).collect::<Result<Vec<_>, _>>() {
+            Ok(rows_read) => summarised += usize::from(rows_read[1] * 2 < rows_read[3]),
+            Err(difference) => differences.push(difference),
+        }
+    }
+    expect_none(&differences);
+    assert!(summarised >= 20, "summaries served only {summarised} queries");
+}
+
+#[test]
+fn sliding_windows_agree_with_sqlite() {
+    let mut site = stocked_site();
+    let dashboard = |_| {
+        let span = site.dice.pick(&[10 * SECOND, 3 * MINUTE, HOUR, 2 * DAY, 400 * DAY]);
+        let stride = site.dice.pick(&[0, 1, SECOND, SECOND, 7 * SECOND, MINUTE, span / 10]);
+        (site.dice.panel(), span, site.dice.pick(&[1, SECOND, MINUTE]), site.dice.time() - 10 * stride, stride)
+    };
+    let dashboards: Vec<_> = (0..40).map(dashboard).collect();
+    let mut differences = Vec::new();
+    for refresh in 0..50 {
+        let late = site.dice.rows(30, |dice| dice.time());
+        if refresh % 10 == 9 {
+            site.load(&late)
+        } else {
+            site.append(0, &late)
+        }
+        site.trickle(30);
+        for (i, (panel, span, align, start, stride)) in dashboards.iter().enumerate() {
+            // Half follow the present, and the others wander over the past.
+            let to = if i % 2 == 0 { crate::support::rows::now() / SECOND * SECOND } else { start + refresh * stride };
+            let window = format!("__time >= @{}@ AND __time < @{to}@", (to - span) / align * align);
+            differences.extend(site.compare(&panel.replace("{window}", &window), Mode::ALL[i / 2 % 2 * 2]).err());
+        }
+    }
+    expect_none(&differences);
+}
