@@ -2,7 +2,7 @@
 
 use crate::support::{
     Mode, Site,
-    rows::{DAY, HOUR, MINUTE, SECOND},
+    rows::{DAY, Dice, HOUR, MINUTE, NEW_YEAR, SECOND, now},
 };
 use serde_json::json;
 
@@ -33,22 +33,39 @@ fn expect_none(differences: &[String]) {
     );
 }
 
-#[test]
-fn generated_queries_agree_with_sqlite() {
-    let mut site = stocked_site();
+/// Each shape is asked with two sets of literals, which tries the plan cache, and each query in every mode.
+fn ask_generated(site: &mut Site, shapes: usize) {
     let (mut differences, mut summarised) = (Vec::new(), 0);
-    for i in 0..2_000 {
-        if i % 20 == 0 {
+    for shape in 0..shapes {
+        if shape % 10 == 0 {
             site.trickle(20);
         }
-        let sql = site.dice.query();
-        match Mode::ALL.iter().map(|mode| site.compare(&sql, *mode)).collect::<Result<Vec<_>, _>>() {
-            Ok(rows_read) => summarised += usize::from(rows_read[1] * 2 < rows_read[3]),
-            Err(difference) => differences.push(difference),
+        for sql in site.dice.alike(2, Dice::query) {
+            match Mode::ALL.iter().map(|mode| site.compare(&sql, *mode)).collect::<Result<Vec<_>, _>>() {
+                Ok(rows_read) => summarised += usize::from(rows_read[1] * 2 < rows_read[3]),
+                Err(difference) => differences.push(difference),
+            }
         }
     }
     expect_none(&differences);
-    assert!(summarised >= 20, "summaries served only {summarised} queries");
+    assert!(summarised * 50 >= shapes, "summaries served only {summarised} queries");
+}
+
+#[test]
+fn generated_queries_agree_with_sqlite() {
+    ask_generated(&mut stocked_site(), 1_000);
+}
+
+/// Only large segments have indexes, and many blocks to skip.
+#[test]
+fn generated_queries_agree_with_sqlite_on_a_large_segment() {
+    let mut site = Site::start(json!({"indexes": ["name", "label", "rare", "big"]}), &[]);
+    let rows =
+        site.dice.rows(40_000, |dice| if dice.one_in(8) { dice.time() } else { NEW_YEAR + dice.below(2 * MINUTE) });
+    site.load(&rows);
+    site.settle();
+    assert!(site.segments("num_rows > 33000") > 0);
+    ask_generated(&mut site, 200);
 }
 
 #[test]
@@ -71,7 +88,7 @@ fn sliding_windows_agree_with_sqlite() {
         site.trickle(30);
         for (i, (panel, span, align, start, stride)) in dashboards.iter().enumerate() {
             // Half follow the present, and the others wander over the past.
-            let to = if i % 2 == 0 { crate::support::rows::now() / SECOND * SECOND } else { start + refresh * stride };
+            let to = if i % 2 == 0 { now() / SECOND * SECOND } else { start + refresh * stride };
             let window = format!("__time >= @{}@ AND __time < @{to}@", (to - span) / align * align);
             differences.extend(site.compare(&panel.replace("{window}", &window), Mode::ALL[i / 2 % 2 * 2]).err());
         }

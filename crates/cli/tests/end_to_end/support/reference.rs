@@ -2,6 +2,7 @@
 
 use super::rows::{COLUMNS, DAY, HOUR, MINUTE, SECOND};
 use chrono::{DateTime, Datelike, NaiveDate};
+use chrono_tz::Tz;
 use rusqlite::{
     Connection, Error, Result,
     functions::{Aggregate, Context, FunctionFlags},
@@ -30,6 +31,10 @@ impl Reference {
         let pure = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
         let truncate = |call: &mut Context| Ok(date_trunc(call.get_raw(0).as_str()?, call.get(1)?));
         sqlite.create_scalar_function("date_trunc", 2, pure, truncate).unwrap();
+        let floor = |call: &mut Context| {
+            Ok(time_floor(call.get(0)?, call.get_raw(1).as_str()?, call.get_raw(3).as_str()?.parse().unwrap()))
+        };
+        sqlite.create_scalar_function("time_floor", 4, pure, floor).unwrap();
         sqlite.create_aggregate_function("sum", 1, pure, ExactSum).unwrap();
         sqlite.execute_batch("PRAGMA case_sensitive_like = ON; CREATE TABLE log (part, position)").unwrap();
         let mut reference = Self { sqlite, columns: Vec::new(), last: RefCell::default() };
@@ -108,6 +113,19 @@ fn date_trunc(unit: &str, time: i64) -> i64 {
         "quarter" => first_of(date.month0() / 3 * 3),
         _ => first_of(0),
     }
+}
+
+/// For days and longer, in zones whose clocks never change at midnight.
+fn time_floor(time: i64, period: &str, zone: Tz) -> i64 {
+    let unit = match period {
+        "P1D" => "day",
+        "P1W" => "week",
+        "P1M" => "month",
+        _ => "year",
+    };
+    let on_the_wall = DateTime::from_timestamp_millis(time).unwrap().with_timezone(&zone).naive_local();
+    let midnight = DateTime::from_timestamp_millis(date_trunc(unit, on_the_wall.and_utc().timestamp_millis())).unwrap();
+    midnight.naive_utc().and_local_timezone(zone).unwrap().timestamp_millis()
 }
 
 /// SQLite's own fails if the sum overflows on the way, which depends on the order of the rows.

@@ -60,13 +60,32 @@ pub fn now() -> i64 {
 
 pub struct Dice {
     random: StdRng,
+    /// For the literals in queries, so that one shape can be drawn again with others.
+    literals: StdRng,
     rows: i64,
 }
 
 impl Dice {
     pub fn new() -> Self {
         let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
-        Self { random: StdRng::seed_from_u64(seed), rows: 0 }
+        Self { random: StdRng::seed_from_u64(seed), literals: StdRng::seed_from_u64(!seed), rows: 0 }
+    }
+
+    /// Draws the same several times over, but for its literals.
+    pub fn alike<T>(&mut self, count: usize, draw: impl Fn(&mut Self) -> T) -> Vec<T> {
+        let seed = self.random.random();
+        let again = |_| {
+            self.random = StdRng::seed_from_u64(seed);
+            draw(self)
+        };
+        (0..count).map(again).collect()
+    }
+
+    pub fn literal<T>(&mut self, draw: impl FnOnce(&mut Self) -> T) -> T {
+        std::mem::swap(&mut self.random, &mut self.literals);
+        let drawn = draw(self);
+        std::mem::swap(&mut self.random, &mut self.literals);
+        drawn
     }
 
     pub fn below(&mut self, bound: i64) -> i64 {

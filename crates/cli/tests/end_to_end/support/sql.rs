@@ -21,7 +21,7 @@ pub const SUMMARISED: [&str; 9] = [
     "APPROX_COUNT_DISTINCT(name)",
 ];
 
-fn literal(value: Value) -> String {
+fn written(value: Value) -> String {
     match value {
         Value::String(text) => format!("'{}'", text.replace('\'', "''")),
         other => other.to_string(),
@@ -35,7 +35,8 @@ impl Dice {
             return self.panel().replace("{window}", &window);
         }
         let from = format!("FROM t WHERE {window} AND {}", self.filter(2));
-        let (key, column, order, limit) = (self.key(), self.pick(&ORDERED), self.order(), 1 + self.below(30));
+        let (key, column, order, limit) =
+            (self.key(), self.pick(&ORDERED), self.order(), self.literal(|dice| dice.below(30)));
         match self.below(16) {
             0 => format!("SELECT * {from} ORDER BY __time DESC, id LIMIT {limit}"),
             1 => format!("SELECT id, {key}, {column} AS c {from} ORDER BY c {order}, id LIMIT {limit} OFFSET 2"),
@@ -73,7 +74,7 @@ impl Dice {
         if !self.one_in(3) {
             from += &format!(" AND {}", test(self));
         }
-        let bucket = format!("DATE_TRUNC('{}', __time)", self.pick(&UNITS));
+        let bucket = self.bucket();
         let keys = [&bucket, "tenant", "flag"].into_iter().filter(|_| self.one_in(3)).map(str::to_owned).collect();
         let aggregate = |_| match (self.pick(&SUMMARISED), self.one_in(4)) {
             (aggregate, true) => format!("{aggregate} FILTER (WHERE {})", test(self)),
@@ -110,7 +111,7 @@ impl Dice {
     }
 
     fn window(&mut self) -> String {
-        let (one, other) = (self.time(), self.time());
+        let (one, other) = (self.literal(Self::time), self.literal(Self::time));
         let (from, to) = (one.min(other), one.max(other));
         let unit = self.pick(&[MINUTE, HOUR, DAY]);
         match self.below(10) {
@@ -135,14 +136,14 @@ impl Dice {
             1 => {
                 let number =
                     self.pick(&["small * 3 - 1", "small % 4", "small / 2", "-small", "price / 8", "LENGTH(label)"]);
-                format!("{number} {operator} {}", self.below(7) - 2)
+                format!("{number} {operator} {}", self.literal(|dice| dice.below(7) - 2))
             }
             2 => {
                 let (left, right) = self.pick(&[("small", "price"), ("tenant", "label"), ("big", "id")]);
                 format!("{left} {operator} {right}")
             }
-            3 if self.one_in(2) => format!("__time {operator} @{}@", self.time()),
-            3 => format!("DATE_TRUNC('{}', __time) {operator} @{}@", self.pick(&UNITS), self.time() / HOUR * HOUR),
+            3 if self.one_in(2) => format!("__time {operator} @{}@", self.literal(Self::time)),
+            3 => format!("{} {operator} @{}@", self.bucket(), self.literal(Self::time) / HOUR * HOUR),
             4 => self.test("flag"),
             5..10 => {
                 let column = self.pick(&ORDERED);
@@ -156,7 +157,7 @@ impl Dice {
     }
 
     fn test(&mut self, column: &str) -> String {
-        let [a, b, c] = [(); 3].map(|()| literal(self.operand(column)));
+        let [a, b, c] = [(); 3].map(|()| written(self.literal(|dice| dice.operand(column))));
         let not = self.pick(&["", "", "NOT "]);
         match self.below(10) {
             0 => format!("{column} IS {not}NULL"),
@@ -170,9 +171,17 @@ impl Dice {
         }
     }
 
+    fn bucket(&mut self) -> String {
+        if self.one_in(3) {
+            let zone = self.pick(&["America/New_York", "Asia/Kolkata", "Pacific/Chatham"]);
+            return format!("TIME_FLOOR(__time, '{}', NULL, '{zone}')", self.pick(&["P1D", "P1W", "P1M", "P1Y"]));
+        }
+        format!("DATE_TRUNC('{}', __time)", self.pick(&UNITS))
+    }
+
     fn key(&mut self) -> String {
         match self.below(10) {
-            0 | 1 => format!("DATE_TRUNC('{}', __time)", self.pick(&UNITS)),
+            0 | 1 => self.bucket(),
             2 => format!("CASE WHEN {} THEN label WHEN {} THEN 'other' END", self.filter(0), self.filter(0)),
             3 => self.pick(&["small % 3", "small + 1", "COALESCE(rare, label, '?')", "SUBSTR(name, 1, 2)"]).to_owned(),
             4 => self.pick(&["tenant || label", "LENGTH(label)", "price > 100", "NULLIF(small, 0)", "flag"]).to_owned(),
