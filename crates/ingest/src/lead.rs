@@ -58,8 +58,10 @@ impl Ingester {
             };
             match tokio::try_join!(biased; saving, async { Ok::<_, String>(reading.await) }) {
                 Ok(((), LogError::Lost { reason, resume, log })) if slot.held.borrow().tail.saved == tail.saved => {
-                    if tail.saved == Offset::default() && tail.log.is_none() {
-                        // Nothing of ours is lost: the table is younger than the start of its log.
+                    let is_kafka = slot.held.borrow().spec.source.kafka.is_some();
+                    if is_kafka && tail.saved == Offset::default() && tail.log.is_none() {
+                        // Nothing of ours is lost: the table is younger than the start of its topic. The built-in log
+                        // begins with the table, so there a loss is always for an operator to accept.
                         let skip = TableOp::Skip { partition: slot.partition, saved: tail.saved, resume, log };
                         self.commit(slot, skip, |now| now.epoch != epoch).await;
                     } else {
