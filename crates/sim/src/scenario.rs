@@ -73,6 +73,7 @@ impl Scenario {
         let rate = |most: f64| if gentle || dice.chance(0.4) { 0.0 } else { most / dice.spread(1, 16) as f64 };
         let (lost, repeated, slow, late, failed, struck) =
             (rate(0.05), rate(0.05), rate(0.1), rate(0.01), rate(0.05), rate(0.02));
+        let stalled = rate(0.8);
         let all = [Kill, Pause, Cut, Skew, PowerLoss, DeepStorage, Disk, DamagedCopy, DamagedOriginal, DamagedCatalog];
         let mut faults: Vec<_> = all.into_iter().filter(|_| dice.chance(0.5)).collect();
         faults.extend((kafka && dice.chance(0.25)).then_some(LogRetention));
@@ -80,7 +81,7 @@ impl Scenario {
         Self {
             gentle,
             storm: if dice.chance(0.04) { ms(200_000) } else { dice.duration(20_000, 45_000) },
-            weather: Weather { lost, repeated, slow, late, failed, struck },
+            weather: Weather { lost, repeated, slow, late, failed, stalled, struck },
             faults: if gentle { Vec::new() } else { faults },
             fault_gap: dice.duration(1_000, 8_000),
             changes: changes.into_iter().filter(|change| dice.chance(0.65) && !(gentle && *change == Drain)).collect(),

@@ -37,6 +37,8 @@ pub struct Weather {
     pub late: f64,
     /// Storage says that it failed, before or after it did the work.
     pub failed: f64,
+    /// Background work, such as a compaction, takes seconds, so that other changes overtake it.
+    pub stalled: f64,
     /// A process is killed or paused right at a step of the protocol.
     pub struck: f64,
 }

@@ -148,9 +148,12 @@ impl Env for Process {
     }
 
     fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>) {
-        let wait = self.world.dice.duration(1, if background { 400 } else { 4 });
+        let world = self.world.clone();
         self.spawn(Box::pin(async move {
-            sleep(wait).await;
+            if background && world.happens("stalled jobs", |weather| weather.stalled) {
+                world.endure(world.dice.duration(1_000, 12_000)).await;
+            }
+            sleep(world.dice.duration(1, if background { 400 } else { 4 })).await;
             work();
         }));
     }
