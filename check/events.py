@@ -21,9 +21,15 @@ class BuiltinLog:
     def grow(self, partitions):
         return True
 
-    def append(self, rng, partition, first, lines):
+    def stream(self, table, life):
+        return table, self.source(1)
+
+    def commit(self, rng, table, sent, lines):
+        return self.append(rng, 0, sent, lines, table)[0]
+
+    def append(self, rng, partition, first, lines, table=TABLE):
         """Returns the first offset of every acknowledgement. Some batches are sent again although they got one."""
-        path = f"/v1/tables/{TABLE}/events?partition={partition}&producer=check&sequence={first}"
+        path = f"/v1/tables/{table}/events?partition={partition}&producer=check&sequence={first}"
         offsets, wanted = [], 2 if rng.random() < 0.05 else 1
         while len(offsets) < wanted:
             broker, start = rng.choice(self.workload.cluster.of("broker")), self.workload.record.now()
@@ -32,22 +38,48 @@ class BuiltinLog:
                 offsets.append(reply["from"] if reply["to"] - reply["from"] == len(lines) else None)
             else:
                 self.workload.record.add("retry", start, path=path, broker=broker.name, code=code, reply=reply)
+                self.workload.last_doubt = self.workload.record.now()
                 time.sleep(0.1)
         return offsets
 
 
 class KafkaLog:
     def __init__(self, workload):
-        from confluent_kafka import Producer, admin
+        from confluent_kafka import KafkaException, Producer, admin
 
         self.address = local(workload.cluster.of("kafka")[0].ports[0])
         client = {"bootstrap.servers": self.address, "log_level": 0, "reconnect.backoff.max.ms": 500}
         self.producer = Producer(client | {"enable.idempotence": True, "message.timeout.ms": 0})
-        self.api, self.admin = admin, admin.AdminClient(client)
-        self.admin.create_topics([admin.NewTopic(TABLE, 1, 1)])[TABLE].result()
+        self.transactions = Producer(client | {"transactional.id": "check", "transaction.timeout.ms": 600_000})
+        self.api, self.admin, self.failure = admin, admin.AdminClient(client), KafkaException
+        self.create(TABLE)
+        self.transactions.init_transactions()
 
-    def source(self, partitions):
-        return {"kafka": self.address, "topic": TABLE}
+    def create(self, topic):
+        while error := self.admin.create_topics([self.api.NewTopic(topic, 1, 1)])[topic].exception():
+            if "already exists" in str(error):
+                return
+            time.sleep(0.2)
+
+    def source(self, partitions, topic=TABLE):
+        return {"kafka": self.address, "topic": topic}
+
+    def stream(self, table, life):
+        self.create(f"{table}-{life}")
+        return f"{table}-{life}", self.source(1, f"{table}-{life}")
+
+    def commit(self, rng, topic, sent, lines):
+        """Writes a transaction. Returns its first offset, or None if it was aborted."""
+        self.transactions.begin_transaction()
+        offsets = self.deliver(self.transactions, topic, 0, lines)
+        keep = rng.random() < 0.7
+        while True:
+            try:
+                self.transactions.commit_transaction() if keep else self.transactions.abort_transaction()
+                return offsets[0] if keep else None
+            except self.failure as failure:
+                keep = keep and not failure.args[0].txn_requires_abort()
+                time.sleep(0.2)
 
     def grow(self, partitions):
         error = self.admin.create_partitions([self.api.NewPartitions(TABLE, partitions)])[TABLE].exception()
@@ -56,11 +88,14 @@ class KafkaLog:
     def append(self, rng, partition, first, lines):
         while first == 0 and partition not in self.producer.list_topics(TABLE).topics[TABLE].partitions:
             time.sleep(0.1)
+        return self.deliver(self.producer, TABLE, partition, lines)
+
+    def deliver(self, producer, topic, partition, lines):
         reports = []
         for line in lines:
-            self.producer.produce(TABLE, line, partition=partition, on_delivery=lambda *report: reports.append(report))
+            producer.produce(topic, line, partition=partition, on_delivery=lambda *report: reports.append(report))
         while len(reports) < len(lines):
-            self.producer.poll(0.02)
+            producer.poll(0.02)
         if errors := [error for error, _ in reports if error]:
             raise RuntimeError(f"Kafka did not take a batch: {errors[0]}")
         return [min(message.offset() for _, message in reports)]

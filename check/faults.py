@@ -70,6 +70,8 @@ class Faults:
         cards += [(True, self.rolling_restart), (True, self.flap, "server"), (True, self.flap, "ingester")]
         cards += [(False, self.kill_all, role) for role in roles if len(self.cluster.of(role)) > 1]
         cards += [(False, self.kill_all, *roles), (False, self.kill_all, "server", "ingester"), (False, self.wipe_all)]
+        if not self.options.short:  # Each of these can take half a minute or more.
+            cards += [(False, self.damage_tail)] + [(True, self.long_pause, role) for role in NODES]
         cards += [(False, self.overlap, on_one, roles)] * 8
         cards += [(False, self.split)] * 3 if self.network else []
         cards = [card for card in cards if self.options.only in card[1].__name__ + " " + str(card[2:3])]
@@ -147,6 +149,12 @@ class Faults:
         yield
         process.signal(signal.SIGCONT)
 
+    def long_pause(self, role):
+        """For longer than garbage is kept and loads stay open."""
+        with contextmanager(self.pause)(role):
+            time.sleep(22)
+            yield
+
     def rolling_restart(self):
         for node in self.cluster.of("log", *NODES):
             self.hit.append(node)
@@ -209,9 +217,25 @@ class Faults:
         elsewhere = {file.name for server in self.cluster.of("server") if server != wiped for file in segments(server)}
         names = [file.name for file in segments(wiped) if file.name in elsewhere]
         files = [self.cluster.deep / "segments" / name for name in self.rng.sample(names, min(5, len(names)))]
+        with self.damaged_until_repair(files):
+            yield from self.with_disks([wiped], lambda server: shutil.rmtree(server.dir))
+
+    def damage_tail(self):
+        """Without servers there are no jobs and no handoffs, so new files are the tails', and ingesters have them."""
+        folder = self.cluster.deep / "segments"
+        with contextmanager(self.kill_all)("server"):
+            before = set(folder.glob("*.seg"))
+            time.sleep(2)
+            files = sorted(set(folder.glob("*.seg")) - before)[-8:]
+            time.sleep(1)
+            with self.damaged_until_repair(files):
+                yield
+
+    @contextmanager
+    def damaged_until_repair(self, files):
         good = {file: damage(self.rng, file) for file in files}
-        self.notes += [file.name for file in files]
-        yield from self.with_disks([wiped], lambda server: shutil.rmtree(server.dir))
+        self.notes += [file.name for file in files[:1]]
+        yield
 
         def damaged():  # A file that has gone was garbage: if it was not, queries show it.
             return [file.name for file in files if content(file) not in (good[file], None)]

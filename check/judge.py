@@ -3,6 +3,7 @@
 from bisect import bisect_right
 from collections import Counter, defaultdict
 
+import short_lived
 from exactness import Exactness, offsets_of
 
 CHECKS = {
@@ -10,6 +11,7 @@ CHECKS = {
     "version": "one complete version of each chunk; a change is whole or absent, and stays",
     "partial": "a partial answer was allowed, and lacks exactly the intervals that it names",
     "forwards": "answers never go backwards, on any broker",
+    "expiry": "rows go only after their retention, dropped tables stay gone, aborted events never count",
     "appends": "a batch is appended once, whole, and a repeat gets the same reply",
     "refusals": "bad loads, rival replacements and lossy updates are refused",
     "available": "no query fails or is partial without a fault, or under a single one",
@@ -40,6 +42,7 @@ class Judge:
             self.kinds[entry["kind"]].append(entry)
         self.exactness = Exactness(self.kinds, self.fail)
         self.exactness.check()
+        short_lived.check(self.kinds, self.fail)
         self.check_requests()
         self.check_availability()
         self.check_freshness()
@@ -92,7 +95,7 @@ class Judge:
             faults, lag = self.faults_in(since, answer["start"]), answer["start"] - since
             if any(not fault["single"] or fault["hit"][0].startswith(ONLY_COPY) for fault in faults):
                 continue
-            if all(fault["name"] in ("kill", "pause") for fault in faults):
+            if all(fault["name"] in ("kill", "pause", "long_pause") for fault in faults):
                 check = "resumes" if faults else "fresh"
                 self.worst[check] = max(self.worst[check], lag)
                 if lag > TIMINGS[check]:
@@ -108,7 +111,7 @@ class Judge:
         malformed = sum(events.count(None) for events in self.exactness.model.log.values())
         added = {c["name"] for u in self.kinds["update"] if u["outcome"] == "done" for c in u["table"]["columns"]}
         for ending in self.kinds["ending"]:
-            if (rejected := ending["status"]["tables"][0]["rejected"]) != malformed:
+            if (rejected := sum(table["rejected"] for table in ending["status"]["tables"])) != malformed:
                 self.fail("once", ending, f"{rejected} events are rejected, but {malformed} were malformed")
             if lost := added - {column["name"] for column in ending["table"]["columns"]}:
                 self.fail("version", ending, f"the added columns {lost} are gone")
@@ -133,4 +136,5 @@ class Judge:
         yield "changes: " + listed(Counter(map(fate, self.kinds["change"])))
         yield "table updates: " + listed(Counter(update["outcome"] for update in self.kinds["update"]))
         yield "answers: " + listed(self.answers())
+        yield "answers of the short-lived table, by status: " + listed(Counter(a["code"] for a in self.kinds["short answer"]))
         yield "longest wait to be visible: {fresh:.1f} s healthy, {resumes:.1f} s after a kill or pause".format_map(self.worst)

@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import time
 
 import queries
 from changes import ROUTE, Changer
@@ -10,6 +11,7 @@ from events import BuiltinLog, KafkaLog
 from faults import Faults
 from network import Network
 from record import Record, call, until
+from short_lived import ShortLived
 from workload import Workload
 
 CLIENTS_PER_BROKER = 2
@@ -24,10 +26,12 @@ def run(options):
         cluster.start()
         threading.Thread(target=revive, args=(cluster, record, over), daemon=True).start()
         faults = Faults(workload, options)
-        changer = Changer(workload, (KafkaLog if options.log == "kafka" else BuiltinLog)(workload))
+        log = (KafkaLog if options.log == "kafka" else BuiltinLog)(workload)
+        changer = Changer(workload, log)
         changer.create()
         until(PATIENCE, faults.healthy)
         workload.spawn(changer.run)
+        workload.spawn(ShortLived(workload, log).run)
         for broker, client in itertools.product(cluster.of("broker"), range(CLIENTS_PER_BROKER)):
             workload.spawn(queries.keep_asking, workload, broker, client)
         until(PATIENCE, lambda: workload.added_columns)  # One change of each kind is made before any fault.
@@ -58,7 +62,7 @@ def finish(workload, faults):
         return status and status["settled"] and all(table["lag"] == 0 for table in status["tables"]) and status
 
     start = record.now()
-    until(2, lambda: False)  # So that `lag` has seen the last events.
+    time.sleep(2)  # So that `lag` has seen the last events.
     if not (status := until(PATIENCE, settled)):
         faults.problem("recovery", f"not settled {PATIENCE} s after the last fault: {(status := cluster.status())}")
     if status:

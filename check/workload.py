@@ -25,6 +25,7 @@ class Workload:
             for days in (0, 1, 40) for hours in (1, 2) for minutes in (0, 1, 2, 7)
         ]  # fmt: skip
         self.focus = (self.began, self.began + MINUTE)  # Being changed: events and queries crowd here.
+        self.last_doubt = -1  # When a request last got no clear reply, so that it may yet take effect.
         self.added_columns = []  # Those whose addition was acknowledged.
 
     def random(self, purpose):
