@@ -1,6 +1,9 @@
 //! Evening out the disks. Each move narrows a gap between two servers, so it comes to an end.
 
-use super::{Cause, Key, Move, Placement, Server, moves::CHECKS_AT_ONCE};
+use super::{
+    Cause, Key, Move, Placement, Server,
+    moves::{CHECKS_AT_ONCE, PASSES_AT_ONCE},
+};
 use baton_types::NodeId;
 use std::{collections::BinaryHeap, ops::Bound, time::Duration};
 use tokio::time::Instant;
@@ -66,14 +69,15 @@ impl Placement {
         if !donors.iter().any(|(load, _)| is_off(*load, within)) {
             return Balance::Even;
         }
-        let mut goes_on = false;
+        let (mut goes_on, mut passed) = (false, 0);
         while let Some((load, donor)) = donors.pop().filter(|(load, _)| *load as f64 > mean) {
             let is_taker =
                 |it: &Server| among(it) && (it.load() as f64) < mean && (is_off(load, EVEN) || is_off(it.load(), EVEN));
-            if !self.servers.iter().any(is_taker) {
-                break;
-            }
-            if !self.has_budget() || !self.servers.iter().any(|it| is_taker(it) && self.is_open(it)) {
+            let Some(lightest) = self.servers.iter().filter(|it| is_taker(it)).map(Server::load).min() else { break };
+            if passed >= PASSES_AT_ONCE
+                || !self.has_budget()
+                || !self.servers.iter().any(|it| is_taker(it) && self.is_open(it))
+            {
                 return Balance::Evening;
             }
             for attempt in 0..(TRIES + CHECKS_AT_ONCE / self.servers.len()).min(self.holding(donor).parts as usize) {
@@ -81,14 +85,21 @@ impl Placement {
                 let Some((_, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
                 let (bytes, mut staying) = (part.file.file.bytes, part.holders.clone());
                 staying.retain(|it| *it != donor);
-                let gains = |it: &Server| is_taker(it) && it.load() + bytes + bytes / 2 < load;
+                let narrows = |taker: u64| taker + bytes + bytes / 2 < load;
+                if !narrows(lightest) {
+                    continue;
+                }
+                let gains = |it: &Server| is_taker(it) && narrows(it.load());
                 if let Some(to) = self.choose(&part.file, &staying, |it| gains(it) && self.is_open(it)) {
                     moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
                     donors.push((load.saturating_sub(bytes), donor));
                     goes_on = true;
                     break;
                 }
-                goes_on = goes_on || self.choose(&part.file, &staying, gains).is_some();
+                if self.choose(&part.file, &staying, gains).is_some() {
+                    (goes_on, passed) = (true, passed + 1);
+                    break;
+                }
             }
         }
         if goes_on { Balance::Evening } else { Balance::GivenUp { until: self.now + GIVEN_UP } }

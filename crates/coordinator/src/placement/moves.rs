@@ -9,7 +9,7 @@ use tokio::time::Instant;
 /// How many parts one call looks at. A handoff may have to wait for that long.
 pub(super) const CHECKS_AT_ONCE: usize = 2_000;
 /// A call gives up after this many parts whose servers were all out of budget.
-const PASSES_AT_ONCE: usize = 256;
+pub(super) const PASSES_AT_ONCE: usize = 256;
 const MOVES_A_SERVER: usize = 16;
 const MOVES_IN_ALL: usize = 1_024;
 const REST: Duration = Duration::from_secs(3);
