@@ -165,7 +165,7 @@ fn partitions(catalog: &Catalog, status: &Status) -> RecordBatch {
     let state = |state: &Ingestion| match state {
         Ingestion::Following => "starting".to_owned(),
         Ingestion::Reading => "reading".to_owned(),
-        Ingestion::Slowed(reason) => format!("slowed: {reason}"),
+        Ingestion::Slowed(reason) | Ingestion::Full(reason) => format!("slowed: {reason}"),
         Ingestion::Stopped { reason, .. } => format!("stopped: {reason}"),
     };
     per_table(catalog, |table| table.partitions())

@@ -92,7 +92,6 @@ impl Ingester {
         ready: impl Fn() -> bool,
     ) -> Result<(), LogError> {
         let (start, mut tick) = (cursor.position, self.next_tick());
-        let slowed = |why: String| slot.status.lock().reading = Some(Ingestion::Slowed(why));
         while charge.bytes() < self.config.checkpoint_bytes {
             let has_some = cursor.position > start;
             if Instant::now() >= tick {
@@ -105,7 +104,8 @@ impl Ingester {
                 if has_some {
                     break;
                 }
-                slowed("the ingester's memory is full, until what it holds is sealed and handed to servers".into());
+                let why = "the ingester's memory is full, until what it holds is sealed and handed to servers";
+                slot.status.lock().reading = Some(Ingestion::Full(why.into()));
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
@@ -120,7 +120,7 @@ impl Ingester {
                     (status.log_end, status.reading) = (cursor.end, None);
                 }
                 Ok(Err(LogError::Unavailable(why))) => {
-                    slowed(format!("the log cannot be read: {why}"));
+                    slot.status.lock().reading = Some(Ingestion::Slowed(format!("the log cannot be read: {why}")));
                     sleep(RETRY_PAUSE).await;
                 }
                 Ok(Err(error)) => return Err(error),

@@ -179,7 +179,7 @@ async fn without_handoffs_it_slows_within_its_memory_and_then_catches_up() {
     for first in (0..EVENTS).step_by(1_000) {
         rig.append((first..first + 1_000).map(|i| i * i * 7_919 % (1 << 40))).await;
     }
-    let is_full = || matches!(&*rig.state.lock(), Some(Ingestion::Slowed(why)) if why.contains("memory"));
+    let is_full = || matches!(&*rig.state.lock(), Some(Ingestion::Full(_)));
     let tail = until(async || Some(rig.tail()).filter(|tail| is_full() && tail.sealed == tail.saved)).await;
     let held: u64 = tail.stretches.iter().flat_map(|stretch| &stretch.files).map(|file| file.file.bytes).sum();
     assert!(tail.saved < Offset(EVENTS as u64) && held < 2 * MEMORY, "{held} bytes up to {}", tail.saved);

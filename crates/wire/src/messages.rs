@@ -104,8 +104,10 @@ pub struct PartitionReport {
 pub enum Ingestion {
     Following,
     Reading,
-    /// It goes on by itself when the cause has passed.
+    /// The log, deep storage or the coordinator fails it. It goes on by itself when the cause has passed.
     Slowed(String),
+    /// It waits for seals and handoffs to free memory. Another leader would do no better.
+    Full(String),
     /// The log has lost what comes next. An operator can skip to `resume`, in the log's own offsets.
     Stopped {
         reason: String,

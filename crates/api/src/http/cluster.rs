@@ -49,7 +49,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         let (state, reason) = match report.map(|report| &report.state) {
             None | Some(Ingestion::Following) => ("starting", None),
             Some(Ingestion::Reading) => ("reading", None),
-            Some(Ingestion::Slowed(reason)) => ("slowed", Some(reason)),
+            Some(Ingestion::Slowed(reason) | Ingestion::Full(reason)) => ("slowed", Some(reason)),
             Some(Ingestion::Stopped { reason, .. }) => ("stopped", Some(reason)),
         };
         json!({

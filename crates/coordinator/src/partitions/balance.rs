@@ -14,6 +14,8 @@ pub struct Slot {
     pub follower: Option<NodeId>,
     /// The follower holds the tail.
     pub warm: bool,
+    /// The leader sends heartbeats, but has been unable to save for a while.
+    pub stalled: bool,
 }
 
 /// How many partitions each ingester leads, or follows.
@@ -109,6 +111,7 @@ impl Balance<'_> {
         let (leader, follower) = (self.present(slot.leader), self.present(slot.follower));
         let heir = match leader {
             Some(leader) if leader.draining => follower.filter(|it| it.is_available() && slot.warm),
+            Some(_) if slot.stalled => follower.filter(|it| it.is_available() && it.steady && slot.warm),
             Some(_) => None,
             None => follower.or_else(|| self.available(None).min_by_key(|it| self.leads.of(it.id, slot.table))),
         };
@@ -190,7 +193,7 @@ mod tests {
         for (tables, partitions, zones) in [(1, 40, 3), (1, 4, 1), (10, 1, 2), (3, 7, 2), (2, 40, 1)] {
             let slot = |n: u32| {
                 let (table, partition) = (TableId(n / partitions), Partition(n % partitions));
-                Slot { table, partition, leader: None, follower: None, warm: false }
+                Slot { table, partition, leader: None, follower: None, warm: false, stalled: false }
             };
             let mut slots: Vec<_> = (0..tables * partitions).map(slot).collect();
             for count in [1, 2, 3, 7, 40] {

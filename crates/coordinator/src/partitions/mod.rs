@@ -1,16 +1,18 @@
 //! The log's partitions: finding them, giving each a leader and a follower, and telling the ingesters.
 
 mod balance;
+mod stalls;
 
 use crate::term::{TICK, Term};
 use balance::Slot;
 use baton_catalog::{Catalog, Op, Role, TableOp};
 use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
-use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, WatchTails};
+use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, Ingestion, WatchTails};
 use futures::future::join_all;
+use stalls::Stalls;
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -27,17 +29,26 @@ const CHANGES_AT_ONCE: usize = 4_096;
 
 pub(crate) async fn assign(term: Arc<Term>) {
     let (mut earlier, mut lately, mut since) = (term.catalog(), term.catalog(), Instant::now());
+    let mut stalls = Stalls::default();
     loop {
-        let (catalog, ingesters) = (term.catalog(), term.members(Role::Ingester));
+        let (catalog, mut ingesters) = (term.catalog(), term.members(Role::Ingester));
         if since.elapsed() >= LEVEL_WITHIN {
             (earlier, since) = (std::mem::replace(&mut lately, catalog.clone()), Instant::now());
         }
-        let mut held = BTreeMap::new();
+        let (mut held, mut troubled) = (BTreeMap::new(), BTreeSet::new());
         for ingester in &ingesters {
             let beat = term.members.lock().beat(&ingester.node.name).cloned();
-            let reports = beat.iter().flat_map(|beat| &beat.report.partitions);
-            held.extend(reports.map(|it| ((ingester.id, it.table, it.partition), it.held)));
+            let Some(beat) = beat else { continue };
+            for report in &beat.report.partitions {
+                held.insert((ingester.id, report.table, report.partition), report.held);
+                if beat.unled || matches!(report.state, Ingestion::Slowed(_)) {
+                    troubled.insert((ingester.id, report.table, report.partition));
+                }
+            }
         }
+        let now = Instant::now();
+        stalls.observe(&catalog, &troubled, now);
+        ingesters.iter_mut().for_each(|it| it.steady &= !stalls.has_stalled(it.id));
         let is_level = |node: NodeId, table: TableId, partition: Partition| {
             let tail = earlier.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
             held.get(&(node, table, partition)).is_some_and(|held| *held >= tail.map_or(Offset(0), |it| it.saved))
@@ -51,7 +62,8 @@ pub(crate) async fn assign(term: Arc<Term>) {
                 let behind = leader.into_iter().chain(follower).filter(|node| !is_level(*node, table, partition));
                 behind.for_each(|node| _ = current.remove(&node));
                 let warm = follower.is_some_and(|node| is_level(node, table, partition));
-                slots.push(Slot { table, partition, leader, follower, warm });
+                let stalled = leader.is_some_and(|node| stalls.is_stalled((node, table, partition), now));
+                slots.push(Slot { table, partition, leader, follower, warm, stalled });
             }
         }
         term.caught_up.lock().extend(current);

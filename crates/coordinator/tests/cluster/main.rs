@@ -135,6 +135,21 @@ async fn followers_take_over_and_partitions_even_out_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_ingester_that_cannot_read_gives_way_but_an_outage_causes_no_churn() {
+    let rig = Rig::new(|_| {}).await;
+    rig.process("ingester-0").reaches_log.store(false, Relaxed);
+    sleep(seconds(6)).await;
+    assert_eq!(leads(&rig).await.len(), 2);
+    let before = rig.table().await.tails[0].epoch.0;
+    ["ingester-1", "ingester-2"].iter().for_each(|name| rig.process(name).reaches_log.store(false, Relaxed));
+    sleep(seconds(600)).await;
+    assert!(rig.table().await.tails[0].epoch.0 <= before + 20);
+    rig.disks.keys().for_each(|name| rig.process(name).reaches_log.store(true, Relaxed));
+    sleep(seconds(70)).await;
+    assert_eq!(leads(&rig).await, [2, 2, 2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn handoff_goes_round_silent_and_failing_servers_and_repair_follows() {
     let rig = Rig::new(|_| {}).await;
     rig.process("server-0").pause();

@@ -48,6 +48,7 @@ pub struct Process {
     network: Arc<Network>,
     born: Instant,
     pub skew: AtomicI64,
+    pub reaches_log: AtomicBool,
     killed: CancellationToken,
     /// While it is paused, the tasks that wait to go on.
     paused: Arc<Mutex<Option<Vec<Waker>>>>,
@@ -176,7 +177,15 @@ fn node(name: &str, role: Role) -> Node {
 
 fn process(network: &Arc<Network>, born: Instant, name: &str) -> Arc<Process> {
     let (skew, killed, paused) = Default::default();
-    Arc::new(Process { name: name.into(), network: network.clone(), born, skew, killed, paused })
+    Arc::new(Process {
+        name: name.into(),
+        network: network.clone(),
+        born,
+        skew,
+        reaches_log: true.into(),
+        killed,
+        paused,
+    })
 }
 
 fn heartbeats(process: &Arc<Process>, role: Role, report: impl Fn() -> Report + Send + Sync + 'static) -> Arc<Leader> {
@@ -345,7 +354,11 @@ async fn ingest(process: Arc<Process>) {
             partition: it.partition,
             held: it.tail.saved,
             lag: 0,
-            state: if it.leads { Ingestion::Reading } else { Ingestion::Following },
+            state: match it.leads {
+                true if process.reaches_log.load(Relaxed) => Ingestion::Reading,
+                true => Ingestion::Slowed("the log does not answer".into()),
+                false => Ingestion::Following,
+            },
         });
         report.lock().partitions = held.collect();
     }
