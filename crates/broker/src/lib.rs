@@ -45,7 +45,7 @@ pub struct Config {
 
 impl Config {
     pub fn new(node: Node, coordinators: Vec<String>) -> Self {
-        Self { node, coordinators, cache_bytes: 512 << 20, merge_bytes: 2 << 30, max_queries: 4_096 }
+        Self { node, coordinators, cache_bytes: 1536 << 20, merge_bytes: 2 << 30, max_queries: 4_096 }
     }
 }
 

@@ -28,7 +28,7 @@ const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE,
 const RESULTS_KEPT: usize = 2;
 const ENTRY_OVERHEAD: usize = 1_024;
 /// No entry may have more than this share of the cache.
-const LARGEST_SHARE: u64 = 32;
+const LARGEST_SHARE: u64 = 8;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
@@ -165,7 +165,7 @@ impl Windows {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
             .estimated_items_capacity((bytes / 8_192) as usize + 1)
-            .shards(8)
+            .shards(4)
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByBytes, FixedState::with_seed(seed), Default::default());

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 const BLOCKS: f64 = 1_000.0;
 const LONGEST_KEY: usize = 3;
 const COLUMNS_TRIED: usize = 7;
-/// An index pays for a column whose values each have less than this share of the rows, if filters on it cause more than
-/// `INDEX_DEMAND` of the reading.
-const INDEX_SELECTIVITY: f64 = 0.005;
-const INDEX_DEMAND: f64 = 0.2;
+/// An index helps with values that have less than this share of the rows. It is worth its byte a row if they would
+/// cause more than `INDEX_DEMAND` of the reading.
+const INDEX_SELECTIVITY: f64 = 0.01;
+const INDEX_DEMAND: f64 = 0.15;
 
 /// How a column's rows are spread over its values.
 #[derive(Clone, Copy)]
@@ -19,13 +19,20 @@ pub(super) struct Spread {
     share: f64,
     /// How many equally busy values would be as varied.
     variety: f64,
+    /// The share of the rows whose value an index would help with.
+    rare: f64,
 }
 
 impl Spread {
     pub fn of(counts: &[f64]) -> Self {
         let rows: f64 = counts.iter().sum();
         let shares = || counts.iter().map(|count| count / rows);
-        Self { share: shares().map(|it| it * it).sum(), variety: shares().map(|it| -it * it.ln()).sum::<f64>().exp() }
+        let rare = shares().filter(|it| *it < INDEX_SELECTIVITY).sum();
+        Self {
+            rare,
+            share: shares().map(|it| it * it).sum(),
+            variety: shares().map(|it| -it * it.ln()).sum::<f64>().exp(),
+        }
     }
 
     pub fn picked(&self, values: usize) -> f64 {
@@ -51,7 +58,7 @@ fn share_read(key: &[&String], picks: &BTreeMap<&String, usize>, spreads: &BTree
 
 pub(super) fn choose(demands: &[Demand], spreads: &BTreeMap<String, Spread>) -> (Vec<String>, Vec<String>) {
     let mut picks = Picks::new();
-    for Demand { scan, rows } in demands {
+    for Demand { scan, rows, .. } in demands {
         let picked = spreads.keys().filter_map(|name| Some((name, scan.filter.values_of(name)?.len())));
         *picks.entry(picked.collect()).or_default() += rows;
     }
@@ -75,9 +82,7 @@ pub(super) fn choose(demands: &[Demand], spreads: &BTreeMap<String, Spread>) -> 
         }
     }
     let pays = |(name, spread): &(&String, &Spread)| {
-        spread.share < INDEX_SELECTIVITY
-            && best.first() != Some(name)
-            && read(&best, Some(name)) > INDEX_DEMAND * read(&best, None)
+        spread.rare * read(&best, Some(name)) > INDEX_DEMAND * read(&best, None) && best.first() != Some(name)
     };
     let indexes = spreads.iter().filter(pays).map(|(name, _)| name.clone()).collect();
     (best.into_iter().cloned().collect(), indexes)

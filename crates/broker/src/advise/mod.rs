@@ -12,6 +12,7 @@ use baton_types::{
     Interval, Millis, QueryError, QueryId, Snapshot, TableId, TableScan, TableSpec,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -19,6 +20,7 @@ use std::{
 };
 
 const QUERIES_KEPT: usize = 20_000;
+const MEASURED_AT_ONCE: usize = 3;
 /// The id of our own measurements, which are no demand.
 const MEASURING: QueryId = QueryId(u64::MAX);
 
@@ -47,6 +49,8 @@ impl Recent {
 struct Demand {
     scan: Arc<Scan>,
     rows: f64,
+    /// Of its window, in milliseconds.
+    length: f64,
 }
 
 /// Measures the table on a stretch of time that is typical of its history: that of its largest file.
@@ -109,8 +113,11 @@ async fn advise(
 
     let from = files.iter().map(|file| file.spans.hull().from).min().unwrap_or(Millis::MIN);
     let to = files.iter().map(|file| file.spans.hull().to).max().unwrap_or(Millis::MAX);
-    let rows = |asked: &Asked| asked.window.intersect(Interval::new(from, to)).length() as f64 * rows_per_ms;
-    let mut demands: Vec<_> = asked.iter().map(|it| Demand { scan: it.scan.clone(), rows: rows(it) }).collect();
+    let demand = |asked: &Asked| {
+        let length = asked.window.intersect(Interval::new(from, to)).length().max(1) as f64;
+        Demand { scan: asked.scan.clone(), rows: length * rows_per_ms, length }
+    };
+    let mut demands: Vec<_> = asked.iter().map(demand).collect();
 
     let picks = |demand: &Demand| {
         let columns = table.spec.columns.iter().map(|column| &column.name);
@@ -125,10 +132,13 @@ async fn advise(
     }
 
     let mut candidates = Vec::new();
-    for summary in summaries::candidates(&demands, &spreads) {
-        match sample.growth(&summary.by).await {
+    let wanted = summaries::candidates(&demands, &spreads);
+    let measurements: Vec<_> = wanted.iter().map(|summary| sample.growth(&summary.by)).collect();
+    let growths: Vec<_> = stream::iter(measurements).buffered(MEASURED_AT_ONCE).collect().await;
+    for (summary, growth) in wanted.into_iter().zip(growths) {
+        match growth {
             Ok(growth) => candidates.push(summaries::Candidate::new(summary, growth, rows_per_ms)),
-            Err(QueryError::TooLarge(_)) => {}
+            Err(QueryError::TooLarge(_) | QueryError::Overloaded(_)) => {} // too many groups to pay
             Err(error) => return Err(error),
         }
     }

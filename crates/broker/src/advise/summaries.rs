@@ -12,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 const MOST_CANDIDATES: usize = 96;
 /// A summary that saves less than this share of what is still read is not worth its upkeep.
 const LEAST_SAVING: f64 = 0.005;
-/// Even with a summary, about this share of a window is read raw: its ragged edges and the newest rows.
-const RAW_EDGES: f64 = 0.002;
 
 /// How the number of groups grows with the number of rows: as their power.
 #[derive(Clone, Copy)]
@@ -25,23 +23,36 @@ pub(super) struct Growth {
 
 pub(super) struct Candidate {
     summary: Summary,
-    /// Its rows for each raw row: at its coarsest level, and at all levels that would be kept.
-    coarsest: f64,
+    /// The length of each level that would be kept, finest first, and its rows for each raw row.
+    levels: Vec<(f64, f64)>,
+    /// The sum of those.
     stored: f64,
 }
 
 impl Candidate {
     pub fn new(summary: Summary, growth: Growth, rows_per_ms: f64) -> Self {
-        let share = |level: Level| {
-            let rows = (rows_per_ms * level.grain().bucket(0).length() as f64).max(1.0);
+        let level = |level: Level| {
+            let length = level.grain().bucket(0).length() as f64;
+            let rows = (rows_per_ms * length).max(1.0);
             // The power falls as rows grow, so below the sample it is nearer to one.
-            let exponent =
-                if rows < growth.rows { growth.exponent.max(0.1).sqrt() * 0.9 } else { growth.exponent * 0.9 };
-            (growth.groups * (rows / growth.rows).powf(exponent) / rows).min(1.0)
+            let exponent = 0.9 * if rows < growth.rows { growth.exponent.max(0.1).sqrt() } else { growth.exponent };
+            (length, (growth.groups * (rows / growth.rows).powf(exponent) / rows).min(1.0))
         };
-        let kept = Level::FINE_TO_COARSE.map(share).into_iter().filter(|share| share * Summary::SHRINK as f64 <= 1.0);
-        let kept: Vec<_> = kept.collect();
-        Self { summary, coarsest: kept.last().copied().unwrap_or(1.0), stored: kept.iter().sum() }
+        let pays = |(_, share): &(f64, f64)| share * Summary::SHRINK as f64 <= 1.0;
+        let levels: Vec<_> = Level::FINE_TO_COARSE.map(level).into_iter().filter(pays).collect();
+        Self { summary, stored: levels.iter().map(|(_, share)| share).sum(), levels }
+    }
+
+    /// The rows that a demand would read: raw, at the ragged edges of its window, and in the summary.
+    fn reads(&self, demand: &Demand, spreads: &BTreeMap<String, Spread>) -> (f64, f64) {
+        let (mut ragged, mut summarised) = (1.0, 0.0);
+        for (length, share) in self.levels.iter().rev() {
+            let left = (length / demand.length).min(ragged);
+            summarised += (ragged - left) * share;
+            ragged = left;
+        }
+        let picked = picked_share(&demand.scan, self.summary.by.first(), spreads);
+        (demand.rows * ragged, demand.rows * summarised * picked)
     }
 
     /// For each raw row.
@@ -129,28 +140,28 @@ pub(super) fn choose(
     mut budget: f64,
 ) -> Vec<Summary> {
     // For each candidate, the demands that it serves and what they would then read.
-    let served = |candidate: &Candidate| -> Vec<(usize, f64)> {
+    let served = |candidate: &Candidate| -> Vec<(usize, (f64, f64))> {
         let serves = demands.iter().enumerate().filter(|(_, demand)| answers(&candidate.summary, &demand.scan));
-        let share = |scan| candidate.coarsest * picked_share(scan, candidate.summary.by.first(), spreads) + RAW_EDGES;
-        serves.map(|(i, demand)| (i, demand.rows * share(&demand.scan))).collect()
+        serves.map(|(i, demand)| (i, candidate.reads(demand, spreads))).collect()
     };
     let mut open: Vec<_> = candidates.into_iter().filter(|it| it.stored > 0.0).map(|it| (served(&it), it)).collect();
     let mut reads: Vec<_> = demands.iter().map(|demand| demand.rows).collect();
-    let (mut chosen, mut summarised) = (Vec::new(), BTreeSet::new());
+    let mut chosen = Vec::new();
     while chosen.len() < TableSpec::MAX_SUMMARIES {
         let least = LEAST_SAVING * reads.iter().sum::<f64>();
-        let saving = |served: &[(usize, f64)]| served.iter().map(|(i, rows)| (reads[*i] - rows).max(0.0)).sum::<f64>();
+        let saving = |served: &[(usize, (f64, f64))]| {
+            served.iter().map(|(i, (raw, rest))| (reads[*i] - raw - rest).max(0.0)).sum::<f64>()
+        };
         open.retain(|(served, candidate)| candidate.bytes() <= budget && saving(served) > least);
         let worth = |(served, candidate): &(Vec<_>, Candidate)| saving(served) / (candidate.bytes() + 0.05);
         let Some(best) = (0..open.len()).max_by(|a, b| worth(&open[*a]).total_cmp(&worth(&open[*b]))) else { break };
         let (served, candidate) = open.remove(best);
-        for (i, rows) in served {
-            reads[i] = reads[i].min(rows);
-            summarised.insert(i);
+        for (i, (raw, rest)) in served {
+            reads[i] = reads[i].min(raw + rest);
+            demands[i].rows = demands[i].rows.min(raw);
         }
         budget -= candidate.bytes();
         chosen.push(candidate.summary);
     }
-    summarised.into_iter().for_each(|i| demands[i].rows *= RAW_EDGES);
     chosen
 }
