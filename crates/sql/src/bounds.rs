@@ -1,16 +1,23 @@
 //! How large a query may be. Planning cannot be interrupted, so what would make it slow or deep is refused first.
 
-use crate::error::too_large;
+use crate::{
+    error::{flow, too_large},
+    functions::{GROWING, MAX_STRING_BYTES},
+};
 use datafusion::{
-    common::tree_node::{TreeNode, TreeNodeRecursion},
-    error::Result,
+    common::{
+        ScalarValue,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
+    error::{DataFusionError, Result},
     logical_expr::{Expr, LogicalPlan},
     sql::sqlparser::{
+        ast::{self, GroupByExpr, ObjectName, Query, Select, Visit, Visitor},
         keywords::Keyword,
         tokenizer::{Token, TokenWithSpan},
     },
 };
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::ControlFlow};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
 /// Names, keywords and operators. Literals and commas do not count, so that lists can be long.
@@ -24,7 +31,8 @@ pub const MAX_NESTING: usize = 64;
 pub const MAX_DEPTH: usize = 200;
 /// Once every use of a `WITH` query is written out.
 const MAX_OPERATORS: usize = 2_000;
-const MAX_JOINS: usize = 64;
+const MAX_TABLES: usize = 128;
+const MAX_GROUPING_SETS: usize = 1_024;
 /// Of an expression's terms, once all that it refers to or repeats is written out.
 pub const MAX_TERMS: usize = 500_000;
 
@@ -51,13 +59,85 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     check(relations <= MAX_RELATIONS, "has too many joins and subqueries")
 }
 
-pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
-    let (mut operators, mut joins) = (0, 0);
-    plan.apply_with_subqueries(|node| {
-        operators += 1;
-        joins += usize::from(matches!(node, LogicalPlan::Join(_)));
-        check(operators <= MAX_OPERATORS && joins <= MAX_JOINS, "has too many joins and subqueries")?;
+/// Counts the tables that a query reads once every use of a `WITH` query is written out, and its grouping sets.
+pub fn check_tree(tree: &impl Visit) -> Result<()> {
+    tree.visit(&mut Tables::default()).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct Tables {
+    /// For each query that is being visited, its tables so far, and the names of its `WITH` queries that are to come.
+    open: Vec<(usize, Vec<String>)>,
+    named: HashMap<String, usize>,
+}
+
+impl Tables {
+    fn add(&mut self, tables: usize) -> ControlFlow<DataFusionError> {
+        let Some((total, _)) = self.open.last_mut() else { return ControlFlow::Continue(()) };
+        *total += tables;
+        flow(check(*total <= MAX_TABLES, "has too many joins and subqueries"))
+    }
+}
+
+impl Visitor for Tables {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        let names = query.with.iter().flat_map(|with| &with.cte_tables).rev().map(|it| it.alias.name.value.clone());
+        self.open.push((0, names.collect()));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<Self::Break> {
+        let tables = self.open.pop().map_or(1, |(tables, _)| tables.max(1));
+        let Some(name) = self.open.last_mut().and_then(|(_, names)| names.pop()) else { return self.add(tables) };
+        self.named.entry(name).and_modify(|most| *most = tables.max(*most)).or_insert(tables);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Self::Break> {
+        let named = name.0.last().and_then(|part| self.named.get(&part.as_ident()?.value));
+        self.add(named.copied().unwrap_or(1))
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        let GroupByExpr::Expressions(groups, _) = &select.group_by else { return ControlFlow::Continue(()) };
+        let sets = groups.iter().map(|group| match group {
+            ast::Expr::Cube(keys) => 2_usize.saturating_pow(keys.len() as u32),
+            ast::Expr::Rollup(keys) | ast::Expr::GroupingSets(keys) => keys.len() + 1,
+            _ => 1,
+        });
+        flow(check(sets.fold(1, usize::saturating_mul) <= MAX_GROUPING_SETS, "has too many grouping sets"))
+    }
+}
+
+/// The most bytes that the plan's own strings can add to a row. DataFusion's memory pool does not see the batch in
+/// flight, so a plan with wide rows must run in small batches.
+pub fn row_bytes(plan: &LogicalPlan) -> Result<usize> {
+    let mut bytes = 0;
+    for_each_term(plan, |term| {
+        bytes += match term {
+            Expr::Literal(ScalarValue::Utf8(Some(text)), _) => text.len(),
+            Expr::ScalarFunction(call) if GROWING.contains(&call.name()) => MAX_STRING_BYTES,
+            _ => 0,
+        };
+    })?;
+    Ok(bytes)
+}
+
+pub fn for_each_term(plan: &LogicalPlan, mut visit: impl FnMut(&Expr)) -> Result<()> {
+    let mut term = |term: &Expr| {
+        visit(term);
         Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut term))).map(drop)
+}
+
+pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
+    let mut operators = 0;
+    plan.apply_with_subqueries(|_| {
+        operators += 1;
+        check(operators <= MAX_OPERATORS, "has too many joins and subqueries").map(|()| TreeNodeRecursion::Continue)
     })?;
     column_terms(plan).map(drop)
 }

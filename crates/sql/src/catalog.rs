@@ -74,7 +74,9 @@ impl Names<'_> {
             }
             schema if schema.eq_ignore_ascii_case(INFORMATION) => {
                 let view = View::ALL.into_iter().find(|view| view.name().eq_ignore_ascii_case(name.table()))?;
-                Some(Source { schema: view.schema(), origin: Origin::Information(view) })
+                // PostgreSQL's clients write it all in lower case.
+                let spell = if schema == INFORMATION { str::to_uppercase } else { str::to_lowercase };
+                Some(Source { schema: view.schema(spell), origin: Origin::Information(view) })
             }
             _ => None,
         }

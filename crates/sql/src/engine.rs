@@ -9,7 +9,7 @@ use crate::{
     shape::{self, Argument, Lift, Shape},
     workers::Workers,
 };
-use baton_types::{QueryError, Snapshot, TableScan, TableSpec, Value, scan::Filter};
+use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, Value, scan::Filter};
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::{Weighter, sync::Cache};
@@ -105,10 +105,15 @@ impl Engine {
         self.workers.plan(move || explain::rows(&bound.plan, &bound.scans, &*snapshot, result.as_ref())).await
     }
 
-    /// The types of the result and of the parameters, without running anything.
-    pub async fn describe(&self, sql: &str, snapshot: Arc<dyn Snapshot>) -> Result<Description, QueryError> {
-        let (planner, sql) = (self.planner.clone(), sql.to_owned());
-        self.workers.plan(move || planner.describe(sql, &*snapshot)).await
+    /// The types of the result and of the parameters, without running anything. Some of the latter may be `known`.
+    pub async fn describe(
+        &self,
+        sql: &str,
+        known: &[Option<ColumnType>],
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Description, QueryError> {
+        let (planner, sql, known) = (self.planner.clone(), sql.to_owned(), known.to_vec());
+        self.workers.plan(move || planner.describe(sql, &known, &*snapshot)).await
     }
 
     /// A `WHERE` clause as a filter that can run where the data is. Its conditions on time stay in it.
@@ -160,8 +165,8 @@ impl Engine {
         let mut inputs = Vec::new();
         if let Some(direct) = &plan.direct {
             let rows = read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
-            if direct.is_quick(&rows) {
-                let apply = AssertUnwindSafe(|| direct.apply(rows, &schema, self.memory));
+            if direct.is_quick(&rows, plan.row_bytes, self.memory) {
+                let apply = AssertUnwindSafe(|| direct.apply(rows, &schema));
                 let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
                 return Ok(Rows { schema, batches: vec![batch] });
             }

@@ -4,7 +4,7 @@ use baton_types::QueryError;
 use datafusion::{
     arrow::error::ArrowError, common::SchemaError, error::DataFusionError, sql::sqlparser::parser::ParserError,
 };
-use std::any::Any;
+use std::{any::Any, ops::ControlFlow};
 
 /// Carries an error of ours through DataFusion unchanged.
 pub fn carry(error: QueryError) -> DataFusionError {
@@ -21,6 +21,11 @@ pub fn unsupported(message: impl Into<String>) -> DataFusionError {
 
 pub fn too_large(message: impl Into<String>) -> DataFusionError {
     carry(QueryError::TooLarge(message.into()))
+}
+
+/// Stops a walk over a syntax tree at an error.
+pub fn flow(result: Result<(), DataFusionError>) -> ControlFlow<DataFusionError> {
+    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
 pub fn out_of_memory() -> QueryError {

@@ -2,12 +2,11 @@
 
 use crate::{
     catalog::Source,
-    error::{carry, out_of_memory},
     plan::{Plan, Planner},
 };
 use datafusion::{
     arrow::{
-        array::{ArrayRef, RecordBatch, RecordBatchOptions},
+        array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions},
         datatypes::SchemaRef,
     },
     common::tree_node::{Transformed, TransformedResult, TreeNode},
@@ -56,22 +55,18 @@ impl Direct {
         Some(Self { skip, columns: projection.expr.iter().map(compile).collect::<Option<_>>()?, computes })
     }
 
-    pub fn is_quick(&self, rows: &RecordBatch) -> bool {
-        !self.computes || rows.num_rows() <= MAX_DIRECT_ROWS
+    /// Whether it can be applied to all the rows at once, on the caller's thread.
+    pub fn is_quick(&self, rows: &RecordBatch, row_bytes: usize, memory: usize) -> bool {
+        let most = || rows.num_rows() * row_bytes + bytes(rows) * self.columns.len();
+        !self.computes || (rows.num_rows() <= MAX_DIRECT_ROWS && most() <= memory)
     }
 
-    pub fn apply(&self, mut rows: RecordBatch, schema: &SchemaRef, mut memory: usize) -> Result<RecordBatch> {
+    pub fn apply(&self, mut rows: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
         if self.skip > 0 {
             let skip = self.skip.min(rows.num_rows());
             rows = rows.slice(skip, rows.num_rows() - skip);
         }
-        let column = |column: &Arc<dyn PhysicalExpr>| {
-            let array = column.evaluate(&rows)?.into_array(rows.num_rows())?;
-            if self.computes {
-                memory = memory.checked_sub(array.get_buffer_memory_size()).ok_or_else(|| carry(out_of_memory()))?;
-            }
-            Ok(array)
-        };
+        let column = |column: &Arc<dyn PhysicalExpr>| column.evaluate(&rows)?.into_array(rows.num_rows());
         batch(schema, self.columns.iter().map(column).collect::<Result<_>>()?, rows.num_rows())
     }
 }
@@ -88,6 +83,12 @@ fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<Reco
 pub fn bytes(rows: &RecordBatch) -> usize {
     let size = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size());
     rows.columns().iter().map(size).sum()
+}
+
+/// The bytes of each column's longest string, together.
+fn widest_row(rows: &RecordBatch) -> usize {
+    let strings = rows.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
+    strings.filter_map(|column| column.offsets().lengths().max()).sum()
 }
 
 /// Runs the plan on DataFusion, in at most `memory` bytes and with no disk. `inputs` go with `plan.sources`.
@@ -129,7 +130,10 @@ pub async fn operators(
 
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;
-    let context = TaskContext::from(&planner.state).with_runtime(runtime);
+    let widest = plan.row_bytes + inputs.iter().map(widest_row).sum::<usize>();
+    let batch_rows = (memory / 4 / widest.max(1)).clamp(1, planner.state.config().batch_size());
+    let config = planner.state.config().clone().with_batch_size(batch_rows);
+    let context = TaskContext::from(&planner.state).with_session_config(config).with_runtime(runtime);
     let (mut stream, mut batches) = (execute_stream(physical, Arc::new(context))?, Vec::new());
     while let Some(rows) = stream.try_next().await? {
         held.try_grow(bytes(&rows))?;

@@ -65,8 +65,9 @@ impl View {
         names.split(' ')
     }
 
-    pub fn schema(self) -> SchemaRef {
-        Schema::new(self.columns().map(|name| Field::new(name, kind(name).arrow(), true)).collect::<Vec<_>>()).into()
+    pub fn schema(self, spell: fn(&str) -> String) -> SchemaRef {
+        Schema::new(self.columns().map(|name| Field::new(spell(name), kind(name).arrow(), true)).collect::<Vec<_>>())
+            .into()
     }
 
     pub fn rows(self, snapshot: &dyn Snapshot) -> Result<RecordBatch> {
@@ -84,7 +85,7 @@ impl View {
         };
         let cell = |row: &Row, name| Ok(row.iter().find(|(it, _)| *it == name).map_or(Value::Null, |it| it.1.clone()));
         let columns = self.columns().map(|name| values::array(rows.iter().map(|row| cell(row, name)), kind(name)));
-        Ok(RecordBatch::try_new(self.schema(), columns.collect::<Result<_>>()?)?)
+        Ok(RecordBatch::try_new(self.schema(str::to_uppercase), columns.collect::<Result<_>>()?)?)
     }
 }
 
@@ -100,7 +101,7 @@ fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = (Row, SchemaRef)> {
         ]
     };
     let users = snapshot.tables().into_iter().map(move |table| (row(TABLES, &table.name), table.arrow_schema().into()));
-    let views = View::ALL.map(|view| (row(INFORMATION, view.name()), view.schema()));
+    let views = View::ALL.map(|view| (row(INFORMATION, view.name()), view.schema(str::to_uppercase)));
     users
         .chain(views)
         .chain(snapshot.system_tables().into_iter().map(move |(name, schema)| (row(SYSTEM, name), schema)))

@@ -27,7 +27,7 @@ mod values;
 mod workers;
 
 pub use engine::Engine;
-pub use functions::calendar::{parse_time, parse_zone};
+pub use functions::calendar::{parse_grain, parse_interval, parse_time, parse_zone};
 
 use baton_types::{ColumnType, Millis, Value};
 use chrono_tz::Tz;

@@ -86,6 +86,7 @@ pub fn expression(text: &str) -> Result<Expr> {
     let mut parser = parser(tokens(text)?);
     let expression = parser.parse_expr()?;
     parser.expect_token(&Token::EOF)?;
+    bounds::check_tree(&expression)?;
     Ok(expression)
 }
 
@@ -113,6 +114,7 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     if parser.peek_token_ref().token != Token::EOF {
         parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;
     }
+    bounds::check_tree(&query)?;
     Ok(Parsed { mode, query, parameters, lifted })
 }
 

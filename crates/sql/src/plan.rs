@@ -17,10 +17,7 @@ use baton_types::{ColumnType, Millis, Snapshot, TableSpec, scan::Filter};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, Field, Schema, SchemaRef},
-    common::{
-        DFSchema,
-        tree_node::{TreeNode, TreeNodeRecursion},
-    },
+    common::{DFSchema, tree_node::TreeNodeRecursion},
     error::Result,
     execution::{SessionState, SessionStateBuilder},
     logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, Projection, cast},
@@ -61,6 +58,8 @@ pub struct Plan {
     pub sources: Vec<Arc<Source>>,
     /// Set if the result needs no operator of DataFusion's.
     pub direct: Option<Direct>,
+    /// See [`bounds::row_bytes`].
+    pub row_bytes: usize,
     /// Whether it adds up the aggregates of finer groups. One of those may overflow although the total would not.
     pub regroups: bool,
     /// It is valid for as long as these definitions are.
@@ -113,13 +112,14 @@ impl Planner {
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
 
-    pub fn describe(&self, text: String, snapshot: &dyn Snapshot) -> Result<Description> {
+    pub fn describe(&self, text: String, known: &[Option<ColumnType>], snapshot: &dyn Snapshot) -> Result<Description> {
+        let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
-        let mut query = Shape { text, parameters: vec![Argument::Slot(None); count], zone: None };
+        let mut query = Shape { text, parameters: (0..count).map(known).map(Argument::Slot).collect(), zone: None };
         let inferred = self.resolve(&query, Some(0), snapshot)?.logical.get_parameter_types()?;
         let kind =
             |number| inferred.get(&format!("${number}"))?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
-        let parameters: Vec<_> = (1..=count).map(kind).collect();
+        let parameters: Vec<_> = (0..count).map(|place| known(place).or_else(|| kind(place + 1))).collect();
         query.parameters = parameters.iter().map(|kind| Argument::Slot(*kind)).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
@@ -199,7 +199,8 @@ impl Planner {
             }
             Ok(TreeNodeRecursion::Continue)
         })?;
-        Ok(Plan { mode, schema, direct: Direct::of(&logical), logical, sources, regroups, tables })
+        let (direct, row_bytes) = (Direct::of(&logical), bounds::row_bytes(&logical)?);
+        Ok(Plan { mode, schema, direct, row_bytes, logical, sources, regroups, tables })
     }
 }
 
@@ -223,12 +224,7 @@ fn with_types(plan: LogicalPlan, wanted: &Schema) -> Result<LogicalPlan> {
 }
 
 fn has_placeholders(plan: &LogicalPlan) -> Result<bool> {
-    let found = plan.apply_with_subqueries(|node| {
-        node.apply_expressions(|expr| {
-            expr.apply(|it| {
-                Ok(if let Expr::Placeholder(_) = it { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-            })
-        })
-    })?;
-    Ok(found == TreeNodeRecursion::Stop)
+    let mut found = false;
+    bounds::for_each_term(plan, |term| found |= matches!(term, Expr::Placeholder(_)))?;
+    Ok(found)
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     Parameter, bounds,
-    error::{invalid, unsupported},
+    error::{flow, invalid, unsupported},
     parse,
     shape::Argument,
 };
@@ -75,10 +75,6 @@ struct Rewriter<'a> {
     depth: usize,
     /// The terms that macros have repeated.
     copied: usize,
-}
-
-fn flow(result: Result<()>) -> ControlFlow<DataFusionError> {
-    result.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
 
 impl VisitorMut for Rewriter<'_> {
@@ -323,7 +319,10 @@ fn arguments(function: &mut ast::Function) -> Vec<&mut Expr> {
 fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
     match expr {
         Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. } => Vec::new(),
-        Expr::BinaryOp { left, right, .. } => vec![left, right],
+        Expr::BinaryOp { left, op, right } => match &**left {
+            Expr::BinaryOp { op: same, .. } if same == op => vec![right],
+            _ => vec![left, right],
+        },
         Expr::UnaryOp { expr, .. } | Expr::IsNull(expr) | Expr::IsNotNull(expr) => vec![expr],
         Expr::IsTrue(expr) | Expr::IsNotTrue(expr) | Expr::IsFalse(expr) | Expr::IsNotFalse(expr) => vec![expr],
         _ => Vec::new(),

@@ -1,6 +1,6 @@
 //! Reading and writing times, zones and periods, and moving through the calendar.
 
-use crate::error::{invalid, unsupported};
+use crate::error::{classify, invalid, unsupported};
 use baton_types::{
     Grain, Interval, Millis, QueryError,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
@@ -77,6 +77,41 @@ pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
         offset => wall.and_utc().timestamp_millis() - read_offset(offset)?,
     };
     Some((time, inexact))
+}
+
+/// `round` is applied if a fraction of a millisecond was dropped.
+pub fn round_time(text: &str, zone: Option<Tz>, round: fn(Millis) -> Millis) -> Result<Millis> {
+    match read_time(text, zone) {
+        Some((time, inexact)) => Ok(if inexact { round(time) } else { time }),
+        None => Err(invalid(format!("{text:?} is not a time; write it like 2027-01-04 08:00:00"))),
+    }
+}
+
+pub fn interval(text: &str, zone: Option<Tz>) -> Result<Interval> {
+    let wrong = || invalid(format!("{text:?} is not an interval; write it like 2027-01-04/P1D"));
+    let (start, end) = text.split_once('/').ok_or_else(wrong)?;
+    // Druid's clients say "always" with years of nine digits.
+    let time = |text: &str| match text.split_once('-') {
+        Some(("", _)) => Ok(Interval::ALL.from),
+        Some((year, _)) if year.len() > 4 && year.parse::<u32>().is_ok() => Ok(Interval::ALL.to),
+        _ => round_time(text, zone, |time| time + 1),
+    };
+    let (from, to) = match (start.starts_with('P'), end.starts_with('P')) {
+        (true, _) => (Length::parse(start)?.add_to(time(end)?, -1, zone)?, time(end)?),
+        (_, true) => (time(start)?, Length::parse(end)?.add_to(time(start)?, 1, zone)?),
+        _ => (time(start)?, time(end)?),
+    };
+    if from <= to { Ok(Interval::new(from, to)) } else { Err(wrong()) }
+}
+
+/// Takes `start/end`, `start/period` or `period/end`, as `TIME_IN_INTERVAL` does.
+pub fn parse_interval(text: &str) -> Result<Interval, QueryError> {
+    interval(text, None).map_err(classify)
+}
+
+/// The buckets of `TIME_FLOOR` with these arguments.
+pub fn parse_grain(period: &str, origin: Option<Millis>, zone: Option<Tz>) -> Result<Grain, QueryError> {
+    Length::parse(period).and_then(|length| length.grain(origin, zone)).map_err(classify)
 }
 
 pub fn local(time: Millis, zone: Option<Tz>) -> Result<DateTime<Tz>> {

@@ -7,7 +7,8 @@ mod text;
 pub mod time;
 
 pub use numeric::CHECKED;
-pub use scalar::Scalar;
+pub use scalar::{MAX_STRING_BYTES, Scalar};
+pub use text::GROWING;
 
 use crate::error::unsupported;
 use chrono_tz::Tz;

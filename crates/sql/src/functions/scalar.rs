@@ -22,8 +22,7 @@ use std::{
     rc::Rc,
 };
 
-const MAX_STRING_BYTES: usize = 1 << 20;
-const MAX_BATCH_BYTES: usize = 64 << 20;
+pub const MAX_STRING_BYTES: usize = 1 << 20;
 
 pub struct Definition {
     /// Separated by spaces.
@@ -187,16 +186,13 @@ impl ScalarUDFImpl for Scalar {
         if batch.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_))) {
             return Ok(ColumnarValue::Scalar(values::scalar(self.evaluate(&call)?, self.definition.gives)));
         }
-        let mut bytes = 0;
         let results = (0..batch.number_rows).map(|row| {
             for (argument, column) in call.arguments.iter_mut().zip(&batch.args) {
                 if let ColumnarValue::Array(array) = column {
                     *argument = value(&ScalarValue::try_from_array(array, row)?)?;
                 }
             }
-            let result = self.evaluate(&call)?;
-            bytes += if let Value::String(text) = &result { text.len() } else { 0 };
-            if bytes <= MAX_BATCH_BYTES { Ok(result) } else { Err(too_large("the computed strings are too long")) }
+            self.evaluate(&call)
         });
         values::array(results, self.definition.gives).map(ColumnarValue::Array)
     }

@@ -12,6 +12,9 @@ use std::rc::Rc;
 
 const MAX_REGEX_BYTES: usize = 1 << 20;
 
+/// The functions whose result can be much longer than any argument.
+pub const GROWING: [&str; 7] = ["concat", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
+
 pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),
     define("length strlen char_length character_length", &[Text], 1..=1, Long, |c| {

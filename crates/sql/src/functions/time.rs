@@ -65,11 +65,21 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
     define("millis_to_timestamp", &[Long], 1..=1, Timestamp, |c| Ok(Value::Long(c.long(0)))),
     define("timestamp_to_millis", &[Timestamp], 1..=1, Long, |c| Ok(Value::Long(c.long(0)))),
-    define("interval_start", &[Text], 1..=1, Timestamp, |c| Ok(Value::Long(interval(c)?[0]))),
-    define("interval_end", &[Text], 1..=1, Timestamp, |c| Ok(Value::Long(interval(c)?[1]))),
-    define(ROUND_DOWN, &[Text], 1..=1, Timestamp, |c| read(c, c.text(0), |time| time).map(Value::Long)),
-    define(ROUND_UP, &[Text], 1..=1, Timestamp, |c| read(c, c.text(0), |time| time + 1).map(Value::Long)),
-    define(ROUND_NEVER, &[Text], 1..=1, Timestamp, |c| read(c, c.text(0), |_| Millis::MIN).map(Value::Long)),
+    define("interval_start", &[Text], 1..=1, Timestamp, |c| {
+        Ok(Value::Long(calendar::interval(c.text(0), c.query_zone())?.from))
+    }),
+    define("interval_end", &[Text], 1..=1, Timestamp, |c| {
+        Ok(Value::Long(calendar::interval(c.text(0), c.query_zone())?.to))
+    }),
+    define(ROUND_DOWN, &[Text], 1..=1, Timestamp, |c| {
+        calendar::round_time(c.text(0), c.query_zone(), |time| time).map(Value::Long)
+    }),
+    define(ROUND_UP, &[Text], 1..=1, Timestamp, |c| {
+        calendar::round_time(c.text(0), c.query_zone(), |time| time + 1).map(Value::Long)
+    }),
+    define(ROUND_NEVER, &[Text], 1..=1, Timestamp, |c| {
+        calendar::round_time(c.text(0), c.query_zone(), |_| Millis::MIN).map(Value::Long)
+    }),
 ];
 
 fn period_grain(call: &Call) -> Result<Grain> {
@@ -85,26 +95,6 @@ fn unit_grain(call: &Call) -> Result<Grain> {
 pub fn ceil(grain: &Grain, time: Millis) -> Millis {
     let bucket = grain.bucket(time);
     if bucket.from == time { time } else { bucket.to }
-}
-
-fn read(call: &Call, text: &str, round: fn(Millis) -> Millis) -> Result<Millis> {
-    match calendar::read_time(text, call.query_zone()) {
-        Some((time, inexact)) => Ok(if inexact { round(time) } else { time }),
-        None => Err(invalid(format!("{text:?} is not a time; write it like 2027-01-04 08:00:00"))),
-    }
-}
-
-/// Reads `start/end`, `start/period` or `period/end`.
-fn interval(call: &Call) -> Result<[Millis; 2]> {
-    let wrong = || invalid(format!("{:?} is not an interval; write it like 2027-01-04/P1D", call.text(0)));
-    let (start, end) = call.text(0).split_once('/').ok_or_else(wrong)?;
-    let time = |text| read(call, text, |time| time + 1);
-    let ends = match (start.starts_with('P'), end.starts_with('P')) {
-        (true, _) => [Length::parse(start)?.add_to(time(end)?, -1, call.query_zone())?, time(end)?],
-        (_, true) => [time(start)?, Length::parse(end)?.add_to(time(start)?, 1, call.query_zone())?],
-        _ => [time(start)?, time(end)?],
-    };
-    if ends[0] <= ends[1] { Ok(ends) } else { Err(wrong()) }
 }
 
 /// The whole units from the first time to the second.

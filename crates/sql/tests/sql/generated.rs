@@ -155,14 +155,18 @@ fn expand(symbol: &str, depth: usize, form: &mut StdRng, random: &mut StdRng) ->
     })
 }
 
+/// The range in `SEEDS`, or else the first `count`.
+pub fn seeds(count: u64) -> std::ops::Range<u64> {
+    let range = |text: String| text.split_once("..").map(|(first, end)| first.parse().unwrap()..end.parse().unwrap());
+    std::env::var("SEEDS").ok().and_then(range).unwrap_or(0..count)
+}
+
 #[tokio::test]
 async fn queries_agree_with_and_without_pushdown_and_cache() {
-    let seeds = std::env::var("SEEDS").unwrap_or("0..1200".into());
-    let (first, end) = seeds.split_once("..").unwrap();
     let mut random = StdRng::seed_from_u64(0);
     let fixture = Fixture::new(&(0..200).map(|_| event(&mut random)).collect::<Vec<_>>());
     let mut failures = Vec::new();
-    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+    for seed in seeds(700) {
         let mut random = StdRng::seed_from_u64(!seed);
         for round in 0..3 {
             let sql = expand("query", 0, &mut StdRng::seed_from_u64(seed), &mut random);

@@ -1,5 +1,8 @@
 //! One test program, since linking DataFusion takes longer than all of these.
 
+mod cache;
 mod cases;
+mod engine;
 mod fixture;
 mod generated;
+mod hostile;

@@ -1,0 +1,124 @@
+//! The plan cache must be used, and must never be noticed. `generated` checks the same on random queries.
+
+use crate::fixture::{Fixture, lines};
+use baton_sql::{Options, Parameter};
+use baton_types::{Column, ColumnType, Intervals, TableSpec, Value, time};
+use std::sync::Arc;
+
+/// Asks `sql` with each list of texts in place of its `@`s, and expects what planning afresh gives.
+async fn ask(fixture: &Arc<Fixture>, sql: &str, fillings: &[&[&str]]) {
+    for filling in fillings {
+        let sql = filling.iter().fold(sql.to_owned(), |sql, text| sql.replacen('@', text, 1));
+        let answer = async |plan_cache| {
+            let rows = fixture.run(&sql, &[], Options { time_zone: None, plan_cache }).await;
+            rows.map(|rows| (lines(&rows), rows.schema))
+        };
+        assert_eq!(answer(true).await, answer(false).await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn no_literal_of_an_earlier_query_survives() {
+    let fixture = Fixture::sample();
+    let count = |condition: &str| format!("SELECT COUNT(*) FROM events WHERE {condition}");
+    let (early, late) = ("'2026-01-01 00:00:00'", "'2026-11-01 06:00:00'");
+    let strings: &[&[&str]] = &[&["'de'", "'de'"], &["'de'", "'fr'"], &["'it''s'", "'fr'"], &["'fr'", "'fr'"]];
+    let numbers: &[&[&str]] =
+        &[&["0", "0"], &["1", "20"], &["20", "1"], &["1.5", "1e1"], &["9223372036854775808", "1"]];
+    let times: &[&[&str]] =
+        &[&[late, early], &[early, early], &[early, late], &["'never'", late], &["'2026-03-08 06:59:59.9995'", late]];
+    for (condition, fillings) in [
+        ("Country = @ AND Country = @", strings),
+        ("Country = @ OR Country <> @", strings),
+        ("@ = @", strings),
+        ("LOWER(Country) IN (@, @)", strings),
+        ("CASE WHEN Country = @ THEN cost END > 0 AND domain > @", strings),
+        ("cost = @ OR cost > @", strings),
+        ("cost > @ AND cost < @", numbers),
+        ("cost NOT BETWEEN @ AND @", numbers),
+        ("cost > @ * cost - @", numbers),
+        ("cost > 100 / @ OR cost = @ / 0", numbers),
+        ("__time >= TIMESTAMP @ AND __time < TIMESTAMP @", times),
+        ("__time >= DATE @ AND \"__time\" < @", times),
+        ("__time = TIME_PARSE(@) OR UPPER(domain) = 'A.COM' AND __time < CAST(@ AS TIMESTAMP)", times),
+    ] {
+        ask(&fixture, &count(condition), fillings).await;
+    }
+    let sql = "SELECT @, COUNT(*) FILTER (WHERE Country = 'de') AS \"WHERE x = 'de'\" FROM events WHERE Country = @";
+    ask(&fixture, sql, strings).await;
+    ask(&fixture, "SELECT cost FROM events WHERE cost > @ ORDER BY 1 LIMIT @", numbers).await;
+    ask(&fixture, "SELECT (SELECT MAX(cost) FROM events WHERE cost < @), cost > @ FROM events ORDER BY cost", numbers)
+        .await;
+}
+
+#[tokio::test]
+async fn the_lexer_finds_literals_where_the_parser_does() {
+    let fixture = Fixture::sample();
+    for gap in [
+        "-- it's\n",
+        "/* = 'x' */",
+        "/* /* ' */ */",
+        "--'\r'\n",
+        "/*/ ' */",
+        "/**/",
+        " ",
+        "--",
+        "/*",
+        "'",
+        "\"",
+        "$s",
+        "E",
+        "U&",
+        "x",
+        "$$",
+        "1",
+        ".",
+        "-",
+        "\u{a0}",
+        "TIMESTAMP",
+        "DATE ",
+        "\\",
+    ] {
+        let sql = "SELECT COUNT(*) FROM events WHERE Country = @'de'@ OR cost = @0@";
+        let fillings: [&[&str]; 5] =
+            [&[gap, "", "", ""], &["", gap, "", ""], &["", "", gap, ""], &["", "", "", gap], &[gap, "", "", gap]];
+        ask(&fixture, sql, &fillings).await;
+    }
+}
+
+#[tokio::test]
+async fn a_sliding_window_keeps_its_scan() {
+    let text = |text: &str| Parameter::Value(Value::String(text.into()));
+    for (condition, with_parameter) in [
+        ("__time >= TIMESTAMP '@' AND __time < NOW()", false),
+        ("\"__time\" BETWEEN '@' AND CURRENT_TIMESTAMP - INTERVAL '1' HOUR AND won", false),
+        ("__time >= CAST(TIME_PARSE('@') AS DATE) AND UPPER(Country) = 'DE'", false),
+        ("TIME_IN_INTERVAL(__time, '@/P1Y') -- asked at @", false),
+        ("__time > ?", true),
+    ] {
+        let fixture = Fixture::sample();
+        for start in ["2026-01-01 00:00:00", "2026-02-01 00:00:00"] {
+            let sql =
+                format!("SELECT domain, COUNT(*) FROM events WHERE {} \nGROUP BY 1", condition.replace('@', start));
+            let parameters = Vec::from_iter(with_parameter.then(|| text(start)));
+            *fixture.now.lock() += time::SECOND;
+            fixture.run(&sql, &parameters, Options::default()).await.unwrap();
+        }
+        let scans = fixture.scans.lock();
+        assert!(Arc::ptr_eq(&scans[0].scan, &scans[1].scan), "{condition} was planned twice");
+        assert!(scans[0].intervals != scans[1].intervals && scans[1].intervals != Intervals::all(), "{condition}");
+    }
+}
+
+#[tokio::test]
+async fn a_changed_table_is_planned_anew() {
+    let (fixture, sql) = (Fixture::sample(), "SELECT * FROM events WHERE cost = 10 AND 'only this test' IS NOT NULL");
+    let width = async || fixture.run(sql, &[], Options::default()).await.map(|rows| rows.schema.fields().len());
+    assert_eq!(width().await, Ok(7));
+    let mut spec = TableSpec::clone(&fixture.spec.lock());
+    spec.columns.push(Column { name: "added".into(), kind: ColumnType::Long });
+    *fixture.spec.lock() = Arc::new(spec.clone());
+    assert_eq!(width().await, Ok(8));
+    *fixture.spec.lock() = Arc::new(TableSpec { name: "renamed".into(), ..spec });
+    assert!(width().await.is_err());
+}
