@@ -23,6 +23,8 @@ use tokio::{task::JoinSet, time::MissedTickBehavior};
 const TICK: Duration = Duration::from_millis(100);
 /// About 1.5 MB.
 const MOST_EVENTS_AT_ONCE: u64 = 5_000;
+/// A Kafka producer batches and compresses on one thread.
+const EVENTS_PER_S_A_PRODUCER: usize = 100_000;
 const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args, Debug)]
@@ -69,7 +71,8 @@ pub struct Feed {
 
 struct Feeder {
     client: Client,
-    kafka: Option<kafka::Producer>,
+    /// Empty for the built-in log.
+    kafka: Vec<kafka::Producer>,
     table: String,
     stream: Stream,
     spoil: bool,
@@ -81,22 +84,23 @@ struct Feeder {
 impl Feed {
     pub fn start(client: &Client, ledger: &Ledger, args: &FeedArgs, shard: Shard) -> anyhow::Result<Self> {
         let stream = ledger.streams.last().context("the ledger has no stream; run `baton bench plan` first")?;
-        let table = &ledger.table;
+        let (table, partitions) = (&ledger.table, Vec::from_iter(shard.of(0..stream.partitions())));
+        let producers = (stream.events_per_s as usize / shard.count).div_ceil(EVENTS_PER_S_A_PRODUCER).max(1);
+        let servers = table.source.kafka.iter().cycle().take(producers);
         let feeder = Arc::new(Feeder {
             client: client.clone(),
-            kafka: table
-                .source
-                .kafka
-                .as_ref()
-                .map(|servers| kafka::Producer::new(servers, table.topic()))
-                .transpose()?,
+            kafka: servers.map(|servers| kafka::Producer::new(servers, table.topic())).collect::<Result<_, _>>()?,
             table: table.name.clone(),
             stream: stream.clone(),
             spoil: args.spoil,
             end: stream.end.into(),
             behind: 0.into(),
         });
-        let partitions = shard.of(0..stream.partitions()).map(|partition| feeder.clone().feed(partition)).collect();
+        let partitions = partitions
+            .into_iter()
+            .zip(0..)
+            .map(|(partition, i)| feeder.clone().feed(partition, i % producers))
+            .collect();
         Ok(Self { feeder, partitions })
     }
 
@@ -112,7 +116,7 @@ impl Feed {
         while let Some(partition) = self.partitions.join_next().await {
             partition??;
         }
-        if let Some(kafka) = &self.feeder.kafka {
+        for kafka in &self.feeder.kafka {
             kafka.flush().await?;
         }
         println!("the feed has ended; it was at most {} ms behind", self.feeder.behind.load(SeqCst));
@@ -121,7 +125,7 @@ impl Feed {
 }
 
 impl Feeder {
-    async fn feed(self: Arc<Self>, partition: usize) -> anyhow::Result<()> {
+    async fn feed(self: Arc<Self>, partition: usize, producer: usize) -> anyhow::Result<()> {
         let stream = &self.stream;
         // Partitions take turns within a tick, as independent producers would.
         let turn = TICK.mul_f64(partition as f64 / stream.partitions() as f64);
@@ -138,7 +142,7 @@ impl Feeder {
                     lines.insert(0, '?');
                 }
                 let offset = stream.first_offsets[partition] + sent;
-                match &self.kafka {
+                match self.kafka.get(producer) {
                     Some(kafka) => kafka.send(partition, offset, &lines).await?,
                     None => self.append(partition, offset, lines.into()).await?,
                 }
