@@ -31,6 +31,7 @@ def parse():
     add("--catalog", choices=["files", "etcd"], default="files")
     add("--deep", choices=["dir", "s3"], default="dir")
     add("--seed", type=int, default=random.randrange(10**6), help="fixes what is drawn, but not how processes race")
+    add("--pace", type=float, default=1, metavar="X", help="X times the 400 events and 30 queries a second")
     add("--only", default="", metavar="WORD", help="only the faults with this in their name or role")
     add("--timings", action="store_true", help="fail if the 5 s or the 15 s are missed; for a quiet machine")
     add("--baton", type=Path, default=RELEASE / "baton", metavar="PATH")

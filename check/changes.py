@@ -87,6 +87,7 @@ class Changer:
             return None
         self.count += 1
         name, start = f"{what}{self.count}", self.record.now()
+        self.workload.changing.set()
         change = self.record.add("change", start, id=name, what=what, interval=interval, where=where, **facts, **make(name))
         if change["outcome"] != "refused":
             self.holding.append(change)

@@ -103,7 +103,7 @@ class KafkaLog:
 
 def produce(workload, log, partition):
     rng, first = workload.random(f"partition {partition}"), 0
-    while not workload.stopping.wait(BATCH_SECONDS):
+    while not workload.stopping.wait(BATCH_SECONDS / workload.pace):
         events = [
             rng.choice(MALFORMED) if rng.random() < 0.01 else workload.row(rng, workload.event_time(rng), f"p{partition}", seq)
             for seq in range(first, first + rng.randint(1, BATCH_EVENTS))

@@ -55,7 +55,7 @@ def segments(server):
 class Faults:
     def __init__(self, workload, options):
         self.cluster, self.record, self.rng = workload.cluster, workload.record, workload.random("faults")
-        self.options, self.network = options, workload.cluster.network
+        self.options, self.network, self.changing = options, workload.cluster.network, workload.changing
         self.count, self.hit, self.notes, self.damaged_snapshot = 0, [], [], None
 
     def deck(self):
@@ -72,6 +72,7 @@ class Faults:
         cards += [(False, self.kill_all, *roles), (False, self.kill_all, "server", "ingester"), (False, self.wipe_all)]
         if not self.options.short:  # Each of these can take half a minute or more.
             cards += [(False, self.damage_tail)] + [(True, self.long_pause, role) for role in NODES]
+        cards += [(False, self.ambush, role) for role in ("coordinator", "broker")] * 2
         cards += [(False, self.overlap, on_one, roles)] * 8
         cards += [(False, self.split)] * 3 if self.network else []
         cards = [card for card in cards if self.options.only in card[1].__name__ + " " + str(card[2:3])]
@@ -134,6 +135,13 @@ class Faults:
     def kill_all(self, *roles):
         self.hit += self.cluster.of(*roles)
         yield from self.while_down(self.cluster.of(*roles))
+
+    def ambush(self, role):
+        """Strikes a whole role while a change is under way, so that its outcome is unknown."""
+        self.changing.clear()
+        self.changing.wait(10)
+        time.sleep(self.rng.uniform(0, self.rng.choice([0.005, 0.1])))
+        yield from self.kill_all(role)
 
     def flap(self, role):
         node = self.pick(role)

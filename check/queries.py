@@ -68,6 +68,6 @@ def draw(workload, rng):
 
 def keep_asking(workload, broker, client):
     rng = workload.random(f"{broker.name} {client}")
-    while not workload.stopping.wait(rng.uniform(0, 0.4)):
+    while not workload.stopping.wait(rng.uniform(0, 0.4) / workload.pace):
         query = draw(workload, rng)
         ask(workload, broker, query, partial=rng.random() < 0.5, cache=rng.random() < 0.6, summaries=rng.random() < 0.7)

@@ -21,7 +21,7 @@ SHORT_SECONDS = 60
 def run(options):
     cluster = Cluster(options, Network() if options.own_network else None)
     record, over = Record(options.dir / "record.jsonl"), threading.Event()
-    workload = Workload(cluster, record, options.seed)
+    workload = Workload(cluster, record, options)
     try:
         cluster.start()
         threading.Thread(target=revive, args=(cluster, record, over), daemon=True).start()

@@ -15,8 +15,8 @@ COLUMNS = {"__time": "timestamp", "src": "string", "seq": "long", "k": "string",
 
 
 class Workload:
-    def __init__(self, cluster, record, seed):
-        self.cluster, self.record, self.seed = cluster, record, seed
+    def __init__(self, cluster, record, options):
+        self.cluster, self.record, self.seed, self.pace = cluster, record, options.seed, options.pace
         self.stopping, self.threads = threading.Event(), []
         self.began = wall_ms() // MINUTE * MINUTE
         # Very late events and loads go to these minutes, which share hours, days and months.
@@ -25,6 +25,7 @@ class Workload:
             for days in (0, 1, 40) for hours in (1, 2) for minutes in (0, 1, 2, 7)
         ]  # fmt: skip
         self.focus = (self.began, self.began + MINUTE)  # Being changed: events and queries crowd here.
+        self.changing = threading.Event()  # Set as a change is sent.
         self.last_doubt = -1  # When a request last got no clear reply, so that it may yet take effect.
         self.added_columns = []  # Those whose addition was acknowledged.
 
