@@ -13,3 +13,11 @@
   that it had won. Found by the test that damages each copy in each way. Writers now look one position ahead, as readers do.
 - **A damaged snapshot of the built-in log stayed the newest by name**, so the log would have been lost again at every start.
   Found by reading the recovery while writing the damage test; it has a test of its own now.
+
+## SQL
+
+See [pushdown.md](pushdown.md#what-went-wrong).
+
+- **`ORDER BY` put a computed -0.0 before 0.0 at the broker, though they are equal.** Found by the generated queries.
+- **A sum in two steps reported an overflow that the total did not have.** Found by running every case with and without pushdown.
+- **Chained `WITH` queries ran the broker out of memory while being planned.** Found by the hostile queries.
