@@ -15,7 +15,7 @@ const SILENCE: Duration = Duration::from_millis(1_500);
 /// The most that one heartbeat moves the clock.
 const LONGEST_STEP: Duration = Duration::from_millis(250);
 /// On the real clock: how long a heartbeat speaks for its sender's vote, clock and address.
-const FRESH: Duration = Duration::from_secs(1);
+pub(crate) const FRESH: Duration = Duration::from_secs(1);
 /// A node's grace period doubles at most this often. A calm of as many grace periods again forgives its flaps.
 const MOST_DOUBLINGS: u32 = 4;
 /// Beyond this, silent nodes are forgotten, and then new ones refused.
@@ -129,6 +129,10 @@ impl Members {
 
     fn fresh(&self, now: Instant) -> impl Iterator<Item = &Heard> {
         self.heard.values().filter(move |it| now - it.when < FRESH)
+    }
+
+    pub fn is_heard(&self, name: &str, now: Instant) -> bool {
+        self.fresh(now).any(|it| it.beat.node.name == name)
     }
 
     /// The nodes that are heard and that the catalog lacks, or knows otherwise.

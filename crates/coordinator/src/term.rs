@@ -7,7 +7,7 @@ use crate::{
     handoff,
     jobs::{self, Jobs},
     loads::{self, Loads},
-    members::{Member, Standing},
+    members::{FRESH, Member, Standing},
     mend::{self, Suspects},
     partitions::{self, Watchers},
     placement::Placement,
@@ -261,6 +261,19 @@ impl Term {
             }
             Op::Table(table, TableOp::FinishLoad { load, files }) => {
                 self.during(loads::finish(&self, once, table, load, files)).await?
+            }
+            Op::Forget(id) => {
+                // A node that is heard joins again, and one that has just stopped still counts as heard.
+                sleep(FRESH).await;
+                let node = self.catalog().nodes.get(&id).cloned();
+                if let Some(node) = node.filter(|node| self.members.lock().is_heard(&node.name, Instant::now())) {
+                    return Err(Refusal::Stale(format!(
+                        "{} is running and would join again; stop it first",
+                        node.name
+                    ))
+                    .into());
+                }
+                self.committer.commit(vec![once, op]).await
             }
             op => self.committer.commit(vec![once, op]).await,
         };
