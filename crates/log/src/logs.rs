@@ -18,6 +18,12 @@ impl Logs {
     pub fn new(transport: Arc<dyn Transport>, builtin: Option<String>) -> Self {
         Self { builtin: Client { transport, address: builtin }, kafka: Topics::default() }
     }
+
+    /// Adds librdkafka's properties, such as those for TLS and SASL. They cannot change what counts as committed.
+    pub fn with_kafka(mut self, properties: Vec<(String, String)>) -> Self {
+        self.kafka.properties = properties;
+        self
+    }
 }
 
 #[async_trait]

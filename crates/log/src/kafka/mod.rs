@@ -24,14 +24,17 @@ const UNUSED: Duration = Duration::from_secs(120);
 type Known = BTreeMap<(String, String), (Arc<Topic>, Instant)>;
 
 #[derive(Default)]
-pub struct Topics(Mutex<Known>);
+pub struct Topics {
+    known: Mutex<Known>,
+    pub properties: Vec<(String, String)>,
+}
 
 impl Topics {
     fn get(&self, servers: &str, name: &str) -> Arc<Topic> {
-        let (mut topics, now) = (self.0.lock(), Instant::now());
+        let (mut topics, now) = (self.known.lock(), Instant::now());
         topics.retain(|_, (topic, used)| now - *used < UNUSED || Arc::strong_count(topic) > 1);
         let entry = topics.entry((servers.into(), name.into()));
-        let (topic, used) = entry.or_insert_with(|| (Arc::new(Topic::new(servers, name)), now));
+        let (topic, used) = entry.or_insert_with(|| (Arc::new(Topic::new(servers, name, &self.properties)), now));
         *used = now;
         topic.clone()
     }

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rdkafka::{
     ClientConfig,
     consumer::{BaseConsumer, Consumer},
+    error::KafkaError,
 };
 use std::{
     fmt::Display,
@@ -19,6 +20,7 @@ pub const PATIENCE: Duration = Duration::from_secs(3);
 pub struct Topic {
     servers: String,
     pub name: String,
+    properties: Vec<(String, String)>,
     /// It never fetches: Kafka answers a connection's requests in order, so a question would wait behind a long poll.
     client: OnceLock<Result<BaseConsumer, LogError>>,
     /// When it was asked, and the answer.
@@ -26,8 +28,14 @@ pub struct Topic {
 }
 
 impl Topic {
-    pub fn new(servers: &str, name: &str) -> Self {
-        Self { servers: servers.into(), name: name.into(), client: OnceLock::new(), last: Mutex::default() }
+    pub fn new(servers: &str, name: &str, properties: &[(String, String)]) -> Self {
+        Self {
+            servers: servers.into(),
+            name: name.into(),
+            properties: properties.into(),
+            client: OnceLock::new(),
+            last: Mutex::default(),
+        }
     }
 
     pub fn connect(&self, settings: &[(&str, &str)]) -> Result<BaseConsumer, LogError> {
@@ -35,8 +43,13 @@ impl Topic {
         config.set("bootstrap.servers", &self.servers).set("client.id", "baton");
         config.set("reconnect.backoff.max.ms", "500").set("socket.timeout.ms", "5000");
         config.set("socket.connection.setup.timeout.ms", "3000").set("enable.metrics.push", "false");
+        config.extend(self.properties.iter().cloned());
         config.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
-        config.create().map_err(|error| self.unavailable(error))
+        config.create().map_err(|error| match error {
+            // Its own text has the value, which may be a password.
+            KafkaError::ClientConfig(_, _, key, _) => self.unavailable(format!("the property {key} will not do")),
+            other => self.unavailable(other),
+        })
     }
 
     /// The answer to a question that was asked after `since`, and at least `pace` after the one before.

@@ -1,7 +1,7 @@
 //! The calling end. A connection is made by the first call that needs it, and takes all its calls with it when it fails.
 
 use super::{
-    CALLS,
+    CALLS, Tls,
     frames::{MESSAGE_BYTES, Received},
     link::Link,
     socket,
@@ -33,6 +33,7 @@ const CONNECT_PATIENCE: Duration = Duration::from_millis(1300);
 pub struct TcpTransport {
     peers: Mutex<HashMap<String, Arc<Peer>>>,
     last_call: AtomicU64,
+    tls: Option<Tls>,
 }
 
 struct Peer {
@@ -52,6 +53,10 @@ struct Caller {
 }
 
 impl TcpTransport {
+    pub fn new(tls: Option<Tls>) -> Self {
+        Self { tls, ..Self::default() }
+    }
+
     fn peer(&self, address: &str) -> Arc<Peer> {
         let mut peers = self.peers.lock();
         if let Some(peer) = peers.get(address).filter(|peer| !peer.orders.is_closed()) {
@@ -61,7 +66,7 @@ impl TcpTransport {
         let (orders, ordered) = mpsc::unbounded_channel();
         let peer = Arc::new(Peer { orders, slots: Arc::new(Semaphore::new(CALLS)) });
         peers.insert(address.into(), peer.clone());
-        tokio::spawn(connection(address.into(), ordered));
+        tokio::spawn(connection(address.into(), self.tls.clone(), ordered));
         peer
     }
 }
@@ -91,9 +96,9 @@ impl Drop for CancelOnDrop<'_> {
     }
 }
 
-async fn connection(address: String, mut orders: mpsc::UnboundedReceiver<Order>) {
+async fn connection(address: String, tls: Option<Tls>, mut orders: mpsc::UnboundedReceiver<Order>) {
     let mut callers = HashMap::new();
-    let Err(error) = converse(&address, &mut orders, &mut callers).await else { return };
+    let Err(error) = converse(&address, tls, &mut orders, &mut callers).await else { return };
     orders.close();
     while let Some(order) = orders.recv().await {
         if let Order::Call(call, _, caller) = order {
@@ -107,12 +112,13 @@ async fn connection(address: String, mut orders: mpsc::UnboundedReceiver<Order>)
 /// Returns `Ok` when the transport is dropped.
 async fn converse(
     address: &str,
+    tls: Option<Tls>,
     orders: &mut mpsc::UnboundedReceiver<Order>,
     callers: &mut HashMap<u64, Caller>,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await;
     let stream = stream.map_err(|_| io::Error::other("it cannot be reached"))??;
-    let (mut link, mut batch) = (Link::new(socket::establish(stream).await?), Vec::new());
+    let (mut link, mut batch) = (Link::new(socket::establish(stream, tls, true).await?), Vec::new());
     loop {
         tokio::select! {
             count = orders.recv_many(&mut batch, CALLS) => if count == 0 { return Ok(()) },

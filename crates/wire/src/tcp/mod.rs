@@ -8,9 +8,11 @@ mod frames;
 mod link;
 mod server;
 mod socket;
+mod tls;
 
 pub use client::TcpTransport;
-pub use server::serve;
+pub use server::{serve, serve_with};
+pub use tls::{NODE_NAME, Tls};
 
 /// Calls in flight on one connection. Further callers wait.
 const CALLS: usize = 4096;

@@ -1,7 +1,7 @@
 //! The listening end. Each request gets a task, which is aborted when its caller or its connection goes.
 
 use super::{
-    CALLS,
+    CALLS, Tls,
     frames::{MESSAGE_BYTES, Received, invalid},
     link::Link,
     socket,
@@ -23,16 +23,23 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Never returns. Dropping it closes every connection and cancels every request.
 pub async fn serve(listener: TcpListener, handler: Arc<dyn Handler>) {
+    serve_with(listener, None, handler).await;
+}
+
+/// With `tls`, only for the nodes that its authority vouches for.
+pub async fn serve_with(listener: TcpListener, tls: Option<Tls>, handler: Arc<dyn Handler>) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < CONNECTIONS => match accepted {
-                Ok((stream, peer)) => drop(connections.spawn(converse(stream, handler.clone()).map(move |ended| {
-                    if let Err(error) = ended && error.kind() == io::ErrorKind::InvalidData {
-                        tracing::warn!(%peer, %error, "closed a connection");
-                    }
-                }))),
+                Ok((stream, peer)) => {
+                    connections.spawn(converse(stream, tls.clone(), handler.clone()).map(move |ended| {
+                        if let Err(error) = ended && error.kind() == io::ErrorKind::InvalidData {
+                            tracing::warn!(%peer, %error, "closed a connection");
+                        }
+                    }));
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_PAUSE).await;
@@ -42,8 +49,8 @@ pub async fn serve(listener: TcpListener, handler: Arc<dyn Handler>) {
     }
 }
 
-async fn converse(stream: TcpStream, handler: Arc<dyn Handler>) -> io::Result<()> {
-    let mut link = Link::new(socket::establish(stream).await?);
+async fn converse(stream: TcpStream, tls: Option<Tls>, handler: Arc<dyn Handler>) -> io::Result<()> {
+    let mut link = Link::new(socket::establish(stream, tls, false).await?);
     let (mut tasks, mut running) = (JoinSet::new(), HashMap::new());
     loop {
         let first_done = tokio::select! {

@@ -1,6 +1,6 @@
-//! From a TCP connection to a stream between two nodes that understand each other. TLS belongs in [`establish`]:
-//! the rest of the transport needs only a stream.
+//! From a TCP connection to a stream between two nodes that understand each other.
 
+use super::Tls;
 use socket2::{SockRef, TcpKeepalive};
 use std::{io, time::Duration};
 use tokio::{
@@ -8,10 +8,12 @@ use tokio::{
     net::TcpStream,
     time::timeout,
 };
+use tokio_util::either::Either;
 
 /// Raise it with any change to the frames or the messages.
 const PROTOCOL: u16 = 1;
-const MAGIC: [u8; 6] = *b"BATON\n";
+/// Without TLS, and with it.
+const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
 /// When the peer's *kernel* has acknowledged nothing for this long, the network is cut. A busy or paused process does
 /// not look like that. Giving up ends TCP's back-off, which would outlast the cut by up to its whole length.
@@ -25,7 +27,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
-pub async fn establish(mut stream: TcpStream) -> io::Result<impl Stream> {
+pub async fn establish(mut stream: TcpStream, tls: Option<Tls>, dialled: bool) -> io::Result<impl Stream> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
@@ -35,19 +37,26 @@ pub async fn establish(mut stream: TcpStream) -> io::Result<impl Stream> {
         // Some sandboxes lack it, and it only helps latency.
         let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
     }
-    timeout(HANDSHAKE_PATIENCE, greet(&mut stream)).await.map_err(|_| io::Error::other("it does not greet"))??;
-    Ok(stream)
+    let handshake = async {
+        greet(&mut stream, if tls.is_some() { MAGIC[1] } else { MAGIC[0] }).await?;
+        match tls {
+            Some(tls) => Ok(Either::Right(Box::new(tls.secure(stream, dialled).await?))),
+            None => Ok(Either::Left(stream)),
+        }
+    };
+    timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(|_| io::Error::other("it does not greet"))?
 }
 
 /// Both ends say the same, so both can tell what is wrong.
-async fn greet(stream: &mut impl Stream) -> io::Result<()> {
-    stream.write_all(&[&MAGIC[..], &PROTOCOL.to_le_bytes()].concat()).await?;
+async fn greet(stream: &mut impl Stream, ours: [u8; 6]) -> io::Result<()> {
+    stream.write_all(&[&ours[..], &PROTOCOL.to_le_bytes()].concat()).await?;
     stream.flush().await?;
     let mut greeting = [0; 8];
     stream.read_exact(&mut greeting).await?;
     let [magic @ .., low, high] = greeting;
     let mismatch = match u16::from_le_bytes([low, high]) {
-        _ if magic != MAGIC => "it is not a Baton node's internal port; check the address".into(),
+        _ if !MAGIC.contains(&magic) => "it is not a Baton node's internal port; check the address".into(),
+        _ if magic != ours => "only one of the two nodes uses TLS; give --tls to all or to none".into(),
         PROTOCOL => return Ok(()),
         other => format!("it speaks protocol {other} and this node {PROTOCOL}; run the same release of Baton on both"),
     };

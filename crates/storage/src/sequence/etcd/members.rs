@@ -7,20 +7,26 @@
 use super::proto::{Call, Header};
 use crate::StoreError;
 use futures::{StreamExt, stream::FuturesUnordered};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use std::{
+    io,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, sleep_until},
+};
+use tokio_rustls::{TlsConnector, client::TlsStream, rustls::ClientConfig};
 use tonic::{
     Code, Request, Status,
     client::Grpc,
     codegen::http::uri::PathAndQuery,
-    transport::{Channel, Endpoint},
+    transport::{Channel, Endpoint, Uri},
 };
 use tonic_prost::ProstCodec;
 
@@ -36,6 +42,7 @@ const RESPONSE_BYTES: usize = 64 << 20;
 
 pub struct Members {
     endpoints: Vec<Endpoint>,
+    tls: Option<TlsConnector>,
     channels: Mutex<Vec<Channel>>,
     /// The member that answered last.
     preferred: AtomicUsize,
@@ -44,13 +51,17 @@ pub struct Members {
 }
 
 impl Members {
-    pub fn new(addresses: &[String]) -> Result<Self, StoreError> {
+    pub fn new(addresses: &[String], tls: Option<ClientConfig>) -> Result<Self, StoreError> {
         let endpoints = addresses.iter().map(|address| endpoint(address)).collect::<Result<Vec<_>, _>>()?;
         if endpoints.is_empty() {
             return Err(StoreError::Failed("no etcd member was named".into()));
         }
         let preferred = rand::random_range(0..endpoints.len()).into();
-        let members = Self { endpoints, channels: Mutex::default(), preferred, cluster: OnceLock::new() };
+        let tls = tls.map(|mut config| {
+            config.alpn_protocols = vec![b"h2".into()];
+            Arc::new(config).into()
+        });
+        let members = Self { endpoints, tls, channels: Mutex::default(), preferred, cluster: OnceLock::new() };
         members.reconnect();
         Ok(members)
     }
@@ -113,8 +124,19 @@ impl Members {
 
     /// After a long cut, TCP may take many more seconds to try an old connection again. A new one works at once.
     fn reconnect(&self) {
-        *self.channels.lock() = self.endpoints.iter().map(Endpoint::connect_lazy).collect();
+        let connect = |endpoint: &Endpoint| match self.tls.clone() {
+            Some(tls) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| dial(tls.clone(), uri))),
+            None => endpoint.connect_lazy(),
+        };
+        *self.channels.lock() = self.endpoints.iter().map(connect).collect();
     }
+}
+
+async fn dial(tls: TlsConnector, member: Uri) -> io::Result<TokioIo<TlsStream<TcpStream>>> {
+    let host = member.host().unwrap_or_default().trim_matches(['[', ']']).to_owned();
+    let stream = TcpStream::connect((&*host, member.port_u16().unwrap_or(2379))).await?;
+    stream.set_nodelay(true)?;
+    Ok(TokioIo::new(tls.connect(host.try_into().map_err(io::Error::other)?, stream).await?))
 }
 
 fn endpoint(address: &str) -> Result<Endpoint, StoreError> {

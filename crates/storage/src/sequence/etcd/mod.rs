@@ -17,6 +17,7 @@ use bytes::Bytes;
 use members::{HEAVY, Members, QUICK};
 use prost::Message;
 use proto::{Compact, DeleteRange, Equals, Operation, Put, Range, Txn};
+use tokio_rustls::rustls::ClientConfig;
 
 /// Well below etcd's default limit of 1.5 MiB for a request.
 const PART_BYTES: usize = 256 << 10;
@@ -42,7 +43,16 @@ struct Stored {
 impl EtcdSequence {
     /// `endpoints` are `HOST:PORT`. Clusters that share an etcd differ in `prefix`. Fails unless a quorum answers.
     pub async fn connect(endpoints: &[String], prefix: &str) -> Result<Self, StoreError> {
-        let sequence = Self { members: Members::new(endpoints)?, prefix: prefix.trim_end_matches('/').into() };
+        Self::connect_with(endpoints, prefix, None).await
+    }
+
+    /// etcd takes the common name in a client's certificate for its user.
+    pub async fn connect_with(
+        endpoints: &[String],
+        prefix: &str,
+        tls: Option<ClientConfig>,
+    ) -> Result<Self, StoreError> {
+        let sequence = Self { members: Members::new(endpoints, tls)?, prefix: prefix.trim_end_matches('/').into() };
         sequence.head().await?;
         Ok(sequence)
     }

@@ -1,0 +1,59 @@
+//! Mutual TLS. A peer is a node of this cluster if the cluster's authority has signed its certificate.
+
+use std::{io, sync::Arc};
+use tokio::net::TcpStream;
+use tokio_rustls::{
+    TlsAcceptor, TlsConnector, TlsStream,
+    rustls::{
+        ClientConfig, RootCertStore, ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName},
+        server::WebPkiClientVerifier,
+    },
+};
+
+/// The name in every node's certificate. Addresses are not checked: they change, and may be those of proxies.
+pub const NODE_NAME: &str = "baton-node";
+
+#[derive(Clone)]
+pub struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(
+        authorities: Vec<CertificateDer<'static>>,
+        chain: Vec<CertificateDer<'static>>,
+        key: PrivateKeyDer<'static>,
+    ) -> io::Result<Self> {
+        let build = || -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+            let mut roots = RootCertStore::empty();
+            authorities.into_iter().try_for_each(|authority| roots.add(authority))?;
+            let provider = Arc::new(aws_lc_rs::default_provider());
+            let client = ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
+            let client =
+                client.with_root_certificates(roots.clone()).with_client_auth_cert(chain.clone(), key.clone_key())?;
+            let callers = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+            let server = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+            let server = server.with_client_cert_verifier(callers).with_single_cert(chain, key)?;
+            Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        };
+        build().map_err(io::Error::other)
+    }
+
+    /// For other services that know this node by its certificate.
+    pub fn client_config(&self) -> ClientConfig {
+        ClientConfig::clone(self.connector.config())
+    }
+
+    pub(super) async fn secure(&self, stream: TcpStream, dialled: bool) -> io::Result<TlsStream<TcpStream>> {
+        let name = ServerName::try_from(NODE_NAME).expect("a valid name");
+        let secured = match dialled {
+            true => self.connector.connect(name, stream).await.map(TlsStream::from),
+            false => self.acceptor.accept(stream).await.map(TlsStream::from),
+        };
+        let advise = |error| format!("TLS: {error}; give both nodes certificates from one `baton certs` directory");
+        secured.map_err(|error| io::Error::new(error.kind(), advise(error)))
+    }
+}
