@@ -1,8 +1,9 @@
 //! What clients talk to.
 //!
-//! [`Service`] runs queries and knows no protocol. Each protocol is a module beside it: `http` has `/v1` and Druid's
-//! routes, and `encode` writes their results. docs/api.md is the reference.
+//! [`Service`] runs queries and knows no protocol; `access` says who is asking, and `view` what they see.
+//! Each protocol is a module beside it: `http` has `/v1` and Druid's routes, and `encode` writes their results.
 
+mod access;
 mod encode;
 mod error;
 pub mod http;
@@ -10,6 +11,7 @@ mod running;
 mod service;
 mod view;
 
+pub use access::{ADMIN, Caller, Credential, Door, new_token};
 pub use encode::csv_string;
 pub use error::{ApiError, Code};
 pub use service::{Query, Service};

@@ -1,6 +1,6 @@
 //! The queries that this broker is running, so that they can be seen and cancelled, and the last few that ended.
 
-use crate::Code;
+use crate::{Caller, Code};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use baton_types::{Millis, QueryId};
 use futures::future::{AbortHandle, AbortRegistration};
@@ -64,17 +64,18 @@ impl Registry {
         (Entry { registry: self, id, outcome: Err(Code::Cancelled) }, cancelled)
     }
 
-    /// Cancels the running queries with this id or label that `may` lets it, and says whether there were any.
-    pub fn cancel(&self, name: &str, may: impl Fn(&Record) -> bool) -> bool {
+    /// Cancels the running queries with this id or label that `by` oversees, and says whether there were any.
+    pub fn cancel(&self, name: &str, by: &Caller) -> bool {
         let (id, queries) = (name.parse().ok().map(QueryId), self.0.lock());
         let named = |record: &Record| Some(record.id) == id || record.label.as_deref() == Some(name);
-        let found = queries.running.values().filter(|(record, _)| named(record) && may(record));
+        let found = queries.running.values().filter(|(record, _)| named(record) && by.oversees(record.user.as_ref()));
         found.map(|(_, cancel)| cancel.abort()).count() > 0
     }
 
-    pub fn records(&self) -> Vec<Record> {
+    pub fn records(&self, by: &Caller) -> Vec<Record> {
         let queries = self.0.lock();
-        queries.running.values().map(|(record, _)| record).chain(&queries.ended).cloned().collect()
+        let all = queries.running.values().map(|(record, _)| record).chain(&queries.ended);
+        all.filter(|record| by.oversees(record.user.as_ref())).cloned().collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Runs a query of any protocol: on one pinned version, listed, measured and cancellable.
 
 use crate::{
-    ApiError, Code,
+    ApiError, Caller, Code, Credential, Door,
     running::{Record, Registry},
     view::View,
 };
@@ -10,7 +10,7 @@ use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
 use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
 use chrono_tz::Tz;
-use futures::future::Abortable;
+use futures::future::{Abortable, Either};
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -23,6 +23,7 @@ pub struct Service {
     pub broker: Arc<Broker>,
     pub engine: Engine,
     pub log: Arc<dyn Log>,
+    pub(crate) door: Door,
     registry: Arc<Registry>,
     /// Looked up once: every query records here.
     seconds: metrics::Histogram,
@@ -30,6 +31,7 @@ pub struct Service {
 }
 
 pub struct Query<'a> {
+    pub by: &'a Credential,
     /// What `sys.queries` shows.
     pub text: &'a str,
     /// The client's own name for it, by which it can be cancelled.
@@ -39,16 +41,29 @@ pub struct Query<'a> {
 }
 
 impl<'a> Query<'a> {
-    pub fn new(text: &'a str) -> Self {
-        Self { text, label: None, time_zone: None, options: QueryOptions::new(QueryId(SystemEnv.random())) }
+    pub fn new(by: &'a Credential, text: &'a str) -> Self {
+        Self { by, text, label: None, time_zone: None, options: QueryOptions::new(QueryId(SystemEnv.random())) }
     }
 }
 
 impl Service {
-    pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>) -> Arc<Self> {
+    pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>, door: Door) -> Arc<Self> {
         let seconds = metrics::histogram!("baton_query_seconds");
         let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
-        Arc::new(Self { broker, engine, log, registry: Arc::default(), seconds, complete })
+        Arc::new(Self { broker, engine, log, door, registry: Arc::default(), seconds, complete })
+    }
+
+    /// As of the catalog's head.
+    pub async fn identify(&self, credential: &Credential) -> Result<Caller, ApiError> {
+        self.door.identify(credential, self.broker.head().await?)
+    }
+
+    /// Turns strangers away early and cheaply. It may let in a user who has just been dropped; [`Self::run`] does not.
+    pub async fn recognise(&self, credential: &Credential) -> Result<(), ApiError> {
+        match self.door.identify(credential, self.broker.newest()) {
+            Ok(_) => Ok(()),
+            Err(_) => self.identify(credential).await.map(drop),
+        }
     }
 
     pub async fn sql(&self, query: &Query<'_>, parameters: &[Parameter]) -> Result<Answer<Rows>, ApiError> {
@@ -63,12 +78,20 @@ impl Service {
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
         let (id, started, text) = (query.options.id, Instant::now(), Record::shorten(query.text));
-        let (label, at) = (query.label.map(Record::shorten), SystemEnv.now());
+        let (label, user, at) = (query.label.map(Record::shorten), query.by.name().cloned(), SystemEnv.now());
         let (mut entry, cancelled) =
-            self.registry.enter(Record { id, label, user: None, text: text.clone(), at, started, end: None });
-        let work = |pinned| work(Arc::new(View { pinned, registry: self.registry.clone() }));
+            self.registry.enter(Record { id, label, user, text: text.clone(), at, started, end: None });
+        // By now the broker has read the head, so its newest version has every change of rights before this query.
+        let identify = || self.door.identify(query.by, self.broker.newest());
+        let work = |pinned| match identify() {
+            Ok(caller) => Either::Left(work(Arc::new(View { pinned, caller, registry: self.registry.clone() }))),
+            Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
+        };
         let answer = Abortable::new(self.broker.query(query.options, work), cancelled).await;
-        let answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(ApiError::from);
+        let answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
+            QueryError::Forbidden(_) => identify().err().unwrap_or_else(|| error.into()),
+            other => other.into(),
+        });
         entry.outcome = answer.as_ref().map(|answer| answer.stats.rows_read).map_err(|error| error.code);
 
         let took = started.elapsed();
@@ -79,7 +102,7 @@ impl Service {
             Ok(_) => count("partial"),
             Err(error) => count(error.code.name()),
         }
-        let (query, ms) = (id.0, took.as_millis() as u64);
+        let (query, ms) = (tracing::field::display(id), took.as_millis() as u64);
         match &answer {
             Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
             _ if took >= SLOW => tracing::info!(query, ms, text = &*text, "a slow query"),
@@ -89,8 +112,8 @@ impl Service {
     }
 
     /// By its id or its label.
-    pub fn cancel(&self, name: &str) -> Result<(), ApiError> {
+    pub fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
         let unknown = || Code::NotFound.because(format!("this broker is running no query {name:?}; see sys.queries"));
-        self.registry.cancel(name, |_| true).then_some(()).ok_or_else(unknown)
+        self.registry.cancel(name, by).then_some(()).ok_or_else(unknown)
     }
 }

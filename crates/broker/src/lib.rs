@@ -130,6 +130,11 @@ impl Broker {
         self.replica.newest().version > Version::default()
     }
 
+    /// The newest version seen so far: at least as new as any that [`Self::head`] has given, but no query's pin.
+    pub fn newest(&self) -> Arc<Catalog> {
+        self.replica.newest()
+    }
+
     /// Rule 2: a version no older than the head was when this was called, or an error. Never an older one.
     pub async fn head(&self) -> Result<Arc<Catalog>, QueryError> {
         let give_up = Instant::now() + HEAD_PATIENCE;

@@ -1,6 +1,6 @@
 //! The catalog as a whole: who leads, which nodes and tables there are, and which files are in use.
 
-use crate::Table;
+use crate::{Table, User};
 use baton_types::{Epoch, FileRef, Millis, NodeId, TableId, Version};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ pub struct Catalog {
     /// Nodes that are to be given nothing, and relieved of what they have.
     pub draining: OrdSet<NodeId>,
     pub tables: OrdMap<TableId, Arc<Table>>,
+    pub users: OrdMap<String, Arc<User>>,
     /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
     pub dropped_logs: OrdMap<TableId, u32>,
     /// The requests at or above the floor that have been carried out, by stamp and id.

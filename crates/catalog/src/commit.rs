@@ -2,7 +2,7 @@
 //!
 //! Ops are stored, so new variants go at the end of their enum.
 
-use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Table};
+use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Table, UserOp};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId, TableSpec,
     Version, scan::Filter,
@@ -45,6 +45,7 @@ pub enum Op {
     CreateTable(Arc<TableSpec>),
     DropTable(TableId),
     Table(TableId, TableOp),
+    User(String, UserOp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -242,6 +243,7 @@ impl Catalog {
                 }
                 self.dropped_logs.extend(table.spec.source.builtin_partitions().map(|count| (id, count)));
             }
+            Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
                 Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?).perform(op, &mut step)?;

@@ -13,6 +13,7 @@ mod replica;
 mod table;
 mod tail;
 mod timeline;
+mod user;
 
 pub use cluster::{Catalog, Node, Role};
 pub use codec::{Damaged, decode, encode};
@@ -23,3 +24,4 @@ pub use replica::{CatalogError, Replica};
 pub use table::{Load, Table};
 pub use tail::{Checkpoint, LogIdentity, Skip, Stretch, Tail};
 pub use timeline::{Holders, Origin, Part, Timeline};
+pub use user::{Grant, Right, User, UserOp};

@@ -1,9 +1,10 @@
 //! The commands' way to a broker.
 
+use crate::security;
 use anyhow::Context;
 use reqwest::{Method, RequestBuilder, Url};
 use serde_json::Value;
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -11,6 +12,12 @@ pub struct Connection {
     /// Any broker
     #[arg(long, env = "BATON_URL", default_value = "http://127.0.0.1:8888", value_parser = parse_url, global = true)]
     pub url: Url,
+    /// Holds the token to send; the variable BATON_TOKEN may hold it instead
+    #[arg(long, env = "BATON_TOKEN_FILE", value_name = "FILE", global = true)]
+    pub token_file: Option<PathBuf>,
+    /// The authority to trust for https, in place of the system's
+    #[arg(long, env = "BATON_CA", value_name = "FILE", global = true)]
+    pub ca: Option<PathBuf>,
 }
 
 fn parse_url(text: &str) -> Result<Url, String> {
@@ -22,8 +29,8 @@ fn parse_url(text: &str) -> Result<Url, String> {
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
     /// Nothing happened, and asking again will not help.
-    #[error("{message}")]
-    Refused { code: String, message: String },
+    #[error("{0}")]
+    Refused(String),
     /// Nothing happened; ask again.
     #[error("{0}")]
     Busy(String),
@@ -39,20 +46,29 @@ const PATIENCE: Duration = Duration::from_secs(900);
 pub struct Client {
     http: reqwest::Client,
     url: Url,
+    token: Option<String>,
 }
 
 impl Client {
     pub fn new(connection: &Connection) -> anyhow::Result<Self> {
         let http = reqwest::Client::builder().no_proxy().connect_timeout(Duration::from_secs(10));
-        let http = http.pool_idle_timeout(Duration::from_secs(20));
-        Ok(Self { http: http.build().context("cannot set up HTTP")?, url: connection.url.clone() })
+        let mut http = http.pool_idle_timeout(Duration::from_secs(20));
+        // The system's authorities are read only when they are needed: that is slow, and some systems have none.
+        if connection.ca.is_some() || connection.url.scheme() == "http" {
+            let trusted = connection.ca.as_deref().map(security::certificates).transpose()?.unwrap_or_default();
+            let trusted = trusted.iter().map(|der| reqwest::Certificate::from_der(der));
+            http = http.tls_certs_only(trusted.collect::<Result<Vec<_>, _>>()?);
+        }
+        let token = connection.token_file.as_deref().map(security::token).transpose()?;
+        let token = token.or_else(|| std::env::var("BATON_TOKEN").ok());
+        Ok(Self { http: http.build().context("cannot set up HTTP")?, url: connection.url.clone(), token })
     }
 
     /// A request to `/v1/` and `path`, each part of which is escaped.
     pub fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path);
-        self.http.request(method, url).timeout(PATIENCE)
+        self.token.iter().fold(self.http.request(method, url).timeout(PATIENCE), RequestBuilder::bearer_auth)
     }
 
     pub async fn get(&self, path: &[&str]) -> Result<Value, Failure> {
@@ -69,6 +85,9 @@ impl Client {
             let (unsent, error) = (error.is_connect(), anyhow::Error::from(error));
             let cause = error.root_cause();
             match unsent {
+                true if cause.to_string().contains("certificate") => {
+                    Failure::Refused(format!("cannot trust {broker} ({cause}); name the cluster's ca.pem with --ca"))
+                }
                 true => Failure::Busy(format!(
                     "cannot reach a broker at {broker} ({cause}); start one with `baton up`, or name another with --url"
                 )),
@@ -84,7 +103,10 @@ impl Client {
             _ if status.is_success() => Ok(body),
             Some("overloaded" | "unavailable") => Err(Failure::Busy(field("message"))),
             Some("outcome_unknown" | "internal") | None => Err(Failure::Unknown(field("message"))),
-            Some(_) => Err(Failure::Refused { code: field("code"), message: field("message") }),
+            Some("unauthenticated") => {
+                Err(Failure::Refused("give a valid token, by --token-file or BATON_TOKEN".into()))
+            }
+            Some(_) => Err(Failure::Refused(field("message"))),
         }
     }
 

@@ -6,12 +6,14 @@ mod load;
 mod machine;
 mod node;
 mod produce;
+mod security;
 mod settings;
 mod sql;
 mod status;
 mod table;
 mod terminal;
 mod up;
+mod user;
 
 use clap::{ArgMatches, CommandFactory, FromArgMatches};
 use client::{Connection, Failure};
@@ -54,10 +56,16 @@ enum Command {
         #[command(flatten)]
         connection: Connection,
     },
+    /// Adds users, and sets their rights
+    User(user::Args),
+    /// Makes a cluster's certificates and its admin's token
+    Certs(security::CertsArgs),
     /// Generates load, and checks the answers
     Bench(baton_bench::Args),
     /// Prints a shell's completion script
     Completions { shell: clap_complete::Shell },
+    /// Prints the reference of all settings, which is docs/settings.md
+    Settings,
 }
 
 fn command_line() -> clap::Command {
@@ -92,6 +100,12 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
             Command::Sql(args) => sql::run(args).await,
             Command::Status(args) => status::run(args).await,
             Command::Advise { table, budget, connection } => table::advise(&connection, &table, budget).await,
+            Command::User(args) => user::run(args).await,
+            Command::Certs(args) => security::make_certs(args),
+            Command::Settings => {
+                terminal::print(&settings::reference(&command_line()));
+                Ok(())
+            }
             Command::Bench(args) => baton_bench::run(args).await,
             Command::Completions { shell } => {
                 let mut script = Vec::new();

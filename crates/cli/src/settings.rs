@@ -2,7 +2,10 @@
 //!
 //! The roles own their defaults. Here each setting gets its name, its notation and its help.
 
-use crate::machine::{self, Size};
+use crate::{
+    machine::{self, Size},
+    security::Security,
+};
 use anyhow::{Context, bail};
 use baton_catalog::{Node, Role};
 use baton_types::Span;
@@ -24,6 +27,7 @@ pub struct Settings {
     /// Which lines to log, such as `debug` or `info,baton_ingest=debug`
     #[arg(long, value_name = "FILTER", default_value = "info")]
     pub log_level: String,
+    /// `text` or `json`
     #[arg(long, value_enum, default_value = "text")]
     pub log_format: LogFormat,
     /// What all scans on an ingester or server may use together [default: 4GiB, or 30% of --memory]
@@ -32,6 +36,8 @@ pub struct Settings {
     /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<Size>,
+    #[command(flatten)]
+    pub security: Security,
     #[command(flatten)]
     pub ingester: Ingester,
     #[command(flatten)]
@@ -240,7 +246,35 @@ pub fn given(matches: &ArgMatches) -> Vec<String> {
     let flag = |arg: &clap::Arg| {
         let id = Some(arg.get_id().as_str()).filter(|id| *id != "settings")?;
         matches.value_source(id).filter(|source| *source != ValueSource::DefaultValue)?;
-        Some(format!("--{}={}", arg.get_long()?, matches.get_raw(id)?.next()?.to_string_lossy()))
+        // A tool may start the node from another directory.
+        let path = matches.try_get_one::<PathBuf>(id).ok().flatten().and_then(|path| std::path::absolute(path).ok());
+        let value = path.as_deref().map_or(matches.get_raw(id)?.next()?, |path| path.as_os_str());
+        Some(format!("--{}={}", arg.get_long()?, value.display()))
     };
     all.get_arguments().filter_map(flag).collect()
+}
+
+/// In Markdown, from the flags of `baton node`.
+pub fn reference(command_line: &Command) -> String {
+    let mut text = String::from(
+        "# Settings\n\nMade by `baton settings`. Each is a flag of `baton node` (`--repair-grace 5s`), a variable \
+         (`BATON_REPAIR_GRACE=5s`)\nand a key in the file that `--settings` names (`repair-grace = \"5s\"`), in that \
+         order of precedence.\n`baton up` sets the first group itself, and hands the others to all its nodes.\n",
+    );
+    let node = command_line.find_subcommand("node").and_then(|node| node.find_subcommand("broker"));
+    let flags: Vec<_> = node.into_iter().flat_map(Command::get_arguments).collect();
+    for group in flags.chunk_by(|a, b| a.get_help_heading() == b.get_help_heading()) {
+        text += &format!(
+            "\n## {}\n\n| Setting | Default | |\n|---|---|---|\n",
+            group[0].get_help_heading().unwrap_or("A node")
+        );
+        for flag in group {
+            let help = flag.get_help().map(ToString::to_string).unwrap_or_default();
+            let (help, told) = help.split_once(" [default: ").unwrap_or((&help, ""));
+            let default = flag.get_default_values().first().and_then(|it| it.to_str());
+            let (name, default) = (flag.get_long().unwrap_or(""), default.unwrap_or(told.trim_end_matches(']')));
+            text += &format!("| `{name}` | {default} | {help} |\n");
+        }
+    }
+    text
 }

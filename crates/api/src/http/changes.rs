@@ -1,6 +1,9 @@
 //! The changes that destroy data. With `?dry_run=true` each says how much, and changes nothing.
 
-use super::message::{self, Json, Named, Options, Reply};
+use super::{
+    guard::Ruling,
+    message::{self, Json, Options, Reply},
+};
 use crate::{ApiError, Code, Query};
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
@@ -41,27 +44,27 @@ pub struct Skip {
     partition: Partition,
 }
 
-async fn count(Named { service, table }: &Named, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
+async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
     let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
     let scan = Arc::new(Scan { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None });
     let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan };
-    let mut query = Query::new("the count for a dry run");
+    let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
-    let counted = service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
+    let counted = by.service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
     Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
 }
 
-pub async fn drop(named: Named, Options(mode): Options<Mode>) -> Reply {
+pub async fn drop(named: Ruling, Options(mode): Options<Mode>) -> Reply {
     if mode.dry_run {
         // From the catalog, so that a table whose files are lost can still be dropped.
         let tails = named.table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
         let rows = named.table.timeline.rows() + tails.map(|file| file.rows()).sum::<u64>();
         return Ok(json!({"rows": rows}).into());
     }
-    message::commit(&named.service, Op::DropTable(named.table.id)).await
+    named.commit(&format!("the drop of table {}", named.table.spec.name), Op::DropTable(named.table.id)).await
 }
 
-pub async fn delete(named: Named, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {
+pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Json<Delete>) -> Reply {
     if what.interval.is_none() && what.condition.is_none() {
         return Err(Code::BadRequest.because("say which rows to delete, with an interval, a condition or both"));
     }
@@ -71,12 +74,16 @@ pub async fn delete(named: Named, Options(mode): Options<Mode>, Json(what): Json
     if mode.dry_run {
         return Ok(json!({"rows": count(&named, interval, filter).await?}).into());
     }
-    named.change(TableOp::Delete { interval, filter }).await
+    named.change("a deletion", TableOp::Delete { interval, filter }).await
 }
 
-pub async fn rollback(named: Named, Options(mode): Options<Mode>, Json(Rollback { version }): Json<Rollback>) -> Reply {
+pub async fn rollback(
+    named: Ruling,
+    Options(mode): Options<Mode>,
+    Json(Rollback { version }): Json<Rollback>,
+) -> Reply {
     if !mode.dry_run {
-        return named.change(TableOp::Rollback(version)).await;
+        return named.change("a rollback", TableOp::Rollback(version)).await;
     }
     let mask = named.table.masks.iter().find(|mask| mask.version == version);
     let Some((Cause::Restorable { added }, interval)) = mask.map(|mask| (&mask.cause, mask.interval)) else {
@@ -87,7 +94,7 @@ pub async fn rollback(named: Named, Options(mode): Options<Mode>, Json(Rollback 
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
 }
 
-pub async fn skip(named: Named, Options(mode): Options<Mode>, Json(Skip { partition }): Json<Skip>) -> Reply {
+pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(Skip { partition }): Json<Skip>) -> Reply {
     let status = super::cluster::leader_status(&named.service).await?;
     let reports = status.tables.iter().filter(|table| table.id == named.table.id).flat_map(|table| &table.partitions);
     let state = reports.filter(|report| report.partition == partition).map(|report| &report.state).next();
@@ -99,5 +106,5 @@ pub async fn skip(named: Named, Options(mode): Options<Mode>, Json(Skip { partit
     if mode.dry_run {
         return Ok(json!({"from": tail.log_offset(*saved), "to": resume, "reason": reason}).into());
     }
-    named.change(TableOp::Skip { partition, saved: *saved, resume: *resume, log: *log }).await
+    named.change("a skip", TableOp::Skip { partition, saved: *saved, resume: *resume, log: *log }).await
 }

@@ -1,24 +1,32 @@
 //! The state of the cluster, and its nodes.
 
 use super::{
-    Shared,
-    message::{self, Name, Reply},
+    guard::Admin,
+    message::{Name, Reply},
     tables,
 };
 use crate::{ApiError, Code, Service};
 use axum::http::Method;
-use baton_catalog::{Catalog, Cause, Mask, Op, Table};
-use baton_types::{NodeId, time};
-use baton_wire::{Ingestion, JobStatus, NodeState, NodeStatus, Status, TableStatus};
+use baton_catalog::{Catalog, Cause, Mask, Op, Table, Tail};
+use baton_types::{Env, NodeId, SystemEnv, time};
+use baton_wire::{Ingestion, JobStatus, NodeStatus, Status, TableStatus};
 use serde_json::{Value, json};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn leader_status(service: &Service) -> Result<Status, ApiError> {
     let silent = |error| Code::Unavailable.because(format!("{error}; check that a coordinator runs, and read its log"));
     service.broker.status().await.map_err(silent)
 }
 
-pub async fn status(service: Shared) -> Reply {
-    let status = leader_status(&service).await?;
+pub async fn status(Admin(by): Admin) -> Reply {
+    describe(&by.service).await
+}
+
+async fn describe(service: &Service) -> Reply {
+    let status = leader_status(service).await?;
     let catalog = service.broker.head().await?;
     let reported = |table: &Table| status.tables.iter().find(|reported| reported.id == table.id);
     let leader = catalog.nodes.values().find(|node| Some(&node.address) == catalog.leader.as_ref());
@@ -94,15 +102,52 @@ async fn find(service: &Service, Name(name): &Name) -> Result<NodeStatus, ApiErr
 }
 
 /// POST starts it, and DELETE ends it.
-pub async fn drain(service: Shared, method: Method, name: Name) -> Reply {
-    let node = find(&service, &name).await?.id;
-    message::commit(&service, Op::Drain { node, draining: method == Method::POST }).await
+pub async fn drain(Admin(by): Admin, method: Method, name: Name) -> Reply {
+    let node = find(&by.service, &name).await?.id;
+    by.commit(&format!("{method} of the drain of {}", name.0), Op::Drain { node, draining: method == Method::POST })
+        .await
 }
 
-pub async fn forget(service: Shared, name: Name) -> Reply {
-    let NodeStatus { id, state, .. } = find(&service, &name).await?;
-    if matches!(state, NodeState::Up | NodeState::CatchingUp) {
-        return Err(Code::Conflict.because(format!("{} is running and would join again; stop it first", name.0)));
+pub async fn forget(Admin(by): Admin, name: Name) -> Reply {
+    let id = find(&by.service, &name).await?.id;
+    by.commit(&format!("forgetting {}", name.0), Op::Forget(id)).await
+}
+
+/// The status as Prometheus gauges. They are made for each scrape, so none outlives its table or node.
+pub async fn gauges(service: Arc<Service>) -> String {
+    let status = timeout(SCRAPE_PATIENCE, describe(&service)).await.ok().and_then(Result::ok).map(|status| status.0);
+    let mut text = String::new();
+    let mut gauge = |name: &str, samples: Vec<(String, u64)>| {
+        text += &format!("# TYPE baton_{name} gauge\n");
+        text.extend(samples.iter().map(|(labels, value)| format!("baton_{name}{{{labels}}} {value}\n")));
+    };
+    gauge("leader_reachable", vec![(String::new(), status.as_ref().map_or(0, |_| 1))]);
+    let Some(status) = status else { return text };
+    let list = |of: &Value, name: &str| of[name].as_array().cloned().unwrap_or_default();
+    let (tables, nodes) = (list(&status, "tables"), list(&status, "nodes"));
+    let per_table = |value: &dyn Fn(&Value) -> u64| {
+        tables.iter().map(|table| (format!("table={}", table["name"]), value(table))).collect()
+    };
+    for field in ["segments", "rows", "bytes", "lag", "rejected", "under_replicated", "jobs_due"] {
+        gauge(&format!("table_{field}"), per_table(&|table| table[field].as_u64().unwrap_or(0)));
     }
-    message::commit(&service, Op::Forget(id)).await
+    for state in ["slowed", "stopped"] {
+        let count = |table: &Value| list(table, "partitions").iter().filter(|it| it["state"] == state).count() as u64;
+        gauge(&format!("table_partitions_{state}"), per_table(&count));
+    }
+    let catalog = service.broker.newest();
+    let unsaved = |table: &Value| {
+        let tails = &catalog.table(table["name"].as_str()?)?.tails;
+        let waited = |(tail, partition): (&Arc<Tail>, Value)| {
+            let last = tail.stretches.last().filter(|_| partition["lag"].as_u64() > Some(0))?;
+            Some((SystemEnv.now() - last.at).max(0) as u64 / 1_000)
+        };
+        tails.iter().zip(list(table, "partitions")).filter_map(waited).max()
+    };
+    gauge("table_unsaved_seconds", per_table(&|table| unsaved(table).unwrap_or(0)));
+    let labels = |node: &Value| format!("node={},role={},state={}", node["name"], node["role"], node["state"]);
+    gauge("node_state", nodes.iter().map(|node| (labels(node), 1)).collect());
+    let troubled = nodes.iter().filter(|node| !node["problem"].is_null());
+    gauge("node_problem", troubled.map(|node| (labels(node), 1)).collect());
+    text
 }

@@ -1,12 +1,12 @@
 //! Druid's SQL endpoint. Its clients cannot show that an answer is partial, so here missing data is always an error.
 
 use super::{
-    Shared,
+    guard::Asker,
     message::{self, MAX_JSON_BYTES},
     sql,
 };
 use crate::{
-    ApiError, Code, Query, Service,
+    ApiError, Code, Query,
     encode::{self, Layout, Shape},
 };
 use axum::{
@@ -14,8 +14,8 @@ use axum::{
     http::{HeaderName, HeaderValue},
     response::Response,
 };
-use baton_sql::{Parameter, Rows};
-use baton_types::{ColumnType, Value, time};
+use baton_sql::{Parameter, Rows, parse_time, parse_zone};
+use baton_types::{ColumnType, Value};
 use chrono_tz::Tz;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
@@ -72,7 +72,7 @@ impl Context {
             Some(0) => Duration::MAX,
             given => given.map_or(query.options.timeout, Duration::from_millis),
         };
-        query.time_zone = self.sql_time_zone.as_deref().map(zone).transpose()?.filter(|zone| *zone != Tz::UTC);
+        query.time_zone = self.sql_time_zone.as_deref().map(parse_zone).transpose()?.flatten();
         query.label = self.sql_query_id.as_deref();
         Ok(())
     }
@@ -87,14 +87,7 @@ fn setting<T: serde::de::DeserializeOwned>(name: &str, value: &Option<Json>) -> 
     value.as_ref().map(|value| lenient(value).ok_or_else(|| refusal(value))).transpose()
 }
 
-/// A zone's name, or an offset of whole hours.
-fn zone(name: &str) -> Result<Tz, ApiError> {
-    let hours = name.strip_suffix(":00").and_then(|hours| hours.parse::<i8>().ok());
-    let zone = hours.map_or_else(|| name.parse(), |hours| format!("Etc/GMT{:+}", -i16::from(hours)).parse());
-    zone.map_err(|_| Code::BadRequest.because(format!("{name:?} is no time zone; name one, like Asia/Kolkata")))
-}
-
-fn parameter((i, typed): (usize, &Option<Typed>)) -> Result<Parameter, ApiError> {
+fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Tz>) -> Result<Parameter, ApiError> {
     let Some(Typed { kind, value }) = typed.as_ref().filter(|typed| !typed.value.is_null()) else {
         return Ok(Parameter::Value(Value::Null));
     };
@@ -104,7 +97,7 @@ fn parameter((i, typed): (usize, &Option<Typed>)) -> Result<Parameter, ApiError>
         "TINYINT" | "SMALLINT" | "INTEGER" | "BIGINT" => plain(lenient(value).map(Value::Long)),
         "FLOAT" | "REAL" | "DOUBLE" | "DECIMAL" => plain(lenient(value).map(Value::Double)),
         "BOOLEAN" => plain(lenient(value).map(Value::Boolean)),
-        "TIMESTAMP" | "DATE" => value.as_i64().or_else(|| time::parse(value.as_str()?)).map(Parameter::Timestamp),
+        "TIMESTAMP" | "DATE" => value.as_i64().or_else(|| parse_time(value.as_str()?, zone)).map(Parameter::Timestamp),
         "OTHER" => return sql::parameter(value),
         _ => return Err(Code::Unsupported.because(format!("parameters[{i}]: the type {kind} is not supported"))),
     };
@@ -201,18 +194,21 @@ impl Format {
     }
 }
 
-pub async fn query(service: Shared, body: Body) -> Response {
-    answer(&service, body).await.unwrap_or_else(failure)
+pub async fn query(asker: Result<Asker, ApiError>, body: Body) -> Response {
+    answer(asker, body).await.unwrap_or_else(failure)
 }
 
-async fn answer(service: &Service, body: Body) -> Result<Response, ApiError> {
+async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, ApiError> {
+    let Asker { service, credential } = asker?;
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let request: Request = message::parse(&body)?;
-    let (format, mut query) = (Format::of(&request)?, Query::new(&request.query));
+    let (format, mut query) = (Format::of(&request)?, Query::new(&credential, &request.query));
     if let Some(context) = &request.context {
         context.apply(&mut query)?;
     }
-    let parameters = request.parameters.iter().flatten().enumerate().map(parameter).collect::<Result<Vec<_>, _>>()?;
+    let parameters = request.parameters.iter().flatten().enumerate();
+    let parameters =
+        parameters.map(|(i, typed)| parameter(i, typed, query.time_zone)).collect::<Result<Vec<_>, _>>()?;
     let (rows, zone) = (service.sql(&query, &parameters).await?.value, query.time_zone);
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
 
@@ -250,6 +246,6 @@ pub fn failure(error: ApiError) -> Response {
     response
 }
 
-pub async fn status() -> axum::Json<Json> {
+pub async fn status(_: Asker) -> axum::Json<Json> {
     json!({"version": DRUID_VERSION, "modules": [], "baton": env!("CARGO_PKG_VERSION")}).into()
 }

@@ -1,6 +1,9 @@
 //! Appends to the built-in log. Events are not looked at here: the ingester rejects the bad ones, by offset.
 
-use super::message::{self, Named, Options, Reply};
+use super::{
+    guard::Writing,
+    message::{self, Options, Reply},
+};
 use crate::Code;
 use axum::body::Body;
 use baton_types::{Env, Partition, SystemEnv};
@@ -19,7 +22,7 @@ pub struct Target {
     sequence: Option<u64>,
 }
 
-pub async fn append(Named { service, table }: Named, Options(target): Options<Target>, body: Body) -> Reply {
+pub async fn append(Writing { by, table }: Writing, Options(target): Options<Target>, body: Body) -> Reply {
     let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
     let Some(count) = table.spec.source.builtin_partitions() else {
         return refuse(format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
@@ -41,6 +44,6 @@ pub async fn append(Named { service, table }: Named, Options(target): Options<Ta
     if events.len() > MAX_EVENTS {
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));
     }
-    let offsets = service.log.append(table.id, Partition(partition), once, events).await?;
+    let offsets = by.service.log.append(table.id, Partition(partition), once, events).await?;
     Ok(json!({"partition": partition, "from": offsets.start, "to": offsets.end}).into())
 }

@@ -1,5 +1,6 @@
 //! Connections: how many, how slow, and what a panic or a stop does to them.
 
+use super::guard;
 use crate::Code;
 use axum::{
     Router,
@@ -10,9 +11,11 @@ use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
 };
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
@@ -21,15 +24,26 @@ const MAX_CONNECTIONS: u32 = 30_000;
 /// A connection that sends no whole request head for this long is closed. Clients' pools keep idle ones for less.
 const HEAD_PATIENCE: Duration = Duration::from_secs(120);
 const MAX_HEAD_BYTES: usize = 128 << 10;
+/// A client that takes nothing of a reply for this long is cut off.
+const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Clone)]
+pub struct Site {
+    pub router: Router,
+    pub tls: Option<TlsAcceptor>,
+    /// For a node that trusts whoever reaches it on loopback: it must not answer to a name that someone else controls.
+    pub only_local_names: bool,
+}
 
 /// Serves until `stop`, and returns when the requests then in flight have been answered.
-pub async fn serve(listener: TcpListener, router: Router, stop: CancellationToken) {
+pub async fn serve(listener: TcpListener, site: Site, stop: CancellationToken) {
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
     let next = async || (room.clone().acquire_owned().await, listener.accept().await);
     while let Some((place, accepted)) = stop.run_until_cancelled(next()).await {
         match accepted {
             Ok((stream, _)) => {
-                let conversation = converse(stream, router.clone(), stop.child_token());
+                let conversation = greet(stream, site.clone(), stop.child_token());
                 tokio::spawn(async move { (conversation.await, drop(place)) });
             }
             Err(error) => {
@@ -42,15 +56,27 @@ pub async fn serve(listener: TcpListener, router: Router, stop: CancellationToke
     _ = room.acquire_many(MAX_CONNECTIONS).await;
 }
 
-async fn respond(mut router: Router, request: Request<Incoming>) -> Result<Response, Infallible> {
+async fn greet(stream: TcpStream, site: Site, stop: CancellationToken) {
+    _ = stream.set_nodelay(true);
+    #[cfg(target_os = "linux")]
+    drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_PATIENCE)));
+    let Some(tls) = &site.tls else { return converse(stream, site, stop).await };
+    if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_PATIENCE, tls.accept(stream)).await {
+        Box::pin(converse(stream, site, stop)).await;
+    }
+}
+
+async fn respond(mut router: Router, only_local: bool, request: Request<Incoming>) -> Result<Response, Infallible> {
+    if let Err(refusal) = guard::same_site(request.headers(), only_local) {
+        return Ok(refusal.into_response());
+    }
     let response = AssertUnwindSafe(router.call(request)).catch_unwind().await;
     response.unwrap_or_else(|_| Ok(Code::Internal.because("a bug; the node's log says where").into_response()))
 }
 
 /// When the client leaves, hyper drops the request's future, and that cancels its query.
-async fn converse(stream: TcpStream, router: Router, stop: CancellationToken) {
-    _ = stream.set_nodelay(true);
-    let answer = service_fn(move |request| respond(router.clone(), request));
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, stop: CancellationToken) {
+    let answer = service_fn(move |request| respond(site.router.clone(), site.only_local_names, request));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), answer));

@@ -1,10 +1,13 @@
 //! A load: begun, sent as segment files, and then finished in one commit or abandoned.
 
-use super::message::{self, Json, Name, Named, Reply};
+use super::{
+    guard::Writing,
+    message::{self, Json, Name, Reply},
+};
 use crate::{ApiError, Code};
 use axum::body::{Body, HttpBody};
-use baton_catalog::TableOp;
-use baton_types::{Env, LoadId, SystemEnv};
+use baton_catalog::{Right, TableOp};
+use baton_types::{Env, Interval, LoadId, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::sync::Semaphore;
@@ -26,28 +29,36 @@ pub struct Finish {
     files: u64,
 }
 
-fn id(Name(name): Name) -> Result<LoadId, ApiError> {
-    name.parse().map(LoadId).map_err(|_| Code::NotFound.because(format!("{name:?} is not the id of a load")))
+/// A replacement destroys rows, so each of its steps takes more than the right to write.
+fn check_right(named: &Writing, replace: Option<Interval>) -> Result<(), ApiError> {
+    named.caller.rows(&named.table.spec.name, if replace.is_some() { Right::Admin } else { Right::Write })?;
+    Ok(())
 }
 
-pub async fn begin(named: Named, Json(begin): Json<Begin>) -> Reply {
+fn id(named: &Writing, Name(name): Name) -> Result<LoadId, ApiError> {
+    let id = LoadId(name.parse().map_err(|_| Code::NotFound.because(format!("{name:?} is not the id of a load")))?);
+    check_right(named, named.table.loads.get(&id).and_then(|load| load.replace)).map(|()| id)
+}
+
+pub async fn begin(named: Writing, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
-    let mut reply = named.change(TableOp::BeginLoad { load, replace }).await?;
+    check_right(&named, replace)?;
+    let mut reply = named.change("the start of a load", TableOp::BeginLoad { load, replace }).await?;
     reply["load"] = load.to_string().into();
     Ok(reply)
 }
 
-pub async fn upload(Named { service, table }: Named, load: Name, body: Body) -> Reply {
+pub async fn upload(named: Writing, load: Name, body: Body) -> Reply {
     let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_FILE_BYTES as u64);
-    let (load, _room) = (id(load)?, UPLOADS.acquire_many((bytes >> 20).max(LEAST_UPLOAD_MIB) as u32).await);
-    let rows = service.broker.stage(table.id, load, message::read(body, MAX_FILE_BYTES).await?).await?;
+    let (load, _room) = (id(&named, load)?, UPLOADS.acquire_many((bytes >> 20).max(LEAST_UPLOAD_MIB) as u32).await);
+    let rows = named.service.broker.stage(named.table.id, load, message::read(body, MAX_FILE_BYTES).await?).await?;
     Ok(json!({"rows": rows}).into())
 }
 
-pub async fn finish(named: Named, load: Name, Json(Finish { files }): Json<Finish>) -> Reply {
-    named.change(TableOp::FinishLoad { load: id(load)?, files }).await
+pub async fn finish(named: Writing, load: Name, Json(Finish { files }): Json<Finish>) -> Reply {
+    named.change("a load", TableOp::FinishLoad { load: id(&named, load)?, files }).await
 }
 
-pub async fn abort(named: Named, load: Name) -> Reply {
-    named.change(TableOp::AbortLoad(id(load)?)).await
+pub async fn abort(named: Writing, load: Name) -> Reply {
+    named.change("an abandoned load", TableOp::AbortLoad(id(&named, load)?)).await
 }

@@ -1,19 +1,18 @@
 //! Reads requests, within bounds and with our own errors, and writes replies.
 
-use crate::{ApiError, Code, Service};
+use crate::{ApiError, Code};
 use axum::{
     body::{Body, HttpBody},
     extract::{FromRequest, FromRequestParts, Query, RawPathParams, Request},
     http::{HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
-use baton_catalog::{Op, Table, TableOp};
 use baton_types::{Interval, Millis, Missing, time};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 pub const MAX_JSON_BYTES: usize = 2 << 20;
@@ -77,7 +76,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Options<T> {
 /// The last variable of the path.
 pub struct Name(pub String);
 
-async fn variables(parts: &mut Parts) -> Result<Vec<String>, ApiError> {
+pub async fn variables(parts: &mut Parts) -> Result<Vec<String>, ApiError> {
     let variables = RawPathParams::from_request_parts(parts, &()).await;
     let variables = variables.map_err(|error| Code::BadRequest.because(error.body_text()))?;
     Ok(variables.iter().map(|(_, value)| value.to_owned()).collect())
@@ -89,35 +88,6 @@ impl<S: Sync> FromRequestParts<S> for Name {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         Ok(Self(variables(parts).await?.pop().expect("the route has a variable")))
     }
-}
-
-/// The table that the path names, as of the catalog's head.
-pub struct Named {
-    pub service: Arc<Service>,
-    pub table: Arc<Table>,
-}
-
-impl FromRequestParts<Arc<Service>> for Named {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
-        let name = variables(parts).await?.swap_remove(0);
-        let table = service.broker.head().await?.table(&name).cloned().ok_or_else(|| {
-            Code::NotFound
-                .because(format!("there is no table {name:?}; see `baton table list` or `baton table create`"))
-        })?;
-        Ok(Self { service: service.clone(), table })
-    }
-}
-
-impl Named {
-    pub async fn change(&self, op: TableOp) -> Reply {
-        commit(&self.service, Op::Table(self.table.id, op)).await
-    }
-}
-
-pub async fn commit(service: &Service, op: Op) -> Reply {
-    Ok(json!({"version": service.broker.propose(op).await?}).into())
 }
 
 /// Reads `FROM/TO`.
@@ -149,7 +119,10 @@ impl ApiError {
         if !self.missing.is_empty() {
             fields["missing"] = missing(&self.missing);
         }
-        (StatusCode::from_u16(self.code.http_status()).expect("a status"), axum::Json(fields)).into_response()
+        let challenge = (header::WWW_AUTHENTICATE, r#"Basic realm="baton""#);
+        let challenge = (self.code == Code::Unauthenticated).then_some([challenge]);
+        let status = StatusCode::from_u16(self.code.http_status()).expect("a status");
+        (status, challenge, axum::Json(fields)).into_response()
     }
 }
 

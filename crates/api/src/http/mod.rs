@@ -4,35 +4,36 @@ mod changes;
 mod cluster;
 mod druid;
 mod events;
+mod guard;
 mod listen;
 mod loads;
 mod message;
 mod sql;
 mod tables;
+mod users;
 
-pub use listen::serve;
+pub use cluster::gauges;
+pub use listen::{Site, serve};
 
 use crate::{ApiError, Code, Service};
 use axum::{
     Router,
     http::{Method, Uri},
-    routing::{MethodRouter, delete, get, post, put},
+    routing::{MethodRouter, delete, get, post},
 };
 use std::sync::Arc;
 
-type Shared = axum::extract::State<Arc<Service>>;
-
 /// `/health`, `/ready` and `/metrics`, and an error for all else.
-pub fn probes(
+pub fn probes<F: Future<Output = String> + Send + 'static>(
     ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
-    metrics: impl Fn() -> String + Clone + Send + Sync + 'static,
+    metrics: impl Fn() -> F + Clone + Send + Sync + 'static,
     others: Router,
 ) -> Router {
     let starting = || Code::Unavailable.because("this node is starting or catching up");
     others
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))
-        .route("/metrics", get(async move || metrics()))
+        .route("/metrics", get(metrics))
         .fallback(async |uri: Uri| -> ApiError {
             Code::NotFound.because(format!("this node has no route {}; brokers have those of docs/api.md", uri.path()))
         })
@@ -41,6 +42,7 @@ pub fn probes(
         })
 }
 
+/// Each handler names who may call it, by its first argument (`guard`). A test tries every one of them without rights.
 fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     vec![
         ("/v1/sql", post(sql::query)),
@@ -49,7 +51,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/nodes/{node}", delete(cluster::forget)),
         ("/v1/nodes/{node}/drain", post(cluster::drain).delete(cluster::drain)),
         ("/v1/tables", get(tables::list).post(tables::create)),
-        ("/v1/tables/{table}", get(tables::show).merge(put(tables::update)).delete(changes::drop)),
+        ("/v1/tables/{table}", get(tables::show).put(tables::update).delete(changes::drop)),
         ("/v1/tables/{table}/offsets", get(tables::offsets)),
         ("/v1/tables/{table}/advice", get(tables::advice)),
         ("/v1/tables/{table}/events", post(events::append)),
@@ -60,6 +62,10 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/tables/{table}/delete", post(changes::delete)),
         ("/v1/tables/{table}/rollback", post(changes::rollback)),
         ("/v1/tables/{table}/skip", post(changes::skip)),
+        ("/v1/users", get(users::list).post(users::create)),
+        ("/v1/users/{user}", delete(users::drop)),
+        ("/v1/users/{user}/token", post(users::new_token)),
+        ("/v1/users/{user}/grants", post(users::grant)),
         ("/druid/v2/sql", post(druid::query)),
         ("/druid/v2/sql/", post(druid::query)),
         ("/druid/v2/sql/{id}", delete(sql::cancel)),
@@ -70,4 +76,9 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
 
 pub fn broker(service: Arc<Service>) -> Router {
     routes().into_iter().fold(Router::new(), |router, (path, route)| router.route(path, route)).with_state(service)
+}
+
+/// Of [`broker`], with their variables in braces.
+pub fn paths() -> Vec<&'static str> {
+    routes().into_iter().map(|(path, _)| path).collect()
 }

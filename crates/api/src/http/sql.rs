@@ -1,7 +1,7 @@
 //! `/v1/sql`: an answer that says how complete and how fresh it is.
 
 use super::{
-    Shared,
+    guard::{Asker, Known},
     message::{self, MAX_JSON_BYTES, Name},
 };
 use crate::{
@@ -33,10 +33,10 @@ struct Request<'a> {
     label: Option<String>,
 }
 
-pub async fn query(service: Shared, body: Body) -> Result<Response, ApiError> {
+pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<Response, ApiError> {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let request: Request = message::parse(&body)?;
-    let mut query = Query::new(&request.query);
+    let mut query = Query::new(&credential, &request.query);
     (query.label, query.time_zone) = (request.label.as_deref(), request.time_zone);
     query.options.allow_partial = request.allow_partial;
     query.options.timeout = request.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
@@ -98,6 +98,6 @@ pub fn parameter(value: &serde_json::Value) -> Result<Parameter, ApiError> {
     value.map(Parameter::Value).ok_or_else(refusal)
 }
 
-pub async fn cancel(service: Shared, Name(name): Name) -> Result<StatusCode, ApiError> {
-    service.cancel(&name).map(|()| StatusCode::ACCEPTED)
+pub async fn cancel(by: Known, Name(name): Name) -> Result<StatusCode, ApiError> {
+    by.service.cancel(&name, &by.caller).map(|()| StatusCode::ACCEPTED)
 }

@@ -1,33 +1,37 @@
 //! Tables as their owners declare them.
 
 use super::{
-    Shared,
-    message::{self, Json, Named, Options, Reply},
+    guard::{Admin, Known, Looking, Ruling},
+    message::{Json, Options, Reply},
 };
 use crate::Code;
 use baton_catalog::{Op, TableOp, Tail};
 use baton_types::TableSpec;
 use serde_json::{Value, json};
 
-pub async fn list(service: Shared) -> Reply {
-    let catalog = service.broker.head().await?;
-    Ok(catalog.tables.values().map(|table| json!(table.spec)).collect::<Value>().into())
+pub async fn list(Known { caller, .. }: Known) -> Reply {
+    let known = caller.catalog.tables.values().filter(|table| caller.knows(&table.spec.name));
+    Ok(known.map(|table| json!(table.spec)).collect::<Value>().into())
 }
 
-pub async fn show(named: Named) -> Reply {
+pub async fn show(named: Looking) -> Reply {
     Ok(json!(named.table.spec).into())
 }
 
-pub async fn create(service: Shared, Json(spec): Json<TableSpec>) -> Reply {
+pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
     spec.validate()?;
-    if service.broker.head().await?.table(&spec.name).is_some() {
+    if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
-    message::commit(&service, Op::CreateTable(spec.into())).await
+    by.commit(&format!("the creation of table {}", spec.name), Op::CreateTable(spec.into())).await
 }
 
-pub async fn update(named: Named, Json(spec): Json<TableSpec>) -> Reply {
-    named.change(TableOp::Update(spec.into())).await
+pub async fn update(named: Ruling, Json(spec): Json<TableSpec>) -> Reply {
+    // Nodes connect to the address that a table names, with the cluster's credentials.
+    if spec.source.kafka != named.table.spec.source.kafka {
+        named.caller.require_admin()?;
+    }
+    named.change("an update", TableOp::Update(spec.into())).await
 }
 
 #[derive(serde::Deserialize)]
@@ -36,10 +40,10 @@ pub struct Budget {
     budget: Option<f64>,
 }
 
-pub async fn advice(Named { service, table }: Named, Options(Budget { budget }): Options<Budget>) -> Reply {
+pub async fn advice(Ruling { by, table }: Ruling, Options(Budget { budget }): Options<Budget>) -> Reply {
     let budget = Some(budget.unwrap_or(0.5)).filter(|budget| (0.0..=100.0).contains(budget));
     let budget = budget.ok_or_else(|| Code::BadRequest.because("budget: give a share of the raw bytes, like 0.5"))?;
-    Ok(json!(service.broker.advise(&table.spec.name, budget).await?).into())
+    Ok(json!(by.service.broker.advise(&table.spec.name, budget).await?).into())
 }
 
 /// In the log's own offsets, as producers know them.
@@ -48,6 +52,6 @@ pub fn progress(tail: &Tail) -> Value {
     json!({"cut": cut, "sealed": sealed, "saved": saved})
 }
 
-pub async fn offsets(named: Named) -> Reply {
+pub async fn offsets(named: Looking) -> Reply {
     Ok(named.table.partitions().map(|(id, tail)| (id.to_string(), progress(tail))).collect::<Value>().into())
 }

@@ -31,12 +31,15 @@ impl Target {
 
     pub async fn drain(self) -> anyhow::Result<()> {
         let (client, started) = (self.send(Method::POST, &["drain"], "is draining").await?, Instant::now());
-        while self.wait.0 > 0 {
+        if self.wait.0 == 0 {
+            return Ok(());
+        }
+        loop {
             let status = client.insist(Duration::from_secs(60), || client.request(Method::GET, &["status"])).await?;
             let node = items(&status["nodes"]).find(|node| node["name"] == *self.node).context("it was forgotten")?;
             if node["state"] == "drained" {
                 terminal::print(&format!("{} holds nothing, and can be stopped\n", self.node));
-                break;
+                return Ok(());
             }
             if started.elapsed() >= self.wait.duration() {
                 let (state, segments) = (terminal::cell(&node["state"]), &node["segments"]);
@@ -44,7 +47,6 @@ impl Target {
             }
             tokio::time::sleep(Duration::from_millis(250)).await;
         }
-        Ok(())
     }
 
     pub async fn undrain(self) -> anyhow::Result<()> {

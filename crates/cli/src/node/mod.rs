@@ -3,11 +3,15 @@
 mod drain;
 mod observe;
 mod roles;
+mod storage;
+
+pub use storage::Storage;
 
 use crate::{machine, settings::Settings};
 use anyhow::Context;
+use baton_api::http::{self, Site};
 use baton_catalog::{Node, Role};
-use baton_storage::Location;
+use futures::future::OptionFuture;
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
@@ -67,20 +71,6 @@ pub struct Args {
     settings: Settings,
 }
 
-/// Where a cluster's data and catalog are. All its nodes must agree, for ever.
-#[derive(Clone, clap::Args)]
-pub struct Storage {
-    /// A directory that all nodes share, or s3://BUCKET/PREFIX [default for `up`: DIR/deep]
-    #[arg(long, value_name = "DIR|URL")]
-    pub deep_storage: Option<Location>,
-    /// Keep the catalog in this etcd, instead of in deep storage
-    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
-    pub etcd: Vec<String>,
-    /// Tells apart the clusters that share an etcd [default: baton]
-    #[arg(long, value_name = "PREFIX")]
-    pub etcd_prefix: Option<String>,
-}
-
 impl Command {
     /// The threads that handle messages. Only a broker does its main work on them.
     pub fn workers(&self) -> usize {
@@ -117,6 +107,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let node = Node { zone: args.zone.clone().unwrap_or_else(|| name.clone()), name, role, address };
     observe::start_logging(&args.settings)?;
     let metrics = observe::start_metrics(&node)?;
+    let security = &args.settings.security;
+    security.check_exposure(role, args.listen, args.http)?;
+    let (node_tls, tls) = (security.between_nodes()?, security.for_clients()?);
     let _dir = machine::claim(&args.dir)?;
     let (nodes, clients) = (bind(args.listen, "--listen")?, bind(args.http, "--http")?);
     let (version, listen, http) = (env!("CARGO_PKG_VERSION"), args.listen, args.http);
@@ -124,11 +117,18 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
 
     let stop = CancellationToken::new();
     let serve = async {
-        let started = roles::start(node, &args).await?;
-        let ready = started.ready;
-        let router = baton_api::http::probes(move || ready(), metrics, started.routes);
-        tokio::spawn(baton_wire::serve(nodes, started.handler));
-        baton_api::http::serve(clients, router, stop.clone()).await;
+        let Some(started) = stop.run_until_cancelled(roles::start(node, &args, node_tls.clone())).await else {
+            return Ok(());
+        };
+        let roles::Started { handler, ready, service } = started?;
+        let routes = service.clone().map_or_else(axum::Router::new, http::broker);
+        let metrics = move || {
+            let (own, cluster) = (metrics(), OptionFuture::from(service.clone().map(http::gauges)));
+            async move { own + &cluster.await.unwrap_or_default() }
+        };
+        let router = http::probes(move || ready(), metrics, routes);
+        tokio::spawn(baton_wire::serve_with(nodes, node_tls, handler));
+        http::serve(clients, Site { router, tls, only_local_names: security.trusts_loopback() }, stop.clone()).await;
         Ok(())
     };
     // Nothing needs saving on the way out: whatever was reported as saved is, and the rest is done again.

@@ -1,7 +1,10 @@
 //! What a cluster's directory remembers about it, and the command line of each of its nodes.
 
 use super::{Args, ports::Ports};
-use crate::machine::{self, Size};
+use crate::{
+    machine::{self, Size},
+    node::Storage,
+};
 use anyhow::{Context, ensure};
 use baton_catalog::Role;
 use baton_storage::Location;
@@ -17,7 +20,7 @@ const DEFAULT_PORT: u16 = 8888;
 
 #[derive(Serialize, Deserialize)]
 pub struct Layout {
-    pub deep_storage: String,
+    deep_storage: String,
     etcd: Vec<String>,
     etcd_prefix: String,
     /// Of the first broker. Zero for one from the blocks.
@@ -104,6 +107,11 @@ impl Layout {
         }
     }
 
+    pub fn storage(&self, dir: &Path) -> anyhow::Result<Storage> {
+        let deep_storage = Some(self.deep_storage(dir).parse().map_err(anyhow::Error::msg)?);
+        Ok(Storage { deep_storage, etcd: self.etcd.clone(), etcd_prefix: Some(self.etcd_prefix.clone()) })
+    }
+
     /// Takes the nodes' ports, and saves the layout with them.
     pub fn settle(&mut self, dir: &Path) -> anyhow::Result<Ports> {
         let ports = Ports::hold(2 * self.nodes.len(), &self.port_blocks)?;
@@ -122,6 +130,7 @@ impl Layout {
         let nodes = || self.nodes.iter().copied().enumerate().filter(|(_, (role, i))| *i < self.count(*role));
         let address = |slot: usize| format!("127.0.0.1:{}", ports.get(2 * slot));
         let all = |role| nodes().filter(|it| it.1.0 == role).map(|it| address(it.0)).collect::<Vec<_>>().join(",");
+        let scheme = if args.settings.security.tls.is_some() { "https" } else { "http" };
         let member = |(slot, (role, i)): (usize, (Role, u16))| {
             let name = format!("{role}-{i}");
             let first_broker = (role, i) == (Role::Broker, 0) && self.port != 0;
@@ -150,7 +159,7 @@ impl Layout {
                 role,
                 pid: 0,
                 running: false,
-                url: format!("http://{http}"),
+                url: format!("{scheme}://{http}"),
                 address: address(slot),
                 dir,
                 log,

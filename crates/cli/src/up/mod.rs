@@ -5,9 +5,10 @@ mod ports;
 mod process;
 
 use crate::{
-    client::{Client, Connection},
+    client::{Client, Connection, Failure},
     machine,
     node::{self, Storage},
+    security::Security,
     settings::Settings,
     terminal,
 };
@@ -84,18 +85,24 @@ pub async fn run(
     _ = fs::remove_file(&file);
     fs::create_dir_all(dir.join("logs"))?;
     let mut layout = Layout::resume(&dir, &args)?;
+    // Here a wrong address is told at once. The nodes would wait for it to come right.
+    layout.storage(&dir)?.sequence(&args.settings.security, Duration::ZERO).await?;
     let first_broker = node::bind(([127, 0, 0, 1], layout.port).into(), "--port")?;
     let ports = layout.settle(&dir)?;
     drop(first_broker);
 
     let members = layout.members(&dir, &ports, &args, &settings)?;
     let processes = members.iter().cloned().map(Process::new).collect();
+    let published = file.clone();
     let mut cluster = Cluster { processes, file, deep_storage: layout.deep_storage(&dir), restart: !args.no_restart };
     cluster.processes.iter_mut().try_for_each(Process::start)?;
     let answering = Cell::new(false);
     let work = async {
-        let broker = until_ready(&members).await?;
+        let broker = until_ready(&members, &args.settings.security).await?;
         answering.set(true);
+        while !published.exists() {
+            sleep(TICK / 5).await;
+        }
         let (url, logs) = (broker.url.origin().ascii_serialization(), dir.join("logs"));
         terminal::print(&format!("Baton answers at {url}. Logs are in {}. Ctrl-C stops it.\n", logs.display()));
         beside(broker).await?;
@@ -112,12 +119,17 @@ pub async fn run(
 }
 
 /// Waits until a leader knows every node and every broker answers. Returns the first broker.
-async fn until_ready(members: &[Member]) -> anyhow::Result<Connection> {
+async fn until_ready(members: &[Member], security: &Security) -> anyhow::Result<Connection> {
     let brokers = members.iter().filter(|member| member.role == Role::Broker);
-    let mut brokers = brokers.map(|it| Ok(Connection { url: it.url.parse()? })).collect::<anyhow::Result<Vec<_>>>()?;
+    let (token_file, ca) = (&security.admin_token_file, security.tls.as_ref().map(|dir| dir.join("ca.pem")));
+    let connect = |it: &Member| Ok(Connection { url: it.url.parse()?, token_file: token_file.clone(), ca: ca.clone() });
+    let mut brokers = brokers.map(connect).collect::<anyhow::Result<Vec<_>>>()?;
     for broker in &brokers {
         let (client, mut told) = (Client::new(broker)?, Instant::now());
         while let Err(failure) = client.post(&["sql"], &serde_json::json!({"query": "SELECT 1"})).await {
+            if let Failure::Refused(why) = failure {
+                bail!("the cluster refuses `up` itself: {why}\nif it has users, add --admin-token-file");
+            }
             if told.elapsed() > CATCH_UP_PATIENCE {
                 say(format!("still waiting for the cluster: {failure}"));
                 told = Instant::now();

@@ -1,0 +1,110 @@
+//! Who is asking, and what they may do. Pure: it looks at one version of the catalog.
+//!
+//! A token is `NAME.SECRET`. Rights are looked up anew for each request, in a version no older than the head was when
+//! it arrived, so none outlives its revocation.
+
+use crate::{ApiError, Code};
+use aws_lc_rs::{constant_time, digest};
+use baton_catalog::{Catalog, Right, User};
+use baton_types::{QueryError, scan::Filter};
+use std::sync::Arc;
+
+/// The user whose token is in the brokers' `--admin-token-file`, and not in the catalog.
+pub const ADMIN: &str = "admin";
+
+/// What a client presents, without the secret itself. The default is nothing.
+#[derive(Clone, Debug, Default)]
+pub struct Credential(Option<(Arc<str>, [u8; 32])>);
+
+impl Credential {
+    /// `name` is for protocols that send one beside the token.
+    pub fn new(name: Option<&str>, token: &str) -> Self {
+        let name = name.or_else(|| Some(token.rsplit_once('.')?.0)).unwrap_or(ADMIN);
+        Self(Some((name.into(), hash(token))))
+    }
+
+    /// Whom it claims to be.
+    pub fn name(&self) -> Option<&Arc<str>> {
+        self.0.as_ref().map(|(name, _)| name)
+    }
+}
+
+pub fn hash(token: &str) -> [u8; 32] {
+    digest::digest(&digest::SHA256, token.as_bytes()).as_ref().try_into().expect("32 bytes")
+}
+
+pub fn new_token(name: &str) -> String {
+    let mut secret = [0; 32];
+    aws_lc_rs::rand::fill(&mut secret).expect("the system gives random bytes");
+    secret.iter().fold(format!("{name}."), |token, byte| token + &format!("{byte:02x}"))
+}
+
+/// Lets everyone in only while there is neither an admin's token nor any user.
+#[derive(Default)]
+pub struct Door {
+    admin: Option<[u8; 32]>,
+}
+
+impl Door {
+    pub fn new(admin_token: Option<&str>) -> Self {
+        Self { admin: admin_token.map(hash) }
+    }
+
+    pub fn is_open(&self, catalog: &Catalog) -> bool {
+        self.admin.is_none() && catalog.users.is_empty()
+    }
+
+    pub fn identify(&self, credential: &Credential, catalog: Arc<Catalog>) -> Result<Caller, ApiError> {
+        if self.is_open(&catalog) {
+            return Ok(Caller { user: None, catalog });
+        }
+        let refusal = || Code::Unauthenticated.because("send a valid token, as a bearer or as the user's password");
+        let (name, given) = credential.0.as_ref().ok_or_else(refusal)?;
+        let matches = |hash: &[u8; 32]| constant_time::verify_slices_are_equal(hash, given).is_ok();
+        if self.admin.as_ref().is_some_and(matches) {
+            return Ok(Caller { user: None, catalog });
+        }
+        let user = catalog.users.get(&**name).filter(|user| matches(&user.token_hash)).ok_or_else(refusal)?.clone();
+        let rules_all = user.grants.len() == 1 && user.grants.get(&None).is_some_and(|it| it.allows(Right::Admin));
+        Ok(Caller { user: (!rules_all).then(|| (name.clone(), user)), catalog })
+    }
+}
+
+/// Somebody who has been let in.
+#[derive(Clone)]
+pub struct Caller {
+    /// `None` may do everything.
+    user: Option<(Arc<str>, Arc<User>)>,
+    pub catalog: Arc<Catalog>,
+}
+
+impl Caller {
+    pub fn is_admin(&self) -> bool {
+        self.user.is_none()
+    }
+
+    pub fn require_admin(&self) -> Result<(), ApiError> {
+        self.is_admin().then_some(()).ok_or_else(|| Code::Forbidden.because("only an admin of the cluster may do this"))
+    }
+
+    /// Whether it may see and cancel the queries of `user`.
+    pub fn oversees(&self, user: Option<&Arc<str>>) -> bool {
+        self.user.as_ref().is_none_or(|(name, _)| Some(name) == user)
+    }
+
+    /// The rows of `table` that `right` extends to: `None` for all. It does not tell whether the table exists.
+    pub fn rows(&self, table: &str, right: Right) -> Result<Option<&Filter>, QueryError> {
+        let Some((name, user)) = &self.user else { return Ok(None) };
+        let grant = self.catalog.table(table).and_then(|table| user.grant(table.id));
+        let refusal = || {
+            let right = format!("{right:?}").to_lowercase();
+            QueryError::Forbidden(format!("{name} has no {right} right on {table}; an admin can `baton user grant` it"))
+        };
+        Ok(grant.filter(|grant| grant.allows(right)).ok_or_else(refusal)?.rows.as_ref().map(|(_, filter)| filter))
+    }
+
+    /// Whether it has any right on `table`, and so may know its definition and its offsets.
+    pub fn knows(&self, table: &str) -> bool {
+        [Right::Read, Right::Write].into_iter().any(|right| self.rows(table, right).is_ok())
+    }
+}

@@ -1,0 +1,136 @@
+//! What a request must show before its handler runs. A handler gets the [`Service`] only from one of these.
+
+use super::message::{self, Reply};
+use crate::{ApiError, Caller, Code, Credential, Service};
+use axum::{
+    extract::FromRequestParts,
+    http::{HeaderMap, header, request::Parts, uri::Authority},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use baton_catalog::{Op, Right, Table, TableOp};
+use std::{net::IpAddr, ops::Deref, sync::Arc};
+
+/// Keeps the pages of other sites out. A browser names such a page in `Origin`; if the page has pointed its own name
+/// at this machine instead, that name is in `Host`.
+pub fn same_site(headers: &HeaderMap, only_local_names: bool) -> Result<(), ApiError> {
+    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
+    let host = text(header::HOST);
+    if text(header::ORIGIN).is_some_and(|origin| host.is_none() || origin.split_once("://").map(|it| it.1) != host) {
+        return Err(Code::Forbidden.because("a page of another site may not use this cluster"));
+    }
+    if only_local_names && host.is_some_and(|host| !is_local(host)) {
+        return Err(Code::Forbidden.because("without --admin-token-file, call this node localhost or by its address"));
+    }
+    Ok(())
+}
+
+fn is_local(host: &str) -> bool {
+    let local = |name: &str| name == "localhost" || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    host.parse::<Authority>().is_ok_and(|it| local(it.host()))
+}
+
+fn credential(headers: &HeaderMap) -> Option<Credential> {
+    match headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
+        (scheme, token) if scheme.eq_ignore_ascii_case("bearer") => Some(Credential::new(None, token.trim())),
+        (scheme, pair) if scheme.eq_ignore_ascii_case("basic") => {
+            let pair = String::from_utf8(BASE64_STANDARD.decode(pair.trim()).ok()?).ok()?;
+            pair.split_once(':').map(|(name, token)| Credential::new(Some(name), token))
+        }
+        _ => None,
+    }
+}
+
+/// Any user, about to query. The [`Service`] decides what it sees.
+pub struct Asker {
+    pub service: Arc<Service>,
+    pub credential: Credential,
+}
+
+impl FromRequestParts<Arc<Service>> for Asker {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let credential = credential(&parts.headers).unwrap_or_default();
+        service.recognise(&credential).await?;
+        Ok(Self { service: service.clone(), credential })
+    }
+}
+
+/// Any user, as of the catalog's head.
+pub struct Known {
+    pub service: Arc<Service>,
+    pub credential: Credential,
+    pub caller: Caller,
+}
+
+impl FromRequestParts<Arc<Service>> for Known {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let credential = credential(&parts.headers).unwrap_or_default();
+        Ok(Self { caller: service.identify(&credential).await?, service: service.clone(), credential })
+    }
+}
+
+/// An admin of the cluster.
+pub struct Admin(pub Known);
+
+impl FromRequestParts<Arc<Service>> for Admin {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let known = Known::from_request_parts(parts, service).await?;
+        known.caller.require_admin().map(|()| Self(known))
+    }
+}
+
+/// A user with a right on the table that the path names.
+pub struct Named<const NEED: u8> {
+    pub by: Known,
+    pub table: Arc<Table>,
+}
+
+pub type Looking = Named<0>;
+pub type Writing = Named<1>;
+pub type Ruling = Named<2>;
+
+impl<const NEED: u8> FromRequestParts<Arc<Service>> for Named<NEED> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let by = Known::from_request_parts(parts, service).await?;
+        let name = message::variables(parts).await?.swap_remove(0);
+        if NEED > 0 || !by.caller.knows(&name) {
+            by.caller.rows(&name, [Right::Read, Right::Write, Right::Admin][usize::from(NEED)])?;
+        }
+        Ok(Self { table: by.table(&name)?, by })
+    }
+}
+
+impl Known {
+    pub fn table(&self, name: &str) -> Result<Arc<Table>, ApiError> {
+        let unknown = || Code::NotFound.because(format!("there is no table {name:?}; see `baton table list`"));
+        self.caller.catalog.table(name).cloned().ok_or_else(unknown)
+    }
+
+    /// Every change to the catalog goes through here, and so is logged with who asked for it.
+    pub async fn commit(&self, what: &str, op: Op) -> Reply {
+        let version = self.service.broker.propose(op).await?;
+        tracing::info!(user = self.credential.name().map(|name| &**name), %version, "{what}");
+        Ok(serde_json::json!({"version": version}).into())
+    }
+}
+
+impl<const NEED: u8> Named<NEED> {
+    pub async fn change(&self, what: &str, op: TableOp) -> Reply {
+        self.commit(&format!("{what} of table {}", self.table.spec.name), Op::Table(self.table.id, op)).await
+    }
+}
+
+impl<const NEED: u8> Deref for Named<NEED> {
+    type Target = Known;
+
+    fn deref(&self) -> &Known {
+        &self.by
+    }
+}

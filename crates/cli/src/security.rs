@@ -1,0 +1,196 @@
+//! Certificates and secrets: making them, reading them, and refusing to face a network without them.
+
+use crate::terminal;
+use anyhow::{Context, bail, ensure};
+use baton_catalog::Role;
+use baton_types::{Env, SystemEnv};
+use baton_wire::{NODE_NAME, Tls};
+use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair};
+use std::{
+    fs,
+    io::Write,
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ClientConfig, ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+
+const SHORTEST_TOKEN: usize = 32;
+const AUTHORITY_YEARS: u32 = 20;
+const NODE_YEARS: u32 = 2;
+
+/// Secrets are named by their files, so that none is in a command line.
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Security")]
+pub struct Security {
+    /// Made by `baton certs`. Turns on HTTPS, and TLS between nodes with a certificate on both sides
+    #[arg(long, value_name = "DIR")]
+    pub tls: Option<PathBuf>,
+    /// Makes brokers ask for a token; this one is the admin's
+    #[arg(long, value_name = "FILE")]
+    pub admin_token_file: Option<PathBuf>,
+    /// Listen beyond loopback without those two, so that whoever reaches a node can read and destroy all data
+    #[arg(long, value_name = "true|false", num_args = 0..=1, require_equals = true)]
+    #[arg(default_value_t = false, default_missing_value = "true", action = clap::ArgAction::Set)]
+    allow_unauthenticated_network: bool,
+    /// `key=value` lines for librdkafka, such as security.protocol and sasl.password
+    #[arg(long, value_name = "FILE")]
+    kafka_properties: Option<PathBuf>,
+    /// Holds ca.pem, and node.pem and node.key with which etcd knows this client
+    #[arg(long, value_name = "DIR")]
+    etcd_tls: Option<PathBuf>,
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let all = CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect::<Result<Vec<_>, _>>();
+    all.ok().filter(|all| !all.is_empty()).with_context(|| format!("{} holds no PEM certificate", path.display()))
+}
+
+fn identity(dir: &Path, name: &str) -> anyhow::Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
+    let path = dir.join(name).with_extension("key");
+    let key = PrivateKeyDer::from_pem_slice(read(&path)?.as_bytes()).ok();
+    let key = key.with_context(|| format!("{} holds no PEM key", path.display()))?;
+    Ok((certificates(&path.with_extension("pem"))?, key))
+}
+
+fn mutual(dir: &Path) -> anyhow::Result<Tls> {
+    let (chain, key) = identity(dir, "node")?;
+    Ok(Tls::new(certificates(&dir.join("ca.pem"))?, chain, key)?)
+}
+
+pub fn token(path: &Path) -> anyhow::Result<String> {
+    Ok(read(path)?.trim().to_owned())
+}
+
+impl Security {
+    /// Other roles than the broker serve only probes over HTTP, but are held to the same rule as their other port.
+    pub fn check_exposure(&self, role: Role, listen: SocketAddr, http: SocketAddr) -> anyhow::Result<()> {
+        let tls = (self.tls.is_some(), "--tls");
+        let clients = if role == Role::Broker { (self.admin_token_file.is_some(), "--admin-token-file") } else { tls };
+        for (address, (guarded, flag)) in [(listen, tls), (http, clients)] {
+            ensure!(
+                address.ip().is_loopback() || guarded || self.allow_unauthenticated_network,
+                "anyone who reaches {address} could use this node; run `baton certs` and add {flag}, \
+                 or add --allow-unauthenticated-network"
+            );
+        }
+        if role == Role::Broker && !http.ip().is_loopback() && self.tls.is_none() {
+            tracing::warn!("without --tls, tokens and answers cross the network in the clear");
+        }
+        Ok(())
+    }
+
+    /// Whether being on this machine is all that a client has to show.
+    pub fn trusts_loopback(&self) -> bool {
+        self.tls.is_none() && self.admin_token_file.is_none() && !self.allow_unauthenticated_network
+    }
+
+    pub fn between_nodes(&self) -> anyhow::Result<Option<Tls>> {
+        self.tls.as_deref().map(mutual).transpose().context("--tls: give a directory that `baton certs` made")
+    }
+
+    /// With `https.pem` and `https.key` if they are there, which lets clients see a public authority's certificate.
+    pub fn for_clients(&self) -> anyhow::Result<Option<TlsAcceptor>> {
+        let load = |dir: &PathBuf| {
+            let (chain, key) = identity(dir, if dir.join("https.pem").exists() { "https" } else { "node" })?;
+            let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+            anyhow::Ok(
+                Arc::new(
+                    config.with_safe_default_protocol_versions()?.with_no_client_auth().with_single_cert(chain, key)?,
+                )
+                .into(),
+            )
+        };
+        self.tls.as_ref().map(load).transpose().context("--tls: give a directory that `baton certs` made")
+    }
+
+    pub fn admin_token(&self) -> anyhow::Result<Option<String>> {
+        let token = self.admin_token_file.as_deref().map(token).transpose()?;
+        ensure!(
+            token.as_ref().is_none_or(|token| token.len() >= SHORTEST_TOKEN),
+            "--admin-token-file: a token needs at least {SHORTEST_TOKEN} random characters; `baton certs` makes one"
+        );
+        Ok(token)
+    }
+
+    pub fn kafka(&self) -> anyhow::Result<Vec<(String, String)>> {
+        let Some(path) = &self.kafka_properties else { return Ok(Vec::new()) };
+        let property = |(line, number): (&str, usize)| match line.split_once('=') {
+            Some((key, value)) => Ok((key.trim().into(), value.trim().into())),
+            None => bail!("{}: line {number} is not key=value", path.display()),
+        };
+        let text = read(path)?;
+        let lines = text.lines().map(str::trim).zip(1..);
+        lines.filter(|(line, _)| !line.is_empty() && !line.starts_with('#')).map(property).collect()
+    }
+
+    pub fn etcd(&self) -> anyhow::Result<Option<ClientConfig>> {
+        Ok(self.etcd_tls.as_deref().map(mutual).transpose().context("--etcd-tls")?.map(|tls| tls.client_config()))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct CertsArgs {
+    /// If it has an authority already, that stays, and only the nodes' certificate is made anew
+    dir: PathBuf,
+    /// The names and addresses by which clients call brokers, beside localhost
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    hosts: Vec<String>,
+}
+
+pub fn make_certs(CertsArgs { dir, hosts }: CertsArgs) -> anyhow::Result<()> {
+    let write = |name: &str, mode, text: String| {
+        let mut options = fs::File::options();
+        let file = options.write(true).create(true).truncate(true).mode(mode).open(dir.join(name));
+        file.and_then(|mut file| file.write_all(text.as_bytes())).with_context(|| format!("cannot write {name}"))
+    };
+    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    let mut authority = subject("Baton authority", Vec::new(), AUTHORITY_YEARS)?;
+    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    authority.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
+    if !dir.join("ca.pem").exists() {
+        let key = KeyPair::generate()?;
+        write("ca.key", 0o600, key.serialize_pem())?;
+        write("ca.pem", 0o644, authority.self_signed(&key)?.pem())?;
+    }
+    if !dir.join("admin.token").exists() {
+        write("admin.token", 0o600, baton_api::new_token(baton_api::ADMIN) + "\n")?;
+    }
+    let issuer = Issuer::new(authority, KeyPair::from_pem(&read(&dir.join("ca.key"))?)?);
+    let names = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from).into_iter().chain(hosts);
+    let (mut node, key) = (subject(NODE_NAME, names.collect(), NODE_YEARS)?, KeyPair::generate()?);
+    node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    node.use_authority_key_identifier_extension = true;
+    write("node.key", 0o600, key.serialize_pem())?;
+    write("node.pem", 0o644, node.signed_by(&key, &issuer)?.pem())?;
+    let dir = dir.display();
+    terminal::print(&format!(
+        "Nodes need ca.pem, node.pem and node.key, and brokers admin.token. Keep ca.key off them. Run this again \
+         within {NODE_YEARS} years.\n\n  \
+         nodes:    --tls {dir} --admin-token-file {dir}/admin.token\n  \
+         clients:  --url https://HOST:8888 --ca {dir}/ca.pem --token-file {dir}/admin.token\n"
+    ));
+    Ok(())
+}
+
+fn subject(name: &str, hosts: Vec<String>, years: u32) -> anyhow::Result<CertificateParams> {
+    let mut params = CertificateParams::new(hosts).context("--hosts: give names or addresses")?;
+    params.distinguished_name.push(DnType::CommonName, name);
+    let today = Duration::from_millis(SystemEnv.now() as u64);
+    let (today, day) = (rcgen::date_time_ymd(1970, 1, 1) + today, Duration::from_secs(86_400));
+    (params.not_before, params.not_after) = (today - day, today + day * 365 * years);
+    Ok(params)
+}

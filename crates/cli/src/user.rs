@@ -1,0 +1,78 @@
+//! `baton user`.
+
+use crate::{
+    client::{Client, Connection},
+    sql::items,
+    terminal,
+};
+use reqwest::Method;
+use serde_json::json;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Adds a user without rights, and prints its token, which cannot be shown again
+    Create { user: String },
+    /// Prints a new token, and ends the old one
+    Token { user: String },
+    /// Sets a user's rights on a table
+    Grant {
+        user: String,
+        /// `*` is every table that the user has no other grant on; admin on `*` alone rules the cluster
+        table: String,
+        #[arg(required = true, value_delimiter = ',', value_parser = ["read", "write", "admin"])]
+        rights: Vec<String>,
+        /// The only rows that the user may read, as in SQL's WHERE
+        #[arg(long = "where")]
+        condition: Option<String>,
+    },
+    /// Takes away a user's grant on a table
+    Revoke { user: String, table: String },
+    /// Removes a user
+    Drop { user: String },
+    /// Prints the users and their rights
+    List,
+}
+
+pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
+    let client = Client::new(&connection)?;
+    let reply = match command {
+        Command::Create { user } => client.post(&["users"], &json!({"name": user})).await?,
+        Command::Token { user } => client.post(&["users", &user, "token"], &json!({})).await?,
+        Command::Grant { user, table, rights, condition } => {
+            let grant = json!({"table": table, "rights": rights, "where": condition});
+            client.post(&["users", &user, "grants"], &grant).await?
+        }
+        Command::Revoke { user, table } => {
+            client.post(&["users", &user, "grants"], &json!({"table": table, "rights": []})).await?
+        }
+        Command::Drop { user } => client.send(client.request(Method::DELETE, &["users", &user])).await?,
+        Command::List => return list(&client).await,
+    };
+    terminal::print(&match reply["token"].as_str() {
+        Some(token) => format!("{token}\n"),
+        None => format!("done, at version {}\n", reply["version"]),
+    });
+    Ok(())
+}
+
+async fn list(client: &Client) -> anyhow::Result<()> {
+    let mut rows = Vec::new();
+    for user in items(&client.get(&["users"]).await?) {
+        let text = |value: &serde_json::Value| if value.is_null() { String::new() } else { terminal::cell(value) };
+        let none = json!({});
+        for grant in items(&user["grants"]).chain(user["grants"][0].is_null().then_some(&none)) {
+            let rights = items(&grant["rights"]).map(text).collect::<Vec<_>>().join(",");
+            rows.push(vec![text(&user["name"]), text(&grant["table"]), rights, text(&grant["where"])]);
+        }
+    }
+    terminal::print(&terminal::table(&["user", "table", "rights", "where"], &rows));
+    Ok(())
+}
