@@ -21,3 +21,10 @@ See [pushdown.md](pushdown.md#what-went-wrong).
 - **`ORDER BY` put a computed -0.0 before 0.0 at the broker, though they are equal.** Found by the generated queries.
 - **A sum in two steps reported an overflow that the total did not have.** Found by running every case with and without pushdown.
 - **Chained `WITH` queries ran the broker out of memory while being planned.** Found by the hostile queries.
+
+## Commands and routes
+
+- **A node that was forgotten just after it stopped joined again**, no longer draining, because its last heartbeat still
+  counted as fresh. Found by the test that drains, stops and forgets a server. Forgetting now waits out that second.
+- **A token that had just been replaced got 403 in place of 401**, when the broker learned of it only as the query pinned.
+  Found by the row filter's test. No row was shown.

@@ -1,0 +1,325 @@
+openapi: 3.1.0
+info:
+  title: Baton
+  version: "1"
+  description: api.md says what these routes promise. A test holds this file against a running broker.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers: [{url: "http://127.0.0.1:8888"}]
+security: [{}, {bearer: []}, {basic: []}]
+
+paths:
+  /v1/sql:
+    post:
+      summary: Runs a query
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              properties:
+                query: {type: string}
+                parameters: {type: array, items: {}}
+                allow_partial: {type: boolean, default: false}
+                timeout_ms: {type: integer, default: 30000}
+                cache: {type: boolean, default: true}
+                summaries: {type: boolean, default: true}
+                time_zone: {type: string}
+                label: {type: string}
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        default: &error {$ref: "#/components/responses/Error"}
+  /v1/queries/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Cancels a query on this broker, by its id or label
+      responses: {"202": {description: It is being cancelled}, default: *error}
+  /v1/status:
+    get:
+      summary: Nodes, tables and jobs
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: *error
+  /v1/nodes/{node}:
+    parameters: &node [{name: node, in: path, required: true, schema: {type: string}}]
+    delete:
+      summary: Forgets a stopped node
+      responses: &committed {"200": {$ref: "#/components/responses/Committed"}, default: *error}
+  /v1/nodes/{node}/drain:
+    parameters: *node
+    post: {summary: Starts a drain, responses: *committed}
+    delete: {summary: Ends a drain, responses: *committed}
+  /v1/tables:
+    get:
+      summary: The tables that the caller has a right on
+      responses:
+        "200":
+          description: Their files
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Table"}}}}
+        default: *error
+    post:
+      summary: Creates a table
+      requestBody: &table_body {content: &table_file {application/json: {schema: {$ref: "#/components/schemas/Table"}}}}
+      responses: *committed
+  /v1/tables/{table}:
+    parameters: [&table {name: table, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: A table's file
+      responses: &table_reply {"200": {description: A table file, content: *table_file}, default: *error}
+    put: {summary: Changes a table, requestBody: *table_body, responses: *committed}
+    delete:
+      summary: Drops a table
+      parameters: &dry_run [{name: dry_run, in: query, schema: {type: boolean, default: false}}]
+      responses: &destroyed {"200": {$ref: "#/components/responses/Destroyed"}, default: *error}
+  /v1/tables/{table}/advice:
+    parameters: [*table]
+    get:
+      summary: The table file that recent queries call for
+      parameters: [{name: budget, in: query, schema: {type: number, default: 0.5}}]
+      responses: *table_reply
+  /v1/tables/{table}/offsets:
+    parameters: [*table]
+    get:
+      summary: How far each partition has come
+      responses:
+        "200":
+          description: By partition
+          content:
+            application/json: {schema: {type: object, additionalProperties: {$ref: "#/components/schemas/Offsets"}}}
+        default: *error
+  /v1/tables/{table}/events:
+    parameters: [*table]
+    post:
+      summary: Appends events to the built-in log
+      parameters:
+        - {name: partition, in: query, schema: &integer {type: integer}}
+        - {name: producer, in: query, schema: &string {type: string}}
+        - {name: sequence, in: query, schema: *integer}
+      requestBody: {content: {application/x-ndjson: {}}}
+      responses:
+        "200":
+          description: They are durable
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [partition, from, to]
+                properties: {partition: *integer, from: *integer, to: *integer}
+        default: *error
+  /v1/tables/{table}/loads:
+    parameters: [*table]
+    post:
+      summary: Begins a load, or a replacement of FROM/TO
+      requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string}}}}}
+      responses:
+        "200":
+          description: Its id
+          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer}}}}
+        default: *error
+  /v1/tables/{table}/loads/{load}:
+    parameters: &load [*table, {name: load, in: path, required: true, schema: *string}]
+    delete: {summary: Abandons a load, responses: *committed}
+  /v1/tables/{table}/loads/{load}/files:
+    parameters: *load
+    post:
+      summary: Adds a segment file to a load
+      requestBody: {content: {application/octet-stream: {}}}
+      responses:
+        "200": {description: Its rows, content: {application/json: {schema: {type: object, properties: {rows: *integer}}}}}
+        default: *error
+  /v1/tables/{table}/loads/{load}/finish:
+    parameters: *load
+    post:
+      summary: Commits a load
+      requestBody:
+        content: {application/json: {schema: {type: object, required: [files], properties: {files: *integer}}}}
+      responses: *committed
+  /v1/tables/{table}/delete:
+    parameters: [*table]
+    post:
+      summary: Deletes the rows in an interval, those that match a condition, or those that do both
+      parameters: *dry_run
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {interval: *string, where: *string}}}}
+      responses: *destroyed
+  /v1/tables/{table}/rollback:
+    parameters: [*table]
+    post:
+      summary: Undoes a replacement
+      parameters: *dry_run
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Version"}}}}
+      responses: *destroyed
+  /v1/tables/{table}/skip:
+    parameters: [*table]
+    post:
+      summary: Lets a stopped partition go on without what the log has lost
+      parameters: *dry_run
+      requestBody:
+        content: {application/json: {schema: {type: object, required: [partition], properties: {partition: *integer}}}}
+      responses: *destroyed
+  /v1/users:
+    get:
+      summary: The users and their rights
+      responses:
+        "200":
+          description: The users
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  type: object
+                  properties: {name: *string, grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}}
+        default: *error
+    post:
+      summary: Adds a user
+      requestBody: {content: {application/json: {schema: {type: object, required: [name], properties: {name: *string}}}}}
+      responses: &token
+        "200":
+          description: The token, which cannot be shown again
+          content: {application/json: {schema: {type: object, properties: {token: *string, version: *integer}}}}
+        default: *error
+  /v1/users/{user}:
+    parameters: &user [{name: user, in: path, required: true, schema: *string}]
+    delete: {summary: Removes a user, responses: *committed}
+  /v1/users/{user}/token:
+    parameters: *user
+    post: {summary: Replaces a user's token, responses: *token}
+  /v1/users/{user}/grants:
+    parameters: *user
+    post:
+      summary: Sets a user's rights on a table; none take the grant away
+      requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}}
+      responses: *committed
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic}
+  responses:
+    Committed:
+      description: The change is in this version of the catalog
+      content: {application/json: {schema: {$ref: "#/components/schemas/Version"}}}
+    Destroyed:
+      description: The version that has the change or, for a dry run, what would be lost
+      content:
+        application/json:
+          schema:
+            type: object
+            properties: {version: *integer, rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string}
+    Error:
+      description: api.md lists the codes and their statuses
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [code, message]
+            properties: {code: *string, message: *string, missing: {$ref: "#/components/schemas/Missing"}}
+  schemas:
+    Version: {type: object, required: [version], properties: {version: *integer}}
+    Offsets: {type: object, required: [cut, sealed, saved], properties: {cut: *integer, sealed: *integer, saved: *integer}}
+    Missing:
+      type: array
+      items: {type: object, properties: {from: *string, to: *string, reason: *string, table: *string}}
+    Columns:
+      type: array
+      items:
+        type: object
+        required: [name, type]
+        properties: {name: *string, type: {enum: [timestamp, string, long, double, boolean]}}
+    Answer:
+      type: object
+      required: [columns, rows, complete, missing, as_of, stats, query_id]
+      properties:
+        columns: {$ref: "#/components/schemas/Columns"}
+        rows: {type: array, items: {type: array, items: {}}}
+        complete: &boolean {type: boolean}
+        missing: {$ref: "#/components/schemas/Missing"}
+        as_of:
+          type: object
+          required: [version, now, offsets]
+          properties:
+            version: *integer
+            now: *string
+            offsets: {type: object, additionalProperties: {type: object, additionalProperties: *integer}}
+        stats: {type: object, properties: {rows_read: *integer, pieces: *integer, nodes: *integer}}
+        query_id: *string
+    Table:
+      type: object
+      required: [name, columns]
+      properties:
+        name: *string
+        columns: {$ref: "#/components/schemas/Columns"}
+        source: {type: object, properties: {kafka: *string, topic: *string, partitions: *integer}}
+        chunk: {type: string, default: 10m}
+        replicas: {type: integer, default: 2}
+        retention: *string
+        sort_by: &strings {type: array, items: *string}
+        indexes: *strings
+        summaries: {type: array, items: {type: object, required: [aggregates], properties: {by: *strings, aggregates: *strings}}}
+    Grant:
+      type: object
+      required: [table, rights]
+      properties:
+        table: *string
+        rights: {type: array, items: {enum: [read, write, admin]}}
+        where: &optional {type: [string, "null"]}
+    Status:
+      type: object
+      required: [version, settled, nodes, tables, jobs]
+      properties:
+        version: *integer
+        settled: *boolean
+        leader: *optional
+        epoch: *integer
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *string
+              role: {enum: [log, ingester, server, coordinator, broker]}
+              state: {enum: [up, catching_up, away, lost, draining, drained]}
+              address: *string
+              zone: *string
+              segments: *integer
+              bytes: *integer
+              problem: *optional
+        tables:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *string
+              segments: *integer
+              rows: *integer
+              bytes: *integer
+              lag: *integer
+              rejected: *integer
+              under_replicated: *integer
+              jobs_due: *integer
+              loads: *integer
+              problem: *optional
+              partitions:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    partition: *integer
+                    state: {enum: [starting, reading, slowed, stopped]}
+                    reason: *optional
+                    lag: {type: [integer, "null"]}
+                    leader: *optional
+                    follower: *optional
+                    offsets: {$ref: "#/components/schemas/Offsets"}
+              masks:
+                type: array
+                items:
+                  type: object
+                  properties: {version: *integer, at: *string, interval: *string, cause: {enum: [replace, delete]}, restorable: *boolean}
+        jobs:
+          type: array
+          items:
+            type: object
+            properties:
+              {table: *optional, kind: *string, interval: *string, node: *string, rows: *integer, started: *string, ended: *optional, error: *optional}
