@@ -4,6 +4,7 @@ use crate::process::{Process, free_port, wait_for};
 use std::{
     io::{Read, Write},
     net::TcpStream,
+    path::{Path, PathBuf},
     process::Command,
     time::Duration,
 };
@@ -13,19 +14,39 @@ const MEMBERS: usize = 3;
 
 pub struct Etcd {
     members: Vec<Member>,
+    certs: Option<PathBuf>,
     dir: TempDir,
 }
 
 struct Member {
     client_port: u16,
     peer_port: u16,
+    secured_port: u16,
     process: Option<Process>,
 }
 
 impl Etcd {
     pub fn start() -> Self {
-        let members = (0..MEMBERS).map(|_| Member { client_port: free_port(), peer_port: free_port(), process: None });
-        let mut etcd = Self { members: members.collect(), dir: TempDir::with_prefix("baton-etcd-").unwrap() };
+        Self::start_with(None)
+    }
+
+    /// Also listens at [`Self::secured_endpoints`], for clients with a certificate. `certs` is from `baton certs`.
+    pub fn start_secured(certs: &Path) -> Self {
+        Self::start_with(Some(certs.into()))
+    }
+
+    pub fn secured_endpoints(&self) -> Vec<String> {
+        self.members.iter().map(|member| format!("127.0.0.1:{}", member.secured_port)).collect()
+    }
+
+    fn start_with(certs: Option<PathBuf>) -> Self {
+        let members = (0..MEMBERS).map(|_| Member {
+            client_port: free_port(),
+            peer_port: free_port(),
+            secured_port: free_port(),
+            process: None,
+        });
+        let mut etcd = Self { members: members.collect(), certs, dir: TempDir::with_prefix("baton-etcd-").unwrap() };
         (0..MEMBERS).for_each(|member| etcd.restart(member));
         for member in &mut etcd.members {
             member.process.as_mut().unwrap().wait_until(|| is_leader(member.client_port).is_some());
@@ -67,12 +88,21 @@ impl Etcd {
         let (client, peer) = (url(self.members[member].client_port), url(self.members[member].peer_port));
         let all: Vec<_> = self.members.iter().enumerate().map(|(i, m)| format!("m{i}={}", url(m.peer_port))).collect();
         let name = format!("m{member}");
-        let mut command = Command::new("etcd");
+        let (mut command, mut listen) = (Command::new("etcd"), client.clone());
+        if let Some(certs) = &self.certs {
+            listen += &format!(",https://127.0.0.1:{}", self.members[member].secured_port);
+            for (flag, file) in
+                [("--cert-file", "node.pem"), ("--key-file", "node.key"), ("--trusted-ca-file", "ca.pem")]
+            {
+                command.arg(flag).arg(certs.join(file));
+            }
+            command.arg("--client-cert-auth");
+        }
         command
             .current_dir(&self.dir)
             .env("ETCD_UNSUPPORTED_ARCH", "arm64")
             .args(["--name", &name, "--data-dir", &name, "--initial-cluster", &all.join(",")])
-            .args(["--listen-client-urls", &client, "--advertise-client-urls", &client])
+            .args(["--listen-client-urls", &listen, "--advertise-client-urls", &client])
             .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
             // The timers that docs/catalog.md advises for a LAN.
             .args(["--heartbeat-interval=30", "--election-timeout=300", "--pre-vote"]);

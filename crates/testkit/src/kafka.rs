@@ -13,7 +13,7 @@ use std::{
     env,
     fs::{self, File},
     net::TcpStream,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Command,
     sync::mpsc,
     time::Duration,
@@ -26,19 +26,46 @@ const ASK: Duration = Duration::from_secs(2);
 pub struct Kafka {
     process: Option<Process>,
     port: u16,
+    secured_port: Option<u16>,
     dir: TempDir,
 }
 
 impl Kafka {
     pub fn start() -> Self {
+        Self::start_with(None, "")
+    }
+
+    /// Also listens at [`Self::secured_address`], with TLS and for one user. `certs` is from `baton certs`.
+    pub fn start_secured(certs: &Path, user: &str, password: &str) -> Self {
+        let [key, chain] =
+            ["node.key", "node.pem"].map(|it| fs::read_to_string(certs.join(it)).unwrap().replace('\n', " "));
+        let settings = format!(
+            "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL
+            ssl.keystore.type=PEM
+            ssl.keystore.key={key}
+            ssl.keystore.certificate.chain={chain}
+            sasl.enabled.mechanisms=PLAIN
+            listener.name.sasl_ssl.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule \
+            required user_{user}=\"{password}\";"
+        );
+        Self::start_with(Some(free_port()), &settings)
+    }
+
+    pub fn secured_address(&self) -> String {
+        format!("127.0.0.1:{}", self.secured_port.unwrap())
+    }
+
+    fn start_with(secured_port: Option<u16>, more: &str) -> Self {
         let (port, controller) = (free_port(), free_port());
-        let mut kafka = Self { process: None, port, dir: TempDir::with_prefix("baton-kafka-").unwrap() };
+        let secured = secured_port.map_or(String::new(), |port| format!(",SASL_SSL://127.0.0.1:{port}"));
+        let mut kafka = Self { process: None, port, secured_port, dir: TempDir::with_prefix("baton-kafka-").unwrap() };
         let settings = format!(
             "node.id=1
             process.roles=broker,controller
             controller.quorum.voters=1@127.0.0.1:{controller}
             controller.listener.names=CONTROLLER
-            listeners=CONTROLLER://127.0.0.1:{controller},PLAINTEXT://127.0.0.1:{port}
+            listeners=CONTROLLER://127.0.0.1:{controller},PLAINTEXT://127.0.0.1:{port}{secured}
+            {more}
             log.dirs=topics
             auto.create.topics.enable=false
             log.cleaner.dedupe.buffer.size=4194304

@@ -11,5 +11,5 @@ mod s3;
 pub use cluster::Cluster;
 pub use etcd::Etcd;
 pub use kafka::{Kafka, Producer};
-pub use process::{cpu_time, free_port, wait_for};
+pub use process::{Process, cpu_time, free_port, wait_for};
 pub use s3::{ConditionalPuts, S3};

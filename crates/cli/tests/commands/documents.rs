@@ -1,0 +1,141 @@
+//! The documents that describe the server, held against it.
+
+use crate::*;
+use std::collections::BTreeSet;
+
+fn document(name: &str) -> String {
+    std::fs::read_to_string(format!("{}/../../docs/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+}
+
+#[test]
+fn the_reference_of_settings_is_current() {
+    let made = run(Command::new(BATON), &["settings"], "").unwrap();
+    assert!(made == document("settings.md"), "run `baton settings > docs/settings.md`");
+    assert!(run(Command::new(BATON), &["completions", "bash"], "").unwrap().contains("--seal-rows"));
+}
+
+#[test]
+fn every_alert_is_on_a_metric_that_the_code_has() {
+    let rules: Value = serde_norway::from_str(&document("alerts.yaml")).unwrap();
+    let cluster = cluster(&[]);
+    let scrape = |node: &Value| cluster.get(&format!("{}/metrics", node["url"].as_str().unwrap())).1.to_string();
+    let scraped: String = cluster.nodes().iter().map(scrape).collect();
+    for rule in rules["groups"][0]["rules"].as_array().unwrap() {
+        let words = rule["expr"].as_str().unwrap().split(|c: char| !c.is_alphanumeric() && c != '_');
+        for metric in words.filter(|word| word.starts_with("baton_")) {
+            assert!(scraped.contains(&format!("TYPE {} ", metric.trim_end_matches("_bucket"))), "no node has {metric}");
+        }
+    }
+}
+
+/// The part of JSON Schema that the description uses. An object must have no other properties than those listed.
+fn conforms(all: &Value, schema: &Value, value: &Value) -> bool {
+    if let Some(reference) = schema["$ref"].as_str() {
+        return conforms(all, all.pointer(&reference[1..]).expect(reference), value);
+    }
+    let (kind, inside) = match value {
+        Value::Null => ("null", true),
+        Value::Bool(_) => ("boolean", true),
+        Value::Number(number) => (if number.is_f64() { "number" } else { "integer" }, true),
+        Value::String(_) => ("string", true),
+        Value::Array(items) => ("array", items.iter().all(|item| conforms(all, &schema["items"], item))),
+        Value::Object(fields) => {
+            let known = |(name, field): (&String, &Value)| {
+                let described = schema["properties"].get(name).or(schema.get("additionalProperties"));
+                described.is_some_and(|schema| conforms(all, schema, field))
+            };
+            let mut required = schema["required"].as_array().into_iter().flatten();
+            ("object", fields.iter().all(known) && required.all(|name| fields.contains_key(name.as_str().unwrap())))
+        }
+    };
+    let among = |allowed: &Value, it: &Value| {
+        allowed.as_array().map_or(allowed.is_null() || allowed == it, |all| all.contains(it))
+    };
+    inside && among(&schema["type"], &kind.into()) && among(&schema["enum"], value)
+}
+
+#[test]
+fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
+    let api: Value = serde_norway::from_str(&document("openapi.yaml")).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let (token, path) = ("x".repeat(32), dir.path().join("token"));
+    std::fs::write(&path, &token).unwrap();
+    let cluster = Cluster::start(BATON, &["--admin-token-file", path.to_str().unwrap()]);
+
+    let (mut served, mut described) = (BTreeSet::new(), BTreeSet::new());
+    for path in baton_api::http::paths().into_iter().filter(|path| path.starts_with("/v1/")) {
+        let serves =
+            |method: &&str| cluster.request(&method.to_uppercase(), &path.replace(['{', '}'], ""), &[], b"").0 != 405;
+        served.extend(
+            ["get", "post", "put", "delete"].into_iter().filter(serves).map(|method| format!("{method} {path}")),
+        );
+    }
+    for (path, item) in api["paths"].as_object().unwrap() {
+        described.extend(
+            item.as_object().unwrap().keys().filter(|key| *key != "parameters").map(|it| format!("{it} {path}")),
+        );
+    }
+    assert_eq!(served, described);
+
+    let mut call = |route: &str, rest: &str, body: Value, status: u16| {
+        described.remove(route);
+        let (method, path) = route.split_once(' ').unwrap();
+        let (load, query) = if rest.starts_with('?') { ("", rest) } else { (rest, "") };
+        let names = [("{table}", "t"), ("{user}", "u"), ("{node}", "server-0"), ("{id}", "1"), ("{load}", load)];
+        let target = names.iter().fold(path.to_owned(), |path, (name, value)| path.replace(name, value)) + query;
+        let sent =
+            body.as_str().map_or_else(|| if body.is_null() { String::new() } else { body.to_string() }, Into::into);
+        let reply = cluster.request(
+            &method.to_uppercase(),
+            &target,
+            &[("Authorization", &format!("Bearer {token}"))],
+            sent.as_bytes(),
+        );
+        assert_eq!(reply.0, status, "{route}: {reply:?}");
+        let (operation, reply) = (&api["paths"][path][method], serde_json::from_str(&reply.1).unwrap());
+        let response = &operation["responses"][if status == 200 { "200" } else { "default" }];
+        for (mut about, value) in [(&operation["requestBody"], &body), (response, &reply)] {
+            about = about["$ref"].as_str().map_or(about, |reference| api.pointer(&reference[1..]).unwrap());
+            let schema = &about["content"]["application/json"]["schema"];
+            assert!(conforms(&api, schema, value), "{route}: {value} is not {schema}");
+        }
+        reply
+    };
+    let (none, replace) = (|| Value::Null, json!({"replace": "0/1000"}));
+    call("post /v1/tables", "", table("t"), 200);
+    baton(
+        &cluster,
+        &["load", "t", &file(&cluster, "a.ndjson", events(0..2_000)), "--token-file", path.to_str().unwrap()],
+    );
+    call("put /v1/tables/{table}", "", table("t"), 200);
+    call("post /v1/tables/{table}/events", "?partition=0", events(0..3).into(), 200);
+    call(
+        "post /v1/sql",
+        "",
+        json!({"query": "SELECT COUNT(*), MAX(x), ? FROM t", "parameters": ["a"], "cache": false}),
+        200,
+    );
+    call("delete /v1/queries/{id}", "", none(), 404);
+    let loads = [json!({}), replace].map(|body| call("post /v1/tables/{table}/loads", "", body, 200)["load"].take());
+    let [plain, replacing] = loads.each_ref().map(|load| load.as_str().unwrap());
+    call("post /v1/tables/{table}/loads/{load}/files", plain, "no segment".into(), 400);
+    call("delete /v1/tables/{table}/loads/{load}", plain, none(), 200);
+    let replaced = call("post /v1/tables/{table}/loads/{load}/finish", replacing, json!({"files": 0}), 200);
+    call("post /v1/users", "", json!({"name": "u"}), 200);
+    call("post /v1/users/{user}/token", "", none(), 200);
+    call("post /v1/users/{user}/grants", "", json!({"table": "t", "rights": ["read"], "where": "n > 0"}), 200);
+    for path in ["status", "users", "tables", "tables/{table}", "tables/{table}/offsets", "tables/{table}/advice"] {
+        call(&format!("get /v1/{path}"), "", none(), 200);
+    }
+    call("post /v1/tables/{table}/skip", "", json!({"partition": 0}), 409);
+    call("post /v1/nodes/{node}/drain", "", none(), 200);
+    call("delete /v1/nodes/{node}/drain", "", none(), 200);
+    call("delete /v1/nodes/{node}", "", none(), 409);
+    call("delete /v1/users/{user}", "", none(), 200);
+    for mode in ["?dry_run=true", ""] {
+        call("post /v1/tables/{table}/rollback", mode, replaced.clone(), 200);
+        call("post /v1/tables/{table}/delete", mode, json!({"interval": "0/9", "where": "n = 1"}), 200);
+        call("delete /v1/tables/{table}", mode, none(), 200);
+    }
+    assert_eq!(described, BTreeSet::new(), "these routes were not tried");
+}

@@ -1,0 +1,145 @@
+//! `load`, and the commands that destroy data.
+
+use crate::*;
+use arrow_array::*;
+use std::sync::Arc;
+
+fn parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+fn gzip(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn every_format_gives_the_same_rows() {
+    let cluster = cluster(&[]);
+    let csv = "\u{feff}n,__time,s,x,b,other\r\n-7,-1,\"a,\"\"é\"\"\n\",1.5,TRUE,?\r\n,2020-02-01 00:00:00,,,,\r\n";
+    let ndjson = r#"{"n": -7, "__time": -1, "s": "a,\"é\"\n", "x": 1.5, "b": true}
+
+                    {"__time": "2020-02-01T01:00:00+01:00", "n": null}"#;
+    let columnar = parquet(vec![
+        ("n", Arc::new(Int8Array::from(vec![Some(-7), None]))),
+        ("__time", Arc::new(TimestampMicrosecondArray::from(vec![-1, 1_580_515_200_000_999]))),
+        ("s", Arc::new(DictionaryArray::<types::Int32Type>::from_iter([Some("a,\"é\"\n"), None]))),
+        ("x", Arc::new(Float32Array::from(vec![Some(1.5), None]))),
+        ("b", Arc::new(BooleanArray::from(vec![Some(true), None]))),
+    ]);
+    let files = [
+        file(&cluster, "a.csv", csv),
+        file(&cluster, "a.csv.gz", gzip(csv)),
+        file(&cluster, "a.ndjson", ndjson),
+        file(&cluster, "a.json.zst", zstd::encode_all(ndjson.as_bytes(), 1).unwrap()),
+        file(&cluster, "a.parquet", columnar),
+        file(&cluster, "empty.ndjson", ""),
+    ];
+    baton(&cluster, &[&["load", "t"], &files.each_ref().map(String::as_str)[..]].concat());
+    let sql = "SELECT __time, s, n, x, b, COUNT(*) AS c FROM t GROUP BY 1, 2, 3, 4, 5 ORDER BY 1";
+    assert_eq!(
+        baton(&cluster, &["sql", "--format", "csv", sql]),
+        "__time,s,n,x,b,c\n1969-12-31T23:59:59.999Z,\"a,\"\"é\"\"\n\",-7,1.5,true,5\n2020-02-01T00:00:00.000Z,,,,,5\n"
+    );
+}
+
+#[test]
+fn a_file_that_is_cut_into_slices_and_written_in_parts_keeps_each_line_once() {
+    let cluster = cluster(&[]);
+    let line = |n: u64| format!("{{\"__time\": {n}, \"n\": {n}, \"ignored\": \"{:1$}\"}}\n", "", n as usize % 997);
+    let text: String = (0..140_000).map(line).collect();
+    baton(&cluster, &["load", "t", "--memory", "4MiB", &file(&cluster, "big.ndjson", &text)]);
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), COUNT(DISTINCT n) FROM t"), json!([[140_000, 140_000]]));
+    refused(cluster.command(), &["load", "t", &file(&cluster, "big.ndjson", text + "{}")], &["line 140001"]);
+}
+
+#[test]
+fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
+    let cluster = cluster(&[]);
+    let times = || ("__time", Arc::new(Int64Array::from(vec![1, 2])) as ArrayRef);
+    let (zipped, whole) = (gzip(&events(0..999)), parquet(vec![times()]));
+    let cases: [(&str, Vec<u8>, &[&str]); 12] = [
+        ("type.ndjson", (events(0..2) + r#"{"__time": 1, "n": "x"}"#).into(), &["line 3", "n:"]),
+        ("long.ndjson", " ".repeat(3 << 20).into(), &["line 1", "limit"]),
+        ("cut.ndjson.gz", zipped[..zipped.len() - 9].into(), &["line"]),
+        ("type.csv", "__time,n\n1,2\n1,2.5\n".into(), &["line 3", "n:", "not a long"]),
+        ("short.csv", "__time,n\n1\n".into(), &["line: 2"]),
+        ("headless.csv", "1,2\n".into(), &["line 1", "__time"]),
+        ("cut.parquet", whole[..whole.len() - 1].into(), &["not a whole Parquet"]),
+        ("type.parquet", parquet(vec![times(), ("n", Arc::new(Float64Array::from(vec![1., 2.])))]), &["n:", "cast"]),
+        ("wide.parquet", parquet(vec![times(), ("n", Arc::new(UInt64Array::from(vec![1, !0])))]), &["row 2: n:"]),
+        (
+            "null.parquet",
+            parquet(vec![("__time", Arc::new(Int64Array::from(vec![Some(1), None])))]),
+            &["row 2: __time"],
+        ),
+        ("timeless.parquet", parquet(vec![("n", times().1)]), &["no column __time"]),
+        ("what.txt", Vec::new(), &["--format"]),
+    ];
+    let good = file(&cluster, "good.ndjson", events(0..5_000));
+    for (name, bytes, told) in cases {
+        let words = ["load", "t", "--memory", "64KiB", &good, &file(&cluster, name, bytes)];
+        refused(cluster.command(), &words, &[&[name], told].concat());
+    }
+    refused(cluster.command(), &["load", "t", "absent.csv"], &["absent.csv", "check the path"]);
+    refused(cluster.command(), &["load", "u", &good], &["no table"]);
+    refused(cluster.command(), &["load", "t", &good, "--replace", "0/1000"], &["outside", "nothing was loaded"]);
+    refused(cluster.command(), &["load", "t", &good, "--replace", "0/9999"], &["whole chunks"]);
+    refused(cluster.command(), &["load", "t", &good, "--replace", "yesterday"], &["FROM/TO"]);
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[0]]));
+    assert_eq!(cluster.get("/v1/status").1["tables"][0]["loads"], 0);
+}
+
+#[test]
+fn destroying_data_says_how_much_and_takes_a_yes() {
+    let cluster = cluster(&[]);
+    let count = |count: u64| assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[count]]));
+    let asks = |words: &[&str], told: &str| {
+        refused(cluster.command(), &[&["table"], words].concat(), &[told, "--yes"]);
+        baton(&cluster, &[&["table"], words, &["--yes"]].concat());
+    };
+    baton(&cluster, &["load", "t", &file(&cluster, "a.ndjson", events(0..3_000))]);
+    let said = baton(&cluster, &["load", "t", &file(&cluster, "b.ndjson", events(0..10)), "--replace", "0/1000"]);
+    count(2_010);
+    assert!(baton(&cluster, &["status"]).contains("replace"));
+    asks(&["rollback", "t", said.split_whitespace().last().unwrap()], "10 rows");
+    count(3_000);
+    asks(&["delete", "t", "--where", "s = 'k0'", "--interval", "0/300"], "100 rows");
+    count(2_900);
+    refused(cluster.command(), &["table", "delete", "t", "--yes"], &["--interval", "--where"]);
+    refused(cluster.command(), &["table", "delete", "t", "--yes", "--where", "z = 1"], &["z"]);
+    refused(cluster.command(), &["table", "skip", "t", "0", "--yes"], &["has not stopped"]);
+
+    let mut spec: Value = serde_json::from_str(&baton(&cluster, &["table", "show", "t"])).unwrap();
+    spec["retention"] = "30d".into();
+    asks(&["update", &file(&cluster, "t.json", spec.to_string())], "2,900 rows");
+    spec["columns"][2]["type"] = "string".into();
+    refused(cluster.command(), &["table", "update", &file(&cluster, "t.json", spec.to_string())], &["reinterpret"]);
+    refused(
+        cluster.command(),
+        &["table", "create", &file(&cluster, "u.json", "{\n\"nam\": 1}")],
+        &["u.json", "line 2"],
+    );
+    asks(&["drop", "t"], "for good");
+    assert_eq!(baton(&cluster, &["table", "list"]), "");
+}
+
+#[test]
+fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
+    let mut cluster = cluster(&["--no-restart"]);
+    run(cluster.command(), &["produce", "t", "--partition", "1"], &events(0..50)).unwrap();
+    wait_for_count(|| cluster.command(), 50);
+    cluster.signal("log-0", libc::SIGKILL);
+    std::fs::remove_dir_all(cluster.dir().join("log-0")).unwrap();
+    cluster.start_node("log-0");
+    run(cluster.command(), &["produce", "t", "--partition", "1"], &events(50..60)).unwrap();
+    let state = || cluster.get("/v1/status").1["tables"][0]["partitions"][1]["state"].take();
+    wait_for("the partition to stop", || (state() == "stopped").then_some(()));
+    baton(&cluster, &["table", "skip", "t", "1", "--yes"]);
+    wait_for_count(|| cluster.command(), 60);
+    assert_eq!(cluster.get("/v1/tables/t/offsets").1["1"]["saved"], 10);
+}

@@ -1,0 +1,219 @@
+//! Tokens, rights, row filters, TLS, and the pages of other sites.
+
+use crate::*;
+use baton_testkit::{Etcd, Kafka, free_port};
+use std::{fs, path::Path};
+use tempfile::TempDir;
+
+const METHODS: [&str; 5] = ["GET", "POST", "PUT", "PATCH", "DELETE"];
+/// The routes that tell nothing of the data, and so ask for no token.
+const OPEN: [&str; 1] = ["/status/health"];
+/// Those that any user may call, because they show only what that user has rights on.
+const FOR_ANY_USER: [&str; 7] = [
+    "POST /v1/sql",
+    "POST /druid/v2/sql",
+    "POST /druid/v2/sql/",
+    "DELETE /v1/queries/{id}",
+    "DELETE /druid/v2/sql/{id}",
+    "GET /v1/tables",
+    "GET /status",
+];
+
+fn certs() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    run(Command::new(BATON), &["certs", dir.path().to_str().unwrap()], "").unwrap();
+    dir
+}
+
+fn within(dir: &TempDir, name: &str) -> String {
+    dir.path().join(name).display().to_string()
+}
+
+/// A cluster that asks for tokens, with tables `t` and `u`.
+struct Guarded {
+    cluster: Cluster,
+    certs: TempDir,
+    admin: String,
+}
+
+impl Guarded {
+    fn start(certs: TempDir, flags: &[&str]) -> Self {
+        let token = within(&certs, "admin.token");
+        let cluster = Cluster::start(BATON, &[&["--admin-token-file", &token], flags].concat());
+        let this = Self { cluster, certs, admin: fs::read_to_string(token).unwrap().trim().into() };
+        let mut spec = table("t");
+        spec["summaries"] = json!([{"by": ["s"], "aggregates": ["COUNT(*)"]}, {"aggregates": ["COUNT(*)"]}]);
+        for spec in [spec, table("u")] {
+            run(this.by(&this.admin), &["table", "create", "-"], &spec.to_string()).unwrap();
+        }
+        this
+    }
+
+    fn by(&self, token: &str) -> Command {
+        let mut command = self.cluster.command();
+        command.env("BATON_TOKEN", token).env("BATON_CA", within(&self.certs, "ca.pem"));
+        command
+    }
+
+    #[track_caller]
+    fn rule(&self, words: &[&str]) -> String {
+        run(self.by(&self.admin), words, "").unwrap().trim().into()
+    }
+
+    fn user(&self, name: &str, grant: &[&str]) -> String {
+        let token = self.rule(&["user", "create", name]);
+        self.rule(&[&["user", "grant", name], grant].concat());
+        token
+    }
+}
+
+#[test]
+fn every_route_refuses_whoever_lacks_the_right() {
+    let it = Guarded::start(certs(), &[]);
+    let (other, reader) = (it.user("other", &["u", "admin"]), it.user("reader", &["t", "read"]));
+    let (writer, forged) = (it.user("writer", &["t", "write"]), format!("reader.{}", "0".repeat(64)));
+    let looks = ["GET /v1/tables/{table}", "GET /v1/tables/{table}/offsets"];
+    for (path, method) in baton_api::http::paths().into_iter().flat_map(|path| METHODS.map(|method| (path, method))) {
+        let (route, target) = (format!("{method} {path}"), path.replace("{table}", "t").replace(['{', '}'], ""));
+        let status = |token: Option<&str>| {
+            let bearer = token.map(|token| format!("Bearer {token}"));
+            let headers: Vec<_> = bearer.iter().map(|bearer| ("Authorization", bearer.as_str())).collect();
+            it.cluster.request(method, &target, &headers, b"").0
+        };
+        if OPEN.contains(&path) || status(None) == 405 {
+            continue;
+        }
+        assert_eq!([None, Some(""), Some(&forged), Some(&it.admin[..40])].map(status), [401; 4], "{route}");
+        let (for_all, looks) = (FOR_ANY_USER.contains(&route.as_str()), looks.contains(&route.as_str()));
+        let writes = ["/events", "/loads"].iter().any(|part| path.contains(part));
+        let allowed = [&other, &reader, &writer].map(|token| status(Some(token)) != 403);
+        assert_eq!(allowed, [for_all, for_all || looks, for_all || looks || writes], "{route}");
+    }
+    let rows = file(&it.cluster, "a.ndjson", events(0..9));
+    run(it.by(&writer), &["load", "t", &rows], "").unwrap();
+    refused(it.by(&writer), &["load", "t", &rows, "--replace", "0/1000"], &["no admin right"]);
+    refused(it.by(&writer), &["sql", "SELECT * FROM t"], &["t"]);
+    let mut spec = table("u");
+    spec["source"] = json!({"kafka": "127.0.0.1:1"});
+    let update = it.cluster.request(
+        "PUT",
+        "/v1/tables/u",
+        &[("Authorization", &format!("Bearer {other}"))],
+        spec.to_string().as_bytes(),
+    );
+    assert_eq!(update.0, 403);
+}
+
+#[test]
+fn a_row_filter_holds_through_caches_summaries_and_system_tables_until_the_user_is_dropped() {
+    let it = Guarded::start(certs(), &["--summary-rows", "100", "--log-level", "baton=debug"]);
+    it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..3_000))]);
+    run(it.by(&it.admin), &["produce", "t"], "not an event").unwrap();
+    let tenant = it.user("tenant", &["t", "read", "--where", "s = 'k1'"]);
+    let (all, own) = (|sql: &str| rows(it.by(&it.admin), sql), |sql: &str| rows(it.by(&tenant), sql));
+    wait_for("a summary", || {
+        (all("SELECT COUNT(summary_rows) > 0 FROM sys.segments") == json!([[true]])).then_some(())
+    });
+    wait_for("a reject", || (all("SELECT COUNT(*) FROM sys.rejected") == json!([[1]])).then_some(()));
+    for sql in ["SELECT COUNT(*) FROM t", "SELECT COUNT(*) FROM t WHERE s = 'k0' OR n >= 0"].repeat(3) {
+        assert_eq!([all(sql), own(sql)], [json!([[3_000]]), json!([[1_000]])]);
+    }
+    assert!(own("EXPLAIN SELECT COUNT(*) FROM t").to_string().contains("summary by (s)"));
+    // No error tells of a hidden row either: 3 is not the tenant's.
+    assert_eq!(own("SELECT COUNT(*) FROM t WHERE 1 / (n - 3) = 9"), json!([[0]]));
+
+    assert_eq!(all("SELECT COUNT(*) FROM u"), json!([[0]]));
+    refused(it.by(&tenant), &["sql", "SELECT COUNT(*) FROM u"], &["u"]);
+    refused(it.by(&tenant), &["sql", "SELECT * FROM sys.nodes"], &["only an admin"]);
+    assert_eq!(own("SELECT TABLE_NAME FROM INFORMATION_SCHEMA.TABLES WHERE TABLE_SCHEMA = 'druid'"), json!([["t"]]));
+    assert_eq!(own("SELECT DISTINCT user_name FROM sys.queries"), json!([["tenant"]]));
+    for table in ["rejected", "segments", "partitions"] {
+        assert_eq!(own(&format!("SELECT COUNT(*) FROM sys.{table}")), json!([[0]]));
+    }
+    assert!(it.rule(&["user", "list"]).contains("s = 'k1'"));
+    refused(it.by(&it.admin), &["user", "grant", "tenant", "t", "write", "--where", "n = 1"], &["read alone"]);
+
+    let basic = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, format!("tenant:{tenant}"));
+    let druid = || {
+        it.cluster.request(
+            "POST",
+            "/druid/v2/sql",
+            &[("Authorization", &format!("Basic {basic}"))],
+            br#"{"query": "SELECT COUNT(*) AS n FROM t"}"#,
+        )
+    };
+    assert_eq!(druid(), (200, "[{\"n\":1000}]\n".into()));
+    let renewed = it.rule(&["user", "token", "tenant"]);
+    assert_eq!(druid().0, 401);
+    assert_eq!(rows(it.by(&renewed), "SELECT COUNT(*) FROM t"), json!([[1_000]]));
+    it.rule(&["user", "drop", "tenant"]);
+    refused(it.by(&renewed), &["sql", "SELECT 1"], &["token"]);
+    assert_nowhere(it.cluster.dir(), &[&tenant, &renewed, &it.admin]);
+}
+
+fn assert_nowhere(path: &Path, secrets: &[&str]) {
+    fs::read_dir(path).into_iter().flatten().flatten().for_each(|entry| assert_nowhere(&entry.path(), secrets));
+    let bytes = fs::read(path).unwrap_or_default();
+    assert!(!secrets.iter().any(|it| String::from_utf8_lossy(&bytes).contains(it)), "{path:?} has a secret");
+}
+
+#[test]
+fn with_tls_everywhere_events_flow_and_strangers_stay_out() {
+    let (ours, theirs) = (certs(), certs());
+    let (kafka, etcd) = (Kafka::start_secured(ours.path(), "baton", "sesame-street"), Etcd::start_secured(ours.path()));
+    let properties = format!(
+        "security.protocol=SASL_SSL\nsasl.mechanism=PLAIN\nsasl.username=baton\nsasl.password=sesame-street\n\
+         ssl.ca.location={}",
+        within(&ours, "ca.pem")
+    );
+    let (dir, path, members) = (within(&ours, ""), within(&ours, "kafka"), etcd.secured_endpoints().join(","));
+    fs::write(&path, properties).unwrap();
+    let it =
+        Guarded::start(ours, &["--tls", &dir, "--kafka-properties", &path, "--etcd", &members, "--etcd-tls", &dir]);
+    assert!(it.cluster.url().starts_with("https://"));
+
+    kafka.create_topic("k", 1);
+    kafka.producer(&[]).send("k", 0, events(0..5_000).lines());
+    let mut spec = table("k");
+    spec["source"] = json!({"kafka": kafka.secured_address()});
+    run(it.by(&it.admin), &["table", "create", "-"], &spec.to_string()).unwrap();
+    // More than one TLS record, and more than the sockets' buffers, in both directions.
+    run(it.by(&it.admin), &["produce", "t"], &events(0..200_000)).unwrap();
+    wait_for_count(|| it.by(&it.admin), 200_000);
+    wait_for("Kafka's events", || (rows(it.by(&it.admin), "SELECT COUNT(*) FROM k") == json!([[5_000]])).then_some(()));
+    assert_eq!(rows(it.by(&it.admin), "SELECT n, s FROM t").as_array().unwrap().len(), 200_000);
+
+    refused(it.by(&it.admin), &["status", "--ca", &within(&theirs, "ca.pem")], &["cannot trust", "--ca"]);
+    let (stranger, scratch) = (within(&theirs, ""), within(&theirs, "cluster"));
+    refused(Command::new(BATON), &["up", "--dir", &scratch, "--etcd", &members, "--etcd-tls", &stranger], &["etcd"]);
+    // It trusts the cluster's authority, so only the cluster can be the one to refuse.
+    fs::copy(within(&it.certs, "ca.pem"), within(&theirs, "ca.pem")).unwrap();
+    let coordinator = it.cluster.node("coordinator-0");
+    for (flags, told) in [(&["--tls", &stranger][..], "TLS: invalid peer certificate"), (&[], "only one of the two")] {
+        let [listen, http] = [0; 2].map(|_| format!("127.0.0.1:{}", free_port()));
+        let mut node = Command::new(BATON);
+        node.args(["node", "log", "--name", "stranger", "--dir", &scratch, "--listen", &listen, "--http", &http]);
+        node.args(["--coordinators", coordinator["address"].as_str().unwrap()]).args(flags);
+        let log = || fs::read_to_string(coordinator["log"].as_str().unwrap()).unwrap();
+        baton_testkit::Process::start(node, &theirs.path().join("log")).wait_until(|| log().contains(told));
+    }
+    assert!(!it.rule(&["status"]).contains("stranger"));
+    assert_nowhere(it.cluster.dir(), &["sesame-street"]);
+}
+
+#[test]
+fn an_open_cluster_stays_on_loopback_and_away_from_other_sites() {
+    let cluster = cluster(&[]);
+    let status = |headers: &[(&str, &str)]| cluster.request("POST", "/v1/sql", headers, br#"{"query": "SELECT 1"}"#).0;
+    assert_eq!(status(&[("Origin", cluster.url())]), 200);
+    assert_eq!(status(&[("Host", "localhost:1"), ("Origin", "http://localhost:1")]), 200);
+    assert_eq!(status(&[("Origin", "https://evil.example")]), 403);
+    assert_eq!(status(&[("Origin", "null")]), 403);
+    assert_eq!(status(&[("Host", "evil.example:8888"), ("Origin", "http://evil.example:8888")]), 403);
+
+    let dir = cluster.dir().join("other").display().to_string();
+    let node =
+        |role, flag| ["node", role, "--dir", &dir, "--coordinators", "a:1", "--advertise", "b:1", flag, "0.0.0.0:1"];
+    refused(Command::new(BATON), &node("broker", "--http"), &["--admin-token-file", "--allow-unauthenticated-network"]);
+    refused(Command::new(BATON), &node("server", "--listen"), &["--tls"]);
+}
