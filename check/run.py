@@ -3,6 +3,7 @@
 import itertools
 import threading
 import time
+from contextlib import suppress
 
 import queries
 from changes import ROUTE, Changer
@@ -77,11 +78,11 @@ def sabotage(workload):
     cluster = workload.cluster
     for server in cluster.of("server"):
         server.stop()
-    files = sorted((cluster.deep / "segments").glob("*.seg"))
-    doomed = {file.name for file in files[::2] + sorted(files, key=lambda file: file.stat().st_size)[-3:]}
     (cluster.dir / "sabotaged").mkdir()
-    for file in [file for file in cluster.dir.rglob("*.seg") if file.name in doomed]:
-        file.rename(cluster.dir / "sabotaged" / file.name)
+    for file in sorted((cluster.deep / "segments").glob("*.seg"))[::2]:
+        for copy in file, *(server.dir / "data/segments" / file.name for server in cluster.of("server")):
+            with suppress(FileNotFoundError):  # Not on that server, or collected just now.
+                copy.rename(cluster.dir / "sabotaged" / file.name)
     for server in cluster.of("server"):
         server.start()
     until(5, lambda: all(server.ready() for server in cluster.of("server")))
