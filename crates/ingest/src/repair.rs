@@ -4,7 +4,7 @@
 use crate::{Ingester, held::Kind, slot::Slot, write};
 use baton_catalog::{Stretch, Tail};
 use baton_segment::Segment;
-use baton_types::{FileRef, Offsets};
+use baton_types::{FileRef, Offset, Offsets};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -13,6 +13,7 @@ const REREAD_PATIENCE: Duration = Duration::from_secs(60);
 impl Ingester {
     /// Checks one stretch after another, and always the seal that waits for its handoff, since damage would block that.
     pub(crate) async fn scrub(&self, slot: &Slot) {
+        let mut checked = Offset::default();
         loop {
             let before = slot.held.borrow().tail.clone();
             sleep(self.config.scrub_interval).await;
@@ -20,8 +21,10 @@ impl Ingester {
             // Most files are gone again within a minute, and a follower has just read the new ones.
             let lasting = tail.stretches_in(&(tail.cut..before.saved));
             let waiting = lasting.first().filter(|seal| seal.offsets.end <= before.sealed);
-            let drawn = lasting.get(self.env.random() as usize % lasting.len().max(1));
-            for stretch in waiting.into_iter().chain(drawn.filter(|it| it.offsets.start >= tail.sealed)) {
+            let others = &lasting[waiting.iter().count()..];
+            let next = others.iter().find(|it| it.offsets.start >= checked).or(others.first());
+            checked = next.map_or(checked, |it| it.offsets.end);
+            for stretch in waiting.into_iter().chain(next) {
                 for file in &stretch.files {
                     if let Err(error) = self.fetch_or_repair(slot, stretch, file.file).await {
                         tracing::warn!(table = %slot.table, partition = %slot.partition, %error, "a check failed");
