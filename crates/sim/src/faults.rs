@@ -144,7 +144,10 @@ impl Cluster {
             files.extend(table.timeline.iter().filter(is_held).map(|part| part.id()));
             let stretches = table.tails.iter().flat_map(|tail| &tail.stretches);
             let in_tails = stretches.flat_map(|stretch| &stretch.files).map(|file| file.file.id);
-            files.extend(in_tails.filter(|_| self.scenario.can_rebuild_tails()));
+            // A handoff may be under way, after which the servers that loaded the file have the only good copies.
+            let is_spoilt =
+                |id: &FileId| self.machines.iter().any(|it| it.disk.state.lock().spoilt.contains(&id.path()));
+            files.extend(in_tails.filter(|id| self.scenario.can_rebuild_tails() && !is_spoilt(id)));
         }
         files
     }

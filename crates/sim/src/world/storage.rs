@@ -6,7 +6,10 @@ use async_trait::async_trait;
 use baton_storage::{Store, StoreError};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tokio::{sync::oneshot, time::sleep};
 
 /// Each file with its fingerprint.
@@ -26,6 +29,8 @@ pub struct State {
     pub files: Files,
     /// For each path that has changed since its folder was synced, what a loss of power may bring back.
     unsynced: BTreeMap<String, Option<(Bytes, u64)>>,
+    /// The paths of all files that a fault has ever taken or changed.
+    pub spoilt: BTreeSet<String>,
     writes: u64,
     power_losses: u64,
     pub hung: bool,
@@ -56,6 +61,7 @@ impl State {
     pub fn tamper(&mut self, path: &str, bytes: Option<Bytes>) {
         self.change(path, bytes);
         self.unsynced.remove(path);
+        self.spoilt.insert(path.into());
     }
 
     /// The fingerprint that a file is sure to have after a loss of power.
@@ -66,6 +72,7 @@ impl State {
     /// Swaps the disk for another.
     pub fn swap(&mut self, files: Files) {
         self.power_losses += 1;
+        self.spoilt.extend(self.files.keys().cloned());
         (self.files, self.unsynced) = (files, BTreeMap::new());
     }
 }
@@ -94,6 +101,7 @@ impl Volume {
         state.power_losses += 1;
         for (path, before) in std::mem::take(&mut state.unsynced).into_iter().filter(|_| world.dice.chance(0.6)) {
             world.count("unsynced changes lost");
+            state.spoilt.insert(path.clone());
             match before {
                 Some(file) => state.files.insert(path, file),
                 None => state.files.remove(&path),
