@@ -20,7 +20,6 @@ use std::{
     sync::Arc,
 };
 
-/// One folder for both kinds, so that writing a snapshot makes durable the names of the groups that it covers.
 const FOLDER: &str = "log";
 /// The files last written or read stay in memory up to this size, as each is wanted by the readers of many partitions.
 const CACHE_BYTES: usize = 64 << 20;
@@ -54,6 +53,10 @@ impl Disk {
         for file in paths.iter().filter_map(|path| group_number(path)).filter(|file| *file >= covered) {
             disk.adopt(file).await?;
         }
+        // The last group's write may have been cut short of its sync. A snapshot must not outlive a group that it covers.
+        if let Some(last) = paths.iter().rfind(|path| group_number(path) >= Some(covered)) {
+            disk.make_durable(last).await?;
+        }
         if let Some(number) = damaged {
             tracing::error!("the log's snapshot is damaged; recovered what its groups hold");
             // One number is left out, so that the next snapshot is the newest by name whatever its run.
@@ -64,6 +67,14 @@ impl Disk {
         disk.index.lock().begin_run(env.now(), env.random());
         disk.snapshot().await?;
         Ok(disk)
+    }
+
+    /// Creating a file again makes sure that it is.
+    async fn make_durable(&self, path: &str) -> Result<(), StoreError> {
+        match self.store.create(path, self.store.get(path).await?).await {
+            Err(StoreError::Exists(_)) => Ok(()),
+            created => created,
+        }
     }
 
     /// Takes in a group that is already on the disk.
@@ -131,12 +142,9 @@ impl Disk {
             Some(file) => Some(file) < covered && !in_use.contains(&file),
             None => snapshot_number(path).is_some() && *path < newest,
         };
-        // A snapshot whose write failed may show without being durable. Creating it again makes sure that it is.
+        // A snapshot whose write failed may show without being durable.
         if paths.iter().any(|path| unneeded(&path)) {
-            match self.store.create(newest, self.store.get(newest).await?).await {
-                Ok(()) | Err(StoreError::Exists(_)) => {}
-                Err(error) => return Err(error),
-            }
+            self.make_durable(newest).await?;
         }
         for path in paths.iter().filter(unneeded) {
             self.store.delete(path).await?;
