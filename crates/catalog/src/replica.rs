@@ -170,17 +170,26 @@ impl Replica {
 
     /// The newest intact snapshot after `known`.
     async fn restore(&self, known: Version) -> Result<Option<Arc<Catalog>>, CatalogError> {
+        let mut outcome = Ok(None);
         for version in self.snapshots().await?.into_iter().rev().take_while(|version| *version > known) {
             let path = snapshot_path(version);
             let bytes = timeout(30 * PATIENCE, self.store.get(&path)).await;
-            let bytes = bytes.map_err(|_| CatalogError::Unreachable(format!("{path} could not be read in time")))??;
+            let bytes =
+                match bytes.map_err(|_| CatalogError::Unreachable(format!("{path} could not be read in time")))? {
+                    Ok(bytes) => bytes,
+                    // Storage may report damage as an error, for as long as the file lives.
+                    Err(error) => {
+                        outcome = Err(error.into());
+                        continue;
+                    }
+                };
             match self.env.compute(move || codec::decode::<Catalog>(&bytes)).await {
                 Ok(catalog) if catalog.version == version => return Ok(Some(Arc::new(catalog))),
                 Ok(_) => tracing::error!(path, "a snapshot holds another version; trying the one before"),
                 Err(error) => tracing::error!(path, %error, "a snapshot is damaged; trying the one before"),
             }
         }
-        Ok(None)
+        outcome
     }
 }
 
