@@ -51,6 +51,12 @@ impl S3 {
 
     pub fn start_at(dir: &Path, address: SocketAddr, puts: ConditionalPuts) -> Self {
         fs::create_dir_all(dir.join(Self::BUCKET)).unwrap();
+        // `s3s-fs` syncs none of its notes about objects. It does without one, but fails on one that lost power emptied.
+        for note in fs::read_dir(dir).unwrap().flatten() {
+            if note.metadata().is_ok_and(|it| it.is_file() && it.len() == 0) {
+                fs::remove_file(note.path()).unwrap();
+            }
+        }
         let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(dir).unwrap());
         builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
         let locks = (0..LOCKS).map(|_| RwLock::default()).collect();
