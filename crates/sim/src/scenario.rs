@@ -36,6 +36,8 @@ pub enum Change {
     Drain,
     /// Creates another table, or drops it.
     OtherTable,
+    /// Merges two files behind the coordinator's back, whose own jobs never overlap. Only rule 6 keeps that safe.
+    RivalCompaction,
 }
 
 #[derive(Clone, Debug)]
@@ -77,7 +79,7 @@ impl Scenario {
         let all = [Kill, Pause, Cut, Skew, PowerLoss, DeepStorage, Disk, DamagedCopy, DamagedOriginal, DamagedCatalog];
         let mut faults: Vec<_> = all.into_iter().filter(|_| dice.chance(0.5)).collect();
         faults.extend((kafka && dice.chance(0.25)).then_some(LogRetention));
-        let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain, OtherTable];
+        let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain, OtherTable, RivalCompaction];
         Self {
             gentle,
             storm: if dice.chance(0.04) { ms(200_000) } else { dice.duration(20_000, 45_000) },

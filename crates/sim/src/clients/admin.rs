@@ -6,10 +6,11 @@ use super::{
     queries::key_is,
 };
 use crate::{cluster::Cluster, scenario::Change, world::ms};
-use baton_catalog::{Op, Role, TableOp};
-use baton_segment::{Rows, Split};
+use baton_catalog::{FilePiece, Op, Role, TableOp};
+use baton_scan::{Input, visible_rows};
+use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    Column, ColumnType, Interval, LoadId, Measure, Millis, Offset, Span, Summary, TableSpec,
+    Column, ColumnType, EnvExt, Interval, LoadId, Measure, Millis, Offset, Span, Summary, TableSpec,
     scan::Filter,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -109,6 +110,7 @@ impl Cluster {
                 self.alter(TableOp::Update(spec.into())).await
             }
             Change::Drain => self.drain().await,
+            Change::RivalCompaction => self.compact().await,
             Change::OtherTable => match self.ledger.catalog().table(OTHER_TABLE) {
                 Some(other) => self.propose(Op::DropTable(other.id)).await,
                 None => {
@@ -152,6 +154,25 @@ impl Cluster {
             self.on_broker(|broker| async move { broker.stage(TABLE_ID, load, bytes).await.ok() }).await??;
         }
         self.alter(if dice.chance(0.1) { TableOp::AbortLoad(load) } else { TableOp::FinishLoad { load, files } }).await
+    }
+
+    async fn compact(&self) -> Option<()> {
+        let (catalog, table, outside) = (self.ledger.catalog(), self.table(), self.world.outside());
+        let (deep, mut rows, mut inputs) = (self.deep.mount(&outside), Rows::new(&table.spec), Vec::new());
+        for _ in 0..2 {
+            let raw = table.timeline.iter().filter(|part| !part.is_summary() && !inputs.contains(&part.id()));
+            let FilePiece { file, intervals, hidden, .. } =
+                table.rows_of(self.world.dice.any(raw)?, &table.retained().into())?;
+            let segment = Segment::open(deep.get(&file.id.path()).await.ok()?, &file).ok()?;
+            let input = Input { intervals, hidden, ..Input::whole(segment, 0) };
+            rows.push_section(&input.segment, 0, visible_rows(&input).ok()?).ok()?;
+            inputs.push(file.id);
+        }
+        let (id, output) = (outside.new_file(catalog.version), rows.write(&Split::default()).ok()?.pop()?);
+        deep.create(&id.path(), output.bytes().clone()).await.ok()?;
+        sleep(self.world.dice.duration(10, 5_000)).await;
+        self.alter(TableOp::Compact { read_at: catalog.version, inputs, outputs: vec![output.describe(id).ok()?] })
+            .await
     }
 
     fn change_layout(&self, spec: &mut TableSpec) {
