@@ -28,3 +28,5 @@ See [pushdown.md](pushdown.md#what-went-wrong).
   counted as fresh. Found by the test that drains, stops and forgets a server. Forgetting now waits out that second.
 - **A token that had just been replaced got 403 in place of 401**, when the broker learned of it only as the query pinned.
   Found by the row filter's test. No row was shown.
+- **A change that was repeated after the floor had passed its stamp got a 409**, which promises that nothing happened,
+  though the first copy may have been committed. Found by reading the errors against docs/api.md. It is now an unknown outcome.

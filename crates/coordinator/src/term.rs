@@ -279,6 +279,8 @@ impl Term {
         };
         match outcome {
             Err(CallError::Refused(Refusal::Repeated)) => Ok(self.catalog().version),
+            // A refusal would say that nothing happened, but an earlier copy of this request may have been carried out.
+            Err(CallError::Refused(Refusal::Stale(why))) if stamp < self.catalog().floor => Err(CallError::Failed(why)),
             outcome => outcome.map(|catalog| catalog.version),
         }
     }
