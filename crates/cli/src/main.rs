@@ -22,6 +22,10 @@ use std::process::ExitCode;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// Tokio wakes its blocking threads in turn, so with its default of 10 s all that one stall has started stay for ever,
+/// each with megabytes of heap.
+const IDLE_THREAD_LIFE: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// The exit status when a change may or may not have been made. Other failures give 1, and bad usage 2.
 const OUTCOME_UNKNOWN: u8 = 3;
 
@@ -88,7 +92,11 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
         _ => 2,
     };
     machine::allow_many_files();
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(workers)
+        .thread_keep_alive(IDLE_THREAD_LIFE)
+        .enable_all()
+        .build()?;
     let outcome = runtime.block_on(async {
         match command {
             Command::Demo(args) => demo::run(args, settings::given(&matches)).await,
