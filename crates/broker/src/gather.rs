@@ -46,12 +46,13 @@ const EXPANSION: u64 = 4;
 
 /// Reads one scan from one version of one table.
 pub(crate) struct Reader<'a> {
-    broker: &'a Broker,
+    pub broker: &'a Broker,
     pub catalog: &'a Catalog,
     pub table: &'a Arc<Table>,
     pub scan: &'a Arc<Scan>,
     options: QueryOptions,
     pub affinity: u64,
+    pub node_bytes: usize,
     pub trace: Mutex<Trace>,
     reserved: Reservation<'a>,
 }
@@ -82,7 +83,13 @@ impl<'a> Reader<'a> {
         options: QueryOptions,
     ) -> Self {
         let reserved = Reservation { memory: &broker.merging, bytes: AtomicU64::new(0) };
-        Self { broker, catalog, table, scan, options, affinity: mix(scan), trace: Mutex::default(), reserved }
+        let (affinity, node_bytes) = (mix(scan), broker.node_bytes);
+        Self { broker, catalog, table, scan, options, affinity, node_bytes, trace: Mutex::default(), reserved }
+    }
+
+    /// For one of the scans that this one is split into.
+    pub fn for_part(&self, scan: &'a Arc<Scan>, node_bytes: usize) -> Self {
+        Self { node_bytes, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
     }
 
     pub fn uses_summaries(&self) -> bool {
@@ -252,8 +259,13 @@ impl<'a> Reader<'a> {
     async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
         let peers = &self.broker.peers;
         let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
-        let request =
-            RunScan { query: self.options.id, scan: self.scan.clone(), pieces, read_through: target.read_through };
+        let request = RunScan {
+            query: self.options.id,
+            scan: self.scan.clone(),
+            pieces,
+            read_through: target.read_through,
+            memory_bytes: self.node_bytes as u64,
+        };
         peers.earn_hedge();
         let reply = peers.transport.call(&peer.address, request, QueryOptions::LONGEST).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {

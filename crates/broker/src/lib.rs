@@ -11,6 +11,7 @@ mod peers;
 mod pinned;
 mod reuse;
 mod route;
+mod split;
 mod system;
 mod trace;
 
@@ -39,13 +40,22 @@ pub struct Config {
     pub cache_bytes: u64,
     /// For the partials that all running queries are merging. One query may have half of it.
     pub merge_bytes: u64,
+    /// For one query's partials on each node. Tables double as they grow, so for a moment it may take twice this.
+    pub node_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
 }
 
 impl Config {
     pub fn new(node: Node, coordinators: Vec<String>) -> Self {
-        Self { node, coordinators, cache_bytes: 1536 << 20, merge_bytes: 2 << 30, max_queries: 4_096 }
+        Self {
+            node,
+            coordinators,
+            cache_bytes: 1536 << 20,
+            merge_bytes: 2 << 30,
+            node_bytes: 512 << 20,
+            max_queries: 4_096,
+        }
     }
 }
 
@@ -101,7 +111,9 @@ pub struct Broker {
     peers: Peers,
     windows: Windows,
     merging: gather::Memory,
+    node_bytes: usize,
     running: Semaphore,
+    splitting: Semaphore,
     recent: advise::Recent,
 }
 
@@ -118,7 +130,9 @@ impl Broker {
             peers: Peers::new(env.clone(), transport),
             windows: Windows::new(config.cache_bytes, env.random()),
             merging: gather::Memory::new(config.merge_bytes),
+            node_bytes: config.node_bytes as usize,
             running: Semaphore::new(config.max_queries),
+            splitting: Semaphore::new(split::AT_ONCE),
             recent: advise::Recent::default(),
             env,
             replica,

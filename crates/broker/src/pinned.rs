@@ -1,6 +1,6 @@
 //! One query's view of the cluster: one catalog version, one `NOW()`.
 
-use crate::{Broker, QueryOptions, Stats, gather::Reader, system, trace::Trace};
+use crate::{Broker, QueryOptions, Stats, gather::Reader, split, system, trace::Trace};
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
@@ -68,11 +68,19 @@ impl Snapshot for Pinned {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
-        let (reader, intervals) = self.reader(scan)?;
+        let (mut reader, intervals) = self.reader(scan)?;
         self.broker.recent.note(self.options.id, reader.table.id, &scan.scan, intervals.hull());
         let rows = match intervals.as_slice() {
-            [window] if self.options.cache => self.broker.windows.answer(&reader, *window, self.now).await?,
-            _ => reader.answer(&intervals).await?,
+            [window] if self.options.cache => self.broker.windows.answer(&reader, *window, self.now).await,
+            _ => reader.answer(&intervals).await,
+        };
+        let rows = match rows {
+            Err(QueryError::TooLarge(_)) if baton_scan::split::applies(&scan.scan) => {
+                // A new reader holds none of the memory that this one reserved.
+                reader = self.reader(scan)?.0;
+                Box::pin(split::answer(&reader, &intervals)).await?
+            }
+            rows => rows?,
         };
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
         Ok(rows)

@@ -30,6 +30,8 @@ pub(crate) struct Trace {
     /// What the cache supplied.
     pub reused: Option<&'static str>,
     pub second_tries: u64,
+    /// How many scans it was split into, if it was too large.
+    parts: u64,
     raw_files: u64,
     tails: u64,
     summaries: BTreeMap<(SummaryId, Level), u64>,
@@ -57,8 +59,17 @@ impl Trace {
         }
     }
 
+    pub fn add_part(&mut self, part: &Self) {
+        self.parts += 1;
+        self.second_tries += part.second_tries;
+        (self.raw_files, self.tails, self.summaries) = (part.raw_files, part.tails, part.summaries.clone());
+        let reads = std::iter::once(part.read).chain(std::iter::repeat(RowsRead::default()));
+        part.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
+    }
+
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
+        lines.extend((self.parts > 0).then(|| format!("too large for one pass: split into {} scans", self.parts)));
         for ((id, level), pieces) in &self.summaries {
             let by = table.spec.summary(*id).map(|summary| summary.by.join(", ")).unwrap_or_default();
             lines.push(format!("summary by ({by}) per {}: {pieces} pieces", level.name()));

@@ -14,6 +14,7 @@ pub struct Answer {
     query: QueryId,
     scan: Arc<Scan>,
     asked: usize,
+    limits: Limits,
     partial: Option<Partial>,
     stats: Stats,
     declined: Vec<(u32, String)>,
@@ -22,7 +23,8 @@ pub struct Answer {
 impl Answer {
     pub fn new(request: &RunScan) -> Self {
         let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
-        Self { query, scan, asked, partial: None, stats: Stats::default(), declined: Vec::new() }
+        let limits = Limits { memory_bytes: usize::try_from(request.memory_bytes).unwrap_or(usize::MAX) };
+        Self { query, scan, asked, limits, partial: None, stats: Stats::default(), declined: Vec::new() }
     }
 
     pub fn decline(&mut self, position: usize, why: String) {
@@ -33,7 +35,7 @@ impl Answer {
 
     /// The result counts only once it is given to [`Self::add`].
     pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
-        let scanned = pool.run(self.scan.clone(), inputs, Limits::default()).await;
+        let scanned = pool.run(self.scan.clone(), inputs, self.limits).await;
         scanned.inspect_err(|error| tracing::debug!(query = %self.query, %error, "a scan failed"))
     }
 

@@ -125,7 +125,8 @@ impl Rig {
         let (offsets, intervals) = (Offset(offsets.start)..Offset(offsets.end), Intervals::all());
         let pieces =
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
-        let request = RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through: false };
+        let request =
+            RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through: false, memory_bytes: u64::MAX };
         let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
         let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
         reply.declined.pop().map_or(Ok(rows.column(0).as_primitive::<Int64Type>().value(0)), |(_, why)| Err(why))

@@ -2,6 +2,7 @@
 //!
 //! `select` finds an [`Input`]'s rows, on packed keys. `fold` gathers their columns and adds them to a `partial`.
 //! The [`Pool`] decides where and when that runs. Raw rows and [`summary`] rows fold into the same partial.
+//! A scan with too many groups is [`split`] into several.
 
 mod codec;
 mod error;
@@ -10,6 +11,7 @@ mod partial;
 mod pool;
 mod select;
 mod sketch;
+pub mod split;
 pub mod summary;
 mod vector;
 

@@ -95,7 +95,10 @@ impl Rig {
         let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None });
         let piece = |&file| FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] };
         let pieces = files.iter().map(piece).map(Piece::File).collect();
-        let reply = self.call(RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through }).await.unwrap();
+        let reply = self
+            .call(RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through, memory_bytes: u64::MAX })
+            .await
+            .unwrap();
         assert_eq!(reply.covered as usize + reply.declined.len(), files.len());
         let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
         reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().value(0))

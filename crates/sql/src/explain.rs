@@ -135,6 +135,7 @@ fn expr(value: &Expr) -> String {
         Expr::Arithmetic(left, operator, right) => {
             format!("({} {} {})", expr(left), ["+", "-", "*", "/", "%"][*operator as usize], expr(right))
         }
+        Expr::Hash(values, _) => format!("HASH({})", join(values.iter().map(expr), ", ")),
         Expr::Case(branches, otherwise) => {
             let branches = branches.iter().map(|(when, then)| format!("WHEN {} THEN {}", filter(when), expr(then)));
             format!("CASE {} ELSE {} END", join(branches, " "), expr(otherwise))

@@ -75,6 +75,8 @@ pub enum Expr {
     Arithmetic(Box<Expr>, Operator, Box<Expr>),
     /// The value of the first branch whose filter holds, else the last expression.
     Case(Vec<(Filter, Expr)>, Box<Expr>),
+    /// A long of 1 to 63 bits, evenly spread, and the same wherever the values are, nulls included. Never null.
+    Hash(Vec<Expr>, u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -155,7 +157,7 @@ impl Expr {
             Self::TimeFloor(_) => ColumnType::Timestamp,
             Self::ToDouble(_) => ColumnType::Double,
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
-            Self::Arithmetic(..) => ColumnType::Long,
+            Self::Arithmetic(..) | Self::Hash(..) => ColumnType::Long,
             Self::Case(_, otherwise) => otherwise.kind(),
         }
     }
@@ -166,6 +168,7 @@ impl Expr {
             Self::Column(_) | Self::TimeFloor(_) => visit(self),
             Self::Literal(..) => {}
             Self::ToDouble(inner) => inner.for_each_input(visit),
+            Self::Hash(values, _) => values.iter().for_each(|value| value.for_each_input(visit)),
             Self::Arithmetic(left, _, right) => {
                 left.for_each_input(visit);
                 right.for_each_input(visit);

@@ -247,6 +247,8 @@ pub struct RunScan {
     pub pieces: Vec<Piece>,
     /// Fetch from deep storage the files that the server does not hold. Otherwise it declines them.
     pub read_through: bool,
+    /// What its partials may take on the node.
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -197,7 +197,7 @@ impl Groups {
     }
 
     /// The result's columns, for at least the groups that the scan's `top` keeps.
-    fn finish(&self, scan: &Scan, aggregates: &[Aggregate]) -> Result<Vec<Vector>, QueryError> {
+    pub fn finish(&self, scan: &Scan, aggregates: &[Aggregate]) -> Result<Vec<Vector>, QueryError> {
         let all = 0..self.keys.len() as u32;
         let groups = match scan.top.as_ref().map(|top| (top.order.first(), top::limit(top))) {
             Some((None, limit)) => all.take(limit).collect(),

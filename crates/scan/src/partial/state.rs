@@ -65,6 +65,12 @@ macro_rules! match_kept {
     };
 }
 
+fn set_sizes(members: &Pairs) -> Counts {
+    let mut sizes = Counts::default();
+    members.as_slice().chunk_by(|a, b| a[0] == b[0]).for_each(|run| sizes.add(run[0][0], run.len() as i64));
+    sizes
+}
+
 impl State {
     pub fn new(function: &Function) -> Self {
         let kind = operand(function).map_or(ColumnType::Long, Expr::kind);
@@ -229,8 +235,7 @@ impl State {
                 groups.for_each(|it| out.push(each.get(it).0.as_deref().map_or(Cell::Null, Cell::Text)));
             }
             Kept::Values(kept) => {
-                let mut distinct = Counts::default();
-                kept.1.as_slice().iter().for_each(|pair| distinct.add(pair[0], 1));
+                let distinct = set_sizes(&kept.1);
                 out.words.extend(groups.map(|group| distinct.get(group)));
             }
             Kept::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
@@ -241,6 +246,13 @@ impl State {
             }
         }
         Ok(out)
+    }
+
+    /// Replaces sets of values, if it keeps any, with their sizes. Only for an aggregate with a filter of its own.
+    pub fn count_sets(&mut self) {
+        if let Kept::Values(kept) = &self.kept {
+            *self = Self { counted: set_sizes(&kept.1), kept: Kept::Nothing };
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {

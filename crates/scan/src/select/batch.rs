@@ -91,6 +91,10 @@ impl Batch {
         self.picked.iter().zip(&self.places).map(move |(picked, place)| (picked.block, rows(place), place.start))
     }
 
+    pub fn rows_of_first(&self) -> &[u16] {
+        self.blocks().next().map_or(&[], |(_, rows, _)| rows)
+    }
+
     /// Of `items`, one for each row, takes those of a subset's rows.
     pub fn pick<T: Copy + Default>(&self, subset: &Self, items: &[T], taken: &mut Vec<T>) {
         taken.resize(subset.len(), T::default());

@@ -1,6 +1,7 @@
 //! Finds an input's rows that pass a filter: by the bounds of zones and blocks, by an index, then on packed keys.
 
 pub(crate) mod batch;
+mod hash;
 mod like;
 pub(crate) mod term;
 pub(crate) mod test;

@@ -3,6 +3,7 @@
 use super::{
     batch::Batch,
     find_column,
+    hash::Hash,
     test::{Test, subtract},
     time_column,
 };
@@ -29,6 +30,7 @@ pub(crate) enum Term<'a> {
     },
     /// The last branch's test always holds.
     Case(Vec<(Test<'a>, Self)>, ColumnType),
+    Hash(Box<Hash<'a>>),
 }
 
 /// Whether evaluating it can be an error.
@@ -36,6 +38,7 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
     match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
         Expr::ToDouble(inner) => can_fail(inner),
+        Expr::Hash(values, _) => values.iter().any(can_fail),
         Expr::Arithmetic(..) | Expr::Case(..) => true,
     }
 }
@@ -66,6 +69,10 @@ impl<'a> Term<'a> {
                 same_kind(left, right)?;
                 let sides = Box::new([Self::bind(left, section)?, Self::bind(right, section)?]);
                 Self::Arithmetic { sides, operator: *operator, of_doubles: expr.kind() == ColumnType::Double }
+            }
+            Expr::Hash(values, bits) => {
+                let parts = values.iter().map(|value| Self::bind(value, section)).collect::<Result<_>>()?;
+                Self::Hash(Box::new(Hash::new(parts, *bits)))
             }
             Expr::Case(branches, otherwise) => {
                 let mut bound = Vec::with_capacity(branches.len() + 1);
@@ -115,6 +122,7 @@ impl<'a> Term<'a> {
                     combine_longs(to, *operator, &right.words)?;
                 }
             }
+            Self::Hash(hash) => hash.eval(batch, to)?,
             Self::Case(branches, kind) => choose(branches, *kind, batch, to)?,
         }
         Ok(())

@@ -41,11 +41,14 @@ pub(crate) struct Computed<'a> {
     left: Term<'a>,
     check: Check<'a>,
     can_fail: bool,
+    batch: Batch,
+    values: [Vector; 2],
 }
 
 enum Check<'a> {
     IsNull,
-    In(&'a [Value]),
+    /// With a sieve, made when first needed, that has a bit for the last 16 of each word among them.
+    In(&'a [Value], Vec<u64>),
     Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
     Like(Pattern),
     Compare(Ordering, Term<'a>),
@@ -70,7 +73,7 @@ impl<'a> Test<'a> {
             Filter::Any(parts) => return Self::any(each(parts)),
             Filter::Not(inner) => return Ok(Self::bind(inner, section)?.not()),
             Filter::IsNull(value) => (value, Check::IsNull),
-            Filter::In(value, values) => (value, Check::In(values)),
+            Filter::In(value, values) => (value, Check::In(values, Vec::new())),
             Filter::Range(value, low, high) => {
                 if let Term::Column(column) = Term::bind(value, section)? {
                     return Ok(Self::between(column, column.keys_between(low.as_ref(), high.as_ref())));
@@ -89,7 +92,7 @@ impl<'a> Test<'a> {
             (Term::Column(column), Check::IsNull) => {
                 Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
             }
-            (Term::Column(column), Check::In(values)) => Self::any_of(column, values),
+            (Term::Column(column), Check::In(values, _)) => Self::any_of(column, values),
             (Term::Column(column), Check::Like(pattern)) if column.kind().is_coded() => {
                 let (prefix, suffices) = pattern.prefix();
                 let starts = Self::between(column, column.dictionary().with_prefix(prefix.as_bytes()));
@@ -101,7 +104,8 @@ impl<'a> Test<'a> {
                     Filter::Equal(left, right) | Filter::Less(left, right) => [left, right],
                     _ => [value; 2],
                 };
-                Self::Computed(Box::new(Computed { left, check, can_fail: sides.into_iter().any(can_fail) }))
+                let (can_fail, (batch, values)) = (sides.into_iter().any(can_fail), Default::default());
+                Self::Computed(Box::new(Computed { left, check, can_fail, batch, values }))
             }
         })
     }
@@ -323,20 +327,65 @@ fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
 
 impl Computed<'_> {
     fn narrow(&mut self, block: usize, rows: &mut Mask) -> Result<()> {
-        let (mut batch, mut left, mut right) = (Batch::default(), Vector::default(), Vector::default());
+        let Self { batch, values: [left, right], .. } = self;
         batch.fill(&[Picked { block, rows: *rows }], usize::MAX);
-        self.left.eval(&batch, &mut left)?;
+        self.left.eval(batch, left)?;
         if let Check::Compare(_, term) = &mut self.check {
-            term.eval(&batch, &mut right)?;
+            term.eval(batch, right)?;
         }
-        keep(rows, |position, _| match (left.get(position), &self.check) {
+        let likely = Some(&left.words).filter(|_| !left.is_text).and_then(|words| self.check.sift(words));
+        if let Some(likely) = likely {
+            // Few rows are left for the exact check, in the scans that a large one is split into.
+            let listed = batch.rows_of_first();
+            *rows = Mask::NONE;
+            likely.for_each(|position| {
+                if self.check.passes(left, right, position) {
+                    rows.insert(listed[position].into());
+                }
+            });
+        } else {
+            keep(rows, |position, _| self.check.passes(left, right, position));
+        }
+        Ok(())
+    }
+}
+
+impl Check<'_> {
+    /// The positions of at least those words that pass, if that is quickly told.
+    fn sift(&mut self, words: &[i64]) -> Option<Mask> {
+        let word = |bound: &Bound<Cell>, open: i64| match bound {
+            Bound::Included(Cell::Word(word)) | Bound::Excluded(Cell::Word(word)) => *word,
+            _ => open,
+        };
+        match self {
+            Self::Range(low, high) => {
+                let (low, high) = (word(low, i64::MIN), word(high, i64::MAX));
+                Some(vectorized(
+                    #[inline(always)]
+                    || Mask::of(words, |word| (low <= word) & (word <= high)),
+                ))
+            }
+            Self::In(values, sieve) => {
+                let place = |word: i64| (word as u16 as usize / 64, word as u16 % 64);
+                if sieve.is_empty() {
+                    sieve.resize(1 << 10, 0);
+                    let places = values.iter().map(|value| place(word(&Bound::Included(value.into()), 0)));
+                    places.for_each(|(i, bit)| sieve[i] |= 1 << bit);
+                }
+                Some(Mask::of(words, |word| sieve[place(word).0] >> place(word).1 & 1 == 1))
+            }
+            _ => None,
+        }
+    }
+
+    fn passes(&self, left: &Vector, right: &Vector, position: usize) -> bool {
+        match (left.get(position), self) {
             (Cell::Null, check) => matches!(check, Check::IsNull),
             (_, Check::IsNull) => false,
-            (cell, Check::In(values)) => values.binary_search_by(|value| Cell::from(value).cmp(&cell)).is_ok(),
+            (cell, Check::In(values, _)) => values.binary_search_by(|value| Cell::from(value).cmp(&cell)).is_ok(),
             (cell, Check::Range(low, high)) => (*low, *high).contains(&cell),
             (cell, Check::Like(pattern)) => is_like(pattern, cell),
             (cell, Check::Compare(wanted, _)) => cell.cmp(&right.get(position)) == *wanted,
-        });
-        Ok(())
+        }
     }
 }

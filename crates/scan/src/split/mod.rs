@@ -1,0 +1,58 @@
+//! Exact results for scans whose groups, or whose distinct values, do not fit in memory at once.
+//!
+//! Such a scan is answered by several smaller ones, told apart by [`Expr::Hash`]. They are ordinary scans, so nodes keep
+//! nothing between them, and each is retried and hedged like any other. See journal/top-n.md.
+
+mod bounds;
+mod shares;
+
+use crate::Partial;
+use arrow_array::RecordBatch;
+use baton_types::{
+    QueryError,
+    scan::{Expr, Output, Scan},
+};
+use std::sync::Arc;
+
+/// The rows that a split scan reads. They must be the same each time.
+pub trait Source: Sync {
+    /// Scans all the rows, within `memory_bytes` on each node. Then, and only if that succeeded, runs `reduce` once,
+    /// on a thread where it may take a while.
+    fn read<T: Send + 'static>(
+        &self,
+        scan: Arc<Scan>,
+        memory_bytes: usize,
+        reduce: impl FnOnce(Partial) -> Result<T, QueryError> + Send + 'static,
+    ) -> impl Future<Output = Result<T, QueryError>> + Send;
+
+    /// Runs work on such a thread.
+    fn work<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> + Send;
+}
+
+/// Whether [`answer`] may help. It cannot make a result smaller.
+pub fn applies(scan: &Scan) -> bool {
+    let Output::Groups { keys, aggregates } = &scan.output else { return false };
+    !keys.is_empty() && limit(scan).is_some() || aggregates.iter().any(|it| shares::set_of(it).is_some())
+}
+
+/// The result of a scan that this [`applies`] to, within `memory_bytes` on each node, or why it is too large even so.
+pub async fn answer(source: &impl Source, scan: &Scan, memory_bytes: usize) -> Result<RecordBatch, QueryError> {
+    match bounds::answer(source, scan, memory_bytes).await {
+        Ok(Some(result)) => Ok(result),
+        Ok(None) | Err(QueryError::TooLarge(_)) => shares::answer(source, scan, memory_bytes).await,
+        Err(error) => Err(error),
+    }
+}
+
+fn limit(scan: &Scan) -> Option<u64> {
+    scan.top.as_ref()?.limit
+}
+
+async fn finish(source: &impl Source, scan: Scan, memory_bytes: usize) -> Result<RecordBatch, QueryError> {
+    let scan = Arc::new(scan);
+    source.read(scan.clone(), memory_bytes, move |partial| partial.finish(&scan)).await
+}
+
+fn hash<'a>(values: impl IntoIterator<Item = &'a Expr>, bits: u32) -> Expr {
+    Expr::Hash(values.into_iter().cloned().collect(), bits as u8)
+}

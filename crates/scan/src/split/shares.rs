@@ -1,0 +1,165 @@
+//! Any top-N, and any COUNT(DISTINCT), one range of hashes after another.
+//!
+//! Split by keys, each group is whole in one share, so the winners of all are among the shares' winners. Split by the
+//! counted values, each value is in one share, so the shares' counts add up.
+
+use super::{Source, finish, hash, limit};
+use crate::{
+    Partial,
+    partial::{Body, Rows},
+};
+use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
+use baton_types::{
+    ColumnType, QueryError, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
+
+const BITS: u32 = 62;
+const HASHES: i64 = 1 << BITS;
+/// Each reads all the rows again, so with more the query would not end in time.
+const MAX_SHARES: i64 = 256;
+/// They divide the memory. Unlike lanes they have no groups in common, so nothing is merged twice.
+const AT_ONCE: usize = 4;
+/// Guesses, with room for tables that have just doubled. A share that is too large all the same is halved.
+const BYTES_PER_KEY: usize = 40;
+const BYTES_PER_AGGREGATE: usize = 16;
+/// The most groups or rows that are kept from one share to the next.
+const MAX_KEPT: u64 = 1 << 20;
+
+/// The values that an aggregate keeps a set of.
+pub(super) fn set_of(aggregate: &Aggregate) -> Option<&Expr> {
+    if let Function::CountDistinct(value) = &aggregate.function { Some(value) } else { None }
+}
+
+struct Plan {
+    scan: Scan,
+    by_keys: bool,
+    /// What the shares so far have given: finished rows if split by keys, else groups whose sets have become counts.
+    total: Mutex<Option<Partial>>,
+}
+
+impl Plan {
+    fn share(&self, hashes: Range<i64>) -> Scan {
+        let (low, high) = (Bound::Included(Value::Long(hashes.start)), Bound::Excluded(Value::Long(hashes.end)));
+        let narrow =
+            |filter: &Filter, hash| Filter::All(vec![filter.clone(), Filter::Range(hash, low.clone(), high.clone())]);
+        let mut share = self.scan.clone();
+        let Output::Groups { keys, aggregates } = &mut share.output else { unreachable!("rows are not split") };
+        if self.by_keys {
+            share.filter = narrow(&share.filter, hash(&*keys, BITS));
+            return share;
+        }
+        for aggregate in aggregates {
+            if let Some(value) = set_of(aggregate) {
+                aggregate.filter = narrow(&aggregate.filter, hash([value], BITS));
+            }
+        }
+        share
+    }
+
+    /// The scan that `total` is a partial of.
+    fn total_scan(&self) -> Scan {
+        if !self.by_keys {
+            return self.share(0..HASHES);
+        }
+        let columns = self.scan.kinds().into_iter().map(|kind| Expr::Literal(Value::Null, kind));
+        Scan { output: Output::Rows(columns.collect()), ..self.scan.clone() }
+    }
+
+    fn add(&self, share: &Scan, mut partial: Partial) -> Result<(), QueryError> {
+        let (Body::Groups(groups), Output::Groups { aggregates, .. }) = (&mut partial.0, &share.output) else {
+            unreachable!("rows are not split");
+        };
+        if self.by_keys {
+            let columns = groups.finish(share, aggregates)?;
+            let (scan, mut rows) = (self.total_scan(), Rows { len: columns[0].len(), columns });
+            rows.prune(&scan);
+            self.total.lock().get_or_insert_with(|| Partial::empty(&scan)).absorb(&scan, Partial(Body::Rows(rows)));
+            return Ok(());
+        }
+        groups.states.iter_mut().for_each(|state| state.count_sets());
+        match &mut *self.total.lock() {
+            // Every share has every group, with the same values for the other aggregates.
+            Some(Partial(Body::Groups(total))) => {
+                let (targets, len) = (total.keys.merge(&groups.keys), total.grow());
+                for (i, _) in aggregates.iter().enumerate().filter(|(_, it)| set_of(it).is_some()) {
+                    total.states[i].merge(len, &groups.states[i], &targets);
+                }
+            }
+            first => *first = Some(partial),
+        }
+        Ok(())
+    }
+}
+
+/// Estimates how many groups there are, and how many values each set has in all groups.
+async fn census(source: &impl Source, scan: &Scan, memory: usize) -> Result<Vec<usize>, QueryError> {
+    let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("rows are not split") };
+    let count = |value: Option<&Expr>, filter: &Filter| Aggregate {
+        function: Function::ApproxDistinct(hash(keys.iter().chain(value), BITS)),
+        filter: filter.clone(),
+    };
+    let sets = aggregates.iter().filter_map(|it| Some(count(Some(set_of(it)?), &it.filter)));
+    let aggregates = [count(None, &Filter::TRUE)].into_iter().chain(sets).collect();
+    let output = Output::Groups { keys: Vec::new(), aggregates };
+    let counts = finish(source, Scan { filter: scan.filter.clone(), output, top: None }, memory).await?;
+    Ok(counts.columns().iter().map(|it| it.as_primitive::<Int64Type>().value(0) as usize).collect())
+}
+
+pub(super) async fn answer(source: &impl Source, scan: &Scan, memory: usize) -> Result<RecordBatch, QueryError> {
+    let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("rows are not split") };
+    let (counts, memory) = (census(source, scan, memory).await?, memory / AT_ONCE);
+    let bytes_of = |key: &Expr| BYTES_PER_KEY * if key.kind() == ColumnType::String { 2 } else { 1 };
+    let group_bytes = counts[0] * (keys.iter().map(bytes_of).sum::<usize>() + aggregates.len() * BYTES_PER_AGGREGATE);
+    let sets = aggregates.iter().filter_map(set_of).zip(&counts[1..]);
+    let set_bytes: usize = sets.map(|(value, count)| count * (BYTES_PER_KEY + bytes_of(value))).sum();
+    let too_large = |remedy: &str| {
+        let (groups, values) = (counts[0], counts[1..].iter().sum::<usize>());
+        QueryError::TooLarge(format!("the query has about {groups} groups and {values} distinct values; {remedy}"))
+    };
+    let by_keys = set_bytes == 0 && !keys.is_empty() || group_bytes > memory / 2 || counts[0] as u64 > MAX_KEPT;
+    if by_keys && limit(scan).unwrap_or(u64::MAX).min(counts[0] as u64) > MAX_KEPT {
+        return Err(too_large("add a LIMIT, filter, or group by less"));
+    }
+    let shares =
+        if by_keys { (group_bytes + set_bytes) / memory.max(1) } else { set_bytes / (memory - group_bytes).max(1) };
+
+    let plan = Arc::new(Plan { scan: scan.clone(), by_keys, total: Mutex::default() });
+    let read = |hashes: Range<i64>| {
+        let (plan, share) = (plan.clone(), Arc::new(plan.share(hashes.clone())));
+        async move { (hashes, source.read(share.clone(), memory, move |partial| plan.add(&share, partial)).await) }
+    };
+    // Invariant: every hash is in `left`, in a share that is running, or in the total.
+    let (mut left, mut running) = (Vec::from_iter(Some(0..HASHES)), FuturesUnordered::new());
+    let (mut width, mut at_once) = (HASHES / (shares as i64 + 1) + 1, AT_ONCE);
+    loop {
+        if width < HASHES / MAX_SHARES {
+            return Err(too_large("filter, group by less, or use APPROX_COUNT_DISTINCT"));
+        }
+        while running.len() < at_once
+            && let Some(Range { start, end }) = left.pop()
+        {
+            let middle = start + width.min(end - start);
+            left.extend(Some(middle..end).filter(|rest| !rest.is_empty()));
+            running.push(read(start..middle));
+        }
+        let Some((hashes, outcome)) = running.next().await else { break };
+        match outcome {
+            Ok(()) => continue,
+            Err(QueryError::TooLarge(_)) => width = width.min((hashes.end - hashes.start + 1) / 2),
+            // Its own siblings may be what fills a node.
+            Err(QueryError::Overloaded(_)) if at_once > 1 || !running.is_empty() => at_once = running.len().max(1),
+            Err(error) => return Err(error),
+        }
+        left.push(hashes);
+    }
+    let total = plan.total.lock().take().expect("there is at least one share");
+    let scan = plan.total_scan();
+    source.work(move || total.finish(&scan)).await
+}
