@@ -29,10 +29,12 @@ const TABLE: &str = r#"{"name": "t", "columns": [{"name": "__time", "type": "tim
     {"name": "id", "type": "long"}, {"name": "name", "type": "string"}, {"name": "weight", "type": "long"}]}"#;
 
 fn file(spec: &TableSpec, file: i64, singles: i64) -> Input {
+    // One to one, and leaves no order for the bounds of blocks to exploit.
+    let scatter = |id: i64| id.wrapping_mul(0x9e37_79b9) & 0xffff_ffff;
     let winners = (0..200).map(|i| (-1 - i % 100, 8));
     let local = (0..2_000).map(|i| (-1_000 * (file + 1) - i % 100, 1));
     let (ids, weights): (Vec<_>, Vec<_>) =
-        (0..singles).map(|i| (i * FILES + file, 1)).chain(local).chain(winners).unzip();
+        (0..singles).map(|i| (scatter(i * FILES + file), 1)).chain(local).chain(winners).unzip();
     let longs = |values: Vec<i64>| Arc::new(Int64Array::from(values)) as ArrayRef;
     let names = Arc::new(StringArray::from_iter_values(ids.iter().map(|id| format!("u{id}"))));
     let columns =

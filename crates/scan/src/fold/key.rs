@@ -29,6 +29,8 @@ const NUMBERED_ROWS_PER_SLOT: usize = 4;
 enum Slots<'a> {
     /// The key less the least.
     Keys(&'a Column),
+    /// The value itself.
+    Hashes,
     /// Stretches of time, each within one bucket.
     Times { time: &'a Column, grain: &'a Grain, origin: Millis, unit: Millis },
 }
@@ -57,6 +59,7 @@ impl<'a> Slots<'a> {
                 return Some((Self::Keys(column), (column.max() - column.min()) as usize + 1));
             }
             Term::Column(column) if !column.has_nulls() => (Self::Keys(column), column.max().abs_diff(column.min())),
+            Term::Hash(ref hash) => (Self::Hashes, (1 << hash.bits) - 1),
             Term::TimeFloor(time, grain) => {
                 let window = Interval::new(time.min(), time.max() + 1);
                 let fits = |&(level, unit): &(Level, Millis)| {
@@ -76,8 +79,14 @@ impl<'a> Slots<'a> {
         (last < MAX_SLOTS).then(|| (slots, last as usize + 1))
     }
 
-    fn read(&self, batch: &Batch, times: &mut Vec<i64>, to: &mut Vec<u32>) {
+    fn read(&self, term: &mut Term, batch: &Batch, values: &mut Vector, to: &mut Vec<u32>) -> Result<()> {
         match *self {
+            Self::Hashes => {
+                term.eval(batch, values)?;
+                to.clear();
+                to.extend(values.words.iter().map(|&hash| hash as u32));
+            }
+
             Self::Keys(column) => batch.codes(column, column.min(), to),
             Self::Times { time, origin, unit, .. } => {
                 // Divides in doubles, converting by way of 2^52, which any vector unit can. It is exact: times span
@@ -92,8 +101,10 @@ impl<'a> Slots<'a> {
                 let (min, max) = bounds.fold((i64::MAX, i64::MIN), |all, it| (all.0.min(it.0), all.1.max(it.1)));
                 to.resize(batch.len(), 0);
                 if slot(min) == slot(max) {
-                    return to.fill(slot(min));
+                    to.fill(slot(min));
+                    return Ok(());
                 }
+                let times = &mut values.words;
                 batch.keys(time, times);
                 vectorized(
                     #[inline(always)]
@@ -101,11 +112,13 @@ impl<'a> Slots<'a> {
                 );
             }
         }
+        Ok(())
     }
 
     #[inline]
     fn value(&self, slot: u32) -> Cell<'a> {
         match *self {
+            Self::Hashes => Cell::Word(slot.into()),
             Self::Keys(column) => cell(column, column.min() + i64::from(slot)),
             Self::Times { grain, origin, unit, .. } => Cell::Word(grain.floor(origin + i64::from(slot) * unit)),
         }
@@ -137,7 +150,7 @@ impl<'a> Key<'a> {
             }
             return Ok(());
         };
-        slots.read(batch, &mut values.words, wanted);
+        slots.read(&mut self.term, batch, values, wanted)?;
         let rows_needed = if numbering.is_some() { count * NUMBERED_ROWS_PER_SLOT } else { count / SLOTS_PER_ROW };
         let mut find = |wanted: &[u32], ids: &mut Vec<u32>| match (&mut numbering, slots) {
             (Some(numbering), Slots::Keys(column)) => numbering.ids_of_slots(column, wanted, dictionary, ids),

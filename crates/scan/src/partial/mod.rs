@@ -198,15 +198,15 @@ impl Groups {
 
     /// The result's columns, for at least the groups that the scan's `top` keeps.
     pub fn finish(&self, scan: &Scan, aggregates: &[Aggregate]) -> Result<Vec<Vector>, QueryError> {
-        let all = 0..self.keys.len() as u32;
-        let groups = match scan.top.as_ref().map(|top| (top.order.first(), top::limit(top))) {
-            Some((None, limit)) => all.take(limit).collect(),
-            Some((Some(&first), limit)) if limit < all.len() / 2 => {
-                top::candidates(&self.column(aggregates, first.column, all)?, first, limit)
-            }
-            _ => all.collect(),
+        let (all, columns) = (0..self.keys.len() as u32, 0..self.keys.columns.len() + aggregates.len());
+        let groups = match &scan.top {
+            None => all.collect(),
+            Some(top) if top.order.is_empty() => all.take(top::limit(top)).collect(),
+            Some(top) => top::candidates(top, (all.len(), columns.len()), |column, groups| match groups {
+                None => self.column(aggregates, column, all.clone()),
+                Some(groups) => self.column(aggregates, column, groups.iter().copied()),
+            })?,
         };
-        let columns = 0..self.keys.columns.len() + aggregates.len();
         columns.map(|column| self.column(aggregates, column, groups.iter().copied())).collect()
     }
 }

@@ -23,21 +23,47 @@ pub(crate) fn rank(cell: Cell, order: Order) -> i64 {
     if order.descending { !ascending } else { ascending }
 }
 
-/// The rows that may be among the first `limit`, judging by the first column of the order alone.
-pub(crate) fn candidates(first: &Vector, order: Order, limit: usize) -> Vec<u32> {
-    if first.is_text || !first.nulls.is_empty() {
-        return least((0..first.len()).map(|row| rank(first.get(row), order)), limit);
+/// The groups that may be among the first `limit`, judging by as few of their columns as will do.
+pub(crate) fn candidates<E>(
+    top: &Top,
+    (groups, columns): (usize, usize),
+    column: impl Fn(usize, Option<&[u32]>) -> Result<Vector, E>,
+) -> Result<Vec<u32>, E> {
+    let (mut sure, mut tied) = (Vec::new(), None::<Vec<u32>>);
+    let others = (0..columns).map(|column| Order { column, descending: false, nulls_first: false });
+    for order in top.order.iter().copied().chain(others) {
+        let wanted = limit(top) - sure.len();
+        if tied.as_ref().map_or(groups, Vec::len) / 2 <= wanted {
+            break;
+        }
+        let cells = column(order.column, tied.as_deref())?;
+        let (passed, bar) = match cells.is_text || !cells.nulls.is_empty() {
+            true => least((0..cells.len()).map(|row| rank(cells.get(row), order)), wanted),
+            false => least(cells.words.iter().map(|&word| rank(Cell::Word(word), order)), wanted),
+        };
+        let mut next = Vec::new();
+        for (rank, row) in passed {
+            if rank < bar { &mut sure } else { &mut next }.push(tied.as_ref().map_or(row, |tied| tied[row as usize]));
+        }
+        tied = Some(next);
+        // Equal ranks of strings, or ranks that null shares, need not be equal values.
+        if cells.is_text || bar == i64::MIN || bar == i64::MAX {
+            break;
+        }
     }
-    least(first.words.iter().map(|&word| rank(Cell::Word(word), order)), limit)
+    sure.extend(tied.unwrap_or_else(|| (0..groups as u32).collect()));
+    Ok(sure)
 }
 
-/// The positions of the `limit` least ranks, and of all that tie with them.
-fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> Vec<u32> {
+/// The `limit` least ranks and all that tie with them, with their positions, and the greatest of them.
+fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> (Vec<(i64, u32)>, i64) {
     let (mut best, mut passed) = (BinaryHeap::new(), Vec::new());
     let mut bar = i64::MAX;
     for (rank, row) in ranks.zip(0..) {
         if rank <= bar {
             passed.push((rank, row));
+        }
+        if rank < bar {
             best.push(rank);
             if best.len() > limit {
                 best.pop();
@@ -45,7 +71,8 @@ fn least(ranks: impl Iterator<Item = i64>, limit: usize) -> Vec<u32> {
             }
         }
     }
-    passed.into_iter().filter(|&(rank, _)| rank <= bar).map(|(_, row)| row).collect()
+    passed.retain(|it| it.0 <= bar);
+    (passed, bar)
 }
 
 /// Sorts and cuts. The other columns break ties, so that the result does not depend on the order of merging.

@@ -15,7 +15,7 @@ const STRINGS_PER_ROW: usize = 8;
 pub(crate) struct Hash<'a> {
     /// With the number of each code, once enough rows have come for that to pay.
     parts: Vec<(Term<'a>, Vec<u32>)>,
-    bits: u32,
+    pub bits: u32,
     rows_seen: usize,
     part: Vector,
 }

@@ -1,9 +1,10 @@
 //! Exact results for scans whose groups, or whose distinct values, do not fit in memory at once.
 //!
-//! Such a scan is answered by several smaller ones, told apart by [`Expr::Hash`]. They are ordinary scans, so nodes keep
+//! Such a scan is answered by several smaller ones, each for some of the groups or values. They are ordinary scans, so nodes keep
 //! nothing between them, and each is retried and hedged like any other. See journal/top-n.md.
 
 mod bounds;
+mod cuts;
 mod shares;
 
 use crate::Partial;

@@ -1,9 +1,13 @@
-//! Any top-N, and any COUNT(DISTINCT), one range of hashes after another.
+//! Any top-N, and any COUNT(DISTINCT), one share of the groups or values after another.
 //!
 //! Split by keys, each group is whole in one share, so the winners of all are among the shares' winners. Split by the
 //! counted values, each value is in one share, so the shares' counts add up.
 
-use super::{Source, finish, hash, limit};
+use super::{
+    Source,
+    cuts::{Cuts, HASH_BITS, STEPS},
+    finish, hash, limit,
+};
 use crate::{
     Partial,
     partial::{Body, Rows},
@@ -15,19 +19,14 @@ use baton_types::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{
-    ops::{Bound, Range},
-    sync::Arc,
-};
+use std::{ops::Range, sync::Arc};
 
-const BITS: u32 = 62;
-const HASHES: i64 = 1 << BITS;
 /// Each reads all the rows again, so with more the query would not end in time.
-const MAX_SHARES: i64 = 256;
+const MAX_SHARES: usize = 256;
 /// They divide the memory. Unlike lanes they have no groups in common, so nothing is merged twice.
 const AT_ONCE: usize = 4;
 /// Guesses, with room for tables that have just doubled. A share that is too large all the same is halved.
-const BYTES_PER_KEY: usize = 40;
+const BYTES_PER_KEY: usize = 56;
 const BYTES_PER_AGGREGATE: usize = 16;
 /// The most groups or rows that are kept from one share to the next.
 const MAX_KEPT: u64 = 1 << 20;
@@ -40,25 +39,22 @@ pub(super) fn set_of(aggregate: &Aggregate) -> Option<&Expr> {
 struct Plan {
     scan: Scan,
     by_keys: bool,
+    /// For the keys, or else for each aggregate that has a set.
+    cuts: Vec<Cuts>,
     /// What the shares so far have given: finished rows if split by keys, else groups whose sets have become counts.
     total: Mutex<Option<Partial>>,
 }
 
 impl Plan {
-    fn share(&self, hashes: Range<i64>) -> Scan {
-        let (low, high) = (Bound::Included(Value::Long(hashes.start)), Bound::Excluded(Value::Long(hashes.end)));
-        let narrow =
-            |filter: &Filter, hash| Filter::All(vec![filter.clone(), Filter::Range(hash, low.clone(), high.clone())]);
+    fn share(&self, steps: &Range<usize>) -> Scan {
+        let narrow = |filter: &mut Filter, cuts: &Cuts| *filter = Filter::All(vec![filter.clone(), cuts.filter(steps)]);
         let mut share = self.scan.clone();
-        let Output::Groups { keys, aggregates } = &mut share.output else { unreachable!("rows are not split") };
+        let Output::Groups { aggregates, .. } = &mut share.output else { unreachable!("rows are not split") };
         if self.by_keys {
-            share.filter = narrow(&share.filter, hash(&*keys, BITS));
-            return share;
-        }
-        for aggregate in aggregates {
-            if let Some(value) = set_of(aggregate) {
-                aggregate.filter = narrow(&aggregate.filter, hash([value], BITS));
-            }
+            narrow(&mut share.filter, &self.cuts[0]);
+        } else {
+            let sets = aggregates.iter_mut().filter(|it| set_of(it).is_some());
+            sets.zip(&self.cuts).for_each(|(aggregate, cuts)| narrow(&mut aggregate.filter, cuts));
         }
         share
     }
@@ -66,7 +62,7 @@ impl Plan {
     /// The scan that `total` is a partial of.
     fn total_scan(&self) -> Scan {
         if !self.by_keys {
-            return self.share(0..HASHES);
+            return self.share(&(0..STEPS));
         }
         let columns = self.scan.kinds().into_iter().map(|kind| Expr::Literal(Value::Null, kind));
         Scan { output: Output::Rows(columns.collect()), ..self.scan.clone() }
@@ -102,7 +98,7 @@ impl Plan {
 async fn census(source: &impl Source, scan: &Scan, memory: usize) -> Result<Vec<usize>, QueryError> {
     let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("rows are not split") };
     let count = |value: Option<&Expr>, filter: &Filter| Aggregate {
-        function: Function::ApproxDistinct(hash(keys.iter().chain(value), BITS)),
+        function: Function::ApproxDistinct(hash(keys.iter().chain(value), HASH_BITS)),
         filter: filter.clone(),
     };
     let sets = aggregates.iter().filter_map(|it| Some(count(Some(set_of(it)?), &it.filter)));
@@ -130,36 +126,55 @@ pub(super) async fn answer(source: &impl Source, scan: &Scan, memory: usize) -> 
     let shares =
         if by_keys { (group_bytes + set_bytes) / memory.max(1) } else { set_bytes / (memory - group_bytes).max(1) };
 
-    let plan = Arc::new(Plan { scan: scan.clone(), by_keys, total: Mutex::default() });
-    let read = |hashes: Range<i64>| {
-        let (plan, share) = (plan.clone(), Arc::new(plan.share(hashes.clone())));
-        async move { (hashes, source.read(share.clone(), memory, move |partial| plan.add(&share, partial)).await) }
+    let remedy = "filter, group by less, or use APPROX_COUNT_DISTINCT";
+    if shares >= MAX_SHARES {
+        return Err(too_large(remedy));
+    }
+    let mut cuts = Vec::new();
+    if by_keys {
+        cuts.push(Cuts::sample(source, (scan.filter.clone(), keys.clone(), 0), counts[0], memory).await?);
+    }
+    let sets: Vec<_> =
+        aggregates.iter().filter_map(|it| Some((set_of(it).filter(|_| !by_keys)?, &it.filter))).collect();
+    for ((value, filter), &count) in sets.into_iter().zip(&counts[1..]) {
+        let filter = Filter::All(vec![scan.filter.clone(), filter.clone()]);
+        let parts = keys.iter().chain([value]).cloned().collect();
+        cuts.push(Cuts::sample(source, (filter, parts, keys.len()), count, memory).await?);
+    }
+    let plan = Arc::new(Plan { scan: scan.clone(), by_keys, cuts, total: Mutex::default() });
+    if !read_all(source, &plan, shares + 1, memory).await? {
+        return Err(too_large(remedy));
+    }
+    let (total, scan) = (plan.total.lock().take().expect("there is at least one share"), plan.total_scan());
+    source.work(move || total.finish(&scan)).await
+}
+
+/// Adds every share to the plan's total. Returns false if that would take more than [`MAX_SHARES`].
+async fn read_all(source: &impl Source, plan: &Arc<Plan>, shares: usize, memory: usize) -> Result<bool, QueryError> {
+    let read = |steps: Range<usize>| {
+        let (plan, share) = (plan.clone(), Arc::new(plan.share(&steps)));
+        async move { (steps, source.read(share.clone(), memory, move |partial| plan.add(&share, partial)).await) }
     };
-    // Invariant: every hash is in `left`, in a share that is running, or in the total.
-    let (mut left, mut running) = (Vec::from_iter(Some(0..HASHES)), FuturesUnordered::new());
-    let (mut width, mut at_once) = (HASHES / (shares as i64 + 1) + 1, AT_ONCE);
-    loop {
-        if width < HASHES / MAX_SHARES {
-            return Err(too_large("filter, group by less, or use APPROX_COUNT_DISTINCT"));
-        }
+    // Invariant: every step is in `left`, in a share that is running, or in the total.
+    let (mut left, mut running) = (Vec::from_iter(Some(0..STEPS)), FuturesUnordered::new());
+    let (mut width, mut at_once) = (STEPS / shares, AT_ONCE);
+    while width >= STEPS / MAX_SHARES {
         while running.len() < at_once
             && let Some(Range { start, end }) = left.pop()
         {
-            let middle = start + width.min(end - start);
+            let middle = end.min(start + width);
             left.extend(Some(middle..end).filter(|rest| !rest.is_empty()));
             running.push(read(start..middle));
         }
-        let Some((hashes, outcome)) = running.next().await else { break };
+        let Some((steps, outcome)) = running.next().await else { return Ok(true) };
         match outcome {
             Ok(()) => continue,
-            Err(QueryError::TooLarge(_)) => width = width.min((hashes.end - hashes.start + 1) / 2),
+            Err(QueryError::TooLarge(_)) => width = width.min(steps.len() / 2),
             // Its own siblings may be what fills a node.
             Err(QueryError::Overloaded(_)) if at_once > 1 || !running.is_empty() => at_once = running.len().max(1),
             Err(error) => return Err(error),
         }
-        left.push(hashes);
+        left.push(steps);
     }
-    let total = plan.total.lock().take().expect("there is at least one share");
-    let scan = plan.total_scan();
-    source.work(move || total.finish(&scan)).await
+    Ok(false)
 }

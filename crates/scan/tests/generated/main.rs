@@ -11,7 +11,7 @@ use baton_scan::{Input, Limits, Partial, Pool, run_here, summary, visible_rows};
 use baton_segment::SummaryWriter;
 use baton_types::{
     Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
-    scan::{Expr, Function, Output, Scan},
+    scan::{Expr, Function, Order, Output, Scan, Top},
 };
 use draw::Draw;
 use reference::{Failure, Row, long, number};
@@ -90,6 +90,9 @@ fn check(seed: u64, scan: &Scan, rows: &[&Row], partial: Result<Partial, QueryEr
     }
     if let Some(top) = &scan.top {
         let mut sorted = all.clone();
+        let rest = (0..scan.kinds().len()).map(|column| Order { column, descending: false, nulls_first: false });
+        let top =
+            &Top { order: top.order.iter().copied().chain(rest.filter(|_| !top.order.is_empty())).collect(), ..*top };
         sorted.sort_by(|a, b| reference::order(top, a, b));
         sorted.truncate(top.limit.unwrap_or(u64::MAX) as usize);
         assert_eq!(cut.len(), sorted.len(), "{context}");

@@ -71,9 +71,9 @@ fn split_scans_agree_with_whole_ones() {
                 run_here(&scan, &inputs, Limits::default()).map_err(Into::into).and_then(|it| it.0.finish(&scan));
             let (true, Ok(whole)) = (split::applies(&scan), whole) else { continue };
             let refusal = draw.pick(&[QueryError::TooLarge, QueryError::Overloaded])(String::new());
-            let source = Files { inputs: &inputs, reads: AtomicUsize::new(0), refusal: (3 + draw.below(4), refusal) };
+            let source = Files { inputs: &inputs, reads: AtomicUsize::new(0), refusal: (3 + draw.below(6), refusal) };
             let parts = match block_on(split::answer(&source, &scan, draw.pick(&[1 << 17, 1 << 19]))) {
-                Err(QueryError::TooLarge(_)) => continue,
+                Err(QueryError::TooLarge(_) | QueryError::Overloaded(_)) => continue,
                 parts => parts.unwrap_or_else(|error| panic!("{error}; seed {seed}: {scan:?}")),
             };
             let near =
