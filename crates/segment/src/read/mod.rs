@@ -105,6 +105,8 @@ pub struct Section {
     /// The file up to its footer.
     body: Bytes,
     entry: SectionEntry,
+    /// The [`head`] of each column's name.
+    heads: Box<[u128]>,
     checked: Box<[OnceLock<Result<Box<Column>>>]>,
 }
 
@@ -112,7 +114,8 @@ impl Section {
     fn new(entry: SectionEntry, body: Bytes) -> Result<Self> {
         check!((1..=MAX_SECTION_ROWS).contains(&(entry.rows as usize)), "a section of {} rows", entry.rows);
         check!(entry.columns.is_sorted_by(|a, b| a.name < b.name), "columns are out of order");
-        Ok(Self { body, checked: entry.columns.iter().map(|_| OnceLock::new()).collect(), entry })
+        let heads = entry.columns.iter().map(|it| head(&it.name)).collect();
+        Ok(Self { body, heads, checked: entry.columns.iter().map(|_| OnceLock::new()).collect(), entry })
     }
 
     #[inline]
@@ -136,15 +139,22 @@ impl Section {
 
     /// `None` if it is absent or all null. The caller must check that its kind is the one expected.
     pub fn column(&self, name: &str) -> Result<Option<&Column>> {
-        let Ok(i) = self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name)) else { return Ok(None) };
+        let Some(i) = self.position(name) else { return Ok(None) };
         let checked = self.checked[i].get_or_init(|| self.check(&self.entry.columns[i]));
         checked.as_deref().map(Some).map_err(Clone::clone)
     }
 
     /// Whether [`Self::column`] has nothing left to check, and so returns at once.
     pub fn is_open(&self, name: &str) -> bool {
-        let found = self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name));
-        found.ok().is_none_or(|i| self.checked[i].get().is_some())
+        self.position(name).is_none_or(|i| self.checked[i].get().is_some())
+    }
+
+    /// A scan of a tail asks hundreds of sections that are not in the cache, so short names are found by their heads.
+    fn position(&self, name: &str) -> Option<usize> {
+        match name.len() {
+            ..16 => self.heads.binary_search(&head(name)).ok(),
+            _ => self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name)).ok(),
+        }
     }
 
     fn check(&self, entry: &ColumnEntry) -> Result<Box<Column>> {
@@ -153,6 +163,14 @@ impl Section {
             other => other,
         })
     }
+}
+
+/// The first 15 bytes and the length, up to 16. Heads sort as names do, and each name below 16 bytes has its own.
+fn head(name: &str) -> u128 {
+    let mut head = [0; 16];
+    head[..15].iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte);
+    head[15] = name.len().min(16) as u8;
+    u128::from_be_bytes(head)
 }
 
 /// The bytes of an extent, if its checksum holds, and [`SLACK`] more.
