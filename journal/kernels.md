@@ -79,15 +79,16 @@ and 25 to 45 µs if not; the largest (11,800 rows) 28 to 120 µs, or 400 µs by 
 19 µs. Encoding, decoding and merging take 0.5 µs for one group and 4.7 µs for 200. Finishing takes 1 to 10 µs for up to 200
 groups, and 58 µs for the best 100 of 50,000, since only groups that pass a running threshold are finished at all.
 
-## Exact top-N over very many groups
+## Millions of groups
 
-Sending 2.6 million groups (encode, decode, merge) costs 90 ms for each node, beside 370 ms to make them. So rounds with
-thresholds over finished partials can save only a fifth. To save more the groups must not be made. No group's count exceeds
-that of its first key, nor does a sum of terms that are not negative. So a scan by the first key alone (137 ms for campaigns)
-names the few that can hold a winner, and a second scan reads only those. That needs no state on the nodes and only ordinary
-scans, so it belongs in the broker. It was not measured as a whole.
+Sending 2.6 million groups (encode, decode, merge) costs 90 ms for each node, beside 370 ms to make them. So no exchange of
+finished partials can save much; the groups would have to not be made. [top-n.md](top-n.md) does that, but only for scans that
+do not fit in memory.
 
 ## How it is checked
 
 `crates/scan/tests/generated` compares a few thousand generated scans with a row-by-row reference, split, merged and encoded in
-random order, over raw rows and summaries. They passed at the first run, which proves little, so we planted bugs: see below.
+random order, over raw rows and summaries. They passed at the first run, which proves little, so we planted
+six bugs. Five were caught: a carry's sign, nulls first under a limit, stored nulls, ties with the threshold, and (by
+`tests/pool.rs`) a lane that leaves without giving its blocks back. One was not: reusing a time zone's bucket for earlier times
+than it was asked for, which matters only around a change of the clocks.
