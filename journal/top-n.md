@@ -35,7 +35,7 @@ threads**: wall times were 3 to 35 s and say little.
 | COUNT(DISTINCT) | shares by hash* | 37 | 190 |
 | | shares by value | 34 | 57 |
 
-\* At the commit "scan, broker: split top-N…", when the example's ids still rose within each file. Hashing ignores that order. That commit also finished
+\* At 1ace595, when the example's ids still rose within each file. Hashing ignores that order. That commit also finished
 every group that tied with the last winner, and guessed too few bytes for a group, so not all of the difference is the cuts'.
 
 ## What we chose
