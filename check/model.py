@@ -19,7 +19,7 @@ class Row:
 
 
 def matches(row, where):
-    return all(row.fields[column] == where[column] for column in "ku" if column in where)
+    return ("u" not in where or where["u"] == row.fields["u"]) and ("k" not in where or where["k"] == row.fields["k"])
 
 
 def windows(query, now, missing):

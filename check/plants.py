@@ -17,6 +17,9 @@ class Plants:
 
     def outcomes(self):
         """Yields each plant's description, and whether the check that it is meant for caught it."""
+        # To save time, the only other answers are the witnesses, which fix the changes.
+        entries = [entry for kind, entries in self.kinds.items() if "answer" not in kind for entry in entries]
+        entries += [answer for answer in self.kinds["answer"] if answer.get("witness") in self.exactness.committed]
         for plant, check in (
             (self.lost_event, "once"), (self.duplicate, "once"), (self.vanished_late_event, "once"),
             (self.mixed_versions, "once version"), (self.lost_replacement, "version"), (self.backwards, "forwards"),
@@ -24,8 +27,6 @@ class Plants:
             (self.deleted_file, "recovery"),
         ):  # fmt: skip
             answer = plant() | {"line": "planted"}
-            # Witnesses are kept since they fix the changes, and the rest is left out to save time.
-            entries = [e for entries in self.kinds.values() for e in entries if e["kind"] != "answer" or "witness" in e]
             judge = Judge(entries + [answer])
             failures = [text for name in check.split() for text in judge.failures[name]]
             yield plant.__name__.replace("_", " "), any(text.startswith("line planted") for text in failures)
