@@ -1,6 +1,7 @@
 //! What the two roles that hold rows have in common: moving segments to and from deep storage, and answering scans.
 
 mod answer;
+mod cache;
 mod deep;
 
 pub use answer::{Answer, refusal};
