@@ -35,10 +35,7 @@ impl Answer {
 
     /// The result counts only once it is given to [`Self::add`].
     pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
-        let scanned = match *crate::cache::ENABLED {
-            true => crate::cache::run(pool, &self.scan, inputs).await,
-            false => pool.run(self.scan.clone(), inputs, self.limits).await,
-        };
+        let scanned = pool.run(self.scan.clone(), inputs, self.limits).await;
         scanned.inspect_err(|error| tracing::debug!(query = %self.query, %error, "a scan failed"))
     }
 

@@ -1,7 +1,6 @@
 //! What the two roles that hold rows have in common: moving segments to and from deep storage, and answering scans.
 
 mod answer;
-mod cache;
 mod deep;
 
 pub use answer::{Answer, refusal};
