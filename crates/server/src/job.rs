@@ -74,7 +74,7 @@ impl Server {
             if let Source::Deep(segment) = &source {
                 in_memory += file.bytes;
                 if in_memory > self.borrowed.round_bytes() {
-                    source = Source::Deep(self.shelf.spill(file, segment).await.map_err(failed)?);
+                    source = Source::Disk(Arc::new(self.shelf.spill(file, segment).await.map_err(failed)?));
                 }
             }
             opened.insert(file, source);

@@ -91,16 +91,17 @@ impl Shelf {
     }
 
     /// The same file, mapped from the disk instead of held in memory. It has no name, so it goes with its last user.
-    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<Segment, String> {
+    pub async fn spill(self: &Arc<Self>, file: FileRef, segment: &Segment) -> Result<Mapped, String> {
         let (this, bytes, (done, outcome)) = (self.clone(), segment.bytes().clone(), oneshot::channel());
         self.env.start(async move {
             let path = format!("{SPILLED}/{:016x}", this.env.random());
             let mapped = this.disk.create(&path, bytes).and_then(|()| this.disk.get(&path)).await;
             _ = this.on_disk(this.disk.delete(&path)).await;
-            _ = done.send(mapped);
+            _ = done.send(mapped.map(|mapped| (mapped, path)));
         });
-        let mapped = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
-        Segment::open(mapped, &file).map_err(|error| error.to_string())
+        let (bytes, path) = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
+        let fingerprint = self.disk.fingerprint(&path);
+        Ok(Mapped { segment: Segment::open(bytes, &file).map_err(|error| error.to_string())?, path, fingerprint })
     }
 
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {

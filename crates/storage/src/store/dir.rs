@@ -1,6 +1,7 @@
 //! A store in a directory. A file is written under `.tmp/`, synced, given its name unless that is taken, and then its
 //! folder is synced.
 
+use super::mapped;
 use crate::{Store, StoreError};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -121,9 +122,9 @@ impl Store for DirStore {
     }
 
     fn fingerprint(&self, path: &str) -> Option<u64> {
-        let file = self.dir.own.then(|| fs::metadata(self.dir.root.join(path)).ok())??;
+        let file = self.dir.own.then(|| fs::metadata(self.dir.root.join(path)).ok())?;
         let mut hasher = DefaultHasher::new();
-        (file.ino(), file.size(), file.ctime(), file.ctime_nsec()).hash(&mut hasher);
+        (file.map(|it| (it.ino(), it.size(), it.ctime(), it.ctime_nsec())), mapped::faults()).hash(&mut hasher);
         Some(hasher.finish())
     }
 }
@@ -175,8 +176,7 @@ impl Dir {
         if !self.own {
             return Ok(fs::read(path)?.into());
         }
-        // SAFETY: files here are written once, before they get their name, and by no other process.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&File::open(path)?) }?))
+        Ok(Bytes::from_owner(mapped::Mapping::of(&File::open(path)?)?))
     }
 
     pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<String>> {
