@@ -164,7 +164,7 @@ pub(crate) struct Change {
     pub appended: Option<(Partition, Offsets)>,
 }
 
-const CHANGES_KEPT: usize = 8_192;
+const CHANGES_KEPT: usize = 16_384;
 
 impl Changes {
     pub fn appended(&mut self, version: Version, spans: Intervals, partition: Partition, offsets: Offsets) {

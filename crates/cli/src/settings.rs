@@ -154,7 +154,7 @@ role_settings!(Ingester, "Ingesters", baton_ingest::Config {
     "A seal is made when this many rows are due, or the oldest is a chunk old" seal_rows: Count = seal_rows,
     "How long rows stay in the tail before they are due; at most half a chunk" seal_lag: Span = seal_lag,
     "Seals and merges that are encoded at once" seal_threads: Count = seal_threads,
-    "The age at which a tail's batches are merged" merge_after: Span = merge_after,
+    "How long a tail's batches are kept beside their merger" merge_after: Span = merge_after,
     "How long an ingester keeps rows after their handoff" linger: Span = linger,
     "How long the built-in log keeps events after their handoff" release_after: Span = release_after,
     "Between two checks of a tail's files in deep storage" tail_scrub_interval: Span = scrub_interval,

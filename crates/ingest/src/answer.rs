@@ -2,21 +2,32 @@
 
 use crate::{
     Ingester,
-    held::{Held, Lack},
+    held::{Batch, Held, Lack},
 };
 use baton_catalog::TailPiece;
 use baton_holder::{Answer, refusal};
 use baton_scan::Input;
 use baton_wire::{CallError, Piece, RunScan, Scanned};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// A broker can hear of a commit a moment before an ingester does. One request waits this long in all.
 const BRIEFLY: Duration = Duration::from_millis(100);
+/// Reading this many of the batches that one was merged from costs less than reading it.
+const FEW_FINER: usize = 4;
 
 /// Adds the inputs that have the piece's rows: all of them, or none.
 fn collect(held: &Held, piece: &TailPiece, inputs: &mut Vec<Input>) -> Result<(), Lack> {
-    for batch in held.select(&piece.offsets)?.iter().filter(|batch| batch.spans.meets(&piece.intervals)) {
+    let is_wanted = |batch: &&Arc<Batch>| {
+        batch.offsets.start < piece.offsets.end
+            && piece.offsets.start < batch.offsets.end
+            && batch.spans.meets(&piece.intervals)
+    };
+    let batches = held.select(&piece.offsets)?.iter().filter(is_wanted).flat_map(|batch| {
+        let few = (1..=FEW_FINER).contains(&batch.finer.iter().filter(is_wanted).count());
+        if few { &batch.finer[..] } else { std::slice::from_ref(batch) }.iter().filter(is_wanted)
+    });
+    for batch in batches {
         inputs.extend(batch.segments.iter().map(|segment| Input {
             segment: segment.clone(),
             section: 0,

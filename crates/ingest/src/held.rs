@@ -21,7 +21,7 @@ pub struct Clock {
 }
 
 /// Exactly the valid events of `offsets`: one stretch, or several merged. Its edges were once edges of stretches.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Batch {
     pub offsets: Offsets,
     pub segments: Vec<Segment>,
@@ -29,6 +29,8 @@ pub struct Batch {
     pub rows: u64,
     /// When its oldest rows were saved, by [`Clock::steady`].
     pub born: Millis,
+    /// The batches that it was merged from, while they are young. They have the same rows, and are short in time.
+    pub finer: Vec<Arc<Batch>>,
 }
 
 impl Batch {
@@ -187,6 +189,7 @@ impl Held {
             spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
             rows: files.iter().map(PartFile::rows).sum(),
             born,
+            finer: Vec::new(),
         })
     }
 
@@ -239,8 +242,19 @@ impl Held {
         }
     }
 
+    /// Lets go of the finer batches that were all born by `time`.
+    pub fn drop_finer(&mut self, time: Millis) {
+        let mut old =
+            self.batches.iter_mut().filter(|it| it.finer.last().is_some_and(|last| last.born <= time)).peekable();
+        if old.peek().is_some() {
+            old.for_each(|batch| Arc::make_mut(batch).finer.clear());
+            self.count_bytes();
+        }
+    }
+
     fn count_bytes(&mut self) {
-        let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
+        let batches = self.batches.iter().flat_map(|batch| batch.finer.iter().chain([batch]));
+        let segments = batches.flat_map(|batch| &batch.segments).chain(self.copies.values());
         let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.bytes().len())).collect();
         self.bytes = distinct.values().sum();
     }

@@ -64,7 +64,7 @@ pub struct Config {
     pub seal_lag: Duration,
     /// Seals and merges that may be encoded at once.
     pub seal_threads: usize,
-    /// Younger batches are not merged, since queries for the newest second can skip them.
+    /// How long batches are kept beside their merger, for queries that want only a second or two.
     pub merge_after: Duration,
     /// How long rows outlive their handoff, for queries that were planned before it.
     pub linger: Duration,

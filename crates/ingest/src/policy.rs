@@ -7,7 +7,7 @@ use std::sync::Arc;
 /// So many batches are merged at a time.
 const MERGE_WIDTH: usize = 8;
 /// Beyond this many rows, what a scan spends on opening a batch no longer matters.
-const MERGED_ROWS: u64 = 64_000;
+const MERGED_ROWS: u64 = 400_000;
 
 /// The first of the unsealed batches, if it is time to seal them.
 pub fn seal<'a>(
@@ -28,11 +28,11 @@ pub fn seal<'a>(
     full.map(|last| last + 1).or(overdue.then_some(ripe)).map(|count| &unsealed[..count])
 }
 
-/// Small neighbours, all born by `time`. None has over a third of their rows, so a row is rewritten only a few times.
-pub fn merge(batches: &[Arc<Batch>], time: Millis) -> Option<&[Arc<Batch>]> {
+/// Small neighbours. None has over a third of their rows, so a row is rewritten only a few times.
+pub fn merge(batches: &[Arc<Batch>]) -> Option<&[Arc<Batch>]> {
     batches.windows(MERGE_WIDTH).find(|run| {
         let rows: u64 = run.iter().map(|batch| batch.rows).sum();
-        rows <= MERGED_ROWS && run.iter().all(|batch| batch.born <= time && batch.rows * 3 <= rows.max(3))
+        rows <= MERGED_ROWS && run.iter().all(|batch| batch.finer.is_empty() && batch.rows * 3 <= rows.max(3))
     })
 }
 
@@ -77,7 +77,14 @@ mod tests {
     fn batches(rows: impl IntoIterator<Item = u64>) -> Vec<Arc<Batch>> {
         let batch = |(i, rows)| {
             let (offsets, born) = (Offset(i)..Offset(i + 1), i as Millis * SECOND);
-            Arc::new(Batch { offsets, segments: Vec::new(), spans: Intervals::default(), rows, born })
+            Arc::new(Batch {
+                offsets,
+                segments: Vec::new(),
+                spans: Intervals::default(),
+                rows,
+                born,
+                finer: Vec::new(),
+            })
         };
         (0..).zip(rows).map(batch).collect()
     }
@@ -101,12 +108,12 @@ mod tests {
     }
 
     #[test]
-    fn only_old_small_batches_of_like_size_merge() {
-        let first = |batches: &[Arc<Batch>], time| merge(batches, time).map(|run| run[0].offsets.start.0);
-        assert_eq!(first(&batches([100; 9]), 7 * SECOND), Some(0));
-        assert_eq!(first(&batches([100; 9]), 6 * SECOND), None);
-        assert_eq!(first(&batches([12_000; 9]), MINUTE), None);
-        assert_eq!(first(&batches([800].into_iter().chain([100; 8])), MINUTE), Some(1));
+    fn only_small_batches_of_like_size_merge() {
+        let first = |batches: &[Arc<Batch>]| merge(batches).map(|run| run[0].offsets.start.0);
+        assert_eq!(first(&batches([12_000; 9])), Some(0));
+        assert_eq!(first(&batches([100; 7])), None);
+        assert_eq!(first(&batches([96_000; 9])), None);
+        assert_eq!(first(&batches([800].into_iter().chain([100; 8]))), Some(1));
     }
 
     #[test]

@@ -68,9 +68,13 @@ impl Ingester {
         };
         let merge = async {
             loop {
+                slot.held.send_if_modified(|held| {
+                    held.drop_finer(ago(self.config.merge_after));
+                    false
+                });
                 let due = {
                     let held = slot.held.borrow();
-                    let parts = policy::merge(held.run_from(held.tail.sealed), ago(self.config.merge_after));
+                    let parts = policy::merge(held.run_from(held.tail.sealed));
                     parts.map(|parts| (held.spec.clone(), parts.to_vec()))
                 };
                 if let Some((spec, parts)) = due {

@@ -67,5 +67,6 @@ pub fn merge(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Batch, Error> {
         spans: batches.iter().flat_map(|batch| batch.spans.iter()).collect(),
         rows: batches.iter().map(|batch| batch.rows).sum(),
         born: batches[0].born,
+        finer: batches.to_vec(),
     })
 }
