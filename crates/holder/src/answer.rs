@@ -53,7 +53,7 @@ impl Answer {
     }
 
     pub async fn finish(self, env: &dyn Env) -> Scanned {
-        let Self { query, scan, asked, partial, stats, mut declined } = self;
+        let Self { query, scan, asked, partial, stats, mut declined, .. } = self;
         let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
