@@ -30,3 +30,8 @@ See [pushdown.md](pushdown.md#what-went-wrong).
   Found by the row filter's test. No row was shown.
 - **A change that was repeated after the floor had passed its stamp got a 409**, which promises that nothing happened,
   though the first copy may have been committed. Found by reading the errors against docs/api.md. It is now an unknown outcome.
+
+## Long runs
+
+- **Nodes' memory only ever grew.** Each stall started blocking threads that never ended, each with its own heap. Found by the
+  30-minute benchmark; see [levelling-off.md](levelling-off.md#memory), which also has two problems that are still open.
