@@ -51,3 +51,10 @@ This is the weak spot: millions of groups do not get much faster with more cores
   others hold the pool. A scan under 4 MiB is never refused for memory. No group is dropped, and nothing spills to disk.
 - The limits are not hard. An array doubles before it is counted, and a finished partial is its caller's to account for.
 - Dropping the future closes a channel, which lanes see after their slice. A merge of two lanes is not sliced.
+
+## Analysts must yield to upkeep, not the other way round
+
+At first expensive scans ran above seals and jobs, on the reasoning that nobody waits for a job. At 600,000 events/s with
+75 analyst queries a second the cores filled up, a merge of 4 million rows took 9.7 s, 73 seals lay unsummarised, and so every
+query had more raw rows to read, which filled the cores further. Seals and jobs are bounded by their slots, so they now run above
+expensive scans, which are the one kind of work that can be refused.

@@ -16,7 +16,7 @@ pub trait Env: Send + Sync + 'static {
     /// Starts a task that lives at most as long as this node.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 
-    /// Runs CPU-heavy work away from the threads that answer heartbeats. `background` work yields to all else.
+    /// Runs CPU-heavy work away from the threads that answer heartbeats. `background` work yields to requests.
     fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>);
 }
 
@@ -76,7 +76,7 @@ impl Env for SystemEnv {
         }
         // A thread of its own, because a thread cannot take back the priority that it gave up.
         std::thread::spawn(move || {
-            lower_priority(10);
+            lower_priority(5);
             work();
         });
     }

@@ -21,8 +21,8 @@ const SLICE: Duration = Duration::from_millis(1);
 /// Work that costs more than this, by estimate or so far, is expensive.
 pub(super) const CHEAP: Duration = Duration::from_millis(8);
 const PATIENCE: u32 = 4;
-/// Below the threads that answer requests, above compaction.
-const EXPENSIVE_NICENESS: i32 = 5;
+/// Below seals and jobs too. Those are few, and if they starve, every query has more raw rows to read.
+const EXPENSIVE_NICENESS: i32 = 12;
 
 /// Waits for nothing: it is pending only because it has used up a [`Slice`]. It is dropped if it panics.
 pub(super) type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
