@@ -74,7 +74,7 @@ class Faults:
             cards += [(False, self.damage_tail)] + [(True, self.long_pause, role) for role in NODES]
         cards += [(False, self.ambush, role) for role in ("coordinator", "broker")] * 2
         cards += [(False, self.overlap, on_one, roles)] * 8
-        cards += [(False, self.split)] * 3 if self.network else []
+        cards += [(False, self.split), (True, self.lose_acknowledgement)] * 3 if self.network else []
         cards = [card for card in cards if self.options.only in card[1].__name__ + " " + str(card[2:3])]
         self.rng.shuffle(cards)
         return cards
@@ -142,6 +142,14 @@ class Faults:
         self.changing.wait(10)
         time.sleep(self.rng.uniform(0, self.rng.choice([0.005, 0.1])))
         yield from self.kill_all(role)
+
+    def lose_acknowledgement(self):
+        """The coordinators' replies to brokers are lost just as a change is sent, so it is made and then repeated."""
+        self.hit += self.cluster.of("coordinator")
+        self.changing.clear()
+        self.changing.wait(10)
+        calls = [(broker, node) for broker in self.cluster.of("broker") for node in self.hit]
+        yield from self.while_cut(calls, ["replies lost"])
 
     def flap(self, role):
         node = self.pick(role)
