@@ -35,3 +35,30 @@ See [pushdown.md](pushdown.md#what-went-wrong).
 
 - **Nodes' memory only ever grew.** Each stall started blocking threads that never ended, each with its own heap. Found by the
   30-minute benchmark; see [levelling-off.md](levelling-off.md#memory), which also has two problems that are still open.
+
+
+## Found by the simulation
+
+Seeds are those of the code just before each fix. [simulation.md](simulation.md) has the context.
+
+- **A server kept a file that was in no inventory**, until its next start, when the write that made it had an unknown outcome.
+  Seeds 41, 111, 119 and 173: the disks did not come to hold exactly the catalog's files. Such files are now checked again, and
+  kept or deleted.
+- **A deposed coordinator's task spun without yielding.** It retried a commit that failed at once, and was polled before the
+  signal that ends it. Tokio's own budget would have broken the loop; the simulation has none, and hung. Found with `perf`.
+- **A damaged seal behind a good one blocked a partition's handoffs for ever.** The coordinator handed off eight seals or none, and
+  ingesters checked only the first. Seeds 2487 and 2750 did not settle; in 9187 memory filled and events stayed invisible. Now a failed
+  handoff tries the first seal alone, and the scrub takes all seals in turn (the black-box check found that it did not).
+- **A skip could go back in the log, and count events twice.** `baton table skip` took `saved` from the catalog and `resume` from
+  a report of an earlier stop. Seeds 6196 and 6643, whose operator did the same. A stop now says where it happened, and a skip must name that.
+- **The built-in log could lose acknowledged events.** Killed between a group's write and its sync, started again, killed between its
+  snapshot's write and that sync, and then a loss of power that kept the snapshot and took the group: the producer's retry was
+  acknowledged from the snapshot's receipt. The partition stopped and said so. Seed 1067588, one in 100,000. Recovery now makes the last
+  group durable first.
+- In the simulation itself: **seed 1077585 destroyed the last good copy of a seal** whose handoff was under way. Answers named the loss.
+  A file of a tail is now spared if a fault has taken a server's copy of it.
+
+## Found on separate machines
+
+- **An unreadable snapshot of the catalog was tried for ever**, where a damaged one gave way to the one before. Seen when the tests' S3
+  server answered 500 for every object after a loss of power; see [separate-machines.md](separate-machines.md).

@@ -1,0 +1,22 @@
+# Damaged files
+
+**Problem.** A segment checks each column once, when it is first read, and is then trusted. A server's files are mapped, so a later write
+to one shows in the mapping, unchecked.
+
+| Option | |
+|---|---|
+| Check a column for every scan | A tenant's query reads a few blocks of a column of megabytes. Checking would be nearly all of its cost |
+| Checksums for each block, for every scan | Catches rot below the file system too, but adds a pass over every byte read |
+| Copy files into memory | Gives up the page cache, and data larger than memory |
+| **Compare the file's inode, size and change time before and after each scan** | Two `stat` calls a file. Chosen, with a slow scrub for what that cannot see |
+
+These were reasoned about, not measured. The check *after* the scan is what keeps an answer right, since the kernel moves the change time
+before it changes the bytes. The check before keeps a scan off a file that has been cut short.
+
+**Restoring deep storage.** Deleting a bad file and creating it again has a window without a file, and a paused repairer's late
+deletion could take a good copy. `Store::restore` replaces in one step, and is given only verified bytes, so a repair that races or comes late
+writes what is there already. A server that knows only a file's name restores it only if the copy in deep storage fails its *own* checksums.
+
+**A tail's files** have no copy on any disk. Ingesters keep the bytes, and since the same rows give the same file, can write one again
+from merged batches or from the log. The result counts only if it has the committed checksum, so a changed table can make a repair fail but
+not lie. A seal of more than 1,024 rows picks its time buckets from a sample, so from the log it may come out differently; that is not tested.
