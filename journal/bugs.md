@@ -55,6 +55,10 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
   snapshot's write and that sync, and then a loss of power that kept the snapshot and took the group: the producer's retry was
   acknowledged from the snapshot's receipt. The partition stopped and said so. Seed 1067588, one in 100,000. Recovery now makes the last
   group durable first.
+- **The last good copy of a segment was released.** Its original in deep storage was damaged. A server acknowledged a hold from an old copy
+  of its own, without looking at deep storage, and then lost that copy to an earlier release, most likely one whose deletion it had given up
+  waiting for on a hung disk. The other holders were drained. Answers named the loss. Seed 2021339, one in 100,000. Such a hold now checks and
+  restores deep storage too, and a deletion keeps its file's lock until the disk answers.
 - In the simulation itself: **seed 1077585 destroyed the last good copy of a seal** whose handoff was under way. Answers named the loss.
   A file of a tail is now spared if a fault has taken a server's copy of it.
 

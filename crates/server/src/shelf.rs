@@ -180,17 +180,29 @@ impl Shelf {
         had
     }
 
-    /// Makes sure that there is a verified copy. It goes on if the caller leaves, so that asking again gets further.
+    /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
     pub async fn hold(self: &Arc<Self>, wanted: Wanted) -> Result<(), String> {
-        let (this, (done, outcome)) = (self.clone(), oneshot::channel());
-        self.env.start(async move { _ = done.send(this.install(wanted).await) });
+        let this = self.clone();
+        let fetched = self.to_the_end(async move { this.install(wanted).await }).await?;
+        if fetched { Ok(()) } else { self.mend(wanted).await.map(drop) }
+    }
+
+    /// Goes on if the caller leaves, so that a file's lock is not let go before the disk has done its part.
+    async fn to_the_end<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, String>> + Send + 'static,
+    ) -> Result<T, String> {
+        let (done, outcome) = oneshot::channel();
+        self.env.start(async move { _ = done.send(work.await) });
         outcome.await.unwrap_or_else(|_| Err("the server is stopping".into()))
     }
 
-    async fn install(&self, wanted: Wanted) -> Result<(), String> {
+    /// Returns whether it had to fetch the file.
+    async fn install(&self, wanted: Wanted) -> Result<bool, String> {
         let (id, files) = (wanted.id(), self.files.wait().await);
         let _alone = self.lock(id).lock().await;
-        if let Err(error) = wanted.read(&*self.env, &*self.disk).await {
+        let lack = wanted.read(&*self.env, &*self.disk).await.err();
+        if let Some(error) = &lack {
             self.forget(id);
             self.in_doubt.lock().insert(id, wanted);
             let _turn = self.fetches.acquire().await;
@@ -208,20 +220,25 @@ impl Shelf {
         }
         self.in_doubt.lock().remove(&id);
         files.lock().insert(id);
-        Ok(())
+        Ok(lack.is_some())
     }
 
-    pub async fn release(&self, id: FileId) -> Result<(), String> {
-        self.files.wait().await;
-        let _alone = self.lock(id).lock().await;
-        // First, so that a scan which sees the file go does not fetch it again.
-        self.forget(id);
-        self.in_doubt.lock().insert(id, Wanted::Named(id));
-        self.delete(id).await
+    pub async fn release(self: &Arc<Self>, id: FileId) -> Result<(), String> {
+        let this = self.clone();
+        self.to_the_end(async move {
+            this.files.wait().await;
+            let _alone = this.lock(id).lock().await;
+            // First, so that a scan which sees the file go does not fetch it again.
+            this.forget(id);
+            this.in_doubt.lock().insert(id, Wanted::Named(id));
+            this.delete(id).await
+        })
+        .await
     }
 
     async fn delete(&self, id: FileId) -> Result<(), String> {
-        self.on_disk(self.disk.delete(&id.path())).await.map_err(|error| error.to_string())?;
+        // Without a deadline: a deletion that was given up on could take a copy that has been acknowledged since.
+        self.disk.delete(&id.path()).await.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
         self.in_doubt.lock().remove(&id);
         Ok(())
     }
@@ -257,7 +274,7 @@ impl Shelf {
         }
         let size = ours.as_ref().or(theirs.as_ref()).map_or(0, |segment| segment.bytes().len() as u64);
         match (ours, theirs) {
-            (Err(_), _) => self.install(wanted).await,
+            (Err(_), _) => self.install(wanted).await.map(drop),
             (Ok(ours), Err(FetchError::Damaged(_))) => {
                 // The mapping could change under the write, so what is written is a verified copy of it.
                 let copied = self.env.background(move || {

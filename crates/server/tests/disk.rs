@@ -182,6 +182,10 @@ async fn deep_storage_is_restored_from_a_good_copy_and_never_from_another() {
     rig.call(Mend { files: vec![asked] }).await.unwrap();
     assert!(is_whole(&rig, asked, 1).await);
 
+    rig.deep.delete(&asked.id.path()).await.unwrap();
+    rig.call(Hold { epoch: Epoch(1), files: vec![asked] }).await.unwrap();
+    assert!(is_whole(&rig, asked, 1).await, "other holders may be released after a hold");
+
     rig.deep.delete(&scrubbed.id.path()).await.unwrap();
     fs::write(rig.path(swapped), segment(9).bytes()).unwrap();
     rig.restart(Duration::from_millis(1));
