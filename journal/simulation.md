@@ -13,7 +13,7 @@
 - **Each seed draws a few kinds of fault**, and its own rates and limits. One in eight has only single kills and pauses, and then no query may fail.
 - **Answers are checked at the end**, against a model of rows. An answer can count an event whose append has not been acknowledged yet.
 
-A seed is about 67 simulated seconds and 200 queries. It takes 0.25 core-seconds in the dev profile, with assertions on.
+A seed is about 70 simulated seconds and 200 queries. It takes 0.25 to 0.4 core-seconds in the dev profile, with assertions on.
 
 ## The checks can fail
 
@@ -43,4 +43,16 @@ client that compacts behind the coordinator's back. The other rows were measured
 
 ## Many seeds
 
-SEEDRUNS
+`baton-sim --first N --seeds 12500` on eight machines of 8 cores, 10 minutes a run.
+
+| Seeds | Failed | |
+|---|---|---|
+| Some thousands below 18,000, while it was being written | 12 | The first four bugs in [bugs.md](bugs.md) |
+| 1,000,000 to 1,099,999 | 2 | The built-in log's lost group, and a fault in the simulation itself |
+| 2,000,000 to 2,099,999, after those fixes | 1 | The last good copy released |
+
+The fix for the last has been through the test suite's 1,000 seeds only.
+
+The second 100,000 were 85 simulated days: 19.8 million complete answers (8.5 million from a cache, 2.5 million from summaries), 67,000 partial ones and
+831,000 errors; 13.7 million checkpoints, 4.4 million handoffs, 2.3 million compactions, 307,000 elections and 38,000 rollbacks; 445,000 kills, 338,000 pauses,
+120,000 partitions and as many losses of power.
