@@ -36,7 +36,6 @@ See [pushdown.md](pushdown.md#what-went-wrong).
 - **Nodes' memory only ever grew.** Each stall started blocking threads that never ended, each with its own heap. Found by the
   30-minute benchmark; see [levelling-off.md](levelling-off.md#memory), which also has two problems that are still open.
 
-
 ## Found by the simulation
 
 Seeds are those of the code just before each fix. [simulation.md](simulation.md) has the context.

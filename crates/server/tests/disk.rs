@@ -20,6 +20,8 @@ const ROWS: i64 = 5_000;
 const PATIENCE: Duration = Duration::from_secs(60);
 const NEVER: Duration = Duration::from_secs(3_600);
 
+type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
+
 struct Direct(Option<Arc<dyn Handler>>);
 
 #[async_trait]
@@ -123,7 +125,7 @@ async fn until(holds: impl AsyncFn() -> bool) {
 #[tokio::test]
 async fn damage_to_a_mapped_file_gives_no_wrong_answer_and_is_mended() {
     let flip = |file: &fs::File, path: &PathBuf| file.write_all_at(&[!fs::read(path).unwrap()[4_000]], 4_000).unwrap();
-    let damages: [&dyn Fn(&fs::File, &PathBuf); 4] =
+    let damages: [Damage; 4] =
         [&flip, &|file, _| file.set_len(100).unwrap(), &|_, path| fs::remove_file(path).unwrap(), &|_, path| {
             fs::write(path, segment(9).bytes()).unwrap()
         }];
