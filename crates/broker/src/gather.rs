@@ -123,7 +123,9 @@ impl<'a> Reader<'a> {
         if plan.is_empty() {
             return Ok(Replies::default());
         }
-        let Gathered { replies, lost } = self.gather(self.errands(plan)).await?;
+        let errands = self.errands(plan);
+        let heavy = errands.iter().map(|errand| errand.rows).sum::<u64>() > LIGHT_ROWS;
+        let Gathered { replies, lost } = self.broker.overdue.admit(heavy, self.gather(errands)).await?;
         if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
     }
 

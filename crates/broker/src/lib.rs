@@ -7,6 +7,7 @@
 
 mod advise;
 mod gather;
+mod overload;
 mod peers;
 mod pinned;
 mod reuse;
@@ -113,6 +114,7 @@ pub struct Broker {
     merging: gather::Memory,
     node_bytes: usize,
     running: Semaphore,
+    overdue: overload::Overdue,
     splitting: Semaphore,
     recent: advise::Recent,
 }
@@ -133,6 +135,7 @@ impl Broker {
             node_bytes: config.node_bytes as usize,
             running: Semaphore::new(config.max_queries),
             splitting: Semaphore::new(split::AT_ONCE),
+            overdue: overload::Overdue::default(),
             recent: advise::Recent::default(),
             env,
             replica,
