@@ -44,7 +44,7 @@ async fn parameters_work_anywhere() {
 #[tokio::test]
 async fn describes_without_running() {
     use ColumnType::*;
-    let cases: [(&str, &[ColumnType], &[Option<ColumnType>]); 4] = [
+    let cases: [(_, &[_], &[_]); 4] = [
         (
             "SELECT domain, AVG(cost) FROM events WHERE __time > ? AND cost IN (?) GROUP BY 1 LIMIT ?",
             &[String, Double],
