@@ -3,7 +3,7 @@
 A node's partial takes 50 to 130 bytes for each group, so 100 million groups need ten times the 1 GiB that a query may have.
 Keeping each node's or each file's best is wrong when the winners win no file. Until this change such queries were refused.
 
-A query is first run whole, within 512 MiB on each node (tables double as they grow, so half of the limit). If that is too
+A query is first run whole, within 512 MiB of partials on each node (`--node-memory`). If that is too
 large, the broker answers it by several ordinary scans at the same pinned version (`crates/scan/src/split`). Nodes keep nothing
 between them, so retries, hedges and missing intervals work as ever. That ruled out the two textbook forms as they stand:
 rounds with thresholds over partials that nodes hold, and a shuffle between nodes, both need all the groups in memory or on disk.
@@ -49,10 +49,28 @@ Dictionaries are sorted, so a range of values is one comparison of packed codes.
 Our first figures for ranges of values (13 and 20 s for the maximum) were flattered by those rising ids, which let the bounds of
 blocks skip nearly everything. The example now scatters them.
 
+## On real processes: right, but over the memory limit
+
+The same data with long keys and rising ids, loaded into `baton up` (two servers of 32 threads, one copy), through SQL. Single runs at a load
+of about 70. Memory is a server's peak anonymous RSS, sampled every 50 ms, with what the allocator kept from the query before.
+
+| Query | `--node-memory 512MiB` (default) | 192MiB |
+|---|---|---|
+| Top 100 by a sum | 18 s, 2.3 GiB | 13 s, 0.9 GiB |
+| Top 100 by a count | 37 s, 1.9 GiB | 10 s, 1.2 GiB |
+| COUNT(DISTINCT) | 25 s, 2.2 GiB | 18 s, 1.4 GiB |
+
+The row counts, the first and last winners and the distinct count were right. **The aim of 1 GiB a node is missed.** We had
+guessed that a process would hold twice what its partials count; it holds four to seven times. We have not told apart the likely
+causes: lanes that all double at once, merges that hold both sides and their result, and freed tables that the allocator keeps.
+A lower default would send ordinary scans of five million groups down the slow path too, so it is not the remedy.
+
+Of fifty such queries at once, 2 were answered and 48 refused as overload. No node died; one server peaked at 8 GiB with 4 GiB for scans.
+
 ## Limits
 
 - More than 256 shares (about 200 million groups with a string key, 450 million with a long), or more than a million rows of
   result, are refused with the estimated number of groups. Nothing spills to disk.
 - A broker runs two split scans at once and refuses more as overload. Their results are not cached.
 - With shares every group still crosses the network to one broker.
-- With string keys at this size a query can exceed the default timeout of 30 s on a busy machine.
+- At this size a query can exceed the default timeout of 30 s on a busy machine.

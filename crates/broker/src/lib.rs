@@ -41,7 +41,7 @@ pub struct Config {
     pub cache_bytes: u64,
     /// For the partials that all running queries are merging. One query may have half of it.
     pub merge_bytes: u64,
-    /// For one query's partials on each node. Tables double as they grow, so for a moment it may take twice this.
+    /// For one query's partials on each node. The process holds several times this meanwhile (journal/top-n.md).
     pub node_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
