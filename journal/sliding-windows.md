@@ -24,3 +24,38 @@ Two details matter more than they look:
   every ten minutes.
 
 Subtracting the rows that leave the window would avoid the edge, but does not work for MIN, MAX or sketches.
+
+## Brokers, data nodes, or both
+
+The alternative caches a partial for each scan and file on the node that has the file, as Druid does. It was built in f486e38
+and removed in 3fd77b0. Dashboards of `adx` alone, 300 million rows, 100,000 events/s, 16 cores of a busy machine, one run of 15 to
+20 s each. CPU is that of all processes, about 0.3 cores of ingestion included.
+
+| Cache | Offered, queries/s | Answered | CPU a query | p99 |
+|---|---|---|---|---|
+| Broker | 4,000 | all | 0.55 ms | 7 ms |
+| Both | 4,000 | all | 0.57 ms, and twice the memory | 9 ms |
+| Data nodes | 4,000 | 1,640 a second | saturated | |
+| None | 4,000 | 1,650 a second | saturated | |
+| Data nodes | 800 | all | 5.7 ms | 53 ms |
+| None | 800 | all | 12.5 ms | 60 ms |
+
+The last four rows include 2 to 3 ms of SQL planning, because the switch that turns the broker's cache off turns off the plan cache
+too. That does not change the order. A node's cache still has to look up and merge hundreds of partials for each query, one for each
+batch of the tail, and beside the broker's it only sees what the broker has never seen. So there is one cache, on the broker. Its cost:
+with several brokers each has its own, and a dashboard that moves between them warms each.
+
+## Wrong guesses
+
+- **"Large partials are not worth keeping."** Entries were first limited to 16 MiB. But keys are uneven, so the heaviest ad-hoc
+  queries (the busiest country over a year, by domain) are also the ones that different analysts repeat. One entry may now have an
+  eighth of the cache. The gain was not measured apart.
+- **"The tail is cheap, since it is small."** It was most of an uncached dashboard's cost: 7 ms of 12.5. Batches were merged only up
+  to 64,000 rows, so at 12,000 rows a checkpoint none ever was, and a query opened 440 of them, each with its own dictionaries. They are now
+  merged in eights at once, and the small ones stay beside their merger for 20 s, for queries that want only a second or two.
+
+## What is still slow
+
+With 40 partitions a refresh reads every checkpoint since the last one, twice if late events touch the edge too: 3 ms of the ingesters'
+CPU at 600,000 events/s with 1% late. Merging each second's checkpoints across a node's partitions would divide that by up to twenty.
+A window whose end moves backwards, as when two viewers' clocks differ by seconds, is computed again from the summaries.
