@@ -34,7 +34,7 @@ grew between the rounds, so the seeds of the first two do not draw the same faul
 | 3 | 679849 | built-in, files, dir; `--only lose_ack` | 14 | 37,838 | 2,656 | 1 | 1 | 0 | | 3 |
 
 Round 3 had the fixes for findings 1 and 2. No event was lost or counted twice, no answer went backwards, and every partial
-answer was exact. Every error, partial answer and missing reply came under overlapping faults, with a whole role down, on
+answer was exact. Every error, partial answer and missing reply came under overlapping faults, with a whole role (or the S3 that held the catalog) down, on
 the broker that was hit, or (one error and one partial a run) after the planted deletion of files. While healthy, events
 were visible within 1.2 s.
 
@@ -44,12 +44,13 @@ were visible within 1.2 s.
    tails were still damaged after 60 s, although ingesters had them and `--tail-scrub-interval` was 1 s. No wrong answer.
    Fixed: the fault `damage_tail` failed three times of three before, and passed four of four after.
 2. **Cutting off a running server's file could end it with SIGBUS.** No query failed. The documents admitted it; the check was
-   kept strict and the server was fixed. It had happened only once in about ten tries, so passing since proves little.
+   kept strict and the server was fixed. It had happened only once in eight tries, so passing since proves little.
 3. **A repeated change was acknowledged with a later version than the one that made it.** When a coordinator died or its
    reply was lost, a rollback or deletion took effect once, but its reply named a version up to 81 commits later. So answers
-   showed a change that, by their `as_of.version`, they could not have. It took a failover in the milliseconds of a change:
+   showed a change that, by their `as_of.version`, they could not have. It takes such a fault in the milliseconds of a change:
    4 cases in round 3's 240 faults, and none in the 360 before. The fault `lose_acknowledgement` now provokes it within a
    minute. Judged again with only those versions taken as unknown, all four records are exact.
+   No run above had the fix.
 
 ## The checker's own mistakes
 
