@@ -19,6 +19,10 @@ but get a parent with coarser levels only, which keeps every file and every job 
 A summary job tries levels from coarse to fine, and keeps one only if it has five times fewer rows than a query would
 read without it. So nobody declares levels: a thin table ends up with days and months, a dense one with minutes.
 
+Files are cut by time, which keeps a window's ragged edges in few files. Where eight full files lie within a day, they are cut anew
+along the sort key, up to sixteen at once and a range of keys at a time, so that a tenant's raw rows are on few servers. The price is that
+a ragged edge that is *not* filtered by the key reads every shard. Only the simulation has exercised this so far; its gain is not measured.
+
 ## What was wrong at first
 
 `crates/coordinator/tests/upkeep.rs` runs the policy over two days of seals (3,600 of them, a fifth scattered).

@@ -100,6 +100,7 @@ fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
     let origin = |part: &Part| match part.origin {
         Origin::Stream { .. } => "stream",
         Origin::Load => "load",
+        Origin::Compacted { shard: true, .. } => "shard",
         Origin::Compacted { .. } => "compaction",
         Origin::Summarised { .. } => "summary",
     };

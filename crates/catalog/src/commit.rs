@@ -116,6 +116,7 @@ pub enum TableOp {
         read_at: Version,
         inputs: Vec<FileId>,
         outputs: Vec<PartFile>,
+        shards: bool,
     },
     /// Puts a summary of sibling parts, as of `read_at`, above them. It takes the place of those in `absorbs`.
     Summarise {

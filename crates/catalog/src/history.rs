@@ -198,6 +198,7 @@ impl Table {
         read_at: Version,
         inputs: &[FileId],
         outputs: Vec<PartFile>,
+        shard: bool,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let inputs = self.job_inputs(read_at, inputs, step)?;
@@ -221,7 +222,7 @@ impl Table {
         inputs.iter().map(|part| part.id()).chain(split).try_for_each(|id| self.retire(id, step))?;
 
         let rewrites = inputs.iter().map(|part| part.rewrites()).max().unwrap_or(0).saturating_add(1);
-        let part = |file| Part { parent, ..Part::new(file, Origin::Compacted { rewrites }, read_at) };
+        let part = |file| Part { parent, ..Part::new(file, Origin::Compacted { rewrites, shard }, read_at) };
         outputs.into_iter().try_for_each(|file| self.timeline.insert(part(file)))?;
         // Each summary's spans must go on holding its children's, or a search by time could miss a child.
         let mut below = parent;

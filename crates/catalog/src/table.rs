@@ -138,7 +138,9 @@ impl Table {
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Expire(before) => self.expire(before, step),
             TableOp::Tidy => self.tidy(step),
-            TableOp::Compact { read_at, inputs, outputs } => self.compact(read_at, &inputs, outputs, step),
+            TableOp::Compact { read_at, inputs, outputs, shards } => {
+                self.compact(read_at, &inputs, outputs, shards, step)
+            }
             TableOp::Summarise { read_at, definitions, covers, absorbs, file } => {
                 self.summarise(read_at, definitions, &covers, &absorbs, file, step)
             }

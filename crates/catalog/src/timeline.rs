@@ -29,9 +29,10 @@ pub enum Origin {
         offsets: Offsets,
     },
     Load,
-    /// How often its most travelled row has been rewritten by compaction.
+    /// How often its most travelled row has been rewritten by compaction, and whether it is one range of the sort key.
     Compacted {
         rewrites: u8,
+        shard: bool,
     },
     /// `definitions` is [`crate::Table::definitions`] at the time: those without a section did not pay.
     Summarised {
@@ -58,8 +59,12 @@ impl Part {
         if let Origin::Summarised { rows, .. } = self.origin { rows } else { self.file.rows() }
     }
 
+    pub fn is_shard(&self) -> bool {
+        matches!(self.origin, Origin::Compacted { shard: true, .. })
+    }
+
     pub fn rewrites(&self) -> u8 {
-        if let Origin::Compacted { rewrites } = self.origin { rewrites } else { 0 }
+        if let Origin::Compacted { rewrites, .. } = self.origin { rewrites } else { 0 }
     }
 
     fn place(&self) -> Place {

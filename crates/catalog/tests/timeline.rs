@@ -156,7 +156,7 @@ impl World {
         let ids: Vec<_> = chosen.iter().map(|part| part.id()).collect();
         let op = if compacts {
             let outputs = rows.chunks(9).map(|rows| self.write(rows.to_vec(), None)).collect();
-            TableOp::Compact { read_at, inputs: ids, outputs }
+            TableOp::Compact { read_at, inputs: ids, outputs, shards: false }
         } else {
             let levels = Level::FINE_TO_COARSE.into_iter().filter(|_| self.random.random_bool(0.5));
             let sections =

@@ -5,9 +5,14 @@ use crate::{Server, source::Source};
 use baton_catalog::FilePiece;
 use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary, visible_rows};
 use baton_segment::{Rows, Segment, Split, SummaryWriter};
-use baton_types::{EnvExt, FileRef, Interval, Intervals, Level, Measure, Millis, PartFile, Summary, TableSpec};
-use baton_wire::{CallError, Job, RunJob, SectionSource};
-use std::{collections::BTreeMap, fmt::Display, sync::Arc};
+use baton_types::{
+    Column, EnvExt, FileRef, Hidden, Interval, Intervals, Level, Measure, Millis, PartFile, Summary, TableSpec, Value,
+    Version,
+    scan::{Expr, Filter},
+};
+use baton_wire::{CallError, Cut, Job, RunJob, SectionSource};
+use futures::TryFutureExt;
+use std::{collections::BTreeMap, fmt::Display, ops::Bound, sync::Arc};
 
 /// Scattered rows are split over this many buckets at most. Those from further back stay together.
 const MOST_EDGES: usize = 36;
@@ -36,11 +41,13 @@ impl Server {
         };
         let opened = self.open_for_job(pieces).await?;
         let outputs = match &job {
-            &Job::Compact { ref inputs, file_rows, apart } => {
-                let (inputs, now) = (opened.inputs(inputs), self.env.now());
-                self.env.background(move || compact(&spec, &inputs, file_rows, apart, now)).await
+            &Job::Compact { ref inputs, file_rows, cut } => {
+                self.compact(read_at, spec, opened.inputs(inputs), file_rows, cut).await
             }
-            Job::Summarise { sections, spans } => self.summarise(spec, sections, spans.clone(), &opened).await,
+            Job::Summarise { sections, spans } => {
+                let summarised = self.summarise(spec, sections, spans.clone(), &opened);
+                summarised.and_then(|segments| self.store(read_at, segments)).await
+            }
         };
         // A file that changed under the job can have caused any result, and any error.
         for (file, source) in &opened.0 {
@@ -49,8 +56,38 @@ impl Server {
                 return Err(failed(format!("its copy of {} is damaged", file.id)));
             }
         }
+        outputs
+    }
+
+    /// A range of keys at a time, so that memory follows the size of a file and not that of the job.
+    async fn compact(
+        &self,
+        read_at: Version,
+        spec: Arc<TableSpec>,
+        inputs: Vec<Input>,
+        file_rows: u64,
+        cut: Cut,
+    ) -> Result<Vec<PartFile>, CallError> {
+        let key = spec.sort_by.first().and_then(|name| spec.column(name)).filter(|_| cut == Cut::Key).cloned();
+        let sampled = inputs.clone();
+        let shards =
+            self.env.background(move || key.map_or(Ok(vec![Filter::TRUE]), |key| shards(key, &sampled, file_rows)));
         let mut files = Vec::new();
-        for segment in outputs? {
+        for shard in shards.await.map_err(failed)? {
+            let (spec, mut inputs, now) = (spec.clone(), inputs.clone(), self.env.now());
+            if !shard.is_true() {
+                let others = Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(shard)) };
+                inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
+            }
+            let segments = self.env.background(move || rewrite(&spec, &inputs, file_rows, cut, now)).await?;
+            files.extend(self.store(read_at, segments).await?);
+        }
+        Ok(files)
+    }
+
+    async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<PartFile>, CallError> {
+        let mut files = Vec::new();
+        for segment in segments {
             let (id, described) = (self.env.new_file(read_at), segment.clone());
             files.push(self.env.background(move || described.describe(id)).await.map_err(failed)?);
             self.deep.put(id, &segment).await.map_err(failed)?;
@@ -102,11 +139,33 @@ impl Server {
     }
 }
 
-fn compact(
+/// Filters that each row meets exactly one of, and that leave about three quarters of a file each. Nulls go first.
+fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, baton_segment::Error> {
+    const SAMPLES_A_FILE: usize = 256;
+    let (step, mut sample) = ((file_rows as usize / SAMPLES_A_FILE).max(1), Vec::new());
+    for section in inputs.iter().map(|input| &input.segment.sections()[input.section]) {
+        let column = section.column(&key.name)?;
+        let value = |row| column.and_then(|it| Some(it.value(it.get(row)?))).unwrap_or(Value::Null);
+        sample.extend((0..section.rows()).step_by(step).map(value));
+    }
+    sample.sort();
+    let share = (file_rows as usize * 3 / 4 / step).max(1);
+    let mut starts: Vec<_> = sample.into_iter().step_by(share).skip(1).filter(|start| *start != Value::Null).collect();
+    starts.dedup();
+    let from =
+        |start: &Value| Filter::Range(Expr::Column(key.clone()), Bound::Included(start.clone()), Bound::Unbounded);
+    let shard = |i: usize| {
+        let below = starts.get(i).map(|next| Filter::Not(Box::new(from(next))));
+        Filter::All(starts[..i].last().map(from).into_iter().chain(below).collect())
+    };
+    Ok((0..=starts.len()).map(shard).collect())
+}
+
+fn rewrite(
     spec: &TableSpec,
     inputs: &[Input],
     file_rows: u64,
-    apart: Option<Level>,
+    cut: Cut,
     now: Millis,
 ) -> Result<Vec<Segment>, CallError> {
     let (mut rows, mut hull) = (Rows::new(spec), Interval::new(Millis::MAX, Millis::MIN));
@@ -116,7 +175,8 @@ fn compact(
         hull = Interval::new(hull.from.min(times.min()), hull.to.max(times.max()));
     }
     let mut edges = Vec::new();
-    if let Some(grain) = apart.filter(|_| !rows.is_empty()).map(Level::grain) {
+    if cut == Cut::Months && !rows.is_empty() {
+        let grain = Level::Month.grain();
         let newest = grain.bucket(hull.to.min(now)).to;
         let back = std::iter::successors(Some(newest), |edge| Some(grain.floor(edge - 1)));
         edges.extend(back.take_while(|edge| *edge > hull.from).take(MOST_EDGES));

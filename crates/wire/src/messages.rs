@@ -313,10 +313,20 @@ pub struct RunJob {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
-    /// Rewrites the visible rows of `inputs`. No output reaches across a bucket of `apart`.
-    Compact { inputs: Vec<FilePiece>, file_rows: u64, apart: Option<Level> },
+    /// Rewrites the visible rows of `inputs`.
+    Compact { inputs: Vec<FilePiece>, file_rows: u64, cut: Cut },
     /// Writes one file, with the sections that pay.
     Summarise { sections: Vec<SectionSource>, spans: Intervals },
+}
+
+/// Where one output of a compaction ends and the next begins.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cut {
+    Time,
+    /// In time, and at the start of every month too.
+    Months,
+    /// Along the first column of the sort key. A value with more rows than a file is cut in time.
+    Key,
 }
 
 /// Where the rows for one summary at one level come from.

@@ -2,24 +2,32 @@
 
 use super::{Task, View, Work, home::Home, runs, tier};
 use baton_catalog::Part;
-use baton_types::Level;
+use baton_types::{Intervals, Level, time::DAY};
+use baton_wire::Cut;
 
 /// Merging stops here, whatever it would gain. Purging and a new sort key do not.
 const MOST_REWRITES: u8 = 5;
+/// So many full files within a day are cut anew along the sort key, so that a tenant's rows are on few servers. Thinner
+/// data stays cut by time: there a tenant reads few files anyway, and every other query would have to read all shards.
+const FEWEST_SHARDS: usize = 8;
+const MOST_SHARDS: u64 = 16;
 
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     let View { table, version, policy } = *view;
     let raw = || siblings.iter().copied().filter(|part| !part.is_summary() && !table.is_frozen(part, version));
     let full = policy.file_rows / 2;
     // Scattered rows are sorted out into their months once there are enough to make files that are worth having.
-    let apart = |rows| (home == Home::Scattered && rows >= full / 4).then_some(Level::Month);
+    let splits = |rows| home == Home::Scattered && rows >= full / 4;
+    let cutting =
+        |kind, parts: &[&Part], cut| view.task(kind, parts, Work::Compact { file_rows: policy.file_rows, cut });
     let task = |kind, parts: &[&Part]| {
-        let apart = apart(parts.iter().map(|part| part.rows()).sum());
-        view.task(kind, parts, Work::Compact { file_rows: policy.file_rows, apart })
+        cutting(kind, parts, if splits(parts.iter().map(|part| part.rows()).sum()) { Cut::Months } else { Cut::Time })
     };
+    let movable =
+        |rewrites| raw().filter(move |part| policy.compaction && !part.is_shard() && part.rewrites() < rewrites);
 
     let ripe = |fan_in: usize, rewrites: u8| {
-        let small = raw().filter(|part| policy.compaction && part.rows() < full && part.rewrites() < rewrites);
+        let small = movable(rewrites).filter(|part| part.rows() < full);
         tier(small.collect(), |count, rows, largest| {
             let grows_manyfold = count >= fan_in && rows >= largest * (fan_in as u64).div_ceil(2);
             grows_manyfold || rows >= full
@@ -36,13 +44,22 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     let merges = runs(&merged, 2 * policy.file_rows).filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 
+    if !table.spec.sort_by.is_empty() && !home.is_open() {
+        let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|part| part.rows() >= full).collect();
+        whole.sort_by_key(|part| (part.file.spans.hull(), part.id()));
+        let length = |run: &[&Part]| run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull().length();
+        let dense =
+            runs(&whole, MOST_SHARDS * policy.file_rows).filter(|run| run.len() >= FEWEST_SHARDS && length(run) <= DAY);
+        tasks.extend(dense.map(|run| cutting("shard", run, Cut::Key)));
+    }
+
     let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
     for part in raw().filter(|part| !taken.contains(&part.id())) {
         if table.masks.iter().any(|mask| mask.over(part).is_some()) {
             tasks.push(task("purge", &[part]));
         } else if policy.compaction && part.as_of < table.layout_at {
             tasks.push(task("sort", &[part]));
-        } else if policy.compaction && part.rewrites() == 0 && apart(part.rows()).is_some() {
+        } else if policy.compaction && part.rewrites() == 0 && splits(part.rows()) {
             tasks.push(task("split", &[part]));
         }
     }

@@ -8,8 +8,8 @@ mod home;
 mod summarise;
 
 use baton_catalog::{Part, Table, TableOp};
-use baton_types::{FileId, Interval, Intervals, Level, Millis, PartFile, Version};
-use baton_wire::{Job, RunJob};
+use baton_types::{FileId, Interval, Intervals, Millis, PartFile, Version};
+use baton_wire::{Cut, Job, RunJob};
 use std::collections::{BTreeMap, BTreeSet};
 use {home::Home, std::sync::Arc};
 
@@ -44,7 +44,7 @@ pub struct Task {
 
 #[derive(Clone, Debug)]
 enum Work {
-    Compact { file_rows: u64, apart: Option<Level> },
+    Compact { file_rows: u64, cut: Cut },
     Summarise { definitions: u64, absorbs: Vec<FileId> },
 }
 
@@ -102,10 +102,10 @@ impl Task {
     pub fn job(&self, table: &Table) -> RunJob {
         let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
         let job = match &self.work {
-            &Work::Compact { file_rows, apart } => {
+            &Work::Compact { file_rows, cut } => {
                 let retained = table.retained().into();
                 let inputs = parts.iter().filter_map(|part| table.rows_of(part, &retained)).collect();
-                Job::Compact { inputs, file_rows, apart }
+                Job::Compact { inputs, file_rows, cut }
             }
             Work::Summarise { absorbs, .. } => {
                 let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
@@ -124,8 +124,8 @@ impl Task {
                 TableOp::Summarise { read_at, definitions, covers: inputs, absorbs, file }
             }
             // A summary job writes one file. The catalog refuses a compaction without inputs.
-            (Work::Summarise { .. }, _) => TableOp::Compact { read_at, inputs: Vec::new(), outputs },
-            (Work::Compact { .. }, _) => TableOp::Compact { read_at, inputs, outputs },
+            (Work::Summarise { .. }, _) => TableOp::Compact { read_at, inputs: Vec::new(), outputs, shards: false },
+            (Work::Compact { cut, .. }, _) => TableOp::Compact { read_at, inputs, outputs, shards: *cut == Cut::Key },
         }
     }
 }

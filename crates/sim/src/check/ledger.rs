@@ -114,6 +114,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Rollback(_) => "ops: rollbacks",
             TableOp::Delete { .. } => "ops: deletes",
             TableOp::Expire(_) => "ops: expiries",
+            TableOp::Compact { shards: true, .. } => "ops: shardings",
             TableOp::Compact { .. } => "ops: compactions",
             TableOp::Summarise { .. } => "ops: summaries",
             _ => "ops: others",

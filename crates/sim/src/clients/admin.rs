@@ -171,8 +171,13 @@ impl Cluster {
         let (id, output) = (outside.new_file(catalog.version), rows.write(&Split::default()).ok()?.pop()?);
         deep.create(&id.path(), output.bytes().clone()).await.ok()?;
         sleep(self.world.dice.duration(10, 5_000)).await;
-        self.alter(TableOp::Compact { read_at: catalog.version, inputs, outputs: vec![output.describe(id).ok()?] })
-            .await
+        self.alter(TableOp::Compact {
+            read_at: catalog.version,
+            inputs,
+            outputs: vec![output.describe(id).ok()?],
+            shards: false,
+        })
+        .await
     }
 
     fn change_layout(&self, spec: &mut TableSpec) {
