@@ -56,6 +56,11 @@ pub trait Log: Send + Sync + 'static {
     /// How many partitions a Kafka topic has now.
     async fn partitions(&self, stream: &Stream) -> Result<u32, LogError>;
 
+    /// Up to `count` of a Kafka topic's latest records.
+    async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<Bytes>, LogError> {
+        Err(LogError::Invalid("this log gives no samples".into()))
+    }
+
     /// Reads from `from` on. If `expected` is given and the log is another one, what was there counts as lost.
     fn reader(
         &self,

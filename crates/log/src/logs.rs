@@ -35,6 +35,13 @@ impl Log for Logs {
         }
     }
 
+    async fn sample(&self, stream: &Stream, count: usize) -> Result<Vec<Bytes>, LogError> {
+        match stream {
+            Stream::Builtin(_) => Err(LogError::Invalid("query the table instead".into())),
+            Stream::Kafka { servers, topic } => self.kafka.sample(servers, topic, count).await,
+        }
+    }
+
     fn reader(
         &self,
         stream: &Stream,

@@ -4,6 +4,7 @@
 
 mod native;
 mod reader;
+mod sample;
 mod topic;
 
 use crate::{LogError, Reader};
@@ -43,6 +44,10 @@ impl Topics {
         let (topic, now) = (self.get(servers, name), Instant::now());
         let described = tokio::task::spawn_blocking(move || topic.describe(now, Duration::ZERO)).await;
         Ok(described.map_err(|error| LogError::Unavailable(error.to_string()))??.partitions)
+    }
+
+    pub async fn sample(&self, servers: &str, name: &str, count: usize) -> Result<Vec<bytes::Bytes>, LogError> {
+        sample::latest(self.get(servers, name), count).await
     }
 
     pub fn reader(

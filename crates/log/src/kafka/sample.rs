@@ -1,0 +1,48 @@
+//! A few of a topic's latest records, as an ingester would read them.
+
+use super::{reader, topic::Topic};
+use crate::{LogError, Reader};
+use baton_types::{Offset, Offsets, Partition};
+use bytes::Bytes;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+/// Of the partitions that have records, this many are read. Each costs a connection.
+const MAX_PARTITIONS: usize = 4;
+/// For finding those partitions, and again for reading each. An open transaction can hide a partition's end for good.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogError> {
+    let asked = topic.clone();
+    let filled = tokio::task::spawn_blocking(move || filled(&asked)).await;
+    let filled = filled.map_err(|error| topic.unavailable(error))??;
+    let share = count / filled.len().max(1);
+    let readers: Vec<_> = filled
+        .into_iter()
+        .map(|(partition, held)| {
+            let from = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
+            (reader::start(topic.clone(), partition, from, None), held.end)
+        })
+        .collect();
+    let mut records = Vec::new();
+    for (mut reader, end) in readers {
+        let started = Instant::now();
+        while started.elapsed() < PATIENCE {
+            let fetched = reader.fetch().await?;
+            records.extend(fetched.records.into_iter().filter(|(offset, _)| *offset < end).map(|(_, record)| record));
+            if fetched.offsets.end >= end {
+                break;
+            }
+        }
+    }
+    Ok(records)
+}
+
+fn filled(topic: &Topic) -> Result<Vec<(Partition, Offsets)>, LogError> {
+    let started = Instant::now();
+    let partitions = (0..topic.describe(started, Duration::ZERO)?.partitions).map(Partition);
+    let held = partitions.take_while(|_| started.elapsed() < PATIENCE).map(|it| Ok((it, topic.held(it)?)));
+    held.filter(|held| !matches!(held, Ok((_, offsets)) if offsets.is_empty())).take(MAX_PARTITIONS).collect()
+}
