@@ -3,7 +3,7 @@
 use crate::Broker;
 use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use arrow_schema::SchemaRef;
-use baton_catalog::{Catalog, Cause, Origin, Part, Table};
+use baton_catalog::{Catalog, Cause, Part, Table};
 use baton_types::{Content, EnvExt, Interval, Millis, NodeId, QueryError, TableId};
 use baton_wire::{Ingestion, Status};
 use std::sync::{Arc, LazyLock};
@@ -97,13 +97,6 @@ fn joined(items: impl Iterator<Item = String>) -> Option<String> {
 }
 
 fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
-    let origin = |part: &Part| match part.origin {
-        Origin::Stream { .. } => "stream",
-        Origin::Load => "load",
-        Origin::Compacted { shard: true, .. } => "shard",
-        Origin::Compacted { .. } => "compaction",
-        Origin::Summarised { .. } => "summary",
-    };
     let sections = |table: &Table, part: &Part| {
         let Content::Summaries(sections) = &part.file.content else { return None };
         joined(sections.iter().filter_map(|section| {
@@ -113,7 +106,7 @@ fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
     };
     per_table(catalog, |table| table.timeline.iter())
         .text("segment", |(_, part)| part.id().to_string())
-        .text("origin", |(_, part)| origin(part).to_owned())
+        .text("origin", |(_, part)| part.origin.name().to_owned())
         .interval(|(_, part)| part.file.spans.hull())
         .long("version", |(_, part)| part.as_of.0)
         .long("num_rows", |(_, part)| part.file.rows())

@@ -41,6 +41,18 @@ pub enum Origin {
     },
 }
 
+impl Origin {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Stream { .. } => "stream",
+            Self::Load => "load",
+            Self::Compacted { shard: true, .. } => "shard",
+            Self::Compacted { .. } => "compaction",
+            Self::Summarised { .. } => "summary",
+        }
+    }
+}
+
 impl Part {
     pub(crate) fn new(file: PartFile, origin: Origin, as_of: Version) -> Self {
         Self { file, origin, as_of, parent: None, holders: Holders::new() }
