@@ -106,6 +106,63 @@ paths:
                 required: [partition, from, to]
                 properties: {partition: *integer, from: *integer, to: *integer}
         default: *error
+  /v1/tables/{table}/timeline:
+    parameters: [*table]
+    get:
+      summary: The table's files over time, as bars, and a page of its segments
+      parameters:
+        - {name: interval, in: query, schema: *string}
+        - {name: page, in: query, schema: {type: integer, default: 0, maximum: 65535}}
+      responses:
+        "200":
+          description: Of the files that touch the interval
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, filled, bars, total, segments]
+                properties:
+                  version: *integer
+                  filled: {type: [string, "null"]}
+                  bars:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        origin: &origin {enum: [checkpoint, seal, stream, load, compaction, shard, summary]}
+                        interval: *string
+                        files: *integer
+                        rows: *integer
+                        bytes: *integer
+                  total: *integer
+                  segments:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        segment: *string
+                        origin: *origin
+                        interval: *string
+                        version: *integer
+                        rows: *integer
+                        bytes: *integer
+                        servers: {type: array, items: *string}
+                        overshadowed_by: {type: array, items: *integer}
+        default: *error
+  /v1/sample:
+    post:
+      summary: Some of a Kafka topic's latest records
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [kafka, topic], properties: {kafka: *string, topic: *string}}
+      responses:
+        "200":
+          description: The records, as text
+          content:
+            application/json:
+              schema: {type: object, required: [events], properties: {events: {type: array, items: *string}}}
+        default: *error
   /v1/tables/{table}/loads:
     parameters: [*table]
     post:

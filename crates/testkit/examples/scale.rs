@@ -163,6 +163,20 @@ fn lose_a_server(cluster: &mut Cluster, args: &Args) {
     });
 }
 
+/// The console's picture of the table, and the SQL that could have drawn it.
+fn timeline(cluster: &Cluster) {
+    let sql = "SELECT origin, FLOOR(start_time TO MONTH), COUNT(*), SUM(num_rows) FROM sys.segments GROUP BY 1, 2";
+    let time = |name: &str, ask: &dyn Fn() -> (u16, Value)| {
+        let (started, cpu) = (Instant::now(), usage(cluster, "broker-0").0);
+        let (status, body) = (0..10).map(|_| ask()).reduce(|_, last| last).unwrap();
+        let (took, cpu) = (started.elapsed() / 10, 100.0 * (usage(cluster, "broker-0").0 - cpu));
+        println!("{name}: {status} in {took:.1?} and {cpu:.0} ms of CPU, {} bytes", body.to_string().len());
+    };
+    time("the whole timeline", &|| cluster.get("/v1/tables/t/timeline"));
+    time("a day of the timeline", &|| cluster.get("/v1/tables/t/timeline?interval=2020-01-01/2020-01-02"));
+    time("sys.segments by month", &|| cluster.post("/v1/sql", &json!({"query": sql}).to_string()));
+}
+
 fn main() {
     let args = Args::parse();
     let flags = format!(
@@ -200,6 +214,7 @@ fn main() {
         let (took, stats) = query(&cluster, 0..args.segments.min(50_000));
         println!("a wide query, the {turn} time: {took:.1?}, {stats}");
     }
+    timeline(&cluster);
     lose_a_server(&mut cluster, &args);
     for name in ["broker-0", "coordinator-0", "server-1"] {
         println!("{name} at the end: {}", usage(&cluster, name).1);

@@ -2,14 +2,17 @@
 
 mod changes;
 mod cluster;
+mod console;
 mod druid;
 mod events;
 mod guard;
 mod listen;
 mod loads;
 mod message;
+mod sample;
 mod sql;
 mod tables;
+mod timeline;
 mod users;
 
 pub use cluster::gauges;
@@ -44,15 +47,17 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
 
 /// Each handler names who may call it, by its first argument (`guard`). A test tries every one of them without rights.
 fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
-    vec![
+    let mut routes = vec![
         ("/v1/sql", post(sql::query)),
         ("/v1/queries/{id}", delete(sql::cancel)),
         ("/v1/status", get(cluster::status)),
         ("/v1/nodes/{node}", delete(cluster::forget)),
         ("/v1/nodes/{node}/drain", post(cluster::drain).delete(cluster::drain)),
+        ("/v1/sample", post(sample::sample)),
         ("/v1/tables", get(tables::list).post(tables::create)),
         ("/v1/tables/{table}", get(tables::show).put(tables::update).delete(changes::drop)),
         ("/v1/tables/{table}/offsets", get(tables::offsets)),
+        ("/v1/tables/{table}/timeline", get(timeline::show)),
         ("/v1/tables/{table}/advice", get(tables::advice)),
         ("/v1/tables/{table}/events", post(events::append)),
         ("/v1/tables/{table}/loads", post(loads::begin)),
@@ -71,7 +76,9 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/druid/v2/sql/{id}", delete(sql::cancel)),
         ("/status", get(druid::status)),
         ("/status/health", get(async || axum::Json(true))),
-    ]
+    ];
+    routes.extend(console::routes());
+    routes
 }
 
 pub fn broker(service: Arc<Service>) -> Router {

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 
 const METHODS: [&str; 5] = ["GET", "POST", "PUT", "PATCH", "DELETE"];
 /// The routes that tell nothing of the data, and so ask for no token.
-const OPEN: [&str; 1] = ["/status/health"];
+const OPEN: [&str; 6] = ["/status/health", "/", "/console.js", "/vendor.js", "/console.css", "/icon.svg"];
 /// Those that any user may call, because they show only what that user has rights on.
 const FOR_ANY_USER: [&str; 7] = [
     "POST /v1/sql",

@@ -1,0 +1,22 @@
+import type { Answer, Value } from "./api";
+
+function csv({ columns, rows }: Answer) {
+  const cell = (value: Value) =>
+    typeof value === "string" && /^$|[",\r\n]/.test(value) ? `"${value.replaceAll('"', '""')}"` : String(value ?? "");
+  return [columns.map((it) => it.name), ...rows].map((row) => row.map(cell).join(",") + "\n");
+}
+
+function ndjson({ columns, rows }: Answer) {
+  const member = (value: Value, i: number) =>
+    `${JSON.stringify(columns[i].name)}:${columns[i].type === "long" ? value : JSON.stringify(value)}`;
+  return rows.map((row) => `{${row.map(member).join(",")}}\n`);
+}
+
+/** Neither format has room for the mark of a partial answer, so the file's name carries it. */
+export function download(answer: Answer, format: "csv" | "ndjson") {
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(new Blob({ csv, ndjson }[format](answer)));
+  link.download = `${answer.complete ? "answer" : "partial-answer"}.${format}`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

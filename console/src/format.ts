@@ -1,0 +1,30 @@
+import type { Value } from "./api";
+import { DAY, HOUR, MINUTE, SECOND, iso, parseInterval, type Interval } from "./time";
+
+const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 2 });
+const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+
+export const number = (value: Value) =>
+  typeof value === "number" ? (Math.abs(value) < 1 ? short : whole).format(value) : String(value ?? "–");
+export const compact = (value: number) => short.format(value);
+export const count = (n: number, thing: string) => `${number(n)} ${thing}${n === 1 ? "" : "s"}`;
+
+export function bytes(size: number) {
+  const power = Math.min(Math.floor(Math.log2(size || 1) / 10), 5);
+  return `${+(size / 1024 ** power).toFixed(1)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+export function duration(ms: number) {
+  const units = { d: DAY, h: HOUR, min: MINUTE, s: SECOND };
+  const [unit, length] = Object.entries(units).find(([, length]) => ms >= length) ?? ["ms", 1];
+  return `${+(ms / length).toFixed(length > 1 ? 1 : 0)} ${unit}`;
+}
+
+export const time = (at: number | string) => (typeof at === "number" ? iso(at) : at).slice(0, 19).replace("T", " ");
+
+export function interval(given: Interval | string) {
+  const parsed = typeof given === "string" ? parseInterval(given) : given;
+  if (!parsed) return String(given);
+  const [start, end] = [time(parsed.from), time(parsed.to)];
+  return `${start} – ${start.slice(0, 10) === end.slice(0, 10) ? end.slice(11) : end}`;
+}

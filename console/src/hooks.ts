@@ -1,0 +1,54 @@
+import { useEffect, useState } from "preact/hooks";
+import { get, type ApiError, type Table } from "./api";
+
+/** `stale`: the value is from before a failure, or answers an earlier question. */
+export type Loaded<T> = { value?: T; error?: ApiError; stale?: boolean };
+
+/** However slow the cluster is, a page leaves it alone for this many times as long as the last refresh took. */
+const REST = 4;
+
+/** Loads whenever `key` changes, and again about `every` milliseconds while the tab can be seen. */
+export function useLoad<T>(load: (signal: AbortSignal) => Promise<T>, key: unknown[], every?: number): Loaded<T> {
+  const [state, setState] = useState<Loaded<T>>({});
+  useEffect(() => {
+    const stop = new AbortController();
+    let timer: number | undefined, value: T | undefined;
+    const later = (ms: number) => (timer = window.setTimeout(() => (document.hidden ? later(500) : refresh()), ms));
+    const refresh = async () => {
+      const started = performance.now();
+      const next = await load(stop.signal).then(
+        (loaded) => ({ value: (value = loaded) }),
+        (error) => ({ value, error, stale: true }),
+      );
+      if (stop.signal.aborted) return;
+      setState(next);
+      if (every) later(Math.max(every, Math.min(REST * (performance.now() - started), 30_000)));
+    };
+    setState(({ value }) => ({ value, stale: true }));
+    refresh();
+    return () => (stop.abort(), clearTimeout(timer));
+  }, [JSON.stringify(key), every]);
+  return state;
+}
+
+export const useTables = () => useLoad((signal) => get<Table[]>("tables", signal), [], 10_000);
+
+export const link = (page: string, fields: Record<string, string> = {}) => `#${page}?${new URLSearchParams(fields)}`;
+
+/** What a page shows is in its address, so that it can be shared and the back button undoes a step. */
+export function useAddress() {
+  const [hash, setHash] = useState(location.hash);
+  useEffect(() => {
+    const follow = () => setHash(location.hash);
+    addEventListener("hashchange", follow);
+    follow();
+    return () => removeEventListener("hashchange", follow);
+  }, []);
+  const [page, query] = hash.slice(1).split("?");
+  const fields = new URLSearchParams(query);
+  const change = (changes: Record<string, string | undefined>) => {
+    const all = Object.entries({ ...Object.fromEntries(fields), ...changes });
+    location.hash = link(page, Object.fromEntries(all.flatMap(([name, value]) => (value ? [[name, value]] : []))));
+  };
+  return { page, fields, change };
+}

@@ -1,0 +1,264 @@
+// Write SQL, and see its answer with how fresh and how complete it is.
+
+import type { EditorView } from "@codemirror/view";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import { sql, type Answer, type ApiError, type Column, type ColumnType, type Value } from "../api";
+import { MAX_SERIES, Ranking, Shown, TimeChart, type Series } from "../charts";
+import { createEditor, identifier, markError, type Relation } from "../editor";
+import { download } from "../export";
+import * as format from "../format";
+import { useLoad } from "../hooks";
+import { Badge, Check, Empty, Grid, Partial, Problem, Switch, type GridColumn } from "../ui";
+
+type Result = { text: string; answer: Answer; ms: number };
+const VIEWS = ["Table", "Chart", "Plan", "Offsets"] as const;
+const BARS = 30;
+
+async function loadRelations(signal: AbortSignal) {
+  const types: Record<string, ColumnType> = { BIGINT: "long", VARCHAR: "string" };
+  const query = "SELECT TABLE_SCHEMA, TABLE_NAME, COLUMN_NAME, DATA_TYPE FROM INFORMATION_SCHEMA.COLUMNS";
+  const found = new Map<string, Relation>();
+  for (const [schema, name, column, type] of (await sql(query, {}, signal)).rows as string[][]) {
+    const named = schema === "druid" ? identifier(name) : `${schema}.${name}`;
+    if (!found.has(named)) found.set(named, { schema, name, sql: named, columns: [] });
+    found.get(named)!.columns.push({ name: column, type: types[type] ?? type.toLowerCase() });
+  }
+  return [...found.values()];
+}
+
+function example(relations: Relation[]) {
+  const table = relations.find((it) => it.schema === "druid");
+  if (!table) return "SELECT * FROM sys.nodes";
+  const key = table.columns.find((it) => it.type === "string");
+  return [
+    `SELECT FLOOR(__time TO MINUTE) AS "minute", ${key ? `${identifier(key.name)}, ` : ""}COUNT(*) AS n`,
+    `FROM ${table.sql}`,
+    "WHERE __time >= NOW() - INTERVAL '1' HOUR",
+    `GROUP BY 1${key ? ", 2" : ""}`,
+    "ORDER BY 1 DESC",
+  ].join("\n");
+}
+
+export function Query() {
+  const schema = useLoad(loadRelations, []);
+  const [outcome, setOutcome] = useState<{ result?: Result; error?: ApiError }>({});
+  const [running, setRunning] = useState<AbortController>();
+  const [partial, setPartial] = useState(false);
+  const [cache, setCache] = useState(true);
+  const host = useRef<HTMLDivElement>(null);
+  const editor = useRef<EditorView>(null!);
+
+  async function run() {
+    running?.abort();
+    const [text, stop, started] = [editor.current.state.doc.toString(), new AbortController(), performance.now()];
+    setRunning((latest.current.running = stop));
+    markError(editor.current);
+    const next: typeof outcome = await sql(text, { allow_partial: partial, cache }, stop.signal).then(
+      (answer) => ({ result: { text, answer, ms: performance.now() - started } }),
+      (error) => ({ error }),
+    );
+    if (latest.current.running !== stop) return;
+    setRunning(undefined);
+    setOutcome(next);
+    if (text === editor.current.state.doc.toString()) markError(editor.current, next.error?.message);
+  }
+
+  // The editor outlives a render, so it reaches the present state through this.
+  const latest = useRef({ run, running, relations: [] as Relation[] });
+  latest.current = { run, running, relations: schema.value ?? [] };
+  useEffect(() => {
+    editor.current = createEditor(host.current!, {
+      text: sessionStorage.getItem("query") ?? "",
+      relations: () => latest.current.relations,
+      onRun: () => latest.current.run(),
+      onChange: (text) => sessionStorage.setItem("query", text),
+    });
+    editor.current.focus();
+    return () => (latest.current.running?.abort(), editor.current.destroy());
+  }, []);
+  const insert = (text: string) => editor.current.dispatch(editor.current.state.replaceSelection(text));
+  useEffect(() => {
+    if (schema.value && sessionStorage.getItem("query") === null) insert(example(schema.value));
+  }, [schema.value]);
+
+  return (
+    <div class="query">
+      <div class="stack">
+        <section class="card editor" aria-label="Editor">
+          <div ref={host} />
+          <footer class="toolbar">
+            <button class="primary" onClick={run}>
+              Run <kbd>{navigator.userAgent.includes("Mac") ? "⌘" : "Ctrl"} ↵</kbd>
+            </button>
+            <Check label="Allow a partial answer" value={partial} onChange={setPartial} />
+            <Check label="Use caches" value={cache} onChange={setCache} />
+            {running && (
+              <button class="end" onClick={() => running.abort()}>
+                Cancel
+              </button>
+            )}
+          </footer>
+        </section>
+        <Problem error={outcome.error ?? schema.error} />
+        {outcome.result ? (
+          <Answered {...outcome.result} stale={!!running} />
+        ) : (
+          !outcome.error && (
+            <Empty>{running ? "Running…" : "Run a query to see its answer. Ctrl+Space completes a name."}</Empty>
+          )
+        )}
+      </div>
+      <Schema relations={schema.value ?? []} onPick={(name) => (insert(name), editor.current.focus())} />
+    </div>
+  );
+}
+
+function Schema({ relations, onPick }: { relations: Relation[]; onPick: (name: string) => void }) {
+  const group = (title: string, schema: string) => (
+    <>
+      <h2>{title}</h2>
+      {relations
+        .filter((it) => it.schema === schema)
+        .map((relation, i) => (
+          <details open={schema === "druid" && i === 0}>
+            <summary>{relation.sql}</summary>
+            {relation.columns.map(({ name, type }) => (
+              <button onClick={() => onPick(identifier(name))}>
+                <span>{name}</span>
+                <span class="muted">{type}</span>
+              </button>
+            ))}
+          </details>
+        ))}
+    </>
+  );
+  return (
+    <aside class="card schema" aria-label="Schema">
+      {group("Tables", "druid")}
+      {group("System", "sys")}
+    </aside>
+  );
+}
+
+const isNumber = ({ type }: Column) => type === "long" || type === "double";
+
+function Answered({ text, answer, ms, stale }: Result & { stale: boolean }) {
+  const [view, setView] = useState<(typeof VIEWS)[number]>("Table");
+  const { columns, rows, stats, as_of } = answer;
+  const cells = columns.map((column, i): GridColumn<Value[]> => [
+    column.name,
+    (row) => <Shown value={row[i]} />,
+    isNumber(column) ? "number" : "verbatim",
+  ]);
+  return (
+    <section class={stale ? "card stale" : "card"} aria-label="Answer">
+      <header>
+        <Switch label="View" value={view} options={VIEWS} onChange={setView} />
+        <div class="aside">
+          <button onClick={() => download(answer, "csv")}>Export CSV</button>
+          <button onClick={() => download(answer, "ndjson")}>Export NDJSON</button>
+        </div>
+      </header>
+      <p class="facts" role="status">
+        <Badge tone={answer.complete ? "good" : "warn"}>{answer.complete ? "Complete" : "Partial"}</Badge>
+        <span>
+          <b>{format.count(rows.length, "row")}</b> in {format.duration(ms)}
+        </span>
+        <span>
+          read {format.count(stats.rows_read, "row")} on {format.count(stats.nodes, "node")}
+        </span>
+        <span>
+          as of {format.time(as_of.now)}, version {as_of.version}
+        </span>
+      </p>
+      <Partial missing={answer.missing} />
+      {view === "Table" && <Grid rows={rows} columns={cells} size={100} empty="No rows." />}
+      {view === "Chart" && <Chart answer={answer} />}
+      {view === "Plan" && <Plan text={text} />}
+      {view === "Offsets" && <Offsets answer={answer} />}
+    </section>
+  );
+}
+
+/** A line for each number and each combination of the other columns. The largest come first. */
+function pivot({ columns, rows }: Answer, time: number) {
+  const timed = rows.filter((row) => row[time] !== null);
+  const times = [...new Set(timed.map((row) => Date.parse(row[time] as string)))].sort((a, b) => a - b);
+  const lines = new Map<string, { points: Map<number, number>; size: number }>();
+  const several = columns.filter(isNumber).length > 1;
+  let repeats = false;
+  for (const row of timed) {
+    const [at, keys] = [Date.parse(row[time] as string), row.filter((_, i) => i !== time && !isNumber(columns[i]))];
+    columns.forEach((column, i) => {
+      if (!isNumber(column) || row[i] === null || !isFinite(Number(row[i]))) return;
+      const name = [...keys.map(String), ...(several || !keys.length ? [column.name] : [])].join(" · ");
+      const line = lines.get(name) ?? { points: new Map(), size: 0 };
+      repeats ||= line.points.has(at);
+      line.points.set(at, Number(row[i]));
+      line.size += Math.abs(Number(row[i]));
+      lines.set(name, line);
+    });
+  }
+  const largest = [...lines].sort(([, a], [, b]) => b.size - a.size).slice(0, MAX_SERIES);
+  const series = largest.map(([name, { points }]): Series => ({
+    name,
+    values: times.map((at) => points.get(at) ?? null),
+  }));
+  return { times, series, lines: lines.size, repeats };
+}
+
+function Chart({ answer }: { answer: Answer }) {
+  const { columns, rows } = answer;
+  const [time, amount] = [columns.findIndex((it) => it.type === "timestamp"), columns.findLastIndex(isNumber)];
+  const lines = useMemo(() => (time < 0 ? undefined : pivot(answer, time)), [answer]);
+  if (amount < 0 || !rows.length) return <Empty>A chart needs rows with a column of numbers.</Empty>;
+  if (lines?.repeats) return <Empty>Several rows have the same time and keys. Group by time to draw them.</Empty>;
+  if (lines) {
+    return (
+      <>
+        <TimeChart times={lines.times} series={lines.series} height={340} />
+        {lines.lines > MAX_SERIES && (
+          <p class="hint">
+            The largest {MAX_SERIES} of {format.count(lines.lines, "line")}.
+          </p>
+        )}
+      </>
+    );
+  }
+  const keys = columns.some((it) => !isNumber(it)) ? (i: number) => !isNumber(columns[i]) : (i: number) => i !== amount;
+  const name = (row: Value[]) => row.flatMap((value, i) => (keys(i) ? String(value) : [])).join(" · ");
+  return (
+    <>
+      <Ranking rows={rows.slice(0, BARS).map((row) => [name(row) || columns[amount].name, row[amount]])} />
+      <p class="hint">
+        {columns[amount].name}
+        {rows.length > BARS && `, of the first ${BARS} rows`}
+      </p>
+    </>
+  );
+}
+
+function Plan({ text }: { text: string }) {
+  const { value, error } = useLoad(
+    (signal) => sql(`EXPLAIN ${text.replace(/^\s*EXPLAIN( ANALYZE)?/i, "")}`, {}, signal),
+    [text],
+  );
+  return error ? <Problem error={error} /> : <pre tabIndex={0}>{value?.rows.join("\n")}</pre>;
+}
+
+function Offsets({ answer }: { answer: Answer }) {
+  const rows = Object.entries(answer.as_of.offsets).flatMap(([table, offsets]) =>
+    Object.entries(offsets).map(([partition, offset]) => ({ table, partition, offset })),
+  );
+  return (
+    <Grid
+      rows={rows}
+      empty="The query read no stream."
+      columns={[
+        ["Table", (it) => it.table],
+        ["Partition", (it) => it.partition, "number"],
+        ["Counts the events below offset", (it) => format.number(it.offset), "number"],
+      ]}
+    />
+  );
+}

@@ -1,0 +1,202 @@
+// The pieces that the pages share.
+
+import type { ComponentChildren } from "preact";
+import { useState } from "preact/hooks";
+import type { ApiError, Missing, Table } from "./api";
+import * as format from "./format";
+import { link, useAddress, useTables } from "./hooks";
+
+type Parent = { children?: ComponentChildren };
+export type Tone = "good" | "warn" | "bad" | "plain";
+
+export function Card({
+  title,
+  aside,
+  stale,
+  children,
+}: Parent & { title: string; aside?: ComponentChildren; stale?: boolean }) {
+  return (
+    <section class={stale ? "card stale" : "card"} aria-label={title}>
+      <header>
+        <h2>{title}</h2>
+        {aside && <div class="aside">{aside}</div>}
+      </header>
+      {children}
+    </section>
+  );
+}
+
+export const Badge = ({ tone, children }: Parent & { tone: Tone }) => <span class={`badge ${tone}`}>{children}</span>;
+export const Empty = ({ children }: Parent) => <p class="empty">{children}</p>;
+
+const TONES: Record<string, Tone> = {
+  up: "good",
+  reading: "good",
+  done: "good",
+  lost: "bad",
+  stopped: "bad",
+  failed: "bad",
+};
+
+/** Of a node, a partition or a job. */
+export const State = ({ of }: { of: string }) => <Badge tone={TONES[of] ?? "warn"}>{of.replace("_", " ")}</Badge>;
+
+export function Problem({ error }: { error?: ApiError }) {
+  if (!error) return null;
+  return (
+    <div class="notice bad" role="alert">
+      <span class="message">{error.message}</span>
+      {error.missing?.length > 0 && <Gaps missing={error.missing} />}
+    </div>
+  );
+}
+
+const GAPS_SHOWN = 5;
+
+export function Gaps({ missing }: { missing: Missing[] }) {
+  return (
+    <ul>
+      {missing.slice(0, GAPS_SHOWN).map(({ table, from, to, reason }) => (
+        <li>
+          <a href={link("timeline", { table, interval: `${from}/${to}` })}>
+            {table}, {format.interval(`${from}/${to}`)}
+          </a>
+          : {reason}
+        </li>
+      ))}
+      {missing.length > GAPS_SHOWN && <li>and {format.number(missing.length - GAPS_SHOWN)} more</li>}
+    </ul>
+  );
+}
+
+export function Partial({ missing }: { missing: Missing[] }) {
+  if (!missing.length) return null;
+  return (
+    <div class="notice warn" role="alert">
+      <b>Partial.</b> The rows of these intervals are left out:
+      <Gaps missing={missing} />
+    </div>
+  );
+}
+
+export function Field({ label, children }: Parent & { label: string }) {
+  return (
+    <label class="field">
+      <span>{label}</span>
+      {children}
+    </label>
+  );
+}
+
+type Choice<T> = { label: string; value: T; options: readonly T[]; onChange: (value: T) => void };
+
+export function Select<T extends string>({ label, value, options, onChange }: Choice<T>) {
+  return (
+    <select aria-label={label} value={value} onChange={(event) => onChange(event.currentTarget.value as T)}>
+      {options.map((option) => (
+        <option value={option}>{option}</option>
+      ))}
+    </select>
+  );
+}
+
+export function Switch<T extends string>({ label, value, options, onChange }: Choice<T>) {
+  return (
+    <div class="switch" role="group" aria-label={label}>
+      {options.map((option) => (
+        <button type="button" aria-pressed={option === value} onClick={() => onChange(option)}>
+          {option}
+        </button>
+      ))}
+    </div>
+  );
+}
+
+export function Check({ label, value, onChange }: { label: string; value: boolean; onChange: (on: boolean) => void }) {
+  return (
+    <label class="check">
+      <input type="checkbox" checked={value} onChange={(event) => onChange(event.currentTarget.checked)} />
+      {label}
+    </label>
+  );
+}
+
+export function Pager(props: { page: number; size: number; total: number; onChange: (page: number) => void }) {
+  const { page, size, total, onChange } = props;
+  if (total <= size && page === 0) return null;
+  const end = Math.min((page + 1) * size, total);
+  return (
+    <footer class="pager">
+      {format.number(Math.min(page * size + 1, end))}–{format.number(end)} of {format.number(total)}
+      <button disabled={page === 0} onClick={() => onChange(page - 1)}>
+        Previous
+      </button>
+      <button disabled={end === total} onClick={() => onChange(page + 1)}>
+        Next
+      </button>
+    </footer>
+  );
+}
+
+/** A heading, a cell, and a class for both. */
+export type GridColumn<R> = [string, (row: R) => ComponentChildren, string?];
+
+export function Grid<R>(props: {
+  rows: R[];
+  columns: GridColumn<R>[];
+  empty: string;
+  size?: number;
+  id?: (row: R) => string;
+}) {
+  const { rows, columns, empty, size = 25, id } = props;
+  const [asked, setPage] = useState(0);
+  if (!rows.length) return <Empty>{empty}</Empty>;
+  const page = Math.min(asked, Math.ceil(rows.length / size) - 1);
+  return (
+    <>
+      <div class="grid" tabIndex={0}>
+        <table>
+          <thead>
+            <tr>
+              {columns.map(([heading, , kind]) => (
+                <th class={kind}>{heading}</th>
+              ))}
+            </tr>
+          </thead>
+          <tbody>
+            {rows.slice(page * size, (page + 1) * size).map((row) => (
+              <tr key={id?.(row)}>
+                {columns.map(([, cell, kind]) => (
+                  <td class={kind}>{cell(row)}</td>
+                ))}
+              </tr>
+            ))}
+          </tbody>
+        </table>
+      </div>
+      <Pager page={page} size={size} total={rows.length} onChange={setPage} />
+    </>
+  );
+}
+
+/** For a page about the table that the address names, or else the first. */
+export function OnTable({ children }: { children: (table: Table, chooser: ComponentChildren) => ComponentChildren }) {
+  const { value: tables, error } = useTables();
+  const { page, fields } = useAddress();
+  if (!tables) return <Problem error={error} />;
+  const name = fields.get("table") ?? tables[0]?.name;
+  const table = tables.find((it) => it.name === name);
+  if (!table) {
+    return (
+      <Empty>
+        {name ? `There is no table ${name}.` : "There are no tables yet."} <a href="#new-table">Create one.</a>
+      </Empty>
+    );
+  }
+  const choose = (table: string) => (location.hash = link(page || "query", { table }));
+  return (
+    <>
+      {children(table, <Select label="Table" value={name} options={tables.map((it) => it.name)} onChange={choose} />)}
+    </>
+  );
+}

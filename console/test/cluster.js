@@ -1,0 +1,49 @@
+// Real processes for the browser to talk to. They are found in target/release, or in $BATON_BIN.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+
+/** For anything at all, on a busy machine. Nothing waits this long unless it fails. */
+export const PATIENCE = 180_000;
+
+const target = process.env.CARGO_TARGET_DIR ?? fileURLToPath(new URL("../../target", import.meta.url));
+const baton = resolve(process.env.BATON_BIN ?? join(target, "release"), "baton");
+
+export async function until(what, look) {
+  for (const started = Date.now(); Date.now() - started < PATIENCE; await sleep(100)) {
+    if (await look()) return;
+  }
+  throw new Error(`gave up waiting for ${what}`);
+}
+
+/** One that asks for tokens, and leaves a killed node dead. */
+export async function startCluster() {
+  const dir = mkdtempSync(join(tmpdir(), "baton-console-"));
+  const file = (name, content) => (writeFileSync(join(dir, name), content), join(dir, name));
+  const [token, described] = ["t".repeat(32), join(dir, "data/cluster.json")];
+  const flags = ["--port", "0", "--threads", "2", "--no-restart", "--admin-token-file", file("token", token)];
+  const up = spawn(baton, ["up", "--dir", join(dir, "data"), ...flags], { stdio: ["ignore", "ignore", "inherit"] });
+  const ended = once(up, "exit");
+  process.on("exit", () => up.kill());
+  await until("the cluster", () => existsSync(described) || up.exitCode !== null);
+  const node = (name) => JSON.parse(readFileSync(described)).nodes.find((it) => it.name === name);
+  const url = node("broker-0").url;
+  const env = { ...process.env, BATON_URL: url, BATON_TOKEN: token };
+  return {
+    url,
+    token,
+    file,
+    run: (words, input) => execFileSync(baton, words, { env, input, stdio: "pipe" }).toString().trim(),
+    call: async (path, body) => {
+      const request = { method: body ? "POST" : "GET", body: JSON.stringify(body) };
+      return (await fetch(`${url}/v1/${path}`, { ...request, headers: { Authorization: `Bearer ${token}` } })).json();
+    },
+    kill: (name) => process.kill(node(name).pid, "SIGKILL"),
+    stop: async () => (up.kill(), await ended, rmSync(dir, { recursive: true, force: true, maxRetries: 5 })),
+  };
+}

@@ -1,0 +1,207 @@
+// The console as the binary serves it, in Chromium, on one cluster. The tests run in order, and the last kills nodes.
+
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import { chromium } from "playwright-core";
+import { PATIENCE, startCluster, until } from "./cluster.js";
+
+const [ROWS, HUGE, MARKUP] = [3_000, "9007199254740993", "<img src=x onerror=alert(1)>"];
+const DAY_ONE = Date.parse("2020-01-01T00:00:00Z");
+const lines = (count, event) => Array.from({ length: count }, (_, n) => JSON.stringify(event(n))).join("\n");
+
+let cluster, browser, page;
+/** Exceptions, breaches of the page's policy, and requests to any other address. */
+const complaints = [];
+
+before(async () => {
+  cluster = await startCluster();
+  const columns = Object.entries({ __time: "timestamp", colour: "string", shape: "string", n: "long" });
+  await cluster.call("tables", { name: "t", columns: columns.map(([name, type]) => ({ name, type })) });
+  const event = (n) => ({
+    __time: DAY_ONE + n * 1_000,
+    colour: ["red", "it's", null][n % 3],
+    shape: n % 2 ? "box" : MARKUP,
+    n,
+  });
+  cluster.run(["load", "t", cluster.file("t.ndjson", lines(ROWS, event))]);
+
+  const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
+  browser = await chromium.launch({ executablePath, timeout: PATIENCE });
+  page = await browser.newPage({ colorScheme: "dark" });
+  page.setDefaultTimeout(PATIENCE);
+  page.on("pageerror", (error) => complaints.push(error.stack));
+  page.on("console", (message) => /Security Policy/i.test(message.text()) && complaints.push(message.text()));
+  page.on("request", (request) => request.url().includes(cluster.url) || complaints.push(request.url()));
+});
+afterEach(() => assert.deepEqual(complaints.splice(0), []));
+after(async () => (await browser?.close(), await cluster?.stop()));
+
+const open = (address) => page.goto(`${cluster.url}/#${address}`);
+const card = (name) => page.getByRole("region", { name, exact: true });
+const button = (name, within = page) => within.getByRole("button", { name });
+const see = (text, within = page) => within.getByText(text).first().waitFor();
+
+async function type(sql) {
+  await page.getByRole("textbox", { name: "SQL" }).focus();
+  await page.keyboard.press("ControlOrMeta+a");
+  await page.keyboard.insertText(sql);
+}
+
+async function run(sql) {
+  await type(sql);
+  await page.keyboard.press("ControlOrMeta+Enter");
+}
+
+async function exported(name) {
+  const [download] = await Promise.all([page.waitForEvent("download"), button(name).click()]);
+  return [download.suggestedFilename(), readFileSync(await download.path(), "utf8")];
+}
+
+test("it asks for a token, under a strict policy, and keeps a theme", async () => {
+  const policy = (await page.goto(cluster.url)).headers()["content-security-policy"];
+  assert.match(policy, /^default-src 'none'/);
+  assert.doesNotMatch(policy, /unsafe/);
+  await page.getByLabel("Token").fill("wrong");
+  await page.keyboard.press("Enter");
+  await see("That token was refused");
+  await page.getByLabel("Token").fill(cluster.token);
+  await page.keyboard.press("Enter");
+  await see("COUNT", card("Editor"));
+  await button("Light theme").press("Enter");
+  await page.reload();
+  await button("Dark theme").waitFor();
+});
+
+test("Query completes names, marks errors, and shows and exports exact answers", async () => {
+  await see("colour", page.getByRole("complementary"));
+  await type("SELECT colo");
+  await page.keyboard.press("Control+Space");
+  await page.getByRole("option", { name: /^colour/ }).waitFor();
+  await page.keyboard.press("Escape");
+
+  const marked = (text) => page.locator(".cm-lintRange-error", { hasText: new RegExp(`^${text}$`) }).waitFor();
+  await run("SELECT n\nFROM t a oops");
+  await marked("oops");
+  await run("SELECT colr FROM t");
+  await marked("colr");
+  await see("there is no column colr", page.getByRole("alert"));
+
+  await run(`SELECT ${HUGE} AS huge, 'a,"b"' AS said, COUNT(*) AS n FROM t`);
+  await page.getByRole("cell", { name: HUGE }).waitFor();
+  await see("Complete", card("Answer"));
+  assert.deepEqual(await exported("Export CSV"), ["answer.csv", `huge,said,n\n${HUGE},"a,""b""",${ROWS}\n`]);
+  assert.equal((await exported("Export NDJSON"))[1], `{"huge":${HUGE},"said":"a,\\"b\\"","n":${ROWS}}\n`);
+
+  await run("SELECT FLOOR(__time TO MINUTE), colour, COUNT(*) FROM t GROUP BY 1, 2");
+  await see("1–100 of 150");
+  await button("Chart").click();
+  await see("red", page.locator(".u-legend"));
+  await button("Plan").click();
+  await see("Scan: t");
+});
+
+test("Explore filters by a click or a key, and follows the stream", async () => {
+  const total = (text) => page.locator(".total", { hasText: new RegExp(`^${text}$`) }).waitFor();
+  await open("explore?table=t&range=All");
+  await total("3,000");
+  await button("it's", card("colour")).click();
+  await total("1,000");
+  await button(MARKUP, card("shape")).press("Enter");
+  await total("500");
+  await button("colour: it's").click();
+  await total("1,500");
+  await button("null", card("colour")).click();
+  await total("500");
+  cluster.run(
+    ["produce", "t"],
+    lines(7, () => ({ __time: DAY_ONE, shape: MARKUP })),
+  );
+  await total("507");
+});
+
+test("Timeline shows files, versions and offsets", async () => {
+  const fixed = cluster.file(
+    "fixed.ndjson",
+    lines(1, () => ({ __time: DAY_ONE + 2_400_000 })),
+  );
+  cluster.run(["load", "t", fixed, "--replace", "2020-01-01T00:40/2020-01-01T00:50"]);
+  await open("timeline?table=t");
+  await card("Partitions").getByRole("cell", { name: "7", exact: true }).first().waitFor();
+  await see("server-0", card("Segments"));
+  await button("Check availability").click();
+  await see("2,408 rows could be read");
+  await button(/Rows replaced in version/).click();
+  await see("2020-01-01 00:40:00 – 00:50:00", card("Files over time"));
+  await button("Check availability").click();
+  await see("1 row could be read");
+});
+
+test("Cluster shows nodes and rejected events, and cancels a query", async () => {
+  await open("cluster");
+  await see("ingester-1", card("Nodes"));
+  cluster.run(["produce", "t"], '{"__time": 0, "n": "seven"}');
+  await see("n: expected a whole number", card("Rejected events"));
+  const query = "SELECT COUNT(*) FROM t a, t b, t c, t d WHERE a.n + b.n + c.n + d.n < 0";
+  const endless = cluster.call("sql", { query, timeout_ms: PATIENCE });
+  await button("Cancel", card("Running queries").getByRole("row", { name: "t a, t b" })).click();
+  assert.equal((await endless).code, "cancelled");
+});
+
+test("New table infers the columns of NDJSON and of CSV", async () => {
+  const samples = {
+    "a.ndjson": `{"__time":1,"id":${HUGE},"price":1,"ok":true,"zip":"01","tags":[]}\n{"__time":2,"price":2.0,"ok":null}\n`,
+    "b.csv": `__time,id,price,ok,zip\r\n1,${HUGE},1,true,01\r\n2,,2.0,,"1,""2""\n3"\r\n`,
+  };
+  await open("new-table");
+  await button("File").click();
+  for (const [name, text] of Object.entries(samples)) {
+    const file = cluster.file(name, text);
+    await page.getByLabel("NDJSON, or CSV").setInputFiles(file);
+    await button("Create table").click();
+    await see(`The table ${name[0]} exists`);
+    const { columns } = await cluster.call(`tables/${name[0]}`);
+    const types = "__time timestamp,id long,price double,ok boolean,zip string";
+    assert.equal(columns.map((it) => `${it.name} ${it.type}`).join(), types);
+    cluster.run(["load", name[0], file]);
+  }
+});
+
+test("New table infers the columns of a topic, or says why it cannot", async () => {
+  await button("Kafka topic").click();
+  await page.getByLabel("Kafka brokers").fill("127.0.0.1:1");
+  await page.getByLabel("Topic").fill("ad.clicks");
+  await page.keyboard.press("Enter");
+  await see("cannot read the topic ad.clicks", page.getByRole("alert"));
+
+  // Sampling a real Kafka is tested in crates/cli/tests/commands/console.rs.
+  await page.route("**/v1/sample", (route) => route.fulfill({ json: { events: ['{"at":1,"n":1}', "junk"] } }));
+  await page.keyboard.press("Enter");
+  await see("is not there as epoch milliseconds");
+  await button("Create table").click();
+  await see("The table ad_clicks exists");
+  assert.deepEqual((await cluster.call("tables/ad_clicks")).source, { kafka: "127.0.0.1:1", topic: "ad.clicks" });
+});
+
+test("without servers, every page says what is missing and why", async () => {
+  ["server-0", "server-1"].forEach(cluster.kill);
+  const query = "SELECT COUNT(*) FROM t";
+  await until("missing data", async () => (await cluster.call("sql", { query, cache: false })).code === "missing_data");
+  await open("query");
+  await page.getByLabel("Use caches").uncheck();
+  await page.getByLabel("Allow a partial answer").check();
+  await run(query);
+  await see("The rows of these intervals are left out", card("Answer"));
+  assert.equal((await exported("Export CSV"))[0], "partial-answer.csv");
+
+  await page.getByRole("alert").getByRole("link").first().click();
+  await button("Check availability").click();
+  await see("Rows are missing");
+  await see(/server-0 is (away|lost)/);
+
+  await open("explore?table=t&range=2020-01-01/2020-01-02&measure=Sum+of+n");
+  await see("The rows of these intervals are left out");
+  await open("cluster");
+  await see("5 of 7");
+});

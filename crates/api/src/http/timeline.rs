@@ -1,0 +1,119 @@
+//! A picture of a table's files over time, whose size does not depend on how many there are.
+//!
+//! `sys.segments` has the same facts, but builds a row of text for every segment of every table, for each query.
+
+use super::{
+    guard::Ruling,
+    message::{self, Options, Reply},
+};
+use baton_catalog::{Catalog, Part, Table};
+use baton_types::{EnvExt, Interval, Millis, PartFile, SystemEnv};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+
+/// Files of one origin that start in the same step of the window, and end in the same, are one bar.
+const STEPS: Millis = 64;
+const PAGE: usize = 25;
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct View {
+    interval: Option<String>,
+    #[serde(default)]
+    page: u16,
+}
+
+pub async fn show(Ruling { by, table }: Ruling, Options(view): Options<View>) -> Reply {
+    let asked = view.interval.as_deref().map(message::interval).transpose()?;
+    let window = asked.map_or(Interval::ALL, |asked| asked.intersect(Interval::ALL));
+    let catalog = by.caller.catalog.clone();
+    Ok(SystemEnv.compute(move || describe(&catalog, &table, window, view.page.into())).await.into())
+}
+
+/// What a bar is made of: one file, or several that have been added up.
+#[derive(Clone, Copy)]
+struct Bar {
+    origin: &'static str,
+    interval: Interval,
+    files: u64,
+    rows: u64,
+    bytes: u64,
+}
+
+impl Bar {
+    fn of(origin: &'static str, file: &PartFile, rows: u64) -> Self {
+        Self { origin, interval: file.spans.hull(), files: 1, rows, bytes: file.file.bytes }
+    }
+
+    fn of_part(part: &Part) -> Self {
+        Self::of(part.origin.name(), &part.file, part.rows())
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.interval = hull(self.interval, other.interval);
+        self.files += other.files;
+        self.rows += other.rows;
+        self.bytes += other.bytes;
+    }
+
+    fn json(&self) -> Value {
+        let Self { origin, interval, files, rows, bytes } = self;
+        json!({"origin": origin, "interval": interval.to_string(), "files": files, "rows": rows, "bytes": bytes})
+    }
+}
+
+fn hull(a: Interval, b: Interval) -> Interval {
+    Interval::new(a.from.min(b.from), a.to.max(b.to))
+}
+
+fn tail_files(table: &Table, window: Interval) -> impl Iterator<Item = Bar> {
+    let stretches = table.tails.iter().flat_map(|tail| tail.stretches.iter().map(|it| (tail.sealed, it)));
+    stretches.flat_map(move |(sealed, stretch)| {
+        let origin = if stretch.offsets.end <= sealed { "seal" } else { "checkpoint" };
+        let files = stretch.files.iter().filter(move |file| file.spans.overlaps(window));
+        files.map(move |file| Bar::of(origin, file, file.rows()))
+    })
+}
+
+fn describe(catalog: &Catalog, table: &Table, window: Interval, page: usize) -> Value {
+    let parts = table.timeline.descendants(None, window).into_iter();
+    let mut parts: Vec<_> = parts.map(|part| (Bar::of_part(part), &**part)).collect();
+    let tails: Vec<_> = tail_files(table, window).collect();
+    let files = || parts.iter().map(|(bar, _)| bar).chain(&tails);
+    let filled = files().map(|file| file.interval).reduce(hull).map(|all| all.intersect(window));
+
+    let mut bars = BTreeMap::<_, Bar>::new();
+    if let Some(filled) = filled {
+        let step = |time: Millis| (time.clamp(filled.from, filled.to) - filled.from) * STEPS / filled.length().max(1);
+        for file in files() {
+            let place = (step(file.interval.from), step(file.interval.to), file.origin);
+            bars.entry(place).and_modify(|bar| bar.add(file)).or_insert(*file);
+        }
+    }
+
+    let (total, end) = (parts.len(), (page + 1) * PAGE);
+    let latest_first =
+        |a: &(Bar, &Part), b: &(Bar, &Part)| b.0.interval.cmp(&a.0.interval).then_with(|| a.1.id().cmp(&b.1.id()));
+    if total > end {
+        parts.select_nth_unstable_by(end, latest_first);
+        parts.truncate(end);
+    }
+    parts.sort_unstable_by(latest_first);
+    json!({
+        "version": catalog.version,
+        "filled": filled.map(|filled| filled.to_string()),
+        "bars": bars.values().map(Bar::json).collect::<Value>(),
+        "total": total,
+        "segments": parts.iter().skip(page * PAGE).map(|(bar, part)| segment(catalog, table, bar, part)).collect::<Value>(),
+    })
+}
+
+fn segment(catalog: &Catalog, table: &Table, bar: &Bar, part: &Part) -> Value {
+    let servers = part.holders.iter().filter_map(|id| Some(&catalog.nodes.get(id)?.name));
+    let masks = table.masks.iter().filter(|mask| mask.over(part).is_some()).map(|mask| mask.version);
+    json!({
+        "segment": part.id().to_string(), "origin": bar.origin, "interval": bar.interval.to_string(),
+        "version": part.as_of, "rows": bar.rows, "bytes": bar.bytes,
+        "servers": servers.collect::<Vec<_>>(), "overshadowed_by": masks.collect::<Vec<_>>(),
+    })
+}
