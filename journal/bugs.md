@@ -65,3 +65,12 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 
 - **An unreadable snapshot of the catalog was tried for ever**, where a damaged one gave way to the one before. Seen when the tests' S3
   server answered 500 for every object after a loss of power; see [separate-machines.md](separate-machines.md).
+
+## The coordinator
+
+- **Balancing stopped halfway** when a returning server was refilled. Found by the cluster test of a lost server.
+- **Sampling servers with a fixed stride** left disks uneven at 1,000 servers, and some survivors out of a repair at 120. Found
+  by the storms at full size.
+- **An oversized zone was not evened out within itself.** Found by the storm test of unequal zones.
+
+[placement.md](placement.md#what-went-wrong) has the figures.

@@ -103,6 +103,8 @@ const PARTIAL_ROUNDS: usize = 8;
 const ADMIN_PATIENCE: Duration = Duration::from_secs(30);
 /// The files of a load are copied to servers before its commit.
 const LOAD_PATIENCE: Duration = Duration::from_secs(600);
+/// Checked in place. Such files come by the hundred, and a thread for each would keep megabytes of heap.
+const SMALL_UPLOAD: usize = 64 << 10;
 
 pub struct Broker {
     env: Arc<dyn Env>,
@@ -216,7 +218,8 @@ impl Broker {
         let dropped = || Refusal::NotFound("the table has been dropped".into());
         let spec = catalog.tables.get(&table).ok_or_else(dropped)?.spec.clone();
         let (id, upload) = (self.env.new_file(catalog.version), bytes.clone());
-        let checked = self.env.compute(move || check_upload(upload, &spec, id)).await;
+        let check = move || check_upload(upload, &spec, id);
+        let checked = if bytes.len() <= SMALL_UPLOAD { check() } else { self.env.compute(check).await };
         let file = checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
         let stored = timeout(LOAD_PATIENCE, self.deep.create(&id.path(), bytes)).await;
         let stored = stored.map_err(|_| CallError::Failed("deep storage does not answer".into()))?;
