@@ -30,6 +30,9 @@ pub struct Request {
     pub query: String,
     pub cache: bool,
     pub summaries: bool,
+    /// Picks the broker. Without it they take turns.
+    #[serde(skip)]
+    pub session: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -80,7 +83,7 @@ impl Client {
         struct Outline {
             complete: bool,
         }
-        let body = self.send(|url| self.http.post(format!("{url}/v1/sql")).json(request)).await?;
+        let body = self.send(request.session, |url| self.http.post(format!("{url}/v1/sql")).json(request)).await?;
         if parse::<Outline>(&body)?.complete { Ok(body) } else { Err(Failure::Partial) }
     }
 
@@ -93,11 +96,11 @@ impl Client {
         let post = |url: &str| {
             self.http.post(format!("{url}{path}")).header(CONTENT_TYPE, "application/x-ndjson").body(events.clone())
         };
-        Ok(parse::<Appended>(&self.send(post).await?)?.from)
+        Ok(parse::<Appended>(&self.send(None, post).await?)?.from)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Failure> {
-        parse(&self.send(|url| self.http.get(format!("{url}{path}"))).await?)
+        parse(&self.send(None, |url| self.http.get(format!("{url}{path}"))).await?)
     }
 
     /// The table's saved offsets, once they stand still.
@@ -120,11 +123,13 @@ impl Client {
     }
 
     /// Passes over brokers that refuse the connection, as a load balancer would. Nothing is ever sent twice.
-    async fn send(&self, request: impl Fn(&str) -> RequestBuilder) -> Result<Bytes, Failure> {
+    async fn send(&self, mut session: Option<u32>, request: impl Fn(&str) -> RequestBuilder) -> Result<Bytes, Failure> {
         let lost = |error: reqwest::Error| Failure::Other(format!("{:#}", anyhow::Error::new(error)));
         let mut others = self.urls.len() - 1;
         let response = loop {
-            match request(self.url()).send().await {
+            let url = session.map_or_else(|| self.url(), |session| &self.urls[session as usize % self.urls.len()]);
+            session = session.map(|session| session.wrapping_add(1));
+            match request(url).send().await {
                 Err(error) if error.is_connect() && others > 0 => others -= 1,
                 sent => break sent.map_err(lost)?,
             }

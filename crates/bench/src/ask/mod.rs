@@ -19,7 +19,7 @@ use baton_types::{Millis, time::SECOND};
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use query::{Class, Query};
+use query::{Class, Query, Test};
 use results::Sampler;
 use std::{
     sync::Arc,
@@ -51,6 +51,9 @@ pub struct AskArgs {
     no_cache: bool,
     #[arg(long)]
     no_summaries: bool,
+    /// Send each tenant to one broker, as a load balancer with sticky sessions would
+    #[arg(long)]
+    sticky: bool,
     /// How many answers to check, of each kind of query in each step
     #[arg(long, default_value_t = 3)]
     check: usize,
@@ -68,6 +71,7 @@ struct Asker {
     ledger: Ledger,
     cache: bool,
     summaries: bool,
+    sticky: bool,
     connections: Semaphore,
     audience: Mutex<Audience>,
     tally: Arc<Mutex<Tally>>,
@@ -82,6 +86,7 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         ledger: ledger.clone(),
         cache: !args.no_cache,
         summaries: !args.no_summaries,
+        sticky: args.sticky,
         connections: Semaphore::new(args.connections as usize),
         audience: Audience::new(args.audience.clone(), reach(ledger)).into(),
         tally: Arc::default(),
@@ -117,8 +122,17 @@ fn reach(ledger: &Ledger) -> Option<Millis> {
 impl Asker {
     async fn send(&self, query: &Query) -> Result<Bytes, Failure> {
         let _connection = self.connections.acquire().await;
-        let request =
-            Request { query: query.sql(&self.ledger.table.name), cache: self.cache, summaries: self.summaries };
+        let session = match query.tests[..] {
+            [Test::Is(_, tenant)] if self.sticky => Some(tenant),
+            [] if self.sticky => Some(0),
+            _ => None,
+        };
+        let request = Request {
+            query: query.sql(&self.ledger.table.name),
+            cache: self.cache,
+            summaries: self.summaries,
+            session,
+        };
         self.client.sql(&request).await
     }
 

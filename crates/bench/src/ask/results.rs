@@ -66,7 +66,7 @@ impl Results {
         loop {
             let from = reach(ledger).map_or(0, |reach| now() - reach);
             let query = Query { panel: &CENSUS, tests: Vec::new(), window: Interval::new(from, now() + DAY) };
-            let request = Request { query: query.sql(&ledger.table.name), cache: true, summaries: true };
+            let request = Request { query: query.sql(&ledger.table.name), cache: true, summaries: true, session: None };
             let reply = client.sql(&request).await.and_then(|body| Ok((client::parse::<Answer>(&body)?, body)));
             let problem = match reply {
                 Ok((answer, body)) if ledger.oldest_beyond(&answer.offsets(&ledger.table.name)).is_none() => {
