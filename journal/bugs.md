@@ -68,6 +68,9 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 
 ## The coordinator
 
+- **A change that was sent again was acknowledged with a later version than its own**, after a lost reply or a change of leader.
+  Answers showed it "too early", and a replacement's version would not have undone it. Found by the black-box check. The catalog
+  now keeps the version with each request's id.
 - **Balancing stopped halfway** when a returning server was refilled. Found by the cluster test of a lost server.
 - **Sampling servers with a fixed stride** left disks uneven at 1,000 servers, and some survivors out of a repair at 120. Found
   by the storms at full size.

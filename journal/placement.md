@@ -71,7 +71,27 @@ for a move instead of hundreds, but a repair at the set pace is only 16 ops a se
 
 We expected to need a bulk loader for the timeline and a leaner `Part`. Neither was needed.
 
-REALPROCESSES
+### As real processes
+
+`cargo run --release -p baton-testkit --example scale -- target/release/baton`: 120 servers, 40 ingesters on 40 partitions,
+and 900,000 one-row segments in two copies, uploaded through a broker, in a file system in memory. Both runs shared 32 cores
+with other work at a load average of 100 to 175, so the times are upper bounds and vary widely.
+
+| | First run | Second run | Limit |
+|---|---|---|---|
+| A broker is ready after its start | 1.4 s, 576 MiB at the peak | 2.6 s, 576 MiB | 5 s, 1 GiB |
+| A coordinator is | 3.7 s, 566 MiB | 3.0 s, 580 MiB | 5 s, 1 GiB |
+| The coordinator's peak while all were loaded | 780 MiB | 804 MiB | 1 GiB |
+| The peak of the broker that took the uploads | **1,674 MiB** | **1,049 MiB** | 1 GiB |
+| Handoff with 1,000 segments; with 900,000; during a repair | 51; 50; 60 ms | 167; 98; 110 ms | twice |
+| Idle for 15 s | no commit, no move, 7% of a core | the same, 11% | |
+| A killed server's 15,009 segments have two copies again, after a grace of 10 s | 13.5 s | 17.8 s | |
+| Queries of 1,000 segments meanwhile, none wrong or failed: median, slowest | 19, 307 ms | 64, 303 ms | |
+| An uncached query of 50,000 segments on 120 servers, three times | 2.7, 1.4, 1.8 s | 2.2, 0.8, 0.5 s | |
+
+A handoff's 50 ms is the wait for the next commit. The broker's memory was not the catalog: each of 512 uploads at once was
+checked on a thread of its own, and each thread kept a heap of huge pages. In the second run small files are checked in place.
+That still misses the limit by 2%; idle threads have since been made to end sooner, which has not been measured here.
 
 ## What went wrong
 

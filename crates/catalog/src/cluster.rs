@@ -24,8 +24,8 @@ pub struct Catalog {
     pub users: OrdMap<String, Arc<User>>,
     /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
     pub dropped_logs: OrdMap<TableId, u32>,
-    /// The requests at or above the floor that have been carried out, by stamp and id.
-    pub(crate) requests: OrdSet<(Version, u64)>,
+    /// The requests at or above the floor that have been carried out, by stamp and id, and the version that did it.
+    pub(crate) requests: OrdMap<(Version, u64), Version>,
     pub(crate) nodes_ever: u32,
     pub(crate) tables_ever: u32,
 }

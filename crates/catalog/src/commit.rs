@@ -142,9 +142,9 @@ pub enum Refusal {
     /// It cannot share a commit with an op that is already in the draft.
     #[error("it must wait for the next commit")]
     NextCommit,
-    /// This request was carried out before.
-    #[error("already done")]
-    Repeated,
+    /// This request was carried out before, by the commit of this version.
+    #[error("already done, at version {0}")]
+    Repeated(Version),
     #[error("{0}")]
     NotFound(String),
     #[error("{0}")]
@@ -216,12 +216,12 @@ impl Catalog {
             Op::RaiseFloor(floor) => {
                 require!(self.floor <= floor && floor <= self.version, Stale, "the floor is at {}", self.floor);
                 self.floor = floor;
-                self.requests = self.requests.range((floor, 0)..).copied().collect();
+                self.requests = self.requests.range((floor, 0)..).map(|(request, at)| (*request, *at)).collect();
             }
             Op::Once { stamp, id } => {
                 require!(stamp >= self.floor, Stale, "the request is too old to tell whether it was carried out");
-                if self.requests.insert((stamp, id)).is_some() {
-                    return Err(Refusal::Repeated);
+                if let Some(version) = self.requests.insert((stamp, id), self.version) {
+                    return Err(Refusal::Repeated(version));
                 }
             }
             Op::CreateTable(spec) => {

@@ -278,7 +278,7 @@ impl Term {
             op => self.committer.commit(vec![once, op]).await,
         };
         match outcome {
-            Err(CallError::Refused(Refusal::Repeated)) => Ok(self.catalog().version),
+            Err(CallError::Refused(Refusal::Repeated(version))) => Ok(version),
             // A refusal would say that nothing happened, but an earlier copy of this request may have been carried out.
             Err(CallError::Refused(Refusal::Stale(why))) if stamp < self.catalog().floor => Err(CallError::Failed(why)),
             outcome => outcome.map(|catalog| catalog.version),

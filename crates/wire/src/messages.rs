@@ -164,7 +164,7 @@ pub struct Save {
     pub op: TableOp,
 }
 
-/// Commits a client's change, at most once, and gives a version that has it. The files of a load are placed first.
+/// Commits a client's change, at most once, and gives the version that made it. The files of a load are placed first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Propose {
     pub stamp: Version,

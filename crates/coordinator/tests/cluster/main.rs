@@ -92,8 +92,9 @@ async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
     rig.process(&old).pause();
     let stamp = rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load, replace: None })).await.unwrap();
     let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)) };
-    rig.leader.call(abort.clone(), seconds(5)).await.unwrap();
-    assert!(rig.leader.call(abort.clone(), seconds(5)).await.is_ok(), "a repeat is a success");
+    let version = rig.leader.call(abort.clone(), seconds(5)).await.unwrap();
+    rig.checkpoint(0).await.unwrap();
+    assert_eq!(rig.leader.call(abort.clone(), seconds(5)).await, Ok(version), "a repeat gets the same reply");
     let wake = async {
         sleep(seconds(1)).await;
         rig.process(&old).resume();
