@@ -1,0 +1,32 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, and the wrong guesses. Start with the first.
+
+| | |
+|---|---|
+| **The whole** | |
+| [the-job](the-job.md) | The job, the number, the target, and why one catalog version decides |
+| [baseline](baseline.md) | The commit that later work is measured against |
+| **Getting events in** | |
+| [logs](logs.md) | Kafka, and the built-in log |
+| [tail](tail.md) | An ingester's memory, and the checkpoint interval |
+| [segment-format](segment-format.md) | Our own format against Parquet |
+| **Keeping them** | |
+| [file-sequence](file-sequence.md) | The catalog's commits in files and in etcd, and trimming |
+| [election](election.md) | Who leads, and who is taken for dead |
+| [placement](placement.md) | Each part on its own against placement groups; storms |
+| [summary-forest](summary-forest.md) | What a summary covers, and how history changes |
+| [compaction-policy](compaction-policy.md) | Which files are merged, and when |
+| [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
+| [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
+| **Answering** | |
+| [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
+| [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
+| [kernels](kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
+| [top-n](top-n.md) | Exact answers over very many groups |
+| [wire](wire.md) | Our own frames against gRPC |
+| **Outside** | |
+| [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
+| **Checking** | |
+| [simulation](simulation.md), [independent-check](independent-check.md), [separate-machines](separate-machines.md) | Three ways of trying to break the promises |
+| [bugs](bugs.md) | What they found |
