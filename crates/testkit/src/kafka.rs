@@ -1,6 +1,9 @@
 //! One Kafka broker that is its own controller, from jars that Maven fetches once.
 
-use crate::process::{PATIENCE, Process, free_port, wait_for};
+use crate::{
+    install,
+    process::{PATIENCE, Process, free_port, wait_for},
+};
 use futures::executor::block_on;
 use rdkafka::{
     ClientConfig, ClientContext, Message, Offset, TopicPartitionList,
@@ -9,15 +12,7 @@ use rdkafka::{
     error::{KafkaError, RDKafkaErrorCode},
     producer::{BaseRecord, DeliveryResult, Producer as _, ProducerContext, ThreadedProducer},
 };
-use std::{
-    env,
-    fs::{self, File},
-    net::TcpStream,
-    path::{Path, PathBuf},
-    process::Command,
-    sync::mpsc,
-    time::Duration,
-};
+use std::{fs, net::TcpStream, path::Path, process::Command, sync::mpsc, time::Duration};
 use tempfile::TempDir;
 
 const POM: &str = include_str!("../kafka.pom.xml");
@@ -166,29 +161,9 @@ impl Kafka {
     fn java(&self, arguments: &[&str]) -> Process {
         let mut command = Command::new("java");
         command.current_dir(&self.dir).args(["-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp"]);
-        command.arg(jars().join("*")).args(arguments);
+        command.arg(install::jars("kafka", POM).join("*")).args(arguments);
         Process::start(command, &self.dir.path().join("kafka.log"))
     }
-}
-
-/// The folder of Kafka's jars. It is filled on first use, and again when the list changes.
-fn jars() -> PathBuf {
-    let cache = env::var_os("XDG_CACHE_HOME").map_or_else(|| env::home_dir().unwrap().join(".cache"), PathBuf::from);
-    let dir = cache.join("baton/kafka");
-    let (jars, fetched) = (dir.join("jars"), dir.join("fetched.xml"));
-    fs::create_dir_all(&dir).unwrap();
-    let other_tests = File::create(dir.join("lock")).unwrap();
-    other_tests.lock().unwrap();
-    if fs::read_to_string(&fetched).ok().as_deref() != Some(POM) {
-        let _ = fs::remove_dir_all(&jars);
-        fs::write(dir.join("pom.xml"), POM).unwrap();
-        let mut maven = Command::new("mvn");
-        maven.current_dir(&dir).args(["--batch-mode", "-DincludeScope=runtime", "-DoutputDirectory=jars"]);
-        maven.arg("org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies");
-        Process::start(maven, &dir.join("maven.log")).run_to_end();
-        fs::write(fetched, POM).unwrap();
-    }
-    jars
 }
 
 pub struct Producer(ThreadedProducer<Deliveries>);

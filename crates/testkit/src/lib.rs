@@ -4,6 +4,7 @@
 
 mod cluster;
 mod etcd;
+pub mod install;
 mod kafka;
 mod process;
 mod s3;
