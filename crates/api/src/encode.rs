@@ -48,11 +48,22 @@ pub async fn reply(
     rows: Rows,
     write: impl FnOnce(&Rows, &mut Vec<u8>) -> Result<(), ApiError> + Send + 'static,
 ) -> Result<Vec<u8>, ApiError> {
-    let values: usize = rows.batches.iter().map(|batch| batch.num_rows() * batch.num_columns()).sum();
+    let values = count_values(&rows);
     let work = move || {
         let mut out = Vec::with_capacity(512 + values.min(INLINE_VALUES) * 16);
         write(&rows, &mut out).map(|()| out)
     };
+    aside_if_large(values, work).await
+}
+
+pub fn count_values(rows: &Rows) -> usize {
+    rows.batches.iter().map(|batch| batch.num_rows() * batch.num_columns()).sum()
+}
+
+pub async fn aside_if_large(
+    values: usize,
+    work: impl FnOnce() -> Result<Vec<u8>, ApiError> + Send + 'static,
+) -> Result<Vec<u8>, ApiError> {
     if values <= INLINE_VALUES {
         return work();
     }

@@ -1,12 +1,16 @@
 //! What clients talk to.
 //!
 //! [`Service`] runs queries and knows no protocol; `access` says who is asking, and `view` what they see.
-//! Each protocol is a module beside it: `http` has `/v1` and Druid's routes, and `encode` writes their results.
+//! Each protocol is a module beside it: `http` has `/v1` and Druid's routes, `native` turns Druid's JSON queries into
+//! SQL, `encode` writes their results, and `postgres` is PostgreSQL's protocol.
 
 mod access;
+mod connections;
 mod encode;
 mod error;
 pub mod http;
+mod native;
+pub mod postgres;
 mod running;
 mod service;
 mod view;

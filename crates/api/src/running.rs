@@ -64,11 +64,11 @@ impl Registry {
         (Entry { registry: self, id, outcome: Err(Code::Cancelled) }, cancelled)
     }
 
-    /// Cancels the running queries with this id or label that `by` oversees, and says whether there were any.
-    pub fn cancel(&self, name: &str, by: &Caller) -> bool {
+    /// Cancels the running queries with this id or label that it `may`, and says whether there were any.
+    pub fn cancel(&self, name: &str, may: impl Fn(&Record) -> bool) -> bool {
         let (id, queries) = (name.parse().ok().map(QueryId), self.0.lock());
         let named = |record: &Record| Some(record.id) == id || record.label.as_deref() == Some(name);
-        let found = queries.running.values().filter(|(record, _)| named(record) && by.oversees(record.user.as_ref()));
+        let found = queries.running.values().filter(|(record, _)| named(record) && may(record));
         found.map(|(_, cancel)| cancel.abort()).count() > 0
     }
 

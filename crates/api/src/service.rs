@@ -114,6 +114,11 @@ impl Service {
     /// By its id or its label.
     pub fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
         let unknown = || Code::NotFound.because(format!("this broker is running no query {name:?}; see sys.queries"));
-        self.registry.cancel(name, by).then_some(()).ok_or_else(unknown)
+        self.registry.cancel(name, |it| by.oversees(it.user.as_ref())).then_some(()).ok_or_else(unknown)
+    }
+
+    /// For a label that cannot be guessed, so that knowing it is the right to cancel.
+    pub(crate) fn cancel_by_secret(&self, label: &str) {
+        self.registry.cancel(label, |_| true);
     }
 }

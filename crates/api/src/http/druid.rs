@@ -1,4 +1,4 @@
-//! Druid's SQL endpoint. Its clients cannot show that an answer is partial, so here missing data is always an error.
+//! Druid's endpoints. Its clients cannot show that an answer is partial, so here missing data is always an error.
 
 use super::{
     guard::Asker,
@@ -8,6 +8,7 @@ use super::{
 use crate::{
     ApiError, Code, Query,
     encode::{self, Layout, Shape},
+    native,
 };
 use axum::{
     body::Body,
@@ -24,6 +25,7 @@ use std::{borrow::Cow, time::Duration};
 /// The release of Druid whose behaviour these routes follow. Clients choose features by it.
 const DRUID_VERSION: &str = "33.0.0";
 const QUERY_ID: HeaderName = HeaderName::from_static("x-druid-sql-query-id");
+const NATIVE_QUERY_ID: HeaderName = HeaderName::from_static("x-druid-query-id");
 const HEADER_INCLUDED: HeaderName = HeaderName::from_static("x-druid-sql-header-included");
 
 /// Unknown fields are ignored, as Druid ignores them: clients send some.
@@ -212,13 +214,31 @@ async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, 
     let (rows, zone) = (service.sql(&query, &parameters).await?.value, query.time_zone);
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
 
-    let mut response = message::respond(format.content_type(), body);
-    let label = query.label.and_then(|label| HeaderValue::from_str(label).ok());
-    response.headers_mut().insert(QUERY_ID, label.unwrap_or_else(|| query.options.id.0.into()));
+    let mut response = with_id(message::respond(format.content_type(), body), QUERY_ID, &query);
     if format.header {
         response.headers_mut().insert(HEADER_INCLUDED, HeaderValue::from_static("yes"));
     }
     Ok(response)
+}
+
+pub async fn native(asker: Result<Asker, ApiError>, body: Body) -> Response {
+    let answer = async {
+        let Asker { service, credential } = asker?;
+        let body = message::read(body, MAX_JSON_BYTES).await?;
+        let (request, text): (Json, _) = (message::parse(&body)?, String::from_utf8_lossy(&body));
+        let context = Option::<Context>::deserialize(&request["context"]).map_err(|it| Code::BadRequest.because(it))?;
+        let (context, mut query) = (context.unwrap_or_default(), Query::new(&credential, &text));
+        context.apply(&mut query)?;
+        let body = native::Request::read(request)?.answer(&service, &query).await?;
+        Ok(with_id(message::respond("application/json", body), NATIVE_QUERY_ID, &query))
+    };
+    answer.await.unwrap_or_else(failure)
+}
+
+fn with_id(mut response: Response, header: HeaderName, query: &Query) -> Response {
+    let label = query.label.and_then(|label| HeaderValue::from_str(label).ok());
+    response.headers_mut().insert(header, label.unwrap_or_else(|| query.options.id.0.into()));
+    response
 }
 
 /// Clients decide by these exact words whether to try again.

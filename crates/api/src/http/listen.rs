@@ -1,7 +1,10 @@
-//! Connections: how many, how slow, and what a panic or a stop does to them.
+//! HTTP connections: how slow they may be, and what a panic or a stop does to them.
 
 use super::guard;
-use crate::Code;
+use crate::{
+    Code,
+    connections::{self, HANDSHAKE_PATIENCE},
+};
 use axum::{
     Router,
     response::{IntoResponse, Response},
@@ -9,24 +12,19 @@ use axum::{
 use futures::FutureExt;
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
+use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tower_service::Service;
 
-/// Further clients wait in the kernel's backlog.
 const MAX_CONNECTIONS: u32 = 30_000;
 /// A connection that sends no whole request head for this long is closed. Clients' pools keep idle ones for less.
 const HEAD_PATIENCE: Duration = Duration::from_secs(120);
 const MAX_HEAD_BYTES: usize = 128 << 10;
-/// A client that takes nothing of a reply for this long is cut off.
-const WRITE_PATIENCE: Duration = Duration::from_secs(60);
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Site {
@@ -38,28 +36,10 @@ pub struct Site {
 
 /// Serves until `stop`, and returns when the requests then in flight have been answered.
 pub async fn serve(listener: TcpListener, site: Site, stop: CancellationToken) {
-    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS as usize));
-    let next = async || (room.clone().acquire_owned().await, listener.accept().await);
-    while let Some((place, accepted)) = stop.run_until_cancelled(next()).await {
-        match accepted {
-            Ok((stream, _)) => {
-                let conversation = greet(stream, site.clone(), stop.child_token());
-                tokio::spawn(async move { (conversation.await, drop(place)) });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-        }
-    }
-    drop(listener);
-    _ = room.acquire_many(MAX_CONNECTIONS).await;
+    connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| greet(stream, site.clone(), stop)).await;
 }
 
 async fn greet(stream: TcpStream, site: Site, stop: CancellationToken) {
-    _ = stream.set_nodelay(true);
-    #[cfg(target_os = "linux")]
-    drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_PATIENCE)));
     let Some(tls) = &site.tls else { return converse(stream, site, stop).await };
     if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_PATIENCE, tls.accept(stream)).await {
         Box::pin(converse(stream, site, stop)).await;

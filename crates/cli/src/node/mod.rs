@@ -56,6 +56,9 @@ pub struct Args {
     /// Where it serves /health, /ready and /metrics, and a broker its clients
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8888")]
     http: SocketAddr,
+    /// A broker also speaks PostgreSQL's protocol on this port, at the address of --http; 0 for none
+    #[arg(long, value_name = "PORT")]
+    pg_port: Option<u16>,
     /// Copies are put in different zones [default: the node's name]
     #[arg(long)]
     zone: Option<String>,
@@ -112,6 +115,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let (node_tls, tls) = (security.between_nodes()?, security.for_clients()?);
     let _dir = machine::claim(&args.dir)?;
     let (nodes, clients) = (bind(args.listen, "--listen")?, bind(args.http, "--http")?);
+    let postgres = args.pg_port.filter(|port| *port != 0 && role == Role::Broker);
+    let postgres = postgres.map(|port| bind((args.http.ip(), port).into(), "--pg-port")).transpose()?;
     let (version, listen, http) = (env!("CARGO_PKG_VERSION"), args.listen, args.http);
     tracing::info!(node = node.name, version, %listen, %http, "starting");
 
@@ -122,13 +127,17 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         };
         let roles::Started { handler, ready, service } = started?;
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
+        let postgres = postgres.zip(service.clone());
+        let postgres =
+            postgres.map(|(port, service)| baton_api::postgres::serve(port, service, tls.clone(), stop.clone()));
         let metrics = move || {
             let (own, cluster) = (metrics(), OptionFuture::from(service.clone().map(http::gauges)));
             async move { own + &cluster.await.unwrap_or_default() }
         };
         let router = http::probes(move || ready(), metrics, routes);
         tokio::spawn(baton_wire::serve_with(nodes, node_tls, handler));
-        http::serve(clients, Site { router, tls, only_local_names: security.trusts_loopback() }, stop.clone()).await;
+        let site = Site { router, tls, only_local_names: security.trusts_loopback() };
+        tokio::join!(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));
         Ok(())
     };
     // Nothing needs saving on the way out: whatever was reported as saved is, and the rest is done again.

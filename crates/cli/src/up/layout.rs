@@ -25,6 +25,9 @@ pub struct Layout {
     etcd_prefix: String,
     /// Of the first broker. Zero for one from the blocks.
     pub port: u16,
+    /// Of the first broker. Zero for none.
+    #[serde(default)]
+    pub pg_port: u16,
     port_blocks: Vec<u16>,
     /// Every node that there has been, in the order that gives them their ports.
     nodes: Vec<(Role, u16)>,
@@ -62,6 +65,7 @@ impl Layout {
                 etcd: etcd.clone(),
                 etcd_prefix: prefix.clone().unwrap_or_else(|| format!("baton-{:08x}", rand::random::<u32>())),
                 port: DEFAULT_PORT,
+                pg_port: 0,
                 port_blocks: Vec::new(),
                 nodes: Vec::new(),
                 counts: vec![
@@ -91,6 +95,7 @@ impl Layout {
             layout.etcd = etcd.clone();
         }
         layout.port = args.port.unwrap_or(layout.port);
+        layout.pg_port = args.pg_port.unwrap_or(layout.pg_port);
         for (role, count) in &mut layout.counts {
             *count = args.count(*role).unwrap_or(*count);
             let new: Vec<_> = (0..*count).map(|i| (*role, i)).filter(|node| !layout.nodes.contains(node)).collect();
@@ -145,6 +150,9 @@ impl Layout {
                 ("log", all(Role::Log)),
                 ("deep-storage", self.deep_storage(dir)),
             ];
+            if role == Role::Broker {
+                flags.push(("pg-port", if i == 0 { self.pg_port } else { 0 }.to_string()));
+            }
             if !self.etcd.is_empty() {
                 flags.extend([("etcd", self.etcd.join(",")), ("etcd-prefix", self.etcd_prefix.clone())]);
             }

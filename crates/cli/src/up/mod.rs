@@ -39,6 +39,9 @@ pub struct Args {
     /// Of the first broker; 0 takes a free one [default: 8888]
     #[arg(long)]
     port: Option<u16>,
+    /// The first broker also speaks PostgreSQL's protocol on this port; 0 turns that off
+    #[arg(long, value_name = "PORT")]
+    pg_port: Option<u16>,
     /// [default: 2]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=256))]
     servers: Option<u16>,
@@ -88,8 +91,9 @@ pub async fn run(
     // Here a wrong address is told at once. The nodes would wait for it to come right.
     layout.storage(&dir)?.sequence(&args.settings.security, Duration::ZERO).await?;
     let first_broker = node::bind(([127, 0, 0, 1], layout.port).into(), "--port")?;
+    let postgres = node::bind(([127, 0, 0, 1], layout.pg_port).into(), "--pg-port")?;
     let ports = layout.settle(&dir)?;
-    drop(first_broker);
+    drop((first_broker, postgres));
 
     let members = layout.members(&dir, &ports, &args, &settings)?;
     let processes = members.iter().cloned().map(Process::new).collect();

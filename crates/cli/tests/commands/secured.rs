@@ -9,8 +9,11 @@ const METHODS: [&str; 5] = ["GET", "POST", "PUT", "PATCH", "DELETE"];
 /// The routes that tell nothing of the data, and so ask for no token.
 const OPEN: [&str; 6] = ["/status/health", "/", "/console.js", "/vendor.js", "/console.css", "/icon.svg"];
 /// Those that any user may call, because they show only what that user has rights on.
-const FOR_ANY_USER: [&str; 7] = [
+const FOR_ANY_USER: [&str; 10] = [
     "POST /v1/sql",
+    "POST /druid/v2",
+    "POST /druid/v2/",
+    "DELETE /druid/v2/{id}",
     "POST /druid/v2/sql",
     "POST /druid/v2/sql/",
     "DELETE /v1/queries/{id}",
@@ -143,12 +146,43 @@ fn a_row_filter_holds_through_caches_summaries_and_system_tables_until_the_user_
         )
     };
     assert_eq!(druid(), (200, "[{\"n\":1000}]\n".into()));
+    let native = |table: &str| {
+        let query =
+            json!({"queryType": "timeseries", "dataSource": table, "aggregations": [{"type": "count", "name": "n"}]});
+        it.cluster.request(
+            "POST",
+            "/druid/v2",
+            &[("Authorization", &format!("Basic {basic}"))],
+            query.to_string().as_bytes(),
+        )
+    };
+    assert!(native("t").1.contains(r#"{"n":1000}"#) && native("u").0 == 400);
     let renewed = it.rule(&["user", "token", "tenant"]);
     assert_eq!(druid().0, 401);
     assert_eq!(rows(it.by(&renewed), "SELECT COUNT(*) FROM t"), json!([[1_000]]));
     it.rule(&["user", "drop", "tenant"]);
     refused(it.by(&renewed), &["sql", "SELECT 1"], &["token"]);
     assert_nowhere(it.cluster.dir(), &[&tenant, &renewed, &it.admin]);
+}
+
+#[test]
+fn postgres_clients_need_tls_and_a_token_and_get_only_their_rows() {
+    let (certs, port) = (certs(), free_port().to_string());
+    let dir = within(&certs, "");
+    let it = Guarded::start(certs, &["--tls", &dir, "--pg-port", &port]);
+    it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..30))]);
+    let tenant = it.user("tenant", &["t", "read", "--where", "s = 'k1'"]);
+    let psql = |login: String, sql: &str| {
+        let target = format!("host=127.0.0.1 port={port} sslmode=verify-ca sslrootcert={dir}/ca.pem {login}");
+        let output = Command::new("psql").args([&target, "-wXAtc", sql]).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    let (own, count) = (format!("user=tenant password={tenant}"), "SELECT COUNT(*) FROM t");
+    assert_eq!(psql(format!("user=admin password={}", it.admin), count), "30\n");
+    assert_eq!([count, "\\dt"].map(|sql| psql(own.clone(), sql)), ["10\n", "druid|t|table|baton\n"]);
+    assert!(psql(own.clone(), "SELECT * FROM u").contains("no table u"));
+    assert!(psql(format!("{own} sslmode=disable"), count).contains("needs TLS"));
+    assert!(psql(format!("user=admin password={tenant}"), count).contains("FATAL"));
 }
 
 fn assert_nowhere(path: &Path, secrets: &[&str]) {

@@ -96,7 +96,7 @@ pub fn interval(text: &str, zone: Option<Tz>) -> Result<Interval> {
         Some((year, _)) if year.len() > 4 && year.parse::<u32>().is_ok() => Ok(Interval::ALL.to),
         _ => round_time(text, zone, |time| time + 1),
     };
-    let (from, to) = match (start.starts_with('P'), end.starts_with('P')) {
+    let (from, to) = match (start.starts_with(['P', 'p']), end.starts_with(['P', 'p'])) {
         (true, _) => (Length::parse(start)?.add_to(time(end)?, -1, zone)?, time(end)?),
         (_, true) => (time(start)?, Length::parse(end)?.add_to(time(start)?, 1, zone)?),
         _ => (time(start)?, time(end)?),

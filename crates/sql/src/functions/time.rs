@@ -60,7 +60,7 @@ pub const FUNCTIONS: &[Definition] = &[
         check_length(c.text(1).len() * 8)?;
         Ok(Value::String(match c.optional_text(1) {
             Some(_) => c.parsed(1, Pattern::parse)?.write(time),
-            None => time.to_rfc3339_opts(SecondsFormat::Millis, true),
+            None => time.to_rfc3339_opts(SecondsFormat::Millis, false),
         }))
     }),
     define("millis_to_timestamp", &[Long], 1..=1, Timestamp, |c| Ok(Value::Long(c.long(0)))),

@@ -1,0 +1,40 @@
+//! Takes clients' connections, for any protocol.
+
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+};
+use tokio_util::sync::CancellationToken;
+
+pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+/// A client that takes nothing of a reply for this long is cut off.
+const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Accepts until `stop`, and returns when every conversation has ended. Beyond `most`, clients wait in the kernel's backlog.
+pub async fn accept<F: Future<Output = ()> + Send + 'static>(
+    listener: TcpListener,
+    most: u32,
+    stop: CancellationToken,
+    converse: impl Fn(TcpStream, CancellationToken) -> F,
+) {
+    let room = Arc::new(Semaphore::new(most as usize));
+    let next = async || (room.clone().acquire_owned().await, listener.accept().await);
+    while let Some((place, accepted)) = stop.run_until_cancelled(next()).await {
+        match accepted {
+            Ok((stream, _)) => {
+                _ = stream.set_nodelay(true);
+                #[cfg(target_os = "linux")]
+                drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_PATIENCE)));
+                let conversation = converse(stream, stop.child_token());
+                tokio::spawn(async move { (conversation.await, drop(place)) });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+    drop(listener);
+    _ = room.acquire_many(most).await;
+}

@@ -1,0 +1,268 @@
+//! Filters and `having` clauses as SQL conditions.
+
+use super::{
+    Result, invalid,
+    parts::{self, Extraction, Term, joined, text},
+    unsupported,
+};
+use baton_types::ColumnType;
+use serde::Deserialize;
+use serde_json::Value as Json;
+
+/// Finds a column, or in `having` a dimension or an aggregate.
+pub type Names<'a> = &'a dyn Fn(&str) -> Result<Term>;
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase", deny_unknown_fields)]
+pub enum Filter {
+    True {},
+    False {},
+    And {
+        #[serde(alias = "havingSpecs")]
+        fields: Vec<Filter>,
+    },
+    Or {
+        #[serde(alias = "havingSpecs")]
+        fields: Vec<Filter>,
+    },
+    Not {
+        #[serde(alias = "havingSpec")]
+        field: Box<Filter>,
+    },
+    #[serde(alias = "dimSelector")]
+    Selector {
+        dimension: String,
+        #[serde(default)]
+        value: Json,
+        extraction_fn: Option<Extraction>,
+    },
+    In {
+        dimension: String,
+        #[serde(default)]
+        values: Vec<Json>,
+        extraction_fn: Option<Extraction>,
+    },
+    Bound {
+        dimension: String,
+        lower: Option<Json>,
+        upper: Option<Json>,
+        #[serde(default)]
+        lower_strict: bool,
+        #[serde(default)]
+        upper_strict: bool,
+        ordering: Option<String>,
+        #[serde(default)]
+        alpha_numeric: bool,
+        extraction_fn: Option<Extraction>,
+    },
+    Null {
+        column: String,
+    },
+    Equals {
+        column: String,
+        match_value_type: String,
+        match_value: Json,
+    },
+    Range {
+        column: String,
+        match_value_type: String,
+        lower: Option<Json>,
+        upper: Option<Json>,
+        #[serde(default)]
+        lower_open: bool,
+        #[serde(default)]
+        upper_open: bool,
+    },
+    Like {
+        dimension: String,
+        pattern: String,
+        escape: Option<String>,
+        extraction_fn: Option<Extraction>,
+    },
+    Regex {
+        dimension: String,
+        pattern: String,
+        extraction_fn: Option<Extraction>,
+    },
+    Search {
+        dimension: String,
+        query: Search,
+        extraction_fn: Option<Extraction>,
+    },
+    Interval {
+        dimension: String,
+        intervals: Json,
+    },
+    ColumnComparison {
+        dimensions: [String; 2],
+    },
+    // The rest are for `having`.
+    #[serde(rename = "filter")]
+    Wrapped {
+        filter: Box<Filter>,
+    },
+    EqualTo {
+        aggregation: String,
+        value: Json,
+    },
+    GreaterThan {
+        aggregation: String,
+        value: Json,
+    },
+    LessThan {
+        aggregation: String,
+        value: Json,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", rename_all_fields = "camelCase", deny_unknown_fields)]
+pub enum Search {
+    All {},
+    InsensitiveContains {
+        value: String,
+    },
+    Contains {
+        value: String,
+        #[serde(default, alias = "case_sensitive")]
+        case_sensitive: bool,
+    },
+    Fragment {
+        values: Vec<String>,
+        #[serde(default, alias = "case_sensitive")]
+        case_sensitive: bool,
+    },
+    Regex {
+        pattern: String,
+    },
+}
+
+impl Search {
+    pub fn sql(&self, it: &str) -> String {
+        let contains =
+            |part: &str, exact| format!("{}CONTAINS_STRING({it}, {})", if exact { "" } else { "I" }, text(part));
+        match self {
+            Self::All {} => "true".into(),
+            Self::InsensitiveContains { value } => contains(value, false),
+            Self::Contains { value, case_sensitive } => contains(value, *case_sensitive),
+            Self::Fragment { values, case_sensitive } => {
+                joined(values.iter().map(|value| contains(value, *case_sensitive)).collect(), "AND")
+            }
+            Self::Regex { pattern } => format!("REGEXP_LIKE({it}, {})", text(pattern)),
+        }
+    }
+}
+
+/// `value` as something that a term of this type can be compared with. Clients write numbers as strings too.
+fn literal(value: &Json, kind: ColumnType) -> Option<String> {
+    let written = value.as_str().map_or_else(|| value.to_string(), Into::into);
+    match (kind, written.as_str()) {
+        _ if value.is_null() => None,
+        (ColumnType::String, _) => Some(text(&written)),
+        (ColumnType::Boolean, "true" | "1") => Some("true".into()),
+        (ColumnType::Boolean, "false" | "0") => Some("false".into()),
+        (ColumnType::Boolean, _) => None,
+        _ => written.parse::<i64>().map(|long| long.to_string()).ok().or_else(|| {
+            written.parse::<f64>().ok().filter(|double| double.is_finite()).map(|double| format!("{double:?}"))
+        }),
+    }
+}
+
+fn one_of(term: &Term, values: &[Json]) -> String {
+    let list: Vec<_> = values.iter().filter_map(|value| literal(value, term.kind)).collect();
+    let listed = match list.is_empty() {
+        true => format!("{0} <> {0}", term.sql), // false, or for null unknown
+        false => format!("{} IN ({})", term.sql, list.join(", ")),
+    };
+    match (values.contains(&Json::Null), list.is_empty()) {
+        (true, true) => format!("{} IS NULL", term.sql),
+        (true, false) => format!("({} IS NULL OR {listed})", term.sql),
+        (false, _) => listed,
+    }
+}
+
+fn compare(term: &Term, sign: &str, value: &Json) -> Result<String> {
+    let value = literal(value, term.kind).ok_or_else(|| invalid(format!("{value} is not a {}", term.kind)))?;
+    Ok(format!("{} {sign} {value}", term.sql))
+}
+
+fn between(term: &Term, lower: (&Option<Json>, bool), upper: (&Option<Json>, bool)) -> Result<String> {
+    let side = |((value, strict), signs): ((&Option<Json>, bool), [&str; 2])| {
+        value.as_ref().map(|value| compare(term, signs[usize::from(strict)], value))
+    };
+    Ok(joined([(lower, [">=", ">"]), (upper, ["<=", "<"])].into_iter().filter_map(side).collect::<Result<_>>()?, "AND"))
+}
+
+/// A number stays one whatever type its bound is given in, and a string becomes one if its bound is.
+fn typed(term: Term, given: &str) -> Result<Term> {
+    match given.to_uppercase().as_str() {
+        "LONG" | "FLOAT" | "DOUBLE" if term.kind == ColumnType::String => Ok(term.number()),
+        "LONG" | "FLOAT" | "DOUBLE" | "STRING" => Ok(term),
+        _ => Err(unsupported(format!("the matchValueType {given}"))),
+    }
+}
+
+/// What to compare or to sort, for one of Druid's orderings.
+pub fn ordered(term: &Term, ordering: Option<&str>) -> Result<Term> {
+    match ordering.unwrap_or("lexicographic").to_lowercase().as_str() {
+        "lexicographic" => Ok(term.to(ColumnType::String)),
+        "numeric" => Ok(term.number()),
+        other => Err(unsupported(format!("the ordering {other}"))),
+    }
+}
+
+impl Filter {
+    pub fn sql(&self, names: Names) -> Result<String> {
+        let each = |filters: &[Self]| filters.iter().map(|filter| filter.sql(names)).collect::<Result<_>>();
+        let value = |name, extraction| Extraction::apply(extraction, names(name)?);
+        let string = |name, extraction| value(name, extraction).map(|term| term.to(ColumnType::String).sql);
+        Ok(match self {
+            Self::True {} => "true".into(),
+            Self::False {} => "false".into(),
+            Self::And { fields } => joined(each(fields)?, "AND"),
+            Self::Or { fields } => joined(each(fields)?, "OR"),
+            Self::Not { field } => format!("NOT ({})", field.sql(names)?),
+            Self::Wrapped { filter } => filter.sql(names)?,
+            Self::Selector { dimension, value: one, extraction_fn } => {
+                one_of(&value(dimension, extraction_fn)?, std::slice::from_ref(one))
+            }
+            Self::In { dimension, values, extraction_fn } => one_of(&value(dimension, extraction_fn)?, values),
+            Self::Bound { alpha_numeric: true, .. } => return Err(unsupported("the ordering alphanumeric")),
+            Self::Bound { dimension, lower, upper, lower_strict, upper_strict, ordering, extraction_fn, .. } => {
+                let term = ordered(&value(dimension, extraction_fn)?, ordering.as_deref())?;
+                between(&term, (lower, *lower_strict), (upper, *upper_strict))?
+            }
+            Self::Null { column } => format!("{} IS NULL", names(column)?.sql),
+            Self::Equals { column, match_value_type, match_value } => {
+                one_of(&typed(names(column)?, match_value_type)?, std::slice::from_ref(match_value))
+            }
+            Self::Range { column, match_value_type, lower, upper, lower_open, upper_open } => {
+                between(&typed(names(column)?, match_value_type)?, (lower, *lower_open), (upper, *upper_open))?
+            }
+            Self::Like { dimension, pattern, escape, extraction_fn } => {
+                let pattern = match escape.as_deref().filter(|escape| !escape.is_empty()) {
+                    Some(escape) => format!("{} ESCAPE {}", text(pattern), text(escape)),
+                    None => text(&pattern.replace('\\', "\\\\")),
+                };
+                format!("{} LIKE {pattern}", string(dimension, extraction_fn)?)
+            }
+            Self::Regex { dimension, pattern, extraction_fn } => {
+                Search::Regex { pattern: pattern.clone() }.sql(&string(dimension, extraction_fn)?)
+            }
+            Self::Search { dimension, query, extraction_fn } => query.sql(&string(dimension, extraction_fn)?),
+            Self::Interval { dimension, intervals } => {
+                let time = format!("MILLIS_TO_TIMESTAMP({})", names(dimension)?.to(ColumnType::Long).sql);
+                parts::within(
+                    if dimension == baton_types::TIME { dimension } else { &time },
+                    &parts::intervals(intervals)?,
+                )
+            }
+            Self::ColumnComparison { dimensions: [left, right] } => {
+                format!("({} IS NOT DISTINCT FROM {})", string(left, &None)?, string(right, &None)?)
+            }
+            Self::EqualTo { aggregation, value } => compare(&names(aggregation)?, "=", value)?,
+            Self::GreaterThan { aggregation, value } => compare(&names(aggregation)?, ">", value)?,
+            Self::LessThan { aggregation, value } => compare(&names(aggregation)?, "<", value)?,
+        })
+    }
+}

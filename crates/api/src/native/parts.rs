@@ -1,0 +1,380 @@
+//! What queries are made of: a table, intervals, a granularity, dimensions and aggregators.
+
+use super::{Result, check_sql, filter::Filter, invalid, read, unsupported};
+use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TableSpec, Value};
+use chrono::{DateTime, SecondsFormat};
+use chrono_tz::Tz;
+use serde::Deserialize;
+use serde_json::Value as Json;
+
+pub fn name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub fn text(text: &str) -> String {
+    Value::String(text.into()).to_string()
+}
+
+pub fn time(millis: Millis) -> String {
+    format!("MILLIS_TO_TIMESTAMP({millis})")
+}
+
+/// For the parts that may be written as a bare string: that string is `field` of the type `kind`.
+pub fn spelled_out<T: serde::de::DeserializeOwned>(value: &Json, kind: &str, field: &str) -> Result<T> {
+    let mut whole = if value.is_object() { value.clone() } else { serde_json::json!({field: value}) };
+    if whole.get("type").is_none() {
+        whole["type"] = kind.into();
+    }
+    read(whole)
+}
+
+/// The fields that every type of query may have.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Common {
+    data_source: Json,
+    intervals: Option<Json>,
+    granularity: Option<Json>,
+    filter: Option<Filter>,
+}
+
+impl Common {
+    pub const FIELDS: [&str; 4] = ["dataSource", "intervals", "granularity", "filter"];
+
+    pub fn table(&self) -> Result<&str> {
+        let source = &self.data_source;
+        let name = if source["type"] == "table" { &source["name"] } else { source };
+        name.as_str().ok_or_else(|| unsupported(format!("a dataSource of the type {}", source["type"])))
+    }
+}
+
+pub fn intervals(given: &Json) -> Result<Intervals> {
+    let given = if given["type"] == "intervals" { &given["intervals"] } else { given };
+    let list = given.as_array().map_or(std::slice::from_ref(given), Vec::as_slice);
+    let one =
+        |it: &Json| baton_sql::parse_interval(it.as_str().ok_or_else(|| invalid(format!("{it} is no interval")))?);
+    list.iter().map(one).collect()
+}
+
+pub fn within(value: &str, intervals: &Intervals) -> String {
+    let one = |it: Interval| format!("{value} >= {} AND {value} < {}", time(it.from), time(it.to));
+    joined(intervals.iter().map(one).collect(), "OR")
+}
+
+/// With `AND` or with `OR`.
+pub fn joined(conditions: Vec<String>, with: &str) -> String {
+    match conditions.is_empty() {
+        true => (with == "AND").to_string(),
+        false => format!("({})", conditions.join(&format!(" {with} "))),
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase", deny_unknown_fields)]
+enum Granularity {
+    Period { period: String, time_zone: Option<String>, origin: Option<Json> },
+    Duration { duration: Json, origin: Option<Json> },
+}
+
+const GRANULARITIES: &str = "none=PT0.001S second=PT1S minute=PT1M five_minute=PT5M ten_minute=PT10M \
+    fifteen_minute=PT15M thirty_minute=PT30M hour=PT1H six_hour=PT6H eight_hour=PT8H day=P1D week=P1W month=P1M \
+    quarter=P3M year=P1Y";
+
+/// How time is cut up, unless it is not.
+fn buckets(given: &Json) -> Result<Option<(String, Grain)>> {
+    let word = given.as_str().or(given["type"].as_str()).unwrap_or_default().to_lowercase();
+    let simple = GRANULARITIES.split(' ').find_map(|it| it.strip_prefix(&word)?.strip_prefix('='));
+    let (period, zone, origin) = match simple {
+        _ if word == "all" => return Ok(None),
+        Some(period) => (period.to_owned(), None, None),
+        None if given.is_string() => return Err(unsupported(format!("the granularity {given}"))),
+        None => match read(given.clone())? {
+            Granularity::Period { period, time_zone, origin } => (period, time_zone, origin),
+            Granularity::Duration { duration, origin } => {
+                let millis = duration.as_f64().or_else(|| duration.as_str()?.parse().ok()).unwrap_or_default();
+                (format!("PT{}S", millis / 1e3), None, origin)
+            }
+        },
+    };
+    let zone = zone.as_deref().map_or(Ok(None), baton_sql::parse_zone)?;
+    let instant = |it: &Json| it.as_i64().or_else(|| baton_sql::parse_time(it.as_str()?, None));
+    let origin =
+        origin.map(|it| instant(&it).ok_or_else(|| invalid(format!("the origin {it} is no time")))).transpose()?;
+    let (start, place) = (origin.map_or("NULL".into(), time), text(zone.unwrap_or(Tz::UTC).name()));
+    let floor = format!("TIME_FLOOR(__time, {}, {start}, {place})", text(&period));
+    Ok(Some((floor, baton_sql::parse_grain(&period, origin, zone)?)))
+}
+
+/// The common fields, translated.
+pub struct Scope<'a> {
+    pub table: Columns<'a>,
+    /// `FROM ... WHERE ...`
+    pub rows: String,
+    /// The start of a row's bucket.
+    pub floor: Option<String>,
+    pub clock: Clock,
+}
+
+#[derive(Clone)]
+pub struct Clock {
+    pub grain: Option<Grain>,
+    pub intervals: Intervals,
+}
+
+impl Clock {
+    /// A bucket's `timestamp`, from a row whose first column is the floor if there is one.
+    pub fn stamp(&self, row: &mut Vec<Json>) -> (Millis, Json) {
+        let floor = self.grain.as_ref().map(|_| row.remove(0));
+        let at = floor.and_then(|it| baton_types::time::parse(it.as_str()?)).unwrap_or(self.intervals.hull().from);
+        (at, self.show(at))
+    }
+
+    pub fn show(&self, at: Millis) -> Json {
+        let zone = self.grain.as_ref().and_then(|grain| grain.zone).unwrap_or(Tz::UTC);
+        let at = DateTime::from_timestamp_millis(at).unwrap_or_default().with_timezone(&zone);
+        at.to_rfc3339_opts(SecondsFormat::Millis, true).into()
+    }
+}
+
+impl<'a> Scope<'a> {
+    pub fn new(common: &Common, spec: &'a TableSpec) -> Result<Self> {
+        let (table, intervals) = (Columns(spec), common.intervals.as_ref().map_or(Ok(Intervals::all()), intervals)?);
+        let filter =
+            common.filter.as_ref().map_or(Ok("true".into()), |filter| filter.sql(&|name| table.column(name)))?;
+        let rows = format!("FROM {} WHERE {} AND {filter}", name(&spec.name), within("__time", &intervals));
+        let (floor, grain) = common.granularity.as_ref().map(buckets).transpose()?.flatten().unzip();
+        Ok(Self { table, rows, floor, clock: Clock { grain, intervals } })
+    }
+}
+
+/// SQL for a value, and its type. Times count as longs.
+#[derive(Clone)]
+pub struct Term {
+    pub sql: String,
+    pub kind: ColumnType,
+}
+
+impl Term {
+    pub fn new(sql: String, kind: ColumnType) -> Self {
+        Self { sql, kind }
+    }
+
+    pub fn to(&self, kind: ColumnType) -> Self {
+        let cast = if self.kind == ColumnType::String { "TRY_CAST" } else { "CAST" };
+        let sql = match kind {
+            _ if kind == self.kind => self.sql.clone(),
+            ColumnType::String => format!("CAST({} AS VARCHAR)", self.sql),
+            ColumnType::Double => format!("{cast}({} AS DOUBLE)", self.sql),
+            _ => format!("{cast}({} AS BIGINT)", self.sql),
+        };
+        Self { sql, kind }
+    }
+
+    /// Itself if it is a number, else the number that it stands for.
+    pub fn number(&self) -> Self {
+        self.to(if self.kind.is_number() { self.kind } else { ColumnType::Double })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Columns<'a>(pub &'a TableSpec);
+
+impl Columns<'_> {
+    pub fn column(self, wanted: &str) -> Result<Term> {
+        match self.0.column(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
+            ColumnType::Timestamp => Ok(Term::new("TIMESTAMP_TO_MILLIS(__time)".into(), ColumnType::Long)),
+            kind => Ok(Term::new(name(wanted), kind)),
+        }
+    }
+
+    /// Its name in the result, and its value.
+    pub fn dimension(self, given: &Json) -> Result<(String, Term)> {
+        let Dimension { _kind, dimension, output_name, output_type, extraction_fn } =
+            spelled_out(given, "default", "dimension")?;
+        let value = Extraction::apply(&extraction_fn, self.column(&dimension)?)?;
+        let kind = match output_type.unwrap_or("STRING".into()).to_uppercase().as_str() {
+            "STRING" => ColumnType::String,
+            "LONG" => ColumnType::Long,
+            "FLOAT" | "DOUBLE" => ColumnType::Double,
+            other => return Err(unsupported(format!("the outputType {other}"))),
+        };
+        Ok((output_name.unwrap_or(dimension), value.to(kind)))
+    }
+
+    pub fn aggregator(self, given: &Json) -> Result<(String, Term)> {
+        use ColumnType::{Double, Long, String};
+        if given["type"] == "filtered" {
+            let Filtered { _type, name, filter, aggregator } = read(given.clone())?;
+            let ((own, inner), condition) = (self.aggregator(&aggregator)?, filter.sql(&|name| self.column(name))?);
+            let sql = match aggregator["type"] == "filtered" {
+                true => format!("{} AND {condition})", &inner.sql[..inner.sql.len() - 1]),
+                false => format!("{} FILTER (WHERE {condition})", inner.sql),
+            };
+            return Ok((name.unwrap_or(own), Term::new(sql, inner.kind)));
+        }
+        let Aggregator { kind, name, field_name, fields, .. } = read(given.clone())?;
+        let input = || match (&field_name, &fields[..]) {
+            (Some(column), []) => self.column(column),
+            (None, [dimension]) => Ok(self.dimension(dimension)?.1),
+            _ => Err(unsupported(format!("the aggregator {kind} without exactly one column"))),
+        };
+        let typed = [("long", Long), ("double", Double), ("float", Double), ("string", String)]
+            .into_iter()
+            .find_map(|(prefix, to)| Some((kind.strip_prefix(prefix)?, to)));
+        let (function, to) = match (kind.as_str(), typed) {
+            ("count", _) => return Ok((name, Term::new("COUNT(*)".into(), Long))),
+            ("cardinality" | "hyperUnique" | "thetaSketch" | "HLLSketchBuild", _) => {
+                return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({})", input()?.sql), Long)));
+            }
+            (_, Some(("Sum", to))) => ("SUM", to),
+            (_, Some(("Min", to))) => ("MIN", to),
+            (_, Some(("Max", to))) => ("MAX", to),
+            (_, Some(("Mean", Double))) => ("AVG", Double),
+            (_, Some(("First", to))) => ("EARLIEST", to),
+            (_, Some(("Last", to))) => ("LATEST", to),
+            (_, Some(("Any", to))) => ("ANY_VALUE", to),
+            _ => return Err(unsupported(format!("the aggregator {kind}"))),
+        };
+        Ok((name, Term::new(format!("{function}({})", input()?.to(to).sql), to)))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum DimensionKind {
+    Default,
+    Extraction,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct Dimension {
+    #[serde(rename = "type")]
+    _kind: DimensionKind,
+    dimension: String,
+    output_name: Option<String>,
+    output_type: Option<String>,
+    extraction_fn: Option<Extraction>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase", deny_unknown_fields)]
+pub enum Extraction {
+    Upper {},
+    Lower {},
+    Strlen {},
+    Substring { index: u32, length: Option<u32> },
+    Regex { expr: String, index: Option<u32> },
+    TimeFormat { format: Option<String>, time_zone: Option<String> },
+}
+
+impl Extraction {
+    pub fn apply(this: &Option<Self>, value: Term) -> Result<Term> {
+        let (Some(this), it) = (this, value.to(ColumnType::String).sql) else { return Ok(value) };
+        let sql = match this {
+            Self::Upper {} => format!("UPPER({it})"),
+            Self::Lower {} => format!("LOWER({it})"),
+            Self::Strlen {} => format!("CAST(LENGTH({it}) AS VARCHAR)"),
+            Self::Substring { index, length } => {
+                format!("NULLIF(SUBSTRING({it}, {index} + 1, {}), '')", length.unwrap_or(i32::MAX as u32))
+            }
+            Self::Regex { expr, index } => {
+                format!("COALESCE(REGEXP_EXTRACT({it}, {}, {}), {it})", text(expr), index.unwrap_or(1))
+            }
+            Self::TimeFormat { .. } if !value.sql.starts_with("TIMESTAMP_TO_MILLIS") => {
+                return Err(unsupported("timeFormat of a column other than __time"));
+            }
+            Self::TimeFormat { format, time_zone } => {
+                let [format, zone] = [format, time_zone].map(|it| it.as_deref().map_or("NULL".into(), text));
+                format!("TIME_FORMAT(__time, {format}, {zone})")
+            }
+        };
+        Ok(Term::new(sql, ColumnType::String))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Filtered {
+    #[serde(rename = "type")]
+    _type: String,
+    name: Option<String>,
+    filter: Filter,
+    aggregator: Json,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+struct Aggregator {
+    #[serde(rename = "type")]
+    kind: String,
+    name: String,
+    field_name: Option<String>,
+    #[serde(default, alias = "fieldNames")]
+    fields: Vec<Json>,
+    // These tune a sketch or a buffer, or mean nothing with one column.
+    #[serde(rename = "byRow", alias = "isInputHyperUnique", alias = "isInputThetaSketch", alias = "tgtHllType")]
+    _form: Option<Json>,
+    #[serde(rename = "size", alias = "lgK", alias = "maxStringBytes")]
+    _size: Option<u64>,
+    #[serde(rename = "round")]
+    _round: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", deny_unknown_fields)]
+pub struct PostAggregator {
+    #[serde(rename = "type")]
+    kind: String,
+    pub name: Option<String>,
+    field_name: Option<String>,
+    #[serde(default)]
+    fields: Vec<PostAggregator>,
+    #[serde(rename = "fn")]
+    operator: Option<String>,
+    value: Option<serde_json::Number>,
+}
+
+/// The columns of a result, by name.
+pub type Outputs = Vec<(String, Term)>;
+
+pub fn place(outputs: &Outputs, wanted: &str) -> Result<usize> {
+    let place = outputs.iter().position(|(name, _)| name == wanted);
+    place.ok_or_else(|| invalid(format!("the query has no dimension or aggregator {wanted:?}")))
+}
+
+impl PostAggregator {
+    pub fn term(&self, known: &Outputs) -> Result<Term> {
+        use ColumnType::{Double, Long};
+        let fold = |form: fn(String, String) -> String, kind| {
+            let mut operands = self.fields.iter().map(|field| field.term(known).map(|term| term.to(kind).sql));
+            let first =
+                operands.next().ok_or_else(|| invalid(format!("the post-aggregator {} needs fields", self.kind)))??;
+            let sql =
+                operands.try_fold(first, |sql, next| check_sql(sql.len()).and(next).map(|next| form(sql, next)))?;
+            check_sql(sql.len()).map(|()| Term::new(sql, kind))
+        };
+        match (self.kind.as_str(), &self.field_name, &self.value, self.operator.as_deref()) {
+            ("fieldAccess" | "finalizingFieldAccess" | "hyperUniqueCardinality", Some(name), ..) => {
+                Ok(known[place(known, name)?].1.clone())
+            }
+            ("constant", _, Some(value), _) if value.is_i64() => Ok(Term::new(value.to_string(), Long)),
+            ("constant", _, Some(value), _) => {
+                Ok(Term::new(format!("{:?}", value.as_f64().unwrap_or_default()), Double))
+            }
+            ("arithmetic", .., Some("+")) => fold(|a, b| format!("({a} + {b})"), Double),
+            ("arithmetic", .., Some("-")) => fold(|a, b| format!("({a} - {b})"), Double),
+            ("arithmetic", .., Some("*")) => fold(|a, b| format!("({a} * {b})"), Double),
+            ("arithmetic", .., Some("quotient")) => fold(|a, b| format!("({a} / {b})"), Double),
+            ("arithmetic", .., Some("pow")) => fold(|a, b| format!("POWER({a}, {b})"), Double),
+            ("arithmetic", .., Some("/")) => {
+                fold(|a, b| format!("CASE WHEN {b} = 0 AND {a} IS NOT NULL THEN 0.0 ELSE {a} / {b} END"), Double)
+            }
+            ("doubleGreatest", ..) => fold(|a, b| format!("GREATEST({a}, {b})"), Double),
+            ("doubleLeast", ..) => fold(|a, b| format!("LEAST({a}, {b})"), Double),
+            ("longGreatest", ..) => fold(|a, b| format!("GREATEST({a}, {b})"), Long),
+            ("longLeast", ..) => fold(|a, b| format!("LEAST({a}, {b})"), Long),
+            (kind, ..) => Err(unsupported(format!("the post-aggregator {kind}, with these fields,"))),
+        }
+    }
+}

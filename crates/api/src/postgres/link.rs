@@ -1,0 +1,113 @@
+//! Messages over a stream.
+
+use super::Stream;
+use crate::{ApiError, Code};
+use bytes::BytesMut;
+use pgwire::messages::{
+    DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion, response::ErrorResponse,
+};
+use std::io;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+const MAX_STRANGERS_BYTES: usize = 16 << 10;
+/// Rows are sent once this much has gathered.
+const FLUSH_BYTES: usize = 64 << 10;
+
+pub struct Link {
+    pub context: DecodeContext,
+    stream: Box<dyn Stream>,
+    input: BytesMut,
+    output: BytesMut,
+    most_input: usize,
+}
+
+impl Link {
+    pub fn new(stream: Box<dyn Stream>) -> Self {
+        let context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        Self { context, stream, input: BytesMut::new(), output: BytesMut::new(), most_input: MAX_STRANGERS_BYTES }
+    }
+
+    pub fn into_stream(self) -> Box<dyn Stream> {
+        self.stream
+    }
+
+    pub fn trust(&mut self) {
+        self.most_input = MAX_MESSAGE_BYTES;
+    }
+
+    async fn read_more(&mut self) -> io::Result<()> {
+        self.input.reserve(4 << 10);
+        match self.stream.read_buf(&mut self.input).await? {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn receive(&mut self) -> io::Result<Front> {
+        loop {
+            if let Some(message) = Front::decode(&mut self.input, &self.context).map_err(io::Error::other)? {
+                return Ok(message);
+            }
+            if self.input.len() > self.most_input {
+                self.fail(&Code::TooLarge.because("the message is too long"), "FATAL")?;
+                self.flush().await?;
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            self.read_more().await?;
+        }
+    }
+
+    /// Drops `work`, and so cancels its query, if the client leaves first.
+    pub async fn while_there<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
+        let gone = async {
+            while self.input.len() <= self.most_input {
+                self.read_more().await?;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            done = work => Ok(done),
+            gone = gone => gone,
+        }
+    }
+
+    pub fn send(&mut self, message: impl Message) -> io::Result<()> {
+        message.encode(&mut self.output).map_err(io::Error::other)
+    }
+
+    pub fn fail(&mut self, error: &ApiError, severity: &str) -> io::Result<()> {
+        let state = match error.code {
+            Code::Syntax => "42601",
+            Code::InvalidQuery => "42000",
+            Code::BadRequest | Code::WrongMethod => "08P01",
+            Code::NotFound => "26000",
+            Code::Unsupported => "0A000",
+            Code::TooLarge => "54000",
+            Code::Cancelled | Code::Deadline => "57014",
+            Code::Unauthenticated => "28P01",
+            Code::Forbidden => "42501",
+            Code::Overloaded => "53000",
+            Code::MissingData | Code::Unavailable => "58000",
+            _ => "XX000",
+        };
+        let message: String = error.message.chars().filter(|c| *c != '\0').take(4_000).collect();
+        let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', &message)];
+        self.send(ErrorResponse::new(fields.map(|(tag, text)| (tag, text.to_owned())).into()))
+    }
+
+    pub async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.output.extend_from_slice(bytes);
+        self.flush().await
+    }
+
+    pub async fn flush_if_full(&mut self) -> io::Result<()> {
+        if self.output.len() < FLUSH_BYTES { Ok(()) } else { self.flush().await }
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.stream.write_all_buf(&mut self.output).await?;
+        self.stream.flush().await
+    }
+}

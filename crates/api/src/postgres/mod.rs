@@ -1,0 +1,119 @@
+//! The PostgreSQL protocol, carrying our SQL. Its clients cannot show that an answer is partial, so missing data is an
+//! error. `pgwire` reads and writes the messages; the conversation is here, where its sizes and waits are bounded.
+
+mod commands;
+mod link;
+mod listings;
+mod session;
+mod values;
+
+use crate::{ApiError, Code, Credential, Service, connections};
+use baton_types::{Env, SystemEnv};
+use link::Link;
+use pgwire::messages::{
+    PgWireFrontendMessage as Front, SslNegotiationMetaMessage as Encryption,
+    startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
+};
+use session::Session;
+use std::{io, sync::Arc};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+
+const MAX_CONNECTIONS: u32 = 2_000;
+
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// With `tls`, clients must use it. Returns after `stop`, once the statements then running have been answered.
+pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<TlsAcceptor>, stop: CancellationToken) {
+    connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
+        let (service, tls) = (service.clone(), tls.clone());
+        async move {
+            let greeted = tokio::time::timeout(connections::HANDSHAKE_PATIENCE, greet(stream, service, tls)).await;
+            if let Ok(Ok(Some((session, link)))) = greeted {
+                _ = session.converse(link, stop).await;
+            }
+        }
+    })
+    .await;
+}
+
+/// What the session's queries are called, and so what cancels them. Only its client is told the 64 bits.
+fn label(process: i32, secret: i32) -> String {
+    format!("pg-{process:08x}{secret:08x}")
+}
+
+async fn greet(
+    stream: TcpStream,
+    service: Arc<Service>,
+    tls: Option<TlsAcceptor>,
+) -> io::Result<Option<(Session, Link)>> {
+    let (mut link, mut tls) = (Link::new(Box::new(stream)), tls);
+    let startup = loop {
+        match link.receive().await? {
+            Front::SslNegotiation(Encryption::PostgresSsl(_)) if tls.is_some() => {
+                // Whatever else came before the handshake is dropped with the link.
+                let mut stream = link.into_stream();
+                stream.write_all(b"S").await?;
+                link = Link::new(Box::new(tls.take().expect("just checked").accept(stream).await?));
+            }
+            Front::SslNegotiation(Encryption::None) => link.context.awaiting_frontend_ssl = false,
+            Front::SslNegotiation(_) => link.write(b"N").await?,
+            Front::CancelRequest(request) => {
+                if let SecretKey::I32(secret) = request.secret_key {
+                    service.cancel_by_secret(&label(request.pid, secret));
+                }
+                return Ok(None);
+            }
+            Front::Startup(startup) => break startup,
+            _ => return Ok(None),
+        }
+    };
+    link.context.awaiting_frontend_startup = false;
+    let admitted = match tls {
+        Some(_) => Err(Code::Unauthenticated.because("this node needs TLS; connect with sslmode=require or stricter")),
+        None => admit(&mut link, &startup, service).await?,
+    };
+    if let Err(refusal) = &admitted {
+        link.fail(refusal, "FATAL")?;
+    }
+    link.flush().await?;
+    Ok(admitted.ok().map(|session| (session, link)))
+}
+
+async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io::Result<Result<Session, ApiError>> {
+    let extensions: Vec<_> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
+    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+        link.send(NegotiateProtocolVersion::new(3 << 16, extensions))?;
+    }
+    let mut credential = Credential::default();
+    if service.recognise(&credential).await.is_err() {
+        // Only a hash of each token is stored, and it is not the one that SCRAM needs.
+        link.send(Authentication::CleartextPassword)?;
+        link.flush().await?;
+        let Front::PasswordMessageFamily(message) = link.receive().await? else {
+            return Err(io::ErrorKind::InvalidData.into());
+        };
+        let token = message.into_password().map_err(io::Error::other)?.password;
+        credential = Credential::new(startup.parameters.get("user").map(String::as_str), &token);
+        if let Err(refusal) = service.recognise(&credential).await {
+            return Ok(Err(refusal));
+        }
+    }
+    let (process, secret) = (SystemEnv.random() as i32 & i32::MAX, SystemEnv.random() as i32);
+    let mut session = Session::new(service, credential, label(process, secret));
+    if let Err(refusal) =
+        startup.parameters.iter().try_for_each(|(name, value)| session.settings.start_with(name, value))
+    {
+        return Ok(Err(refusal));
+    }
+    link.trust();
+    link.send(Authentication::Ok)?;
+    link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;
+    session.ready(link)?;
+    Ok(Ok(session))
+}
