@@ -1,0 +1,45 @@
+//! Other people's clients, unmodified, against a cluster of real processes. The checks are in their own languages.
+
+use baton_testkit::{Cluster, free_port, install};
+use std::{ffi::OsStr, process::Command};
+
+const BATON: &str = env!("CARGO_BIN_EXE_baton");
+
+fn run(command: &mut Command) {
+    let output = command.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients")).output().unwrap();
+    let text = [output.stdout, output.stderr].concat();
+    assert!(output.status.success(), "{command:?} failed:\n{}", String::from_utf8_lossy(&text));
+}
+
+/// With the table `visits`, and its PostgreSQL port.
+fn start() -> (Cluster, String) {
+    let port = free_port().to_string();
+    let cluster = Cluster::start(BATON, &["--pg-port", &port, "--threads", "2"]);
+    run(cluster.command().args(["table", "create", "table.json"]));
+    run(cluster.command().args(["load", "visits", "visits.ndjson"]));
+    (cluster, port)
+}
+
+#[test]
+fn answers_are_those_that_druid_gave() {
+    run(Command::new("python3").args(["druid/compare.py", "check", start().0.url()]));
+}
+
+#[test]
+fn mangled_native_queries_get_an_answer_or_a_reason() {
+    run(Command::new("python3").args(["-B", "druid/mangle.py", start().0.url(), "10"]));
+}
+
+#[test]
+fn pydruid_psycopg_and_psql_work() {
+    let (mut python, (cluster, port)) =
+        (Command::new(install::python("clients", include_str!("requirements.txt"))), start());
+    run(python.arg("clients.py").env("URL", cluster.url()).env("PG", format!("host=127.0.0.1 port={port}")));
+}
+
+#[test]
+fn the_jdbc_driver_works() {
+    let (jars, (_cluster, port)) = (install::jars("jdbc", include_str!("jdbc.pom.xml")), start());
+    let url = format!("jdbc:postgresql://127.0.0.1:{port}/druid?user=anyone");
+    run(Command::new("java").args([OsStr::new("-cp"), jars.join("*").as_ref()]).args(["Jdbc.java", &url]));
+}

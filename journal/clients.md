@@ -1,0 +1,45 @@
+# Druid's native queries, and PostgreSQL's protocol
+
+**The problem.** A team's dashboards must keep working, and a second way into the data must not be a second planner, nor a
+way around rights.
+
+## Native queries become SQL text
+
+The choices were to build scans directly, to build DataFusion's plans, or to write SQL. Scans would have been quickest, but
+regular expressions, extraction functions and `having` would then need a fallback of their own. Text costs a parse, but
+the plan cache removes that ([plan-cache.md](plan-cache.md)), and every quoted value passes through two small functions.
+Only text was built. All statements of one query run on one snapshot.
+
+Requests are read with unknown fields refused, because a field that is skipped (`virtualColumns`, say) is a silently
+different answer. Nulls and empty lists are dropped first, since clients write out what they leave unset.
+
+## Compared with a real Druid
+
+We wrote the functions from Druid's documentation, and then asked Druid 33 and Baton the same 96 questions over 40 rows
+with nulls, empty strings and a change of clocks. 90 answers agreed at the first attempt.
+
+| The six | |
+|---|---|
+| `TIME_FORMAT` writes UTC as `+00:00`, not `Z` | followed |
+| A `topN` with no rows is one bucket with an empty list, not no bucket | followed; clients read `[0]` |
+| An inverted `topN` still puts a null dimension first | followed |
+| The theta sketch leaves out the empty string | not followed |
+| With a window function, `ORDER BY` puts `Ü` before `a` | not followed; Druid does not elsewhere |
+| `search` ignores the granularity | not followed |
+
+Druid's answers are stored, so the tests need no Druid. To record them again, from an empty Druid with the DataSketches extension:
+`python3 crates/cli/tests/clients/druid/compare.py record BROKER_URL OVERLORD_URL`.
+
+## PostgreSQL: pgwire's messages, and a conversation of our own
+
+pgwire has a whole server, but it accepts messages of a gigabyte, and we also wanted bounds on prepared statements and
+open results, and a query that stops when its client leaves. With its codec alone, that is one loop, and it adds five
+small crates. datafusion-postgres would have brought `pg_catalog`, but is built around a DataFusion session, where our
+queries must go through the service that pins a version and applies rights.
+
+So there is no `pg_catalog`. The listing queries of `psql` and the JDBC driver are recognised by their result's columns and
+answered from `INFORMATION_SCHEMA`; any other use of it is refused. That is brittle, since a new release of a client may
+word them differently, and it leaves out `\d TABLE` and the graphical tools. Real `pg_catalog` tables would need arrays,
+`regclass` casts and a dozen functions as well.
+
+Passwords are sent as they are, inside TLS. SCRAM would need a second secret stored for each token.
