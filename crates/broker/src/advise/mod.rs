@@ -9,7 +9,7 @@ use crate::{Broker, QueryOptions};
 use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use baton_catalog::Table;
 use baton_types::{
-    Interval, Millis, QueryError, QueryId, Snapshot, TableId, TableScan, TableSpec,
+    Interval, Millis, QueryError, QueryId, Snapshot, Summary, TableId, TableScan, TableSpec,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use futures::{StreamExt, stream};
@@ -78,6 +78,41 @@ impl Sample<'_> {
         let exponent = counts.iter().filter(|rows| **rows == 1.0).count() as f64 / groups;
         Ok(summaries::Growth { rows, groups, exponent })
     }
+
+    /// Of those sets of columns that would pay. Sets with very many groups are slow to measure, so single columns go
+    /// first, and no set is tried that holds one that has failed.
+    async fn growths(
+        &self,
+        wanted: &[Summary],
+        rows_per_ms: f64,
+    ) -> Result<BTreeMap<Vec<String>, summaries::Growth>, QueryError> {
+        let singles = wanted.iter().flat_map(|summary| &summary.by).map(|name| vec![name.clone()]);
+        let mut sets = Vec::from_iter(wanted.iter().map(columns).chain(singles).collect::<BTreeSet<_>>());
+        sets.sort_by_key(Vec::len);
+        let (mut growths, mut failed) = (BTreeMap::new(), Vec::<&Vec<String>>::new());
+        for round in sets.chunk_by(|a, b| a.len() == b.len()) {
+            let hopeful = |set: &&Vec<_>| !failed.iter().any(|part| part.iter().all(|name| set.contains(name)));
+            let round: Vec<_> = round.iter().filter(hopeful).collect();
+            let measurements: Vec<_> = round.iter().map(|set| self.growth(set)).collect();
+            let measured: Vec<_> = stream::iter(measurements).buffered(MEASURED_AT_ONCE).collect().await;
+            for (set, growth) in round.into_iter().zip(measured) {
+                match growth {
+                    Ok(growth) if !growth.levels(rows_per_ms).is_empty() => _ = growths.insert(set.clone(), growth),
+                    Ok(_) | Err(QueryError::TooLarge(_)) => failed.push(set),
+                    Err(QueryError::Overloaded(_)) => {} // says nothing sure about larger sets
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(growths)
+    }
+}
+
+/// A summary's columns, in an order that does not depend on which one leads.
+fn columns(summary: &Summary) -> Vec<String> {
+    let mut by = summary.by.clone();
+    by.sort();
+    by
 }
 
 impl Broker {
@@ -131,17 +166,13 @@ async fn advise(
         spreads.insert(name.clone(), layout::Spread::of(&counts));
     }
 
-    let mut candidates = Vec::new();
     let wanted = summaries::candidates(&demands, &spreads);
-    let measurements: Vec<_> = wanted.iter().map(|summary| sample.growth(&summary.by)).collect();
-    let growths: Vec<_> = stream::iter(measurements).buffered(MEASURED_AT_ONCE).collect().await;
-    for (summary, growth) in wanted.into_iter().zip(growths) {
-        match growth {
-            Ok(growth) => candidates.push(summaries::Candidate::new(summary, growth, rows_per_ms)),
-            Err(QueryError::TooLarge(_) | QueryError::Overloaded(_)) => {} // too many groups to pay
-            Err(error) => return Err(error),
-        }
-    }
+    let growths = sample.growths(&wanted, rows_per_ms).await?;
+    let candidate = |summary: Summary| {
+        let growth = *growths.get(&columns(&summary))?;
+        Some(summaries::Candidate::new(summary, growth, rows_per_ms))
+    };
+    let candidates = wanted.into_iter().filter_map(candidate).collect();
     let summaries = summaries::choose(candidates, &mut demands, &spreads, budget * bytes_per_row);
     let (sort_by, indexes) = layout::choose(&demands, &spreads);
     Ok(TableSpec { sort_by, indexes, summaries, ..(*table.spec).clone() })

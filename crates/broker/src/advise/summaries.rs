@@ -21,25 +21,31 @@ pub(super) struct Growth {
     pub exponent: f64,
 }
 
+impl Growth {
+    /// The length of each level that would be kept, finest first, and its rows for each raw row.
+    pub fn levels(self, rows_per_ms: f64) -> Vec<(f64, f64)> {
+        let level = |level: Level| {
+            let length = level.grain().bucket(0).length() as f64;
+            let rows = (rows_per_ms * length).max(1.0);
+            // The power falls as rows grow, so below the sample it is nearer to one.
+            let exponent = 0.9 * if rows < self.rows { self.exponent.max(0.1).sqrt() } else { self.exponent };
+            (length, (self.groups * (rows / self.rows).powf(exponent) / rows).min(1.0))
+        };
+        let pays = |(_, share): &(f64, f64)| share * Summary::SHRINK as f64 <= 1.0;
+        Level::FINE_TO_COARSE.map(level).into_iter().filter(pays).collect()
+    }
+}
+
 pub(super) struct Candidate {
     summary: Summary,
-    /// The length of each level that would be kept, finest first, and its rows for each raw row.
     levels: Vec<(f64, f64)>,
-    /// The sum of those.
+    /// The rows of all levels, for each raw row.
     stored: f64,
 }
 
 impl Candidate {
     pub fn new(summary: Summary, growth: Growth, rows_per_ms: f64) -> Self {
-        let level = |level: Level| {
-            let length = level.grain().bucket(0).length() as f64;
-            let rows = (rows_per_ms * length).max(1.0);
-            // The power falls as rows grow, so below the sample it is nearer to one.
-            let exponent = 0.9 * if rows < growth.rows { growth.exponent.max(0.1).sqrt() } else { growth.exponent };
-            (length, (growth.groups * (rows / growth.rows).powf(exponent) / rows).min(1.0))
-        };
-        let pays = |(_, share): &(f64, f64)| share * Summary::SHRINK as f64 <= 1.0;
-        let levels: Vec<_> = Level::FINE_TO_COARSE.map(level).into_iter().filter(pays).collect();
+        let levels = growth.levels(rows_per_ms);
         Self { summary, stored: levels.iter().map(|(_, share)| share).sum(), levels }
     }
 
@@ -55,15 +61,19 @@ impl Candidate {
         (demand.rows * ragged, demand.rows * summarised * picked)
     }
 
-    /// For each raw row.
-    fn bytes(&self) -> f64 {
+    /// What it adds to the summaries that are chosen, for each raw row. One with the same columns shares its rows.
+    fn bytes(&self, chosen: &[Summary]) -> f64 {
         let size = |measure: &Measure| match measure {
             Measure::Rows | Measure::Count(_) => 1.2,
             // A sketch grows with its group, up to a few kilobytes.
             Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_) => (3.0 / self.stored.max(1e-9)).min(4_000.0),
             _ => 2.2,
         };
-        self.stored * (0.5 + self.summary.by.len() as f64 + self.summary.aggregates.iter().map(size).sum::<f64>())
+        let (keys, kept) = match chosen.iter().find(|other| other.by == self.summary.by) {
+            Some(twin) => (0.0, &twin.aggregates[..]),
+            None => (0.5 + self.summary.by.len() as f64, &[][..]),
+        };
+        self.stored * (keys + self.summary.aggregates.iter().filter(|it| !kept.contains(it)).map(size).sum::<f64>())
     }
 }
 
@@ -146,22 +156,59 @@ pub(super) fn choose(
     };
     let mut open: Vec<_> = candidates.into_iter().filter(|it| it.stored > 0.0).map(|it| (served(&it), it)).collect();
     let mut reads: Vec<_> = demands.iter().map(|demand| demand.rows).collect();
-    let mut chosen = Vec::new();
+    // For each demand, the chosen summary that serves it best.
+    let mut best_for = vec![None; demands.len()];
+    let mut chosen: Vec<Summary> = Vec::new();
     while chosen.len() < TableSpec::MAX_SUMMARIES {
         let least = LEAST_SAVING * reads.iter().sum::<f64>();
         let saving = |served: &[(usize, (f64, f64))]| {
             served.iter().map(|(i, (raw, rest))| (reads[*i] - raw - rest).max(0.0)).sum::<f64>()
         };
-        open.retain(|(served, candidate)| candidate.bytes() <= budget && saving(served) > least);
-        let worth = |(served, candidate): &(Vec<_>, Candidate)| saving(served) / (candidate.bytes() + 0.05);
-        let Some(best) = (0..open.len()).max_by(|a, b| worth(&open[*a]).total_cmp(&worth(&open[*b]))) else { break };
+        let worth = |(i, (served, candidate)): (usize, &(Vec<_>, Candidate))| {
+            let (saving, bytes) = (saving(served), candidate.bytes(&chosen));
+            (bytes <= budget && saving > least).then_some((i, saving / (bytes + 0.05)))
+        };
+        let Some((best, _)) = open.iter().enumerate().filter_map(worth).max_by(|a, b| a.1.total_cmp(&b.1)) else {
+            break;
+        };
         let (served, candidate) = open.remove(best);
+        budget -= candidate.bytes(&chosen);
+        let place = add(&mut chosen, candidate.summary);
         for (i, (raw, rest)) in served {
-            reads[i] = reads[i].min(raw + rest);
+            if raw + rest < reads[i] {
+                (reads[i], best_for[i]) = (raw + rest, Some(place));
+            }
             demands[i].rows = demands[i].rows.min(raw);
         }
-        budget -= candidate.bytes();
-        chosen.push(candidate.summary);
     }
-    chosen
+    let trim = |(place, summary)| {
+        let own = demands.iter().zip(&best_for).filter(|(_, best)| **best == Some(place));
+        trimmed(summary, &own.map(|(demand, _)| &*demand.scan).collect::<Vec<_>>())
+    };
+    chosen.into_iter().enumerate().filter_map(trim).collect()
+}
+
+/// Merges a summary into the one with the same columns, if there is one, and returns its place.
+fn add(chosen: &mut Vec<Summary>, summary: Summary) -> usize {
+    let Some(twin) = chosen.iter().position(|other| other.by == summary.by) else {
+        chosen.push(summary);
+        return chosen.len() - 1;
+    };
+    let aggregates = &mut chosen[twin].aggregates;
+    aggregates.extend(summary.aggregates);
+    aggregates.sort();
+    aggregates.dedup();
+    twin
+}
+
+/// Without the aggregates that none of these scans needs, since later choices took over the others that it served.
+fn trimmed(mut summary: Summary, scans: &[&Scan]) -> Option<Summary> {
+    for measure in summary.aggregates.clone().into_iter().filter(|it| *it != Measure::Rows) {
+        let mut leaner = summary.clone();
+        leaner.aggregates.retain(|it| *it != measure);
+        if scans.iter().all(|scan| answers(&leaner, scan)) {
+            summary = leaner;
+        }
+    }
+    (!scans.is_empty()).then_some(summary)
 }

@@ -2,6 +2,7 @@
 //!
 //! `SEED=N` makes other rows and other queries.
 
+mod advise;
 mod bench;
 mod history;
 mod queries;
