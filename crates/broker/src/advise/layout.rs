@@ -1,10 +1,9 @@
 //! Chooses the sort key and the indexes for what summaries leave to be read raw.
 
 use super::Demand;
+use baton_segment::{BLOCK, bucket_rows};
 use std::collections::BTreeMap;
 
-/// About how many blocks share a time bucket. Runs of equal keys that are shorter than a block prune nothing.
-const BLOCKS: f64 = 1_000.0;
 const LONGEST_KEY: usize = 3;
 const COLUMNS_TRIED: usize = 7;
 /// An index helps with values that have less than this share of the rows. It is worth its byte a row if they would
@@ -43,20 +42,31 @@ impl Spread {
 /// The columns that some scans pick values of, with how many, and the rows that those scans read.
 type Picks<'a> = BTreeMap<BTreeMap<&'a String, usize>, f64>;
 
-/// The share of a table that is read for these picks, if it is sorted by `key`.
-fn share_read(key: &[&String], picks: &BTreeMap<&String, usize>, spreads: &BTreeMap<String, Spread>) -> f64 {
+/// The share of a table that is read for these picks, if it is sorted by `key` within time buckets of so many blocks.
+/// Runs of equal keys that are shorter than a block prune nothing.
+fn share_read(
+    key: &[&String],
+    picks: &BTreeMap<&String, usize>,
+    spreads: &BTreeMap<String, Spread>,
+    blocks: f64,
+) -> f64 {
     let (mut share, mut runs, mut best) = (1.0, 1.0, 1.0_f64);
     for name in key {
         match picks.get(name) {
             Some(values) => (share, runs) = (share * spreads[*name].picked(*values), runs * *values as f64),
             None => runs *= spreads[*name].variety,
         }
-        best = best.min(share + runs / BLOCKS);
+        best = best.min(share + runs / blocks);
     }
     best
 }
 
-pub(super) fn choose(demands: &[Demand], spreads: &BTreeMap<String, Spread>) -> (Vec<String>, Vec<String>) {
+pub(super) fn choose(
+    demands: &[Demand],
+    spreads: &BTreeMap<String, Spread>,
+    rows_per_ms: f64,
+) -> (Vec<String>, Vec<String>) {
+    let blocks = bucket_rows(rows_per_ms) / BLOCK as f64;
     let mut picks = Picks::new();
     for Demand { scan, rows, .. } in demands {
         let picked = spreads.keys().filter_map(|name| Some((name, scan.filter.values_of(name)?.len())));
@@ -64,7 +74,7 @@ pub(super) fn choose(demands: &[Demand], spreads: &BTreeMap<String, Spread>) -> 
     }
     let read = |key: &[&String], by: Option<&String>| -> f64 {
         let concerned = picks.iter().filter(|(picks, _)| by.is_none_or(|name| picks.contains_key(name)));
-        concerned.map(|(picks, rows)| rows * share_read(key, picks, spreads)).sum()
+        concerned.map(|(picks, rows)| rows * share_read(key, picks, spreads, blocks)).sum()
     };
     let mut columns: Vec<_> = spreads.keys().collect();
     columns.sort_by(|a, b| read(&[a], None).total_cmp(&read(&[b], None)));

@@ -174,6 +174,6 @@ async fn advise(
     };
     let candidates = wanted.into_iter().filter_map(candidate).collect();
     let summaries = summaries::choose(candidates, &mut demands, &spreads, budget * bytes_per_row);
-    let (sort_by, indexes) = layout::choose(&demands, &spreads);
+    let (sort_by, indexes) = layout::choose(&demands, &spreads, rows_per_ms);
     Ok(TableSpec { sort_by, indexes, summaries, ..(*table.spec).clone() })
 }

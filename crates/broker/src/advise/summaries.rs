@@ -52,7 +52,8 @@ impl Candidate {
     /// The rows that a demand would read: raw, at the ragged edges of its window, and in the summary.
     fn reads(&self, demand: &Demand, spreads: &BTreeMap<String, Spread>) -> (f64, f64) {
         let (mut ragged, mut summarised) = (1.0, 0.0);
-        for (length, share) in self.levels.iter().rev() {
+        let grain = finest_grain(&demand.scan);
+        for (length, share) in self.levels.iter().rev().filter(|(length, _)| *length <= grain) {
             let left = (length / demand.length).min(ragged);
             summarised += (ragged - left) * share;
             ragged = left;
@@ -113,6 +114,19 @@ fn needed(scan: &Scan, spreads: &BTreeMap<String, Spread>) -> Option<Summary> {
     by.get_mut(1..).into_iter().for_each(<[_]>::sort);
     let summary = Summary { by, aggregates: measures.into_iter().collect() };
     (!summary.by.iter().any(|name| name == TIME) && answers(&summary, scan)).then_some(summary)
+}
+
+/// The length of the time buckets that a scan groups by. No coarser level can serve it.
+fn finest_grain(scan: &Scan) -> f64 {
+    let Output::Groups { keys, .. } = &scan.output else { return f64::INFINITY };
+    let mut finest = f64::INFINITY;
+    let mut note = |input: &Expr| {
+        if let Expr::TimeFloor(grain) = input {
+            finest = finest.min(grain.bucket(0).length() as f64);
+        }
+    };
+    keys.iter().for_each(|key| key.for_each_input(&mut note));
+    finest
 }
 
 /// The share of rows that a scan's filter leaves, by what it says of one column.

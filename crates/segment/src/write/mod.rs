@@ -5,7 +5,7 @@ mod index;
 mod sort;
 mod split;
 
-pub use split::Split;
+pub use split::{Split, bucket_rows};
 
 use crate::{
     Error, Result, Rows, Segment,

@@ -98,6 +98,11 @@ fn middle_half(times: &[Millis]) -> Interval {
     Interval::new(sample[sample.len() / 4], sample[sample.len() * 3 / 4] + 1)
 }
 
+/// How many rows are sorted together in a table of this density.
+pub fn bucket_rows(rows_per_milli: f64) -> f64 {
+    rows_per_milli * grain_for(rows_per_milli).bucket(0).length() as f64
+}
+
 fn grain_for(rows_per_milli: f64) -> Grain {
     let longest = BUCKET_ROWS / rows_per_milli;
     if let Some(months) = [12, 3, 1].into_iter().find(|&months| f64::from(months) * (31 * DAY) as f64 <= longest) {
