@@ -71,6 +71,8 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 - **A change that was sent again was acknowledged with a later version than its own**, after a lost reply or a change of leader.
   Answers showed it "too early", and a replacement's version would not have undone it. Found by the black-box check. The catalog
   now keeps the version with each request's id.
+- **Jobs failed with "its copy is damaged"** on separate machines. The likely cause, reproduced in a test: balancing moved an input
+  off the server, which was told to delete it while the job read it. Such releases now wait.
 - **Balancing stopped halfway** when a returning server was refilled. Found by the cluster test of a lost server.
 - **Sampling servers with a fixed stride** left disks uneven at 1,000 servers, and some survivors out of a repair at 120. Found
   by the storms at full size.

@@ -53,6 +53,7 @@ struct Backlog {
 struct Running {
     server: NodeId,
     read_at: Version,
+    reads: BTreeSet<FileId>,
     status: JobStatus,
 }
 
@@ -117,6 +118,13 @@ impl Jobs {
 
     pub fn statuses(&self) -> Vec<JobStatus> {
         self.running.values().map(|job| &job.status).chain(self.ended.iter().rev()).cloned().collect()
+    }
+
+    /// A job fails if a file goes from its server's disk while it reads it.
+    pub fn spare_inputs(&self, server: NodeId, releases: &mut Vec<FileId>) {
+        for job in self.running.values().filter(|job| job.server == server) {
+            releases.retain(|file| !job.reads.contains(file));
+        }
     }
 
     /// The lowest stamp on a file that a job may yet commit.
@@ -210,7 +218,8 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
             ended: None,
             error: None,
         };
-        jobs.running.insert((id, task.locks[0]), Running { server: server.id, read_at: version, status });
+        jobs.running
+            .insert((id, task.locks[0]), Running { server: server.id, read_at: version, reads: inputs(&job), status });
         jobs.tables.get_mut(&id)?.busy.extend(&task.locks);
         term.spawn(perform(term.clone(), id, server.id, task, job));
     }
@@ -238,14 +247,15 @@ fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
 
 /// What a job that fails or is refused has written, the sweep for garbage finds.
 async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: RunJob) {
-    let (started, first, read) = (Instant::now(), task.locks[0], inputs(&job));
+    let (started, first) = (Instant::now(), task.locks[0]);
     let outcome = async {
         let outputs = term.call(server, job, PATIENCE).await?;
         load_and_commit(&term, table, &outputs, task.op(outputs.clone())).await
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {
-        term.suspects.lock().add(table, read);
+        let reads = term.jobs.lock().running[&(table, first)].reads.clone();
+        term.suspects.lock().add(table, reads);
     }
     let result = match &outcome {
         Ok(()) => "done",

@@ -72,8 +72,9 @@ async fn carry_out(term: Arc<Term>, step: Move) {
     term.placement().finish(&step, outcome.is_ok(), Instant::now());
 }
 
-/// If this fails, the next inventory finds the files again.
-async fn release(term: Arc<Term>, server: NodeId, files: Vec<FileId>) {
+/// What is spared here, or not deleted because the call fails, the next inventory finds again.
+async fn release(term: Arc<Term>, server: NodeId, mut files: Vec<FileId>) {
+    term.jobs.lock().spare_inputs(server, &mut files);
     _ = term.call(server, Release { epoch: term.epoch, files }, PATIENCE).await;
 }
 

@@ -235,6 +235,18 @@ async fn a_job_whose_server_dies_runs_again_and_settled_waits_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_keeps_the_inputs_that_are_moved_off_its_server() {
+    let rig = Rig::new(|config| (config.job_slots, config.release_delay) = (1, seconds(0))).await;
+    rig.load(40).await;
+    sleep(seconds(1) / 2).await;
+    drain(&rig, &rig.status().await.jobs[0].node).await;
+    rig.settle().await;
+    assert_eq!(rig.status().await.jobs.iter().map(|job| &job.error).collect::<Vec<_>>(), [&None]);
+    sleep(seconds(15)).await;
+    assert_eq!(rig.on_disks(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn garbage_goes_after_the_grace_even_if_the_leader_changes() {
     let rig = Rig::new(|config| (config.garbage_grace, config.load_timeout) = (seconds(60), seconds(20))).await;
     rig.load(3).await;

@@ -140,7 +140,12 @@ impl Handler for Server {
             }
             Request::Inventory(_) => answer::<Inventory>(self.disk.files.lock().iter().copied().collect()),
             Request::RunJob(RunJob { read_at, job: Job::Compact { inputs, .. }, .. }) => {
+                let held = || inputs.iter().filter(|it| self.disk.files.lock().contains(&it.file.id)).count();
+                let before = held();
                 sleep(seconds(2)).await;
+                if held() < before {
+                    return Err(CallError::Failed("an input has gone".into()));
+                }
                 let span = Interval::new(START - time::DAY, START - time::DAY + 1);
                 answer::<RunJob>(vec![write(&self.process, &self.deep, read_at, span, inputs.len() as u64).await])
             }
