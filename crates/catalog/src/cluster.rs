@@ -17,14 +17,19 @@ pub struct Catalog {
     pub leader: Option<String>,
     /// Files and requests stamped below this can no longer be committed (rule 7). It only rises.
     pub floor: Version,
+    #[serde(deserialize_with = "crate::codec::map")]
     pub nodes: OrdMap<NodeId, Arc<Node>>,
     /// Nodes that are to be given nothing, and relieved of what they have.
     pub draining: OrdSet<NodeId>,
+    #[serde(deserialize_with = "crate::sound::tables")]
     pub tables: OrdMap<TableId, Arc<Table>>,
+    #[serde(deserialize_with = "crate::codec::map")]
     pub users: OrdMap<String, Arc<User>>,
     /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
+    #[serde(deserialize_with = "crate::codec::map")]
     pub dropped_logs: OrdMap<TableId, u32>,
     /// The requests at or above the floor that have been carried out, by stamp and id, and the version that did it.
+    #[serde(deserialize_with = "crate::codec::map")]
     pub(crate) requests: OrdMap<(Version, u64), Version>,
     pub(crate) nodes_ever: u32,
     pub(crate) tables_ever: u32,

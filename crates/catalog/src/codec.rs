@@ -1,7 +1,9 @@
 //! How commits and snapshots are stored: a format byte, a postcard body, and an XXH3 of both.
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use imbl::OrdMap;
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
+use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT: u8 = 1;
@@ -30,4 +32,13 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
         },
         _ => Err(Damaged::Checksum),
     }
+}
+
+/// Every stored [`OrdMap`] is decoded by this. Its own decoder reserves whatever length the bytes claim.
+pub(crate) fn map<'de, D: Deserializer<'de>, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    Ok(BTreeMap::<K, V>::deserialize(from)?.into_iter().collect())
 }

@@ -172,9 +172,9 @@ pub(crate) struct Step<'a> {
 impl Step<'_> {
     /// Rule 7: a file below the floor may already have been deleted as garbage.
     pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a PartFile>) -> Result<(), Refusal> {
-        for PartFile { file, spans, .. } in files {
+        for whole @ PartFile { file, .. } in files {
             require!(file.id.stamp >= self.floor, Stale, "{} took too long to be committed; write it again", file.id);
-            require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
+            crate::sound::file(whole)?;
         }
         Ok(())
     }
@@ -193,8 +193,9 @@ impl Catalog {
     fn perform(&mut self, op: Op, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
         match op {
-            Op::Lead { address } => (self.epoch, self.leader) = (Epoch(self.epoch.0 + 1), Some(address)),
+            Op::Lead { address } => (self.epoch, self.leader) = (Epoch(self.epoch.0.saturating_add(1)), Some(address)),
             Op::Register(node) => {
+                require!(self.nodes_ever < u32::MAX, Invalid, "there have been too many nodes");
                 let id = self.node(&node.name).map(|(id, _)| id).unwrap_or_else(|| {
                     self.nodes_ever += 1;
                     NodeId(self.nodes_ever)
@@ -232,6 +233,7 @@ impl Catalog {
                     Invalid,
                     "table {name} exists; change it with `baton table update`"
                 );
+                require!(self.tables_ever < u32::MAX, Invalid, "there have been too many tables");
                 self.tables_ever += 1;
                 let id = TableId(self.tables_ever);
                 self.tables.insert(id, Arc::new(Table::new(id, spec)));

@@ -94,6 +94,7 @@ impl Table {
 
     pub(crate) fn delete(&mut self, interval: Interval, filter: Filter, step: &Step) -> Result<(), Refusal> {
         self.require_own_version(step)?;
+        crate::sound::filter(&filter)?;
         let interval = interval.intersect(Interval::ALL);
         require!(!interval.is_empty(), Invalid, "the interval is empty");
         let (version, at, fence) = (step.version, step.at, self.fence());
@@ -257,7 +258,8 @@ impl Table {
         file.spans = spans.coarsen(PartFile::MAX_SPANS);
         step.admit([&file])?;
         let id = file.file.id;
-        let origin = Origin::Summarised { definitions, rows: children.iter().map(|child| child.rows()).sum() };
+        let rows = children.iter().map(|child| child.rows()).fold(0, u64::saturating_add);
+        let origin = Origin::Summarised { definitions, rows };
         self.timeline.insert(Part { parent, ..Part::new(file, origin, read_at) })?;
         covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
         absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))

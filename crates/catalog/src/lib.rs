@@ -10,6 +10,7 @@ mod history;
 mod mask;
 mod plan;
 mod replica;
+mod sound;
 mod table;
 mod tail;
 mod timeline;

@@ -25,6 +25,7 @@ pub struct Table {
     pub timeline: Timeline,
     /// Oldest first.
     pub masks: Vec<Arc<Mask>>,
+    #[serde(deserialize_with = "crate::codec::map")]
     pub loads: OrdMap<LoadId, Load>,
     /// Rows before this have expired, wherever they are. It only rises.
     pub expired_before: Millis,
@@ -41,6 +42,7 @@ pub struct Table {
 pub struct Load {
     pub replace: Option<Interval>,
     pub fence: Vec<Offset>,
+    #[serde(deserialize_with = "crate::codec::map")]
     pub files: OrdMap<FileId, PartFile>,
     /// When it was last heard of.
     pub at: Millis,
@@ -182,6 +184,10 @@ impl Changes {
         if self.recent.len() > CHANGES_KEPT {
             self.complete_after = self.recent.pop_front().expect("not empty").version;
         }
+    }
+
+    pub fn partitions(&self) -> impl Iterator<Item = Partition> {
+        self.recent.iter().filter_map(|change| Some(change.appended.as_ref()?.0))
     }
 
     /// Newest first; `None` if some have been forgotten.

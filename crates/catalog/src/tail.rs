@@ -82,7 +82,7 @@ const REJECTS_KEPT: usize = 1_000;
 impl Tail {
     /// The log's own name for one of our offsets.
     pub fn log_offset(&self, ours: Offset) -> Offset {
-        Offset(ours.0.saturating_add_signed(-self.shift))
+        Offset(ours.0.saturating_sub_signed(self.shift))
     }
 
     pub fn our_offset(&self, logs: Offset) -> Offset {
@@ -131,7 +131,7 @@ impl Table {
         follower: Option<NodeId>,
     ) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
-        tail.epoch.0 += u64::from(tail.leader != leader);
+        tail.epoch.0 = tail.epoch.0.saturating_add(u64::from(tail.leader != leader));
         (tail.leader, tail.follower) = (leader, follower);
         Ok(())
     }
@@ -152,7 +152,7 @@ impl Table {
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets);
         }
-        self.rejected += rejected;
+        self.rejected = self.rejected.saturating_add(rejected);
         self.rejects.extend(rejects.into_iter().take(Checkpoint::MAX_REJECTS));
         while self.rejects.len() > REJECTS_KEPT {
             self.rejects.pop_front();
@@ -209,12 +209,14 @@ impl Table {
         require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
         let from = tail.log_offset(saved);
         if from < resume {
+            require!(saved < tail.our_offset(resume), Invalid, "offset {resume} is out of range");
             tail.extend(tail.our_offset(resume), None, step.at);
         } else {
-            tail.shift = saved.0 as i64 - resume.0 as i64;
+            let shift = saved.0.checked_signed_diff(resume.0);
+            tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;
         }
         tail.log = Some(log);
-        tail.epoch.0 += 1; // what was read before the skip must not be committed after it
+        tail.epoch.0 = tail.epoch.0.saturating_add(1); // what was read before the skip must not be committed after it
         tail.skips.push(Skip { at: step.at, from, to: resume });
         tail.skips.drain(..tail.skips.len().saturating_sub(SKIPS_KEPT));
         Ok(())

@@ -223,10 +223,7 @@ impl<'de> Deserialize<'de> for Timeline {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let mut timeline = Self::default();
         for part in Vec::<Part>::deserialize(from)? {
-            if part.file.spans.is_empty() {
-                return Err(serde::de::Error::custom("a part covers no time"));
-            }
-            timeline.insert(part).map_err(serde::de::Error::custom)?;
+            crate::sound::file(&part.file).and_then(|()| timeline.insert(part)).map_err(serde::de::Error::custom)?;
         }
         Ok(timeline)
     }

@@ -64,7 +64,10 @@ impl Catalog {
         let user = Arc::make_mut(self.users.get_mut(&name).ok_or_else(unknown)?);
         match op {
             UserOp::Create(hash) | UserOp::NewToken(hash) => user.token_hash = hash,
-            UserOp::Grant(table, Some(grant)) => drop(user.grants.insert(table, grant)),
+            UserOp::Grant(table, Some(grant)) => {
+                grant.rows.iter().try_for_each(|(_, filter)| crate::sound::filter(filter))?;
+                user.grants.insert(table, grant);
+            }
             UserOp::Grant(table, None) => drop(user.grants.remove(&table)),
             UserOp::Drop => drop(self.users.remove(&name)),
         }

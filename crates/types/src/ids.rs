@@ -43,7 +43,7 @@ pub type Offsets = Range<Offset>;
 
 impl Version {
     pub fn next(self) -> Self {
-        Self(self.0 + 1)
+        Self(self.0.saturating_add(1))
     }
 }
 

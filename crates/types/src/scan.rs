@@ -6,7 +6,10 @@
 use crate::{Column, ColumnType, Grain, Value};
 use arrow_schema::{Field, Schema};
 use serde::{Deserialize, Serialize};
-use std::ops::Bound;
+use std::{cell::Cell, collections::LinkedList, ops::Bound};
+
+/// How deep filters and expressions may be when they are decoded. SQL's own bounds follow from it.
+pub const MAX_DEPTH: usize = 1_024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scan {
@@ -70,13 +73,20 @@ pub enum Expr {
     /// The start of the bucket that holds the row's `__time`.
     TimeFloor(Grain),
     /// Of a long.
-    ToDouble(Box<Expr>),
+    ToDouble(#[serde(deserialize_with = "nested")] Box<Expr>),
     /// On longs, overflow and division by zero are errors, but only in rows that the filters and cases select.
-    Arithmetic(Box<Expr>, Operator, Box<Expr>),
+    Arithmetic(
+        #[serde(deserialize_with = "nested")] Box<Expr>,
+        Operator,
+        #[serde(deserialize_with = "nested")] Box<Expr>,
+    ),
     /// The value of the first branch whose filter holds, else the last expression.
-    Case(Vec<(Filter, Expr)>, Box<Expr>),
+    Case(
+        #[serde(deserialize_with = "nested_list")] Vec<(Filter, Expr)>,
+        #[serde(deserialize_with = "nested")] Box<Expr>,
+    ),
     /// A long of 1 to 63 bits, evenly spread, and the same wherever the values are, nulls included. Never null.
-    Hash(Vec<Expr>, u8),
+    Hash(#[serde(deserialize_with = "nested_list")] Vec<Expr>, u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,10 +101,10 @@ pub enum Operator {
 /// Holds or does not: there is no third value. A comparison with null does not hold.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Filter {
-    All(Vec<Filter>),
-    Any(Vec<Filter>),
+    All(#[serde(deserialize_with = "nested_list")] Vec<Filter>),
+    Any(#[serde(deserialize_with = "nested_list")] Vec<Filter>),
     /// The complement, so it holds for nulls too. SQL's `NOT` needs a test for null beside it.
-    Not(Box<Filter>),
+    Not(#[serde(deserialize_with = "nested")] Box<Filter>),
     IsNull(Expr),
     /// The values are sorted, distinct and not null.
     In(Expr, Vec<Value>),
@@ -107,6 +117,24 @@ pub enum Filter {
     },
     Equal(Expr, Expr),
     Less(Expr, Expr),
+}
+
+/// Decodes one level deeper. A byte can stand for a level, so without a bound a short input overflows the stack.
+fn nested<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<T, D::Error> {
+    thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
+    let depth = DEPTH.get();
+    if depth == MAX_DEPTH {
+        return Err(serde::de::Error::custom("an expression is nested too deeply"));
+    }
+    DEPTH.set(depth + 1);
+    let inner = T::deserialize(from);
+    DEPTH.set(depth);
+    inner
+}
+
+/// A `Vec` would reserve the length that the bytes claim, up to a megabyte at each level.
+fn nested_list<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Vec<T>, D::Error> {
+    nested::<D, LinkedList<T>>(from).map(Vec::from_iter)
 }
 
 impl Filter {

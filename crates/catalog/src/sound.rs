@@ -1,0 +1,54 @@
+//! What the rest of this crate relies on. A checksum says only that a file is as it was written, so it is checked too.
+
+use crate::{Refusal, Stretch, Table, Tail, commit::require, decode, encode};
+use baton_types::{Content, Interval, Offset, PartFile, TableId, scan::Filter};
+use imbl::OrdMap;
+use std::sync::Arc;
+
+/// Of a file's bytes or rows. It keeps sums over millions of files from overflowing.
+const MAX_SIZE: u64 = 1 << 40;
+
+pub(crate) fn file(PartFile { file, spans, content }: &PartFile) -> Result<(), Refusal> {
+    require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
+    let rows = match content {
+        Content::Rows { rows, .. } => *rows,
+        Content::Summaries(sections) => sections.iter().map(|section| section.rows).max().unwrap_or(0),
+    };
+    require!(rows.max(file.bytes) <= MAX_SIZE, Invalid, "{} is larger than any file can be", file.id);
+    Ok(())
+}
+
+/// A filter that could be committed but not read back would stop every replica.
+pub(crate) fn filter(filter: &Filter) -> Result<(), Refusal> {
+    require!(decode::<Filter>(&encode(filter)).is_ok(), Invalid, "the filter is nested too deeply");
+    Ok(())
+}
+
+fn is_tiled(tail: &Tail) -> bool {
+    let edges = || [tail.cut].into_iter().chain(tail.stretches.iter().map(|stretch| stretch.offsets.end));
+    let follows =
+        |(edge, stretch): (Offset, &Arc<Stretch>)| stretch.offsets.start == edge && edge < stretch.offsets.end;
+    edges().zip(&tail.stretches).all(follows)
+        && edges().any(|edge| edge == tail.sealed)
+        && edges().last() == Some(tail.saved)
+}
+
+fn table(table: &Table) -> Result<(), Refusal> {
+    table.spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
+    require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
+    let in_tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
+    in_tails.chain(table.loads.values().flat_map(|load| load.files.values())).try_for_each(file)?;
+    let mut appended = table.changes.partitions();
+    require!(appended.all(|it| (it.0 as usize) < table.tails.len()), Invalid, "a change names no partition");
+    // A part that no root leads to would be left out of every answer, or be its own ancestor.
+    let reached = table.timeline.descendants(None, Interval::ALL).len();
+    require!(reached == table.timeline.len(), Invalid, "the parts are not a forest");
+    Ok(())
+}
+
+/// Decodes a snapshot's tables.
+pub(crate) fn tables<'de, D: serde::Deserializer<'de>>(from: D) -> Result<OrdMap<TableId, Arc<Table>>, D::Error> {
+    let tables: OrdMap<TableId, Arc<Table>> = crate::codec::map(from)?;
+    tables.values().try_for_each(|it| table(it)).map_err(serde::de::Error::custom)?;
+    Ok(tables)
+}

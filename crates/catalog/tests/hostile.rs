@@ -1,0 +1,86 @@
+//! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/fuzzing.md.
+
+use baton_catalog::{Catalog, Checkpoint, Commit, Draft, LogIdentity, Op, Part, Table, TableOp, decode, encode};
+use baton_types::{
+    Content, Epoch, FileId, FileRef, Interval, Offset, PartFile, Partition, Span, TableId, TableSpec,
+    scan::{Filter, MAX_DEPTH},
+};
+use std::sync::Arc;
+
+const TABLE: TableId = TableId(1);
+const PARTITION: Partition = Partition(0);
+
+fn checkpoint(from: u64, rows: u64) -> TableOp {
+    let file = FileRef { id: FileId { nonce: from, ..FileId::default() }, bytes: 1, checksum: 0 };
+    let file = PartFile { file, spans: Interval::new(0, 1).into(), content: Content::Rows { rows, key: None } };
+    TableOp::Checkpoint(Checkpoint {
+        partition: PARTITION,
+        epoch: Epoch(0),
+        offsets: Offset(from)..Offset(from + 1),
+        file: Some(file),
+        log: LogIdentity(0),
+        columns: 1,
+        rejected: u64::MAX,
+        rejects: Vec::new(),
+    })
+}
+
+/// A table with two checkpoints.
+fn draft() -> Draft {
+    let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}], "source": {"partitions": 1}}"#;
+    let mut draft = Draft::new(&Catalog::default(), 0, 0);
+    draft.add([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]).unwrap();
+    draft.add([checkpoint(0, 1), checkpoint(1, 1)].map(|op| Op::Table(TABLE, op))).unwrap();
+    draft
+}
+
+/// The bytes of `value` with `more` after them, under one checksum.
+fn followed_by(value: impl serde::Serialize, more: &[u8]) -> Vec<u8> {
+    let encoded = encode(&value);
+    let body = [&encoded[..encoded.len() - 8], more].concat();
+    [&body[..], &xxhash_rust::xxh3::xxh3_64(&body).to_le_bytes()].concat()
+}
+
+#[test]
+fn a_map_cannot_claim_memory() {
+    let (version, at, epoch, leader, floor, nodes) = (0u64, 0i64, 0u64, None::<String>, 0u64, 1u64 << 60);
+    assert!(decode::<Catalog>(&encode(&(version, at, epoch, leader, floor, nodes))).is_err());
+}
+
+#[test]
+fn a_filter_cannot_overflow_the_stack() {
+    let delete = |filter| Op::Table(TABLE, TableOp::Delete { interval: Interval::ALL, filter });
+    let nest = |depth| (1..depth).fold(Filter::TRUE, |inner, _| Filter::Not(Box::new(inner)));
+    assert!(draft().add([delete(nest(MAX_DEPTH))]).is_ok());
+    assert!(draft().add([delete(nest(MAX_DEPTH + 1))]).is_err());
+    let (head, table_op, delete, not) = ((1u64, 0u64, 0i64, 1u8), 8u8, 12u8, 2u8);
+    let endless = followed_by((head, table_op, TABLE, delete, Interval::ALL), &vec![not; 1 << 20]);
+    assert!(decode::<Commit>(&endless).is_err());
+}
+
+#[test]
+fn sizes_and_offsets_cannot_overflow() {
+    let skip = |saved, resume| TableOp::Skip { partition: PARTITION, saved, resume, log: LogIdentity(0) };
+    let refuses = |ops: Vec<TableOp>| draft().add(ops.into_iter().map(|op| Op::Table(TABLE, op))).is_err();
+    assert!(refuses(vec![checkpoint(2, u64::MAX)]));
+    assert!(refuses(vec![skip(Offset(2), Offset(u64::MAX)), skip(Offset(u64::MAX), Offset(0))]));
+}
+
+#[test]
+fn a_snapshot_must_keep_the_invariants() {
+    let reads = |change: fn(&mut Table)| {
+        let mut catalog = draft().catalog().clone();
+        change(Arc::make_mut(catalog.tables.get_mut(&TABLE).unwrap()));
+        decode::<Catalog>(&encode(&catalog)).is_ok()
+    };
+    assert!(reads(|_| {}));
+    assert!(!reads(|table| table.tails.clear()));
+    assert!(!reads(|table| Arc::make_mut(&mut table.tails[0]).stretches.reverse()));
+    assert!(!reads(|table| Arc::make_mut(&mut table.spec).chunk = Span(0)));
+    assert!(!reads(|table| {
+        let (file, origin) = (table.tails[0].stretches[0].files[0].clone(), baton_catalog::Origin::Load);
+        let parent = Some(file.file.id);
+        let its_own_parent = Part { file, origin, as_of: Default::default(), parent, holders: Default::default() };
+        table.timeline = decode(&encode(&vec![its_own_parent])).unwrap();
+    }));
+}
