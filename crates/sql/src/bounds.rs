@@ -35,6 +35,8 @@ const MAX_TABLES: usize = 128;
 const MAX_GROUPING_SETS: usize = 1_024;
 /// Of an expression's terms, once all that it refers to or repeats is written out.
 pub const MAX_TERMS: usize = 500_000;
+/// Once the columns that an expression refers to are written out. A scan can take about three levels for each.
+const MAX_WRITTEN_DEPTH: usize = baton_types::scan::MAX_DEPTH / 3;
 
 pub fn check(holds: bool, what: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(too_large(format!("the query {what}; simplify it or split it"))) }
@@ -139,23 +141,33 @@ pub fn check_plan(plan: &LogicalPlan) -> Result<()> {
         operators += 1;
         check(operators <= MAX_OPERATORS, "has too many joins and subqueries").map(|()| TreeNodeRecursion::Continue)
     })?;
-    column_terms(plan).map(drop)
+    column_sizes(plan).map(drop)
 }
 
-/// For each column that is computed in or below `plan`, the terms that it takes to write it out.
-fn column_terms(plan: &LogicalPlan) -> Result<HashMap<String, usize>> {
+/// Of an expression that is written out.
+#[derive(Clone, Copy)]
+struct Size {
+    terms: usize,
+    depth: usize,
+}
+
+const LEAF: Size = Size { terms: 1, depth: 1 };
+
+/// For each column that is computed in or below `plan`, what it takes to write it out.
+fn column_sizes(plan: &LogicalPlan) -> Result<HashMap<String, Size>> {
     let mut known = HashMap::new();
     for input in plan.inputs() {
-        for (name, terms) in column_terms(input)? {
-            known.entry(name).and_modify(|most: &mut usize| *most = terms.max(*most)).or_insert(terms);
+        for (name, size) in column_sizes(input)? {
+            let most = known.entry(name).or_insert(size);
+            *most = Size { terms: size.terms.max(most.terms), depth: size.depth.max(most.depth) };
         }
     }
-    plan.apply_subqueries(|subquery| column_terms(subquery).map(|_| TreeNodeRecursion::Continue))?;
+    plan.apply_subqueries(|subquery| column_sizes(subquery).map(|_| TreeNodeRecursion::Continue))?;
     let (mut computed, mut total) = (Vec::new(), 0);
     plan.apply_expressions(|expr| {
-        let terms = terms(expr, &known)?;
-        total += terms;
-        computed.push((expr.qualified_name().1, terms));
+        let size = size(expr, &known)?;
+        total += size.terms;
+        computed.push((expr.qualified_name().1, size));
         Ok(TreeNodeRecursion::Continue)
     })?;
     check(total <= MAX_TERMS, "has too many terms")?;
@@ -163,10 +175,10 @@ fn column_terms(plan: &LogicalPlan) -> Result<HashMap<String, usize>> {
     Ok(known)
 }
 
-fn terms(expr: &Expr, columns: &HashMap<String, usize>) -> Result<usize> {
+fn size(expr: &Expr, columns: &HashMap<String, Size>) -> Result<Size> {
     // Planning repeats the tested parts of these.
     let repeated: Vec<&Expr> = match expr {
-        Expr::Column(column) => return Ok(columns.get(&column.name).copied().unwrap_or(1)),
+        Expr::Column(column) => return Ok(columns.get(&column.name).copied().unwrap_or(LEAF)),
         Expr::Between(between) => vec![&between.expr],
         Expr::InList(list) => vec![&list.expr; 2],
         Expr::Case(case) => {
@@ -177,11 +189,13 @@ fn terms(expr: &Expr, columns: &HashMap<String, usize>) -> Result<usize> {
         }
         _ => Vec::new(),
     };
-    let mut total = 1;
+    let mut total = LEAF;
     expr.apply_children(|child| {
         let repeats = repeated.iter().filter(|it| std::ptr::eq(**it, child)).count();
-        total += (1 + repeats) * terms(child, columns)?;
-        check(total <= MAX_TERMS, "has too many terms")?;
+        let Size { terms, depth } = size(child, columns)?;
+        total = Size { terms: total.terms + (1 + repeats) * terms, depth: total.depth.max(depth + 1) };
+        check(total.terms <= MAX_TERMS, "has too many terms")?;
+        check(total.depth <= MAX_WRITTEN_DEPTH, "is nested too deeply")?;
         Ok(TreeNodeRecursion::Continue)
     })?;
     Ok(total)

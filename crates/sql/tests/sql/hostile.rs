@@ -67,6 +67,7 @@ async fn what_would_explode_is_refused() {
         chain(40, "SELECT a FROM @ UNION ALL SELECT a FROM @", "SELECT COUNT(*) FROM @"),
         chain(40, "SELECT (SELECT MAX(a) FROM @) AS a FROM @", "SELECT COUNT(*) FROM @"),
         chain(40, "SELECT a + a AS a FROM @", "SELECT COUNT(*) FROM @ WHERE a > 0"),
+        chain(7, &format!("SELECT a{} AS a FROM @", " + 1".repeat(190)), "SELECT SUM(a) FROM @"),
         chain(40, "SELECT x.a FROM @ x, @ y", "SELECT COUNT(*) FROM @"),
         chain(16, "SELECT * FROM @ x, @ y", "SELECT COUNT(*) FROM @"),
         format!("SELECT COUNT(*) FROM events GROUP BY CUBE ({})", list(40, ", ", |i| format!("cost + {i}"))),
