@@ -60,6 +60,8 @@ pub fn binary(mut bytes: Vec<u8>, other: &[u8], random: &mut SmallRng) -> Vec<u8
         0 => Vec::new(),
         1 => other[stretch(random, other.len())].to_vec(),
         2 => bytes[place.clone()].repeat(times(random, place.len())),
+        // A run of one tag nests a recursive type.
+        3 if random.random_ratio(1, 10) => vec![random.random_range(0..4); 1 << 17],
         // One varint for another, which leaves what follows readable.
         3..8 => {
             let start = bytes[..place.start].iter().rposition(|byte| *byte < 0x80).map_or(0, |at| at + 1);

@@ -56,7 +56,7 @@ fn ops() -> Result<Vec<Op>> {
     let rewritten = [
         summarise(20, &[10, 11])?,
         summarise(21, &[20])?,
-        TableOp::Compact { read_at: Version(18), inputs: vec![id(11)], outputs: vec![raw(12)?] },
+        TableOp::Compact { read_at: Version(18), inputs: vec![id(11)], outputs: vec![raw(12)?], shards: false },
         TableOp::Delete { interval: hour, filter },
     ];
     let ended = [
