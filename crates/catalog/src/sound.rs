@@ -30,7 +30,7 @@ fn is_tiled(tail: &Tail) -> bool {
         |(edge, stretch): (Offset, &Arc<Stretch>)| stretch.offsets.start == edge && edge < stretch.offsets.end;
     edges().zip(&tail.stretches).all(follows)
         && edges().any(|edge| edge == tail.sealed)
-        && edges().last() == Some(tail.saved)
+        && edges().next_back() == Some(tail.saved)
 }
 
 fn table(table: &Table) -> Result<(), Refusal> {
