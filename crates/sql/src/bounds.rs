@@ -193,7 +193,13 @@ fn size(expr: &Expr, columns: &HashMap<String, Size>) -> Result<Size> {
     expr.apply_children(|child| {
         let repeats = repeated.iter().filter(|it| std::ptr::eq(**it, child)).count();
         let Size { terms, depth } = size(child, columns)?;
-        total = Size { terms: total.terms + (1 + repeats) * terms, depth: total.depth.max(depth + 1) };
+        // A chain of `AND` or of `OR` is one level of a scan.
+        let chained = match (expr, child) {
+            (Expr::BinaryExpr(outer), Expr::BinaryExpr(inner)) => outer.op == inner.op && outer.op.is_logic_operator(),
+            _ => false,
+        };
+        let depth = total.depth.max(depth + usize::from(!chained));
+        total = Size { terms: total.terms + (1 + repeats) * terms, depth };
         check(total.terms <= MAX_TERMS, "has too many terms")?;
         check(total.depth <= MAX_WRITTEN_DEPTH, "is nested too deeply")?;
         Ok(TreeNodeRecursion::Continue)

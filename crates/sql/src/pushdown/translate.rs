@@ -15,7 +15,7 @@ use baton_types::{
 };
 use datafusion::{
     common::DFSchema,
-    logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, expr::ScalarFunction},
+    logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, expr::ScalarFunction, utils::split_binary},
 };
 
 /// Translates expressions over this table's columns.
@@ -43,7 +43,9 @@ impl Translator<'_> {
             Expr::IsNotNull(inner) | Expr::IsNotUnknown(inner) => either(self.is_null(inner)?, !wanted),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
                 Operator::And | Operator::Or => {
-                    let parts = vec![self.condition(left, wanted)?, self.condition(right, wanted)?];
+                    // Flat, since DataFusion makes chains deep again, and they are bound on an ordinary stack.
+                    let parts = split_binary(expr, *op).into_iter().map(|part| self.condition(part, wanted));
+                    let parts = parts.collect::<Option<_>>()?;
                     if (*op == Operator::And) == wanted { Condition::All(parts) } else { Condition::Any(parts) }
                 }
                 Operator::IsDistinctFrom | Operator::IsNotDistinctFrom => {

@@ -37,6 +37,8 @@ async fn what_is_merely_long_is_answered() {
         (count(format!("cost IN ({})", list(50_000, ",", |i| i.to_string()))), "4"),
         (count(format!("domain IN ('a.com', {})", list(5_000, ",", |i| format!("'{i}'")))), "2"),
         (count(list(1_000, " OR ", |i| format!("(cost = {i} AND won)"))), "1"),
+        (count(list(4_500, " OR ", |i| format!("cost * 2 > {i}"))), "3"),
+        (format!("SELECT COUNT(*) FROM events HAVING {}", list(400, " AND ", |i| format!("MAX(big) > {i}"))), "6"),
         (count(list(1_000, " AND ", |i| format!("cost <> {i}"))), "1"),
         (format!("SELECT COUNT(*) FROM ({})", list(100, " UNION ALL ", |i| format!("SELECT {i}"))), "100"),
         (format!("SELECT MAX({}) FROM events", list(100, " + ", |_| "cost".into())), "3000"),
