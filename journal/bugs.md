@@ -79,3 +79,21 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 - **An oversized zone was not evened out within itself.** Found by the storm test of unequal zones.
 
 [placement.md](placement.md#what-went-wrong) has the figures.
+
+## Found by fuzzing
+
+[docs/fuzzing.md](../docs/fuzzing.md) says what was run. Segments, partials, events, table files and native queries gave nothing.
+The catalog had trusted whatever had a good checksum; its tests are in `catalog/tests/hostile.rs`.
+
+- **A snapshot's map could claim any amount of memory.** `imbl` reserves the length that it is told, and postcard checks that
+  against the input for lists, but not for maps. Found within a second.
+- **Sizes and counters in a commit or snapshot overflowed**, in the timeline's totals, a summary's cost, and the count of nodes. Release
+  builds would have wrapped. Files now have a greatest size. While there, we made snapshots prove that their tails tile, that their
+  parts are a forest, and that their tables are valid.
+- **A nested filter overflowed the stack while being decoded**, at one byte a level. The fuzzer missed it, and we saw it while writing
+  the target; a mutation that inserts a run of one tag was added. Filters and expressions now decode to 1,024 levels.
+- **Within that bound, nested lists reserved a gigabyte**, a megabyte at each level. Found by the fuzzer after that fix.
+- **A query of 4,500 `OR`s killed the broker.** We balance such chains, DataFusion makes them deep again, and the condition was then
+  bound on an ordinary stack. The fuzzer missed it: a test with 1,000 overflowed in an unoptimised build, and we tried more on a cluster.
+- **Chained `WITH` queries pushed down an expression 1,330 levels deep**, far past the bound of 200 on each. Found by hand, when
+  checking that SQL keeps within the decoder's new bound.
