@@ -32,11 +32,21 @@ grew between the rounds, so the seeds of the first two do not draw the same faul
 | 3 | 33695 | Kafka, files, S3 | 56 | 166,764 | 9,963 | 471 | 594 | 407 | 4.1 s | 3 |
 | 3 | 228793 | Kafka, etcd, S3 | 68 | 198,192 | 13,147 | 363 | 521 | 399 | 2.6 s | 3 |
 | 3 | 679849 | built-in, files, dir; `--only lose_ack` | 14 | 37,838 | 2,656 | 1 | 1 | 0 | | 3 |
+| 4 | 851903 | built-in, files, dir | 50 | 149,913 | 9,954 | 396 | 509 | 411 | 3.3 s | 4 |
+| 4 | 624359 | built-in, etcd, dir | 50 | 135,397 | 8,558 | 432 | 604 | 179 | 2.3 s | |
+| 4 | 840266 | Kafka, files, S3 | 50 | 116,238 | 5,799 | 197 | 293 | 362 | 2.7 s | |
+| 4 | 83992 | Kafka, etcd, S3 | 50 | 150,913 | 9,220 | 447 | 563 | 384 | 2.0 s | |
+| 4 | 679849 | built-in, files, dir; `--only lose_ack` | 14 | 36,735 | 2,561 | 1 | 1 | 0 | | |
 
-Round 3 had the fixes for findings 1 and 2. No event was lost or counted twice, no answer went backwards, and every partial
-answer was exact. Every error, partial answer and missing reply came under overlapping faults, with a whole role (or the S3 that held the catalog) down, on
+Round 3 had the fixes for findings 1 and 2. In rounds 1 to 3 no event was lost or counted twice, no answer went backwards, and
+every partial answer was exact. Every error, partial answer and missing reply came under overlapping faults, with a whole role (or the S3 that held the catalog) down, on
 the broker that was hit, or (one error and one partial a run) after the planted deletion of files. While healthy, events
 were visible within 1.2 s.
+
+From round 4 on, the runs were made by a second person, who had written neither Baton nor the checker. Round 4 tested 2405eab
+with the changes of b10dbbe, 8add1f3 and b88715d (the fix for finding 3). One run failed `forwards`: finding 4. All else held as
+before, and healthy events were visible within 1.4 s. Beside its four mixed runs, a one-off client read `/offsets` from one broker and then
+queried one drawn afresh: in 3,258 such pairs no answer stopped short of `saved`.
 
 ## Findings
 
@@ -50,7 +60,14 @@ were visible within 1.2 s.
    showed a change that, by their `as_of.version`, they could not have. It takes such a fault in the milliseconds of a change:
    4 cases in round 3's 240 faults, and none in the 360 before. The fault `lose_acknowledgement` now provokes it within a
    minute. Judged again with only those versions taken as unknown, all four records are exact.
-   No run above had the fix.
+   Fixed in b88715d. Run side by side with round 4, seed 679849 failed again on a binary from before the fix (176 answers), and
+   passed with it, where three deletions and rollbacks outlasted a cut.
+4. **When the newest commit's `N.commit` file was deleted, a broker that had not read it answered from version N - 1.**
+   `N.claim` was intact, and docs/catalog.md says that either may be deleted without harm. In run 851903 `damage_catalog` deleted
+   that of version 345 and killed the leader. One broker gave 15 complete answers at 344 after the others had answered at 345, for
+   1.6 s, until there was a commit 346. There the two versions had the same rows, but they need not. To repeat it: pause a broker, delete rows
+   through another, kill the coordinators, remove the highest `sequence/commits/N.commit`, wake the broker and ask it. It counts
+   the deleted rows, with the catalog in a directory or in S3. Removing `N.claim` instead, or nothing, gives the right answer.
 
 ## The checker's own mistakes
 
@@ -60,3 +77,13 @@ were visible within 1.2 s.
   second plant, a lost replacement, must be caught by `version`.
 - Some one-way cuts were between roles that never call each other. They now follow the list in docs/operating.md.
 - The planted deletion of files raced with garbage collection, and ended run 910839 after its last answers.
+
+### Three of those changes, reviewed
+
+By the second person. The first two were made before the checker's first commit, so their old forms are known only from the list above.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The mix of versions may be caught by `once` or `version` | Yes. A wrong answer is filed under `version` only if a loaded row differs. In round 4's five records the mix went to `once` in the three where only streamed rows were hidden, and to `version` in the other two | Yes. Either fails a run, and the judge is unchanged. The lost replacement went to `version` in all five. The same answer, unfalsified, fails neither, so the plants are not caught for another reason |
+| Nodes have their own sessions | Yes. With `sleep` in place of a node, a paused process ends with SIGHUP when the starting shell ends, and does not in its own session | Yes. An end by SIGHUP, SIGBUS or SIGABRT is still reported |
+| The planted deletion tolerates a file that has gone (821e002) | Yes. Garbage may go at any time, and the checker itself ended on it | Yes in its verdict: if no needed file goes, the plant is not caught and the run fails, and a silent loss fails `once`. The commit also stopped adding the three largest files, which only makes such a false alarm likelier. In round 4, 20 to 66 intervals went missing |
