@@ -43,3 +43,9 @@ word them differently, and it leaves out `\d TABLE` and the graphical tools. Rea
 `regclass` casts and a dozen functions as well.
 
 Passwords are sent as they are, inside TLS. SCRAM would need a second secret stored for each token.
+
+## Fuzzing
+
+Ten minutes each of valid queries with parts swapped for others, without guidance by coverage, found no panic, hang or
+internal error: 520,000 in SQL (`SEEDS=300000..820000 cargo test --release -p baton-sql mangled`), and 407,000 native ones,
+most of which were refused with a reason (`crates/cli/tests/clients/druid/mangle.py URL 600`, on a cluster with that folder's table).
