@@ -11,12 +11,14 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
-/// By the column's name. When they outgrow their budget all are forgotten, and with them the files that have gone.
+const FORGET_EVERY: usize = 16;
+
+/// By the column's name. When they outgrow their budget all are forgotten.
 pub(crate) struct Vocabularies {
     budget: usize,
     by_name: Mutex<BTreeMap<String, Arc<Vocabulary>>>,
@@ -45,8 +47,13 @@ pub(crate) struct Vocabulary {
     strings: Mutex<Dictionary>,
     /// For each code its number plus 1, or 0. By [`Column::serial`] rather than by file, so that what was read from a
     /// copy that went bad is not believed of the next copy.
-    tables: Mutex<BTreeMap<u64, Arc<[AtomicU32]>>>,
+    tables: Mutex<BTreeMap<u64, Table>>,
     bytes: AtomicUsize,
+}
+
+struct Table {
+    column: Weak<u64>,
+    numbers: Arc<[AtomicU32]>,
 }
 
 /// One lane's use of a vocabulary for one key.
@@ -128,12 +135,21 @@ impl<'a> Numbering<'a> {
     }
 
     fn table_of(&self, column: &Column) -> Arc<[AtomicU32]> {
-        let new = || {
-            let slots = (column.max() - column.min()) as usize + 1;
-            self.vocabulary.bytes.fetch_add(slots * 4, Relaxed);
-            (0..slots).map(|_| AtomicU32::new(0)).collect()
-        };
-        self.vocabulary.tables.lock().entry(column.serial()).or_insert_with(new).clone()
+        let (mut tables, bytes) = (self.vocabulary.tables.lock(), &self.vocabulary.bytes);
+        if let Some(table) = tables.get(&column.serial()) {
+            return table.numbers.clone();
+        }
+        // Now and then, so that it costs little for each table, forget the files that have gone.
+        if tables.len().is_multiple_of(FORGET_EVERY) {
+            for (_, gone) in tables.extract_if(.., |_, table| table.column.strong_count() == 0) {
+                bytes.fetch_sub(gone.numbers.len() * 4, Relaxed);
+            }
+        }
+        let slots = (column.max() - column.min()) as usize + 1;
+        bytes.fetch_add(slots * 4, Relaxed);
+        let numbers: Arc<[_]> = (0..slots).map(|_| AtomicU32::new(0)).collect();
+        tables.insert(column.serial(), Table { column: column.watch(), numbers: numbers.clone() });
+        numbers
     }
 
     fn number_to_id(&mut self, dictionary: &mut Dictionary, numbers: &mut [u32]) {

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use std::{
     ops::{Bound, RangeInclusive},
     sync::{
-        OnceLock,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -21,7 +21,7 @@ pub const ZONE: usize = 32;
 
 /// Invariant, even in a hostile file: every key lies within its block's bounds, and codes within the dictionary.
 pub struct Column {
-    serial: u64,
+    serial: Arc<u64>,
     kind: Kind,
     decimals: Option<u8>,
     rows: usize,
@@ -44,7 +44,7 @@ impl Column {
         let dictionary = entry.dictionary.map(|extent| Dictionary::open(fetch(body, extent)?, kind)).transpose()?;
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let mut column = Self {
-            serial: OPENED.fetch_add(1, Relaxed),
+            serial: Arc::new(OPENED.fetch_add(1, Relaxed)),
             kind,
             decimals,
             rows,
@@ -85,7 +85,12 @@ impl Column {
     /// Tells it from every other column that this process has opened, even from the same file.
     #[inline]
     pub fn serial(&self) -> u64 {
-        self.serial
+        *self.serial
+    }
+
+    /// Dangles once the column has been closed, so that what was remembered about it can go too.
+    pub fn watch(&self) -> Weak<u64> {
+        Arc::downgrade(&self.serial)
     }
 
     #[inline]
