@@ -97,3 +97,8 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
   bound on an ordinary stack. The fuzzer missed it: a test with 1,000 overflowed in an unoptimised build, and we tried more on a cluster.
 - **Chained `WITH` queries pushed down an expression 1,330 levels deep**, far past the bound of 200 on each. Found by hand, when
   checking that SQL keeps within the decoder's new bound.
+
+## Found by repeating the independent check
+
+- **An answer went backwards, and an acknowledged deletion came undone**, on a broker that had not yet read the newest commit when that
+  commit's second file was deleted. Only with the catalog in files. Seed 851903; see [file-sequence.md](file-sequence.md).

@@ -26,8 +26,11 @@ writer, a reader and a trim after every combination of steps (1,764 of them).
 A reader could sync the folder whenever it sees a new commit. We did not build that: it puts a journal commit, behind whatever
 compaction is writing, in front of all waiting queries several times a second. Instead the writer makes a second file once
 the first is durable, and readers look for that one. It needs no sync, since every process that starts finds the claim, and
-it is the second copy that repairs damage. A claim without it was never acknowledged, so readers may ignore it; the next
-writer completes it. An append takes 2 to 6 ms here.
+it is the second copy that repairs damage. An append takes 2 to 6 ms here.
+
+We first reasoned that a claim without its copy was never acknowledged, so that readers could ignore it. That is wrong once the copy can be
+lost: a broker that had not yet read the head then took the version before it for the head. A reader that finds a lone claim now completes it.
+That costs it a sync when it falls between a writer's two steps; the effect on latency has not been measured.
 
 ## Reading nothing new
 

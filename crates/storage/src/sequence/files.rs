@@ -6,8 +6,8 @@
 //! sequence/floor/N            empty: the positions up to N are trimmed
 //! ```
 //!
-//! - Readers look for `.commit`, so they see only what is durable and never wait for a sync. A claim without it is an
-//!   append of unknown outcome, which the next writer or the next process to start completes.
+//! - Readers look for `.commit`, so they see only what is durable and seldom wait for a sync. A claim without it is an
+//!   append under way, or one whose copy has been lost. Nobody can tell which, so whoever finds it completes it.
 //! - A trim raises the floor *before* it deletes. Everybody looks at the floor *after* touching a position, and
 //!   disregards what they found or made at or below it. So a file that a paused writer re-creates there fools nobody,
 //!   and neither does the absence of one.
@@ -93,7 +93,8 @@ impl FileSequence {
         if let Some(commit) = published.as_ref().and_then(|stored| checksum::verify(position, stored)) {
             return Ok(Some(commit));
         }
-        if published.is_none() && !self.was_passed(position).await? {
+        if published.is_none() && !self.was_passed(position).await? && self.file(&claim_path(position)).await?.is_none()
+        {
             return Ok(None);
         }
         let stored = self.file(&claim_path(position)).await?.unwrap_or_default();
@@ -120,7 +121,9 @@ impl FileSequence {
             return true;
         }
         let find = move |dir: &Dir| {
-            let paths = [next.0 - 1, next.0, next.0 + 1].map(|position| dir.full_path(&commit_path(Version(position))));
+            let paths =
+                [commit_path(Version(next.0 - 1)), claim_path(next), commit_path(next), commit_path(next.next())];
+            let paths = paths.map(|path| dir.full_path(&path));
             // No trim has begun that would delete the witness, or has let a ghost take its place.
             Witness::open(next, paths).filter(|_| dir.list(FLOOR).is_ok_and(|floors| highest(&floors) < next))
         };

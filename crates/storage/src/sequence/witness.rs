@@ -14,15 +14,15 @@ use std::{
 pub struct Witness {
     /// The first empty position.
     pub next: Version,
-    /// Of the newest commit and the two after it.
-    paths: [PathBuf; 3],
+    /// Of the newest commit, and of the files that would follow it.
+    paths: [PathBuf; 4],
     inode: u64,
     _keeps_the_inode_from_reuse: File,
 }
 
 impl Witness {
     /// Blocks. `None` unless the first path exists and the others do not.
-    pub fn open(next: Version, paths: [PathBuf; 3]) -> Option<Self> {
+    pub fn open(next: Version, paths: [PathBuf; 4]) -> Option<Self> {
         let file = File::open(&paths[0]).ok()?;
         let inode = file.metadata().ok()?.ino();
         let empty = paths[1..].iter().all(|path| path.try_exists().is_ok_and(|exists| !exists));

@@ -147,3 +147,15 @@ async fn a_process_that_starts_completes_the_last_claim() {
         assert_eq!(sequence.read(Version(1)).await, Ok(at_head([commit(1)])));
     }
 }
+
+/// Found by the black-box check: a broker answered from the version before, and a deletion came undone.
+#[tokio::test]
+async fn a_running_reader_finds_a_head_whose_second_copy_is_gone() {
+    let dir = tempdir().unwrap();
+    let (writer, reader) = (in_dir(dir.path()).await, in_dir(dir.path()).await);
+    writer.append(Version(1), commit(1)).await.unwrap();
+    assert_eq!(reader.read(Version(2)).await, Ok(at_head([])));
+    writer.append(Version(2), commit(2)).await.unwrap();
+    fs::remove_file(dir.path().join(format!("sequence/commits/{:016}.commit", 2))).unwrap();
+    assert_eq!(reader.read(Version(2)).await, Ok(at_head([commit(2)])));
+}
