@@ -269,8 +269,6 @@ impl<'a> Reader<'a> {
             memory_bytes: self.node_bytes as u64,
         };
         peers.earn_hedge();
-        peer.in_flight.fetch_add(1, Ordering::Relaxed);
-        let _in_flight = crate::peers::InFlight(peer);
         let reply = peers.transport.call(&peer.address, request, QueryOptions::LONGEST).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.failed()
@@ -295,7 +293,7 @@ impl<'a> Reader<'a> {
             return peers.silence(peer, LONG_SILENCE).await;
         }
         let slow = async {
-            sleep(Duration::from_millis(*crate::peers::HEDGE_MS + rows / SLOWEST_ROWS_PER_MS)).await;
+            sleep(HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)).await;
             while !peers.spend_hedge() {
                 sleep(HEDGE_AFTER).await;
             }

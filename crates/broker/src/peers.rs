@@ -38,21 +38,6 @@ pub(crate) struct Peer {
     pub name: String,
     pub address: String,
     health: Mutex<Health>,
-    pub in_flight: AtomicU32,
-}
-
-/// The variants of trade-off 5: `BATON_ROUTE=least-loaded`, and `BATON_HEDGE_MS`.
-pub(crate) static LEAST_LOADED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("BATON_ROUTE").is_ok_and(|it| it == "least-loaded"));
-pub(crate) static HEDGE_MS: std::sync::LazyLock<u64> =
-    std::sync::LazyLock::new(|| std::env::var("BATON_HEDGE_MS").ok().and_then(|it| it.parse().ok()).unwrap_or(60));
-
-pub(crate) struct InFlight<'a>(pub &'a Peer);
-
-impl Drop for InFlight<'_> {
-    fn drop(&mut self) {
-        self.0.in_flight.fetch_sub(1, Ordering::Relaxed);
-    }
 }
 
 #[derive(Default)]
@@ -75,7 +60,7 @@ impl Peers {
         let known = self.known.read().get(&id).filter(|peer| peer.address == node.address).cloned();
         known.or_else(|| {
             let (name, address) = (node.name.clone(), node.address.clone());
-            let peer = Arc::new(Peer { name, address, health: Mutex::default(), in_flight: AtomicU32::new(0) });
+            let peer = Arc::new(Peer { name, address, health: Mutex::default() });
             self.known.write().insert(id, peer.clone());
             Some(peer)
         })
@@ -90,8 +75,7 @@ impl Peers {
         if gone {
             self.ping(peer, now);
         }
-        let load = if *LEAST_LOADED { peer.in_flight.load(Ordering::Relaxed).min(63) as u8 } else { 0 };
-        64 * (2 * u8::from(gone) + u8::from(slow)) + load
+        2 * u8::from(gone) + u8::from(slow)
     }
 
     fn ping(&self, peer: &Arc<Peer>, now: Instant) {
