@@ -31,6 +31,13 @@ pub struct Poll {
     pub rank: u32,
 }
 
+impl Poll {
+    /// Without one, the head must confirm the standstill: to a standby that is cut off from it, any catalog stands still.
+    fn is_majority(self) -> bool {
+        2 * self.unled > self.registered
+    }
+}
+
 struct Candidate {
     epoch: Epoch,
     epoch_since: Instant,
@@ -64,7 +71,7 @@ impl Candidate {
         if now - *self.wanted_since.get_or_insert(now) < CONFIRMATION + STAGGER * poll.rank {
             return false;
         }
-        if 2 * poll.unled > poll.registered {
+        if poll.is_majority() {
             return true;
         }
         // The nodes that we do not hear may be dead, or happy with a leader on the other side of a cut.
@@ -84,7 +91,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         let poll = context.members.lock().poll(&seen, now);
         if (is_vacant(&seen) || candidate.should_claim(seen.epoch, seen.version, poll, now))
             && let Ok(head) = context.replica.head().await
-            && (is_vacant(&head) || head.epoch == seen.epoch)
+            && (is_vacant(&head) || head.epoch == seen.epoch && (poll.is_majority() || head.version == seen.version))
         {
             let mut draft = Draft::new(&head, context.env.now(), context.env.random());
             let claim = [Op::Lead { address: address.clone() }, Op::Register(context.config.node.clone())];
