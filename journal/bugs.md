@@ -73,6 +73,8 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
   now keeps the version with each request's id.
 - **Jobs failed with "its copy is damaged"** on separate machines. The likely cause, reproduced in a test: balancing moved an input
   off the server, which was told to delete it while the job read it. Such releases now wait.
+- **A standby deposed a working leader when its zone came back**, on a standstill of the catalog that was only its own. Found in the
+  logs of the [run on a hundred machines](scale-out.md).
 - **Balancing stopped halfway** when a returning server was refilled. Found by the cluster test of a lost server.
 - **Sampling servers with a fixed stride** left disks uneven at 1,000 servers, and some survivors out of a repair at 120. Found
   by the storms at full size.

@@ -21,7 +21,7 @@ whose name comes first. That one rule covers a leader that is killed, paused or 
 1.5 s, and four times as long as usual, stops welcoming, so one that has lost only the catalog is replaced too.
 
 A majority cannot be required, because most nodes may really be dead. A standby that hears only a leaderless minority
-claims if the catalog has also stood still for 1.5 s, and doubles that time whenever it has done so. On the small side of a
+claims if the catalog has also stood still for 1.5 s, by a fresh read of its head, and doubles that time whenever it has done so. On the small side of a
 cut it therefore never disturbs a cluster that is ingesting. In an *idle* cluster it does take over, and is deposed again:
 under ten times in the first ten minutes, and then every six minutes. A standby that hears nobody never claims.
 

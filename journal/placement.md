@@ -26,9 +26,9 @@ default pace of 50 MiB/s into a server and 2 GiB/s in all. `tests/storms` runs t
 | Rolling restart | nothing | nothing | nothing |
 | 10% more nodes: share of all data moved | 8.8% | 8.8% | 12% |
 | A lost zone: parts without a copy; data moved over data lost | none; 1.00 | none; 1.00 | none |
-| The longest call into placement, which a handoff may wait for | 34 ms | 220 ms | |
+| The longest call into placement, which a handoff may wait for | 96 ms | 220 ms | |
 
-The longest calls are those for the loss of a zone; the others take at most 10 ms. With a grace of only 5 s, which the
+The longest calls are wall time on a busy machine. On the large cluster it is the loss of a zone; the others took at most 10 ms. With a grace of only 5 s, which the
 flapping node outlasts until it has doubled twice, 2.3% of its data moves (300,000 parts on 40 servers).
 
 ## Trade-off 4: by part, or by group
