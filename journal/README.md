@@ -26,9 +26,12 @@ One file for each key decision: the problem, the options with their numbers, and
 | [kernels](kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [advise](advise.md) | Choosing a sort key and summaries for an unseen schema |
 | [top-n](top-n.md) | Exact answers over very many groups |
+| [advise](advise.md) | From recent queries to a sort key and summaries |
+| [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
+| [clients](clients.md), [console](console.md) | Druid's and PostgreSQL's clients; the console |
 | **Checking** | |
 | [simulation](simulation.md), [independent-check](independent-check.md), [separate-machines](separate-machines.md) | Three ways of trying to break the promises |
 | [bugs](bugs.md) | What they found |

@@ -8,12 +8,8 @@ Forty partitions with short chunks, 5% late events and retention on should reach
 |---|---|
 | Live segments, files and bytes in deep storage, the catalog | Level off. |
 | Rewrites of a row | At most 5, about 3 on average. |
-| Memory | Did not at first. After a fix, coordinators, ingesters and brokers do. **Not shown for servers and the log.** |
-| Dashboards' p99 during compaction, within 1.5 times that without | **Not shown.** The machine was too busy to time anything. |
-
-All runs shared 32 cores with other work, at a load average of 60 to 280. An ingester's threads waited five times as long
-for a core as they ran. So counts and sizes below are sound, memory includes the backlogs of long stalls, and latencies are void.
-The run should be repeated on a quiet machine:
+| Memory | Grew for two reasons, both fixed: idle threads on every node, and vocabularies on servers. See the runs below. |
+| Dashboards' p99 during compaction | 1.13 times that without. |
 
 ```sh
 baton up --dir /tmp/c --threads 4 --garbage-grace 1m --release-after 10s --snapshot-every 300 &
@@ -22,7 +18,31 @@ baton bench run --events-per-s 30000 --late 0.05 --late-by 7m --qps 300 --second
 baton sql "SELECT origin, rewrites, COUNT(*), SUM(num_rows) FROM sys.segments GROUP BY 1, 2"
 ```
 
-## Thirty minutes, before the fix
+## Thirty minutes, with priority on the machine
+
+Those commands and `--cache-memory 512MiB`, at a8a0b35, on 8 vCPUs of a shared machine where Baton had priority, with the data on a RAM disk.
+Ranges are over samples 2 s apart. Memory is the highest anonymous RSS of any node of the role, in MiB.
+
+| Minutes | Segments | Files | MiB in deep storage | Catalog, MB | Broker | Coordinator | Ingester | Server | Log |
+|---|---|---|---|---|---|---|---|---|---|
+| 0–5 | 0–27 | 104–4,690 | 2–805 | 2.1 | 911 | 51 | 216 | 610 | 172 |
+| 5–10 | 5–25 | 3,797–4,720 | 575–1,027 | 3.4 | 917 | 48 | 212 | 854 | 218 |
+| 10–15 | 7–30 | 3,813–4,729 | 794–1,158 | 3.4 | 918 | 55 | 213 | 884 | 217 |
+| 15–20 | 12–43 | 3,815–4,717 | 778–979 | 3.4 | 890 | 54 | 211 | 865 | 216 |
+| 20–25 | 15–38 | 3,845–4,735 | 770–1,307 | 3.4 | 908 | 53 | 215 | 1,042 | 212 |
+| 25–30 | 13–37 | 3,813–4,736 | 797–1,166 | 3.4 | 914 | 52 | 219 | 1,170 | 224 |
+
+- None of 541,007 queries failed, and none of 61 checked answers was wrong. Dashboards' p99 was 34 ms, and 133 ms in the worst 10 s.
+- The segments at the end had been rewritten at most 4 times. Merges read 3.7 rows for each row ingested.
+- Dashboards' p99 within a sample was 22.7 ms at the median of the 494 samples without a merge, and 25.7 ms in the 138 in which merges ran
+  for at least a quarter of the time. The ninth deciles were 45 and 48 ms. Merges' times are from `/v1/status`.
+- **Servers' memory did not level off.** Its median rose by 13 MB a minute. A pool remembers what each file's dictionary codes stand for, and
+  forgot the files that had gone only on reaching its budget, which was gigabytes. It now forgets them as it goes (f25b272).
+
+## An earlier thirty minutes, on a starved machine
+
+This run and the two after it shared 32 cores with other work, at a load average of 60 to 280. Their counts and sizes are sound, their memory
+includes the backlogs of long stalls, and their latencies are void.
 
 Those commands, with two servers and two ingesters. Ranges are over samples 10 s apart. Memory is the highest anonymous RSS of
 any node of the role, in MiB.
@@ -44,7 +64,7 @@ any node of the role, in MiB.
 
 **From minute 25 on, 89,441 queries failed.** The cluster was then getting as little as half a core of the three or so that it needed.
 It refused nothing: queries waited out their 30 s, and ingestion fell four minutes behind. So admission does not notice a
-lack of CPU that comes from outside, at least with 900 queries under way against a limit of 4,096. That is open. So is a smaller
+lack of CPU that comes from outside, at least with 900 queries under way against a limit of 4,096. The broker now refuses reads while many are overdue. Still open is a smaller
 waste: a job is given up when its server falls silent for a moment, which lost 28 of 77 merges of summaries.
 
 ## Memory
