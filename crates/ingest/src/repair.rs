@@ -11,9 +11,11 @@ use tokio::time::{sleep, timeout};
 const REREAD_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Ingester {
-    /// Checks one stretch after another, and always the seal that waits for its handoff, since damage would block that.
+    /// Checks the stretches in turn, and always the seal that waits for its handoff, since damage would block that.
     pub(crate) async fn scrub(&self, slot: &Slot) {
-        let mut checked = Offset::default();
+        const AT_ONCE: usize = 4;
+        // What is left of this pass. Its end is fixed, or a growing tail would keep it from ever starting again.
+        let mut unchecked = Offset::default()..Offset::default();
         loop {
             let before = slot.held.borrow().tail.clone();
             sleep(self.config.scrub_interval).await;
@@ -22,8 +24,11 @@ impl Ingester {
             let lasting = tail.stretches_in(&(tail.cut..before.saved));
             let waiting = lasting.first().filter(|seal| seal.offsets.end <= before.sealed);
             let others = &lasting[waiting.iter().count()..];
-            let next = others.iter().find(|it| it.offsets.start >= checked).or(others.first());
-            checked = next.map_or(checked, |it| it.offsets.end);
+            if !others.iter().any(|it| unchecked.contains(&it.offsets.start)) {
+                unchecked = tail.cut..before.saved;
+            }
+            let next: Vec<_> = others.iter().filter(|it| unchecked.contains(&it.offsets.start)).take(AT_ONCE).collect();
+            unchecked.start = next.last().map_or(unchecked.end, |it| it.offsets.end);
             for stretch in waiting.into_iter().chain(next) {
                 for file in &stretch.files {
                     if let Err(error) = self.fetch_or_repair(slot, stretch, file.file).await {
