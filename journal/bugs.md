@@ -106,3 +106,5 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
   commit's second file was deleted. Only with the catalog in files. Seed 851903; see [file-sequence.md](file-sequence.md).
 - **A damaged file of a tail stayed damaged for over a minute** while no server was up. Seed 482465. The scrub's cursor could chase a growing
   tail and never start again; that is from reading the code, and is the likely cause. A pass now has a fixed end. No answer was wrong.
+- **A bit flipped in a file's 64 bytes of padding was never noticed**, so never repaired. It changes no answer. Seed 923999. Opening a file now
+  checks them.

@@ -54,6 +54,7 @@ impl Segment {
         check!(version == format::VERSION, "its format version is {version}; this build reads {}", format::VERSION);
         check!(length <= format::MAX_FOOTER_BYTES && length + SLACK <= end, "the footer is too long");
         let footer = &bytes[end - length..end];
+        check!(bytes[end - length - SLACK..end - length] == [0; SLACK], "the padding before the footer is damaged");
         check!(format::checksum(footer) == checksum, "the footer fails its checksum");
         let Footer { holds, sections } =
             postcard::from_bytes(footer).map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
