@@ -39,6 +39,13 @@ Ranges are over samples 2 s apart. Memory is the highest anonymous RSS of any no
 - **Servers' memory did not level off.** Its median rose by 13 MB a minute. A pool remembers what each file's dictionary codes stand for, and
   forgot the files that had gone only on reaching its budget, which was gigabytes. It now forgets them as it goes (f25b272).
 
+The same load then ran again with that fix, but only for 22 minutes. The servers' median memory in MiB, for each five minutes:
+
+| | | | | | |
+|---|---|---|---|---|---|
+| Before | 207 | 313 | 373 | 426 | 490 |
+| After | 184 | 270 | 290 | 300 | 300 |
+
 ## An earlier thirty minutes, on a starved machine
 
 This run and the two after it shared 32 cores with other work, at a load average of 60 to 280. Their counts and sizes are sound, their memory
