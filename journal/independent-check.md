@@ -37,6 +37,25 @@ grew between the rounds, so the seeds of the first two do not draw the same faul
 | 4 | 840266 | Kafka, files, S3 | 50 | 116,238 | 5,799 | 197 | 293 | 362 | 2.7 s | |
 | 4 | 83992 | Kafka, etcd, S3 | 50 | 150,913 | 9,220 | 447 | 563 | 384 | 2.0 s | |
 | 4 | 679849 | built-in, files, dir; `--only lose_ack` | 14 | 36,735 | 2,561 | 1 | 1 | 0 | | |
+| 5 | 568503 | built-in, files, dir | 50 | 142,277 | 9,160 | 504 | 648 | 385 | 2.0 s | |
+| 5 | 482465 | built-in, etcd, dir | 50 | 137,722 | 7,930 | 888 | 1,184 | 214 | 2.0 s | 5 |
+| 5 | 931152 | Kafka, files, S3 | 50 | 153,351 | 8,109 | 283 | 349 | 647 | 2.5 s | |
+| 5 | 713313 | Kafka, etcd, S3 | 50 | 138,973 | 10,002 | 65 | 83 | 167 | 2.6 s | |
+| 5 | 851903 | built-in, files, dir | 50 | 157,061 | 9,599 | 693 | 824 | 453 | 2.5 s | |
+| 5 | 679849 | built-in, files, dir; `--only lose_ack` | 14 | 34,031 | 2,393 | 1 | 1 | 0 | | |
+| 5 | 960642 | built-in, files, dir; `--only damage_catalog` | 40 | 68,109 | 4,339 | 1 | 1 | 620 | | |
+| 6 | 639437 | built-in, files, dir | 45 | 118,200 | 8,107 | 334 | 432 | 450 | 2.1 s | |
+| 6 | 765206 | built-in, etcd, dir | 45 | 108,030 | 8,091 | 7 | 9 | 379 | 2.4 s | |
+| 6 | 947911 | Kafka, files, S3 | 40 | 127,273 | 8,089 | 94 | 113 | 51 | 3.6 s | |
+| 6 | 215411 | Kafka, etcd, S3 | 40 | 126,804 | 7,123 | 670 | 804 | 245 | 2.1 s | |
+| 6 | 482465 | built-in, etcd, dir | 50 | 108,006 | 7,686 | 117 | 152 | 152 | 2.2 s | |
+| 6 | 923999 | built-in, files, dir; `--only damage_tail` | 6 | 85,925 | 643 | 2,245 | 2,833 | 0 | | 5 |
+| 6 | 334373 | built-in, etcd, dir; `--only damage_tail` | 6 | 64,503 | 493 | 1,809 | 2,197 | 0 | | |
+| 7 | 414332 | built-in, files, dir | 25 | 70,099 | 4,454 | 340 | 480 | 119 | 1.1 s | |
+| 7 | 347787 | built-in, etcd, dir | 25 | 54,370 | 4,514 | 9 | 9 | 194 | 2.0 s | |
+| 7 | 127561 | Kafka, files, S3 | 22 | 79,134 | 4,519 | 7 | 18 | 7 | 1.6 s | |
+| 7 | 941360 | Kafka, etcd, S3 | 22 | 59,261 | 4,262 | 19 | 24 | 333 | 2.0 s | |
+| 7 | 923999 | built-in, files, dir; `--only damage_tail` | 6 | 86,259 | 691 | 2,296 | 2,852 | 0 | | 5 |
 
 Round 3 had the fixes for findings 1 and 2. In rounds 1 to 3 no event was lost or counted twice, no answer went backwards, and
 every partial answer was exact. Every error, partial answer and missing reply came under overlapping faults, with a whole role (or the S3 that held the catalog) down, on
@@ -47,6 +66,11 @@ From round 4 on, the runs were made by a second person, who had written neither 
 with the changes of b10dbbe, 8add1f3 and b88715d (the fix for finding 3). One run failed `forwards`: finding 4. All else held as
 before, and healthy events were visible within 1.4 s. Beside its four mixed runs, a one-off client read `/offsets` from one broker and then
 queried one drawn afresh: in 3,258 such pairs no answer stopped short of `saved`.
+
+Round 5 tested 362b01f (with the fix for finding 4), round 6 07d01ec and round 7 8a654d2 (the two fixes under finding 5). No answer in them
+was wrong or went backwards, and healthy events were visible within 2.1 s. The four mixed runs of round 7 passed, but they are half as long
+as the others. **The last round is not all green: 923999 fails `repair`**, as finding 5 explains. All three runs of `--only damage_tail` also
+fail `coverage`, as they must: the servers are down nearly throughout, so under half of the answers are complete, and the plants are skipped.
 
 ## Findings
 
@@ -68,6 +92,18 @@ queried one drawn afresh: in 3,258 such pairs no answer stopped short of `saved`
    1.6 s, until there was a commit 346. There the two versions had the same rows, but they need not. To repeat it: pause a broker, delete rows
    through another, kill the coordinators, remove the highest `sequence/commits/N.commit`, wake the broker and ask it. It counts
    the deleted rows, with the catalog in a directory or in S3. Removing `N.claim` instead, or nothing, gives the right answer.
+   Fixed in 20d3dde. On 362b01f those steps give the right answer in both stores, and seed 851903 and 40 faults of `damage_catalog` pass.
+5. **`damage_tail` left one file damaged for over 60 s**, once in each of rounds 5, 6 and 7. No answer was wrong. A separate experiment (one
+   partition, 1 s chunks, no servers, no loads, each new file damaged after 3 s) showed two faults of Baton's, and the last run one of the checker's:
+   - The scrub fell behind a growing tail: most seals were restored only after 47 to 64 s. Since 07d01ec it takes 1 to 3 s.
+   - A bit flipped in the padding, which no checksum covers, was never restored (2 of 15 seals). Since 8a654d2, 32 of 32 are restored.
+   - **Open:** the fault takes every new file for a tail's, but a load can upload one in the same seconds, and of that no good copy exists.
+     In round 7 the coordinator's log names the file as a load's ("a load is held up"), and that load hung until its client gave up after 90 s. The
+     fault should leave out the files of loads. It has not been changed, so `repair` can fail falsely, also in a mixed run.
+
+   Which of the three caused the failures of rounds 5 and 6 is not known: their files had been collected before they could be examined.
+6. **Open: `baton load` ended with status 1, which means that nothing changed, while its message said that the outcome was unknown** ("the request
+   is too old to tell whether it was carried out"). Seen in round 6's 923999, after a load had waited 69 s for servers. The load had not been made, so no check failed.
 
 ## The checker's own mistakes
 
