@@ -102,8 +102,8 @@ fail `coverage`, as they must: the servers are down nearly throughout, so under 
      fault should leave out the files of loads. It has not been changed, so `repair` can fail falsely, also in a mixed run.
 
    Which of the three caused the failures of rounds 5 and 6 is not known: their files had been collected before they could be examined.
-6. **Open: `baton load` ended with status 1, which means that nothing changed, while its message said that the outcome was unknown** ("the request
-   is too old to tell whether it was carried out"). Seen in round 6's 923999, after a load had waited 69 s for servers. The load had not been made, so no check failed.
+6. **Open, wording only: `baton load` printed both "the change may yet take effect" and "nothing was loaded".** Seen in round 6's 923999, after
+   a load had waited 69 s for servers. It ended with status 1 and nothing had been loaded, so no check failed.
 
 ## The checker's own mistakes
 
