@@ -33,6 +33,8 @@ a ragged edge that is *not* filtered by the key reads every shard. Only the simu
 | Also: one home for all children of a summary, merged in threes; summaries in closed homes merged in twos | 275 |
 | Also: threes in closed hours, days and months, for rows that have been rewritten less than two or three times | 111 |
 
+The test's first bounds, about 80 files and 60 pieces, were guesses that this policy does not meet. They are now about 200 and 100.
+
 The first guess was that size tiers alone would do, since each leaves at most nine files. But the leftovers multiply:
 nine a tier, in each of 24 hours and 30 days, under each summary. Merging in threes everywhere is no answer either: five
 rewrites would then be spent after 243 seals. Eagerness has to be limited to where nothing more is expected, and to the

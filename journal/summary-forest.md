@@ -5,7 +5,7 @@
 A year-long query must read a hundred pieces, not 50,000 files, so summaries have to span files. But the files under
 them keep changing: late events arrive, compaction swaps files, a backfill cuts through a month, a user asks to be
 erased. Any scheme in which a summary and its rows can drift apart gives silently wrong answers, and Druid's projections
-gave exactly that in our own comparison runs (a wrong count for a window that cuts a bucket).
+are reported to do exactly that (a wrong count for a window that cuts a bucket); we did not repeat that run.
 
 ## Options
 
