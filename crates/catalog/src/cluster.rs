@@ -28,7 +28,7 @@ pub struct Catalog {
     /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
     #[serde(deserialize_with = "crate::codec::map")]
     pub dropped_logs: OrdMap<TableId, u32>,
-    /// The requests at or above the floor that have been carried out, by stamp and id, and the version that did it.
+    /// The requests at or above the floor by stamp and id, and the version that carried each out: 0 if it was refused.
     #[serde(deserialize_with = "crate::codec::map")]
     pub(crate) requests: OrdMap<(Version, u64), Version>,
     pub(crate) nodes_ever: u32,

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 const DROPPED_LOGS_KEPT: usize = 256;
+/// Stands for the version that carried out a request that was refused. No commit has it.
+const NO_VERSION: Version = Version(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
@@ -46,6 +48,11 @@ pub enum Op {
     DropTable(TableId),
     Table(TableId, TableOp),
     User(String, UserOp),
+    /// Takes the place of a request that was refused, so that no copy of it which is still on its way can succeed.
+    Never {
+        stamp: Version,
+        id: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,6 +196,16 @@ impl Catalog {
         Ok(next)
     }
 
+    /// A request's first outcome is its only one.
+    fn decide(&mut self, stamp: Version, id: u64, done_at: Version) -> Result<(), Refusal> {
+        require!(stamp >= self.floor, Stale, "the request is too old to tell whether it was carried out");
+        match self.requests.insert((stamp, id), done_at) {
+            None => Ok(()),
+            Some(NO_VERSION) => Err(Refusal::Stale("it was refused, and the reason got lost; send it again".into())),
+            Some(version) => Err(Refusal::Repeated(version)),
+        }
+    }
+
     /// May leave `self` half changed when it refuses.
     fn perform(&mut self, op: Op, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
@@ -219,12 +236,8 @@ impl Catalog {
                 self.floor = floor;
                 self.requests = self.requests.range((floor, 0)..).map(|(request, at)| (*request, *at)).collect();
             }
-            Op::Once { stamp, id } => {
-                require!(stamp >= self.floor, Stale, "the request is too old to tell whether it was carried out");
-                if let Some(version) = self.requests.insert((stamp, id), self.version) {
-                    return Err(Refusal::Repeated(version));
-                }
-            }
+            Op::Once { stamp, id } => self.decide(stamp, id, self.version)?,
+            Op::Never { stamp, id } => self.decide(stamp, id, NO_VERSION)?,
             Op::CreateTable(spec) => {
                 spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
                 let name = &spec.name;

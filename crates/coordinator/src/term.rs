@@ -256,7 +256,7 @@ impl Term {
     pub async fn propose(self: Arc<Self>, Propose { stamp, id, op }: Propose) -> Result<Version, CallError> {
         let once = Op::Once { stamp, id };
         let outcome = match op {
-            Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } => {
+            Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } | Op::Never { .. } => {
                 return Err(Refusal::Invalid("only a coordinator does that".into()).into());
             }
             Op::Table(table, TableOp::FinishLoad { load, files }) => {
@@ -266,22 +266,27 @@ impl Term {
                 // A node that is heard joins again, and one that has just stopped still counts as heard.
                 sleep(FRESH).await;
                 let node = self.catalog().nodes.get(&id).cloned();
-                if let Some(node) = node.filter(|node| self.members.lock().is_heard(&node.name, Instant::now())) {
-                    return Err(Refusal::Stale(format!(
-                        "{} is running and would join again; stop it first",
-                        node.name
-                    ))
-                    .into());
+                match node.filter(|node| self.members.lock().is_heard(&node.name, Instant::now())) {
+                    Some(node) => {
+                        let why = format!("{} is running and would join again; stop it first", node.name);
+                        Err(Refusal::Stale(why).into())
+                    }
+                    None => self.committer.commit(vec![once, op]).await,
                 }
-                self.committer.commit(vec![once, op]).await
             }
             op => self.committer.commit(vec![once, op]).await,
         };
-        match outcome {
+        let refusal = match outcome {
+            Err(CallError::Refused(Refusal::Repeated(version))) => return Ok(version),
+            Err(CallError::Refused(refusal)) => refusal,
+            outcome => return outcome.map(|catalog| catalog.version),
+        };
+        // A refusal says that no copy of the request has been carried out, or ever will be. So it is committed too.
+        match self.committer.commit(vec![Op::Never { stamp, id }]).await {
             Err(CallError::Refused(Refusal::Repeated(version))) => Ok(version),
-            // A refusal would say that nothing happened, but an earlier copy of this request may have been carried out.
-            Err(CallError::Refused(Refusal::Stale(why))) if stamp < self.catalog().floor => Err(CallError::Failed(why)),
-            outcome => outcome.map(|catalog| catalog.version),
+            Err(CallError::Refused(why)) if stamp < self.catalog().floor => Err(CallError::Failed(why.to_string())),
+            Ok(_) | Err(CallError::Refused(_)) => Err(refusal.into()),
+            Err(unknown) => Err(unknown),
         }
     }
 }

@@ -165,6 +165,7 @@ pub struct Save {
 }
 
 /// Commits a client's change, at most once, and gives the version that made it. The files of a load are placed first.
+/// A refusal is final: it holds for every copy of the request.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Propose {
     pub stamp: Version,

@@ -104,6 +104,32 @@ async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_refused_request_is_refused_too_by_any_leader() {
+    let rig = Rig::new(|_| {}).await;
+    rig.load(3).await;
+    let (load, replace) = (LoadId(1), Some(Interval::new(START - DAY, START)));
+    let stamp = rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load, replace })).await.unwrap();
+    let (node, _) = rig.catalog().await.node("ingester-0").unwrap();
+    let early = [(1, Op::Table(TABLE, TableOp::FinishLoad { load, files: 1 })), (2, Op::Forget(node))];
+    let all_are_refused = async || {
+        for (id, op) in early.clone() {
+            let reply = rig.leader.call(Propose { stamp, id, op }, seconds(10)).await;
+            assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
+        }
+    };
+    all_are_refused().await;
+    rig.propose(Op::Table(TABLE, TableOp::Stage { load, files: vec![rig.file().await] })).await.unwrap();
+    rig.process("ingester-0").kill();
+    all_are_refused().await;
+    rig.process(&rig.leading().await).kill();
+    all_are_refused().await;
+    assert!(rig.table().await.masks.is_empty());
+    for (_, op) in early {
+        rig.propose(op).await.expect("a new request is judged afresh");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn checkpoints_share_commits_and_loads_each_get_their_own() {
     let rig = Rig::new(|_| {}).await;
     let before = rig.catalog().await.version.0;

@@ -39,8 +39,10 @@ pub struct History {
     pub log: BTreeMap<Partition, Vec<Logged>>,
     /// The rows of each load, by its id less one.
     pub loads: Vec<Vec<Row>>,
-    /// With the version that was acknowledged, if one was.
+    /// Those that were not refused, with the version that was acknowledged, if one was.
     pub proposals: Vec<(Op, Option<Version>)>,
+    /// No commit may stem from these.
+    pub refused: Vec<Op>,
     /// In the order of their answers.
     pub queries: Vec<Asked>,
 }

@@ -132,10 +132,16 @@ fn skips_only_what_was_lost(cluster: &Cluster, commits: &[Commit]) -> Result<(),
 fn requests_happen_once(history: &History, commits: &[Commit]) -> Result<(), Violation> {
     // Others also commit aborts and skips.
     let is_ours = |op: &Op| !matches!(op, Op::Table(_, TableOp::AbortLoad(_) | TableOp::Skip { .. }));
-    for (op, acknowledged) in history.proposals.iter().filter(|(op, _)| is_ours(op)) {
+    let refused = history.refused.iter().map(|op| (op, None));
+    let all = history.proposals.iter().map(|(op, acknowledged)| (op, *acknowledged)).chain(refused);
+    for (op, acknowledged) in all.filter(|(op, _)| is_ours(op)) {
         let copies = commits.iter().flat_map(|commit| commit.ops.iter().filter(|it| *it == op).map(|_| commit.version));
         let (versions, sent) = (copies.collect::<Vec<_>>(), history.proposals.iter().filter(|it| it.0 == *op).count());
-        ensure!(versions.len() <= sent, REQUESTS, "{op:?} was sent {sent} times, and committed at {versions:?}");
+        ensure!(
+            versions.len() <= sent,
+            REQUESTS,
+            "{op:?} was sent {sent} times unrefused, and committed at {versions:?}"
+        );
         let kept = acknowledged.is_none_or(|version| versions.first().is_some_and(|first| *first <= version));
         ensure!(kept, REQUESTS, "{op:?} was acknowledged at {acknowledged:?}, and committed at {versions:?}");
     }

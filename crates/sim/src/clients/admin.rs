@@ -14,7 +14,7 @@ use baton_types::{
     scan::Filter,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
-use baton_wire::{Ingestion, Status};
+use baton_wire::{CallError, Ingestion, Status};
 use serde_json::json;
 use std::sync::Arc;
 use tokio::time::sleep;
@@ -79,7 +79,12 @@ impl Cluster {
     /// `None` unless it is known to have been carried out.
     async fn propose(&self, op: Op) -> Option<()> {
         let sent = op.clone();
-        let version = self.on_broker(|broker| async move { broker.propose(sent).await.ok() }).await.flatten();
+        let reply = self.on_broker(|broker| async move { broker.propose(sent).await }).await;
+        if let Some(Err(CallError::Refused(_))) = reply {
+            self.history.lock().refused.push(op);
+            return None;
+        }
+        let version = reply.and_then(Result::ok);
         self.history.lock().proposals.push((op, version));
         version.map(drop)
     }
