@@ -82,6 +82,9 @@ impl From<QueryError> for ApiError {
     }
 }
 
+/// Ends the message of a change whose outcome is unknown.
+pub const MAY_YET_HAPPEN: &str = "; the change may yet take effect, so look before you repeat it";
+
 /// For calls that change the catalog: only a refusal says that nothing happened.
 impl From<CallError> for ApiError {
     fn from(error: CallError) -> Self {
@@ -90,8 +93,9 @@ impl From<CallError> for ApiError {
             CallError::Refused(Refusal::Invalid(why)) => Code::BadRequest.because(why),
             CallError::Refused(refusal) => Code::Conflict.because(refusal),
             CallError::Query(error) => error.into(),
-            CallError::Unreachable(_) | CallError::NotLeader | CallError::Failed(_) => Code::OutcomeUnknown
-                .because(format!("{error}; the change may yet take effect, so look before you repeat it")),
+            CallError::Unreachable(_) | CallError::NotLeader | CallError::Failed(_) => {
+                Code::OutcomeUnknown.because(format!("{error}{MAY_YET_HAPPEN}"))
+            }
         }
     }
 }

@@ -17,5 +17,5 @@ mod view;
 
 pub use access::{ADMIN, Caller, Credential, Door, new_token};
 pub use encode::csv_string;
-pub use error::{ApiError, Code};
+pub use error::{ApiError, Code, MAY_YET_HAPPEN};
 pub use service::{Query, Service};

@@ -119,9 +119,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// For a failure before the commit was asked for, whatever is unknown about the request itself.
+/// Without the broker's advice, which is about one request. Only we know what became of the load.
+fn cause(error: impl Into<anyhow::Error>) -> String {
+    format!("{:#}", error.into()).replace(baton_api::MAY_YET_HAPPEN, "")
+}
+
+/// For a load that can never be committed, whatever is unknown about the request that failed.
 fn harmless(error: impl Into<anyhow::Error>) -> anyhow::Error {
-    anyhow!("{:#}\nnothing was loaded", error.into())
+    anyhow!("{}\nnothing was loaded", cause(error))
 }
 
 fn survey(args: &Args, spec: &TableSpec) -> anyhow::Result<(Vec<Input>, Vec<plan::Slice>)> {
@@ -198,6 +203,19 @@ impl Load {
         }
         let advice =
             "the load is committed whole or not at all, but which is unknown; count its rows before you repeat it";
-        Failure::Unknown(format!("{failure}\n{advice}")).into()
+        Failure::Unknown(format!("{}\n{advice}", cause(failure))).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_api::ApiError;
+    use baton_wire::CallError;
+
+    #[test]
+    fn a_load_that_is_known_to_have_failed_casts_no_doubt_on_that() {
+        let told = ApiError::from(CallError::Unreachable("nobody answered".into()));
+        assert_eq!(harmless(Failure::Unknown(told.message)).to_string(), "nobody answered\nnothing was loaded");
     }
 }
