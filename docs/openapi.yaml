@@ -211,8 +211,15 @@ paths:
     post:
       summary: Lets a stopped partition go on without what the log has lost
       parameters: *dry_run
-      requestBody:
+      requestBody: &partition
         content: {application/json: {schema: {type: object, required: [partition], properties: {partition: *integer}}}}
+      responses: *destroyed
+  /v1/tables/{table}/give-up:
+    parameters: [*table]
+    post:
+      summary: Lets a partition's handoffs go on without the files of its tail that have no good copy left
+      parameters: *dry_run
+      requestBody: *partition
       responses: *destroyed
   /v1/users:
     get:

@@ -135,6 +135,11 @@ pub enum TableOp {
     },
     /// Removes a summary. What it covered stays.
     Dissolve(FileId),
+    /// Moves `cut` past the stretches at the front of a tail that have `lost` files, without the rows of those.
+    GiveUp {
+        partition: Partition,
+        lost: Vec<FileId>,
+    },
 }
 
 /// Why an op changed nothing.

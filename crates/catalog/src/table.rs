@@ -130,6 +130,7 @@ impl Table {
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
+            TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),
             TableOp::Place { part, holders } => self.timeline.change(part, |part| part.holders = holders),
             TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, step),
             TableOp::Stage { load, files } => self.stage(load, files, step),

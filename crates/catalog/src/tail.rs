@@ -8,7 +8,7 @@ use crate::{
     Origin, Part, Refusal, Table,
     commit::{Step, require},
 };
-use baton_types::{Content, Epoch, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, Reject};
+use baton_types::{Content, Epoch, FileId, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, Reject};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -71,7 +71,7 @@ impl Checkpoint {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Skip {
     pub at: Millis,
-    /// Where reading stopped and where it went on, in the log's own offsets.
+    /// Where reading stopped and where it went on, or the offsets whose files were given up. In the log's own terms.
     pub from: Offset,
     pub to: Offset,
 }
@@ -93,6 +93,18 @@ impl Tail {
     pub fn stretches_in(&self, offsets: &Offsets) -> &[Arc<Stretch>] {
         let rest = &self.stretches[self.stretches.partition_point(|it| it.offsets.end <= offsets.start)..];
         &rest[..rest.partition_point(|it| it.offsets.start < offsets.end)]
+    }
+
+    /// The stretches that keep all others from being handed off, if these files are lost.
+    pub fn blocked_by(&self, lost: &[FileId]) -> &[Arc<Stretch>] {
+        let has_lost = |stretch: &Arc<Stretch>| stretch.files.iter().any(|it| lost.contains(&it.file.id));
+        let front = self.stretches.iter().take_while(|it| it.files.is_empty() || has_lost(it)).count();
+        &self.stretches[..self.stretches[..front].iter().rposition(has_lost).map_or(0, |last| last + 1)]
+    }
+
+    fn record(&mut self, skip: Skip) {
+        self.skips.push(skip);
+        self.skips.drain(..self.skips.len().saturating_sub(SKIPS_KEPT));
     }
 
     fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
@@ -197,6 +209,23 @@ impl Table {
         Ok(())
     }
 
+    /// It is a handoff, so no later version asks an ingester for these offsets, and no earlier one is answered short.
+    pub(crate) fn give_up(&mut self, partition: Partition, lost: &[FileId], step: &mut Step) -> Result<(), Refusal> {
+        let tail = self.tail_mut(partition)?;
+        let blocked = tail.blocked_by(lost).len();
+        require!(blocked > 0, Stale, "none of those files is at the front of the tail");
+        let mut gone = Vec::new();
+        for stretch in &mut tail.stretches[..blocked] {
+            gone.extend(Arc::make_mut(stretch).files.extract_if(.., |it| lost.contains(&it.file.id)));
+        }
+        let to = tail.stretches[blocked - 1].offsets.end;
+        tail.sealed = tail.sealed.max(to);
+        tail.record(Skip { at: step.at, from: tail.log_offset(tail.cut), to: tail.log_offset(to) });
+        step.retired.extend(gone.iter().map(|it| it.file));
+        self.changes.rewritten(step.version, gone.iter().flat_map(|it| it.spans.iter()).collect());
+        self.handoff(partition, to, step)
+    }
+
     pub(crate) fn skip(
         &mut self,
         partition: Partition,
@@ -217,8 +246,7 @@ impl Table {
         }
         tail.log = Some(log);
         tail.epoch.0 = tail.epoch.0.saturating_add(1); // what was read before the skip must not be committed after it
-        tail.skips.push(Skip { at: step.at, from, to: resume });
-        tail.skips.drain(..tail.skips.len().saturating_sub(SKIPS_KEPT));
+        tail.record(Skip { at: step.at, from, to: resume });
         Ok(())
     }
 }

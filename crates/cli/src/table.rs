@@ -48,6 +48,8 @@ enum Command {
     Rollback { table: String, version: u64 },
     /// Gives up the events that the log has lost, so that a stopped partition goes on
     Skip { table: String, partition: u32 },
+    /// Gives up the saved events whose files have no good copy left, so that a partition's handoffs go on
+    GiveUp { table: String, partition: u32 },
 }
 
 pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> {
@@ -92,6 +94,15 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
                 )
             };
             ("skipped".into(), destroy(client, post(&table, "skip", json!({"partition": partition})), yes, says).await?)
+        }
+        Command::GiveUp { table, partition } => {
+            let loss = |it: &Value| {
+                let [interval, from, to] = ["interval", "from", "to"].map(|field| terminal::cell(&it[field]));
+                format!("{} in {interval}, from offsets {from} to {to} of partition {partition}", rows(it))
+            };
+            let says = |it: &Value| format!("Their files are lost. This gives up {}, for good.", loss(it));
+            let reply = destroy(client, post(&table, "give-up", json!({"partition": partition})), yes, says).await?;
+            (format!("gave up {}", loss(&reply)), reply)
         }
     };
     terminal::print(&format!("{done}, at version {}\n", reply["version"]));

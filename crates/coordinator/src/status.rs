@@ -44,7 +44,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
             let mut reports = leader.iter().flat_map(|beat| &beat.report.partitions);
             reports.find(|it| (it.table, it.partition) == (table.id, partition)).cloned().unwrap_or_else(|| {
                 let state = Ingestion::Slowed("no ingester reads it at the moment".into());
-                PartitionReport { table: table.id, partition, held: tail.saved, lag: 0, state }
+                PartitionReport { table: table.id, partition, held: tail.saved, lag: 0, state, lost: Vec::new() }
             })
         });
         let problems = term.problems.lock();

@@ -32,7 +32,11 @@ impl Ingester {
             let behind = {
                 let held = changes.borrow_and_update();
                 let room = FETCHES_AT_ONCE - fetches.len();
-                for (stretch, file) in wanted(&held, usage).filter(|(_, file)| under_way.insert(file.id)).take(room) {
+                // Lost files come last, or a few of them would keep all older ones from ever being fetched.
+                let mut files: Vec<_> = wanted(&held, usage).collect();
+                let status = slot.status.lock();
+                files.sort_by_key(|(_, file)| status.lost.contains_key(&file.id));
+                for (stretch, file) in files.into_iter().filter(|(_, file)| under_way.insert(file.id)).take(room) {
                     fetches.push(self.fetch(slot, stretch.clone(), file));
                 }
                 held.missing().next().is_some()
@@ -75,7 +79,9 @@ impl Ingester {
                 FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/failures.md"))
             }),
             fetched => fetched,
-        }?;
+        };
+        slot.note_fetch(file.id, segment.as_ref().err());
+        let segment = segment?;
         slot.held.send_modify(|held| held.supply(file.id, segment, self.clock()));
         Ok(())
     }

@@ -20,7 +20,8 @@ const LOOK: Duration = Duration::from_millis(500);
 impl Ingester {
     pub(crate) async fn seal(&self, slot: &Slot, epoch: Epoch) {
         loop {
-            let pressed = self.usage().is_pressed();
+            // A lost file can be given up only when all before it has been handed off.
+            let pressed = self.usage().is_pressed() || slot.has_lost();
             let due = {
                 let held = slot.held.borrow();
                 let (sealed, now) = (held.tail.sealed, self.clock().steady);

@@ -1,12 +1,16 @@
 //! One partition that this node leads or follows: what its tasks share.
 
 use crate::held::Held;
-use baton_types::{Offset, Partition, TableId, TableSpec};
+use baton_catalog::Tail;
+use baton_holder::FetchError;
+use baton_types::{FileId, Offset, Partition, TableId, TableSpec};
 use baton_wire::{Ingestion, PartitionReport};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+
+const LOST_REPORTED: usize = 1_024;
 
 pub struct Slot {
     pub table: TableId,
@@ -17,7 +21,7 @@ pub struct Slot {
     pub closed: CancellationToken,
 }
 
-/// What each task last had to say. It informs operators, and decides nothing.
+/// What each task last had to say. It informs operators, and can change no answer.
 #[derive(Default)]
 pub struct Status {
     /// How far the log reaches, in our offsets.
@@ -26,6 +30,16 @@ pub struct Status {
     pub saving: Option<String>,
     pub sealing: Option<String>,
     pub fetching: Option<String>,
+    /// The files that could be neither fetched nor written again, and why. Some may have left the tail since.
+    pub lost: BTreeMap<FileId, String>,
+}
+
+impl Status {
+    /// Those that are still in the tail, oldest first.
+    pub fn lost<'a>(&'a self, tail: &'a Tail) -> impl Iterator<Item = (&'a FileId, &'a String)> {
+        let stretches = if self.lost.is_empty() { &[] } else { &tail.stretches[..] };
+        stretches.iter().flat_map(|it| &it.files).filter_map(|it| self.lost.get_key_value(&it.file.id))
+    }
 }
 
 impl Slot {
@@ -45,6 +59,25 @@ impl Slot {
         }
     }
 
+    /// Keeps [`Status::lost`] up to date. Storage that does not answer says nothing about a file.
+    pub fn note_fetch(&self, file: FileId, error: Option<&FetchError>) {
+        let (held, mut status) = (self.held.borrow(), self.status.lock());
+        match error {
+            None => drop(status.lost.remove(&file)),
+            Some(FetchError::Damaged(why)) => {
+                status.lost = status.lost(&held.tail).map(|(file, why)| (*file, why.clone())).collect();
+                status.lost.insert(file, why.clone());
+            }
+            Some(FetchError::Unavailable(_)) => {}
+        }
+    }
+
+    /// Whether a file that is still in the tail is lost.
+    pub fn has_lost(&self) -> bool {
+        let held = self.held.borrow();
+        self.status.lock().lost(&held.tail).next().is_some()
+    }
+
     pub fn report(&self) -> PartitionReport {
         let (held, status) = (self.held.borrow(), self.status.lock());
         let (state, lag) = match held.epoch_led() {
@@ -54,12 +87,15 @@ impl Slot {
                 (state.unwrap_or(Ingestion::Reading), status.log_end.0.saturating_sub(held.tail.saved.0))
             }
         };
-        PartitionReport { table: self.table, partition: self.partition, held: held.reach(held.tail.cut), lag, state }
+        let lost = status.lost(&held.tail).map(|(file, _)| *file).take(LOST_REPORTED).collect();
+        let held = held.reach(held.tail.cut);
+        PartitionReport { table: self.table, partition: self.partition, held, lag, state, lost }
     }
 
     pub fn problem(&self) -> Option<String> {
         let (held, status) = (self.held.borrow(), self.status.lock());
-        let problem = status.fetching.as_ref().or(status.sealing.as_ref())?;
+        let lost = status.lost(&held.tail).next().map(|(_, why)| format!("a file of its tail is lost: {why}"));
+        let problem = lost.as_ref().or(status.fetching.as_ref()).or(status.sealing.as_ref())?;
         Some(format!("partition {} of {}: {problem}", self.partition, held.spec.name))
     }
 }

@@ -98,6 +98,8 @@ pub struct PartitionReport {
     /// How many offsets the log has beyond `saved`. Only a leader knows.
     pub lag: u64,
     pub state: Ingestion,
+    /// The first few files of the tail that it can neither fetch nor write again.
+    pub lost: Vec<FileId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,12 +7,12 @@ use super::{
 use crate::{ApiError, Code, Query};
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
-use baton_catalog::{Cause, Op, TableOp};
+use baton_catalog::{Cause, Op, TableOp, Tail};
 use baton_types::{
-    Interval, Partition, TableScan, Version,
+    Interval, Intervals, Partition, TableScan, Version,
     scan::{Aggregate, Filter, Function, Output, Scan},
 };
-use baton_wire::Ingestion;
+use baton_wire::{Ingestion, PartitionReport};
 use serde::Deserialize;
 use serde_json::json;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ pub struct Rollback {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Skip {
+pub struct OnePartition {
     partition: Partition,
 }
 
@@ -94,17 +94,45 @@ pub async fn rollback(
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
 }
 
-pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(Skip { partition }): Json<Skip>) -> Reply {
+/// What the partition's leader says of it, and its tail.
+async fn partition(named: &Ruling, partition: Partition) -> Result<(PartitionReport, &Tail), ApiError> {
     let status = super::cluster::leader_status(&named.service).await?;
-    let reports = status.tables.iter().filter(|table| table.id == named.table.id).flat_map(|table| &table.partitions);
-    let state = reports.filter(|report| report.partition == partition).map(|report| &report.state).next();
-    let (Some(Ingestion::Stopped { reason, saved, resume, log }), Some(tail)) =
-        (state, named.table.tails.get(partition.0 as usize))
-    else {
+    let tables = status.tables.into_iter().filter(|table| table.id == named.table.id);
+    let report = tables.flat_map(|table| table.partitions).find(|report| report.partition == partition);
+    let found = report.zip(named.table.tails.get(partition.0 as usize).map(|tail| &**tail));
+    found.ok_or_else(|| Code::NotFound.because(format!("there is no partition {partition}")))
+}
+
+pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(which): Json<OnePartition>) -> Reply {
+    let (PartitionReport { partition, state, .. }, tail) = partition(&named, which.partition).await?;
+    let Ingestion::Stopped { reason, saved, resume, log } = state else {
         return Err(Code::Conflict.because(format!("partition {partition} has not stopped; see `baton status`")));
     };
     if mode.dry_run {
-        return Ok(json!({"from": tail.log_offset(*saved), "to": resume, "reason": reason}).into());
+        return Ok(json!({"from": tail.log_offset(saved), "to": resume, "reason": reason}).into());
     }
-    named.change("a skip", TableOp::Skip { partition, saved: *saved, resume: *resume, log: *log }).await
+    named.change("a skip", TableOp::Skip { partition, saved, resume, log }).await
+}
+
+pub async fn give_up(named: Ruling, Options(mode): Options<Mode>, Json(which): Json<OnePartition>) -> Reply {
+    let (PartitionReport { partition, lost, .. }, tail) = partition(&named, which.partition).await?;
+    let blocked = tail.blocked_by(&lost);
+    let Some(last) = blocked.last() else {
+        let why = match lost.len() {
+            0 => format!("partition {partition} has lost no file; see `baton status`"),
+            _ => format!("partition {partition} is still handing off what comes before its lost files; ask again"),
+        };
+        return Err(Code::Conflict.because(why));
+    };
+    let files: Vec<_> = blocked.iter().flat_map(|it| &it.files).filter(|it| lost.contains(&it.file.id)).collect();
+    let rows: u64 = files.iter().map(|file| file.rows()).sum();
+    let interval = files.iter().flat_map(|file| file.spans.iter()).collect::<Intervals>().hull().to_string();
+    let (from, to) = (tail.log_offset(tail.cut), tail.log_offset(last.offsets.end));
+    let mut reply = json!({"rows": rows, "interval": interval, "from": from, "to": to});
+    if !mode.dry_run {
+        let what = format!("the loss of {rows} rows in {interval}, at offsets {from} to {to} of partition {partition}");
+        let lost = files.iter().map(|it| it.file.id).collect();
+        reply["version"] = named.change(&what, TableOp::GiveUp { partition, lost }).await?["version"].take();
+    }
+    Ok(reply.into())
 }

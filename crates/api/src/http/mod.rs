@@ -67,6 +67,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/tables/{table}/delete", post(changes::delete)),
         ("/v1/tables/{table}/rollback", post(changes::rollback)),
         ("/v1/tables/{table}/skip", post(changes::skip)),
+        ("/v1/tables/{table}/give-up", post(changes::give_up)),
         ("/v1/users", get(users::list).post(users::create)),
         ("/v1/users/{user}", delete(users::drop)),
         ("/v1/users/{user}/token", post(users::new_token)),

@@ -143,3 +143,47 @@ fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
     wait_for_count(|| cluster.command(), 60);
     assert_eq!(cluster.get("/v1/tables/t/offsets").1["1"]["saved"], 10);
 }
+
+#[test]
+fn lost_files_of_a_tail_are_never_left_out_until_they_are_given_up() {
+    let mut cluster = Cluster::start(BATON, &["--checkpoint-interval", "100ms"]);
+    let mut spec = table("t");
+    spec["chunk"] = "1d".into(); // Nothing is sealed by itself.
+    run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();
+    let folder = cluster.dir().join("deep/segments");
+    let files = || std::fs::read_dir(&folder).into_iter().flatten().map(|it| it.unwrap().path()).collect::<Vec<_>>();
+    // A checkpoint for each ten events. More are lost in a row than an ingester fetches at once.
+    let (is_lost, mut lost) = (|ten: u64| ten == 1 || (3..13).contains(&ten), Vec::new());
+    for ten in 0..14 {
+        let before = files();
+        assert_eq!(cluster.post("/v1/tables/t/events?partition=1", &events(10 * ten..10 * ten + 10)).0, 200);
+        wait_for_count(|| cluster.command(), 10 * ten + 10);
+        lost.extend(files().into_iter().filter(|file| is_lost(ten) && !before.contains(file)));
+    }
+    refused(cluster.command(), &["table", "give-up", "t", "1", "--yes"], &["has lost no file"]);
+    // With another column, the log's events give other files.
+    spec["columns"].as_array_mut().unwrap().push(json!({"name": "more", "type": "long"}));
+    run(cluster.command(), &["table", "update", "-"], &spec.to_string()).unwrap();
+    cluster.stop();
+    lost.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    cluster.restart();
+
+    for (told, from, to) in [("10 rows", 10, 20), ("100 rows", 30, 130)] {
+        wait_for("the lost files to be next", || {
+            let (_, loss) = cluster.post("/v1/tables/t/give-up?dry_run=true", r#"{"partition": 1}"#);
+            (loss["from"] == from && loss["to"] == to).then_some(())
+        });
+        assert!(baton(&cluster, &["status"]).contains("a file of its tail is lost"));
+        refused(cluster.command(), &["sql", "SELECT SUM(n) FROM t"], &["unavailable"]);
+        refused(cluster.command(), &["table", "give-up", "t", "1"], &[told, "--yes"]);
+        assert!(baton(&cluster, &["table", "give-up", "t", "1", "--yes"]).contains(told));
+    }
+    let kept: u64 = (0..140).filter(|n| !is_lost(n / 10)).sum();
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(n) FROM t"), json!([[30, kept]]));
+    let recorded = rows(cluster.command(), "SELECT from_offset, to_offset FROM sys.skips ORDER BY 1");
+    assert_eq!(recorded, json!([[10, 20], [30, 130]]));
+    spec["chunk"] = "1s".into();
+    run(cluster.command(), &["table", "update", "-"], &spec.to_string()).unwrap();
+    wait_for("handoffs to go on", || (cluster.get("/v1/tables/t/offsets").1["1"]["cut"] == 140).then_some(()));
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(n) FROM t"), json!([[30, kept]]));
+}

@@ -359,6 +359,7 @@ async fn ingest(process: Arc<Process>) {
             partition: it.partition,
             held: it.tail.saved,
             lag: 0,
+            lost: Vec::new(),
             state: match it.leads {
                 true if process.reaches_log.load(Relaxed) => Ingestion::Reading,
                 true => Ingestion::Slowed("the log does not answer".into()),
