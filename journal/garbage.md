@@ -34,7 +34,9 @@ version, to which the second can rise.
 A stray file thus lives for about three grace periods, and a retired one for one. A sweep runs every half grace period, and
 half a period less often for each 100,000 files, since it lists them all.
 
-**Known limit:** these timers start again with each leader. If no leader lasts for a grace period, nothing is deleted.
+At first these timers belonged to a term, so that nothing was deleted if no leader lasted for a grace period. Since the evidence
+never expires, they now belong to the process: a deposed leader goes on deleting what it condemned, and a standby notes the heads
+and sweeps as soon as it leads. **Known limit:** if no coordinator's *process* lives for a grace period, nothing is deleted.
 
 ## Expiry, the other thing that cannot be undone
 

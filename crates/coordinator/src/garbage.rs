@@ -4,7 +4,7 @@
 //! does not refer to it and has a floor above its stamp. Both stay true for ever, so a leader that is deposed or paused
 //! at any point can do no harm. The grace period only lets queries on earlier versions finish.
 
-use crate::term::Term;
+use crate::{Context, term::Term};
 use baton_catalog::{Catalog, Op};
 use baton_types::{EnvExt, FileId, Version};
 use futures::{StreamExt, stream};
@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const PAUSE: Duration = Duration::from_millis(500);
 const DELETES_AT_ONCE: usize = 8;
@@ -33,11 +33,17 @@ pub(crate) struct Garbage {
     known: BTreeSet<FileId>,
     /// Versions and when they were the head, from the last that is a grace period old.
     heads: VecDeque<(Instant, Version)>,
+    next_sweep: Instant,
 }
 
 impl Garbage {
-    pub fn new(grace: Duration) -> Self {
-        Self { grace, condemned: VecDeque::new(), known: BTreeSet::new(), heads: VecDeque::new() }
+    pub fn new(grace: Duration, now: Instant) -> Self {
+        let (condemned, known, heads) = Default::default();
+        Self { grace, condemned, known, heads, next_sweep: now + grace / 2 }
+    }
+
+    fn note_sweep(&mut self, files: usize, now: Instant) {
+        self.next_sweep = now + (self.grace / 2).max(PAUSE) * (1 + (files / FILES_A_STEP) as u32);
     }
 
     pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, now: Instant) {
@@ -72,16 +78,16 @@ fn unreferenced(catalog: &Catalog, paths: Vec<String>) -> Vec<FileId> {
     paths.into_iter().filter_map(|path| path.parse().ok()).filter(|id| used.binary_search(id).is_err()).collect()
 }
 
-/// A delete that fails is not repeated: a sweep finds the file again.
-pub(crate) async fn delete(term: Arc<Term>) {
+/// Runs whether or not this coordinator leads. A delete that fails is not repeated: a sweep finds the file again.
+pub(crate) async fn delete(context: Arc<Context>) {
     loop {
         let due = {
-            let mut garbage = term.garbage.lock();
-            garbage.note_head(term.catalog().version, Instant::now());
+            let mut garbage = context.garbage.lock();
+            garbage.note_head(context.replica.newest().version, Instant::now());
             metrics::gauge!("baton_garbage_files").set(garbage.condemned.len() as f64);
             garbage.take_due(Instant::now())
         };
-        let delete = async |file: FileId| match timeout(DELETE_PATIENCE, term.deep.delete(&file.path())).await {
+        let delete = async |file: FileId| match timeout(DELETE_PATIENCE, context.deep.delete(&file.path())).await {
             Ok(Ok(())) => metrics::counter!("baton_deleted_files_total").increment(1),
             failed => tracing::debug!(%file, ?failed, "cannot delete a file"),
         };
@@ -92,15 +98,15 @@ pub(crate) async fn delete(term: Arc<Term>) {
 
 /// Finds what was written but never committed, and what an earlier leader had not yet deleted.
 pub(crate) async fn sweep(term: Arc<Term>) {
-    let step = (term.config.garbage_grace / 2).max(PAUSE);
-    let mut steps = 1;
     loop {
-        sleep(step * steps).await;
-        let Ok(Ok(paths)) = timeout(LIST_PATIENCE, term.deep.list(FileId::FOLDER)).await else {
+        let due = term.garbage.lock().next_sweep;
+        sleep_until(due).await;
+        let paths = timeout(LIST_PATIENCE, term.deep.list(FileId::FOLDER)).await.ok().and_then(Result::ok);
+        term.garbage.lock().note_sweep(paths.as_ref().map_or(0, Vec::len), Instant::now());
+        let Some(paths) = paths else {
             tracing::warn!("cannot list deep storage");
             continue;
         };
-        steps = 1 + (paths.len() / FILES_A_STEP) as u32;
         let catalog = term.catalog();
         let (floor, version) = (catalog.floor, catalog.version);
         let strays = term.env.background(move || unreferenced(&catalog, paths)).await;

@@ -249,7 +249,8 @@ fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
 async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: RunJob) {
     let (started, first) = (Instant::now(), task.locks[0]);
     let outcome = async {
-        let outputs = term.call(server, job, PATIENCE).await?;
+        // Waiting out a silence may cost as much time as starting again elsewhere would.
+        let outputs = term.call_bearing(server, job, PATIENCE, |worked| worked).await?;
         load_and_commit(&term, table, &outputs, task.op(outputs.clone())).await
     };
     let outcome = outcome.await;

@@ -45,6 +45,7 @@ use baton_wire::{
     answer,
 };
 use bytes::Bytes;
+use garbage::Garbage;
 use members::Members;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -60,6 +61,8 @@ struct Context {
     deep: Arc<dyn Store>,
     log: Arc<dyn Log>,
     members: Mutex<Members>,
+    /// It outlasts terms, or frequent elections would keep every file for ever.
+    garbage: Mutex<Garbage>,
 }
 
 pub struct Coordinator {
@@ -83,7 +86,9 @@ impl Coordinator {
         }
         let leader = Leader::start(&env, transport.clone(), coordinators, config.node.clone(), Report::default);
         let members = Mutex::new(Members::new(config.node.name.clone(), config.repair_grace, Instant::now()));
-        let context = Arc::new(Context { env, config, transport, replica, deep, log, members });
+        let garbage = Mutex::new(Garbage::new(config.garbage_grace, Instant::now()));
+        let context = Arc::new(Context { env, config, transport, replica, deep, log, members, garbage });
+        context.env.start(garbage::delete(context.clone()));
         let this = Arc::new(Self { context, leader, term: Mutex::default() });
         this.context.env.start(election::run(this.clone()));
         this

@@ -3,8 +3,7 @@
 use crate::{
     Context,
     commit::{self, Committer},
-    garbage::{self, Garbage},
-    handoff,
+    garbage, handoff,
     jobs::{self, Jobs},
     loads::{self, Loads},
     members::{FRESH, Member, Standing},
@@ -52,7 +51,6 @@ pub(crate) struct Term {
     pub loads: Mutex<Loads>,
     pub jobs: Mutex<Jobs>,
     pub suspects: Mutex<Suspects>,
-    pub garbage: Mutex<Garbage>,
     /// By table and by what has the problem.
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
 }
@@ -81,7 +79,6 @@ impl Term {
             loads: Mutex::default(),
             suspects: Mutex::default(),
             jobs: Mutex::default(),
-            garbage: Mutex::new(Garbage::new(context.config.garbage_grace)),
             problems: Mutex::default(),
             context,
         });
@@ -102,7 +99,6 @@ impl Term {
         term.spawn(mend::run(term.clone()));
         term.spawn(retention::expire(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
-        term.spawn(garbage::delete(term.clone()));
         term.spawn(garbage::sweep(term.clone()));
         term.spawn(term.clone().place());
         term
@@ -201,11 +197,27 @@ impl Term {
 
     /// Calls a node, and gives up as soon as it falls silent or starts again.
     pub async fn call<C: Call>(&self, id: NodeId, call: C, patience: Duration) -> Result<C::Reply, CallError> {
+        self.call_bearing(id, call, patience, |_| Duration::ZERO).await
+    }
+
+    /// Bears a silence for as long as `bearable` gives for the time that the node had worked on the call by then.
+    pub async fn call_bearing<C: Call>(
+        &self,
+        id: NodeId,
+        call: C,
+        patience: Duration,
+        bearable: fn(Duration) -> Duration,
+    ) -> Result<C::Reply, CallError> {
         let silent = || CallError::Unreachable(format!("node {id} has fallen silent"));
-        let up = || self.member(id).filter(|member| member.standing == Standing::Up);
-        let callee = up().ok_or_else(silent)?;
+        let callee = self.member(id).filter(|member| member.standing == Standing::Up).ok_or_else(silent)?;
         let gone = async {
-            while up().is_some_and(|member| member.incarnation == callee.incarnation) {
+            let (started, mut heard) = (Instant::now(), Instant::now());
+            while let Some(member) = self.member(id).filter(|member| member.incarnation == callee.incarnation) {
+                match member.standing {
+                    Standing::Up => heard = Instant::now(),
+                    Standing::Away if heard.elapsed() < bearable(heard - started) => {}
+                    _ => break,
+                }
                 sleep(TICK).await;
             }
         };

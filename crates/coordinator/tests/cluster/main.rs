@@ -261,6 +261,20 @@ async fn a_job_whose_server_dies_runs_again_and_settled_waits_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_outlasts_a_brief_silence_of_its_server() {
+    let rig = Rig::new(|config| config.job_slots = 1).await;
+    rig.load(40).await;
+    sleep(seconds(1)).await;
+    let server = rig.status().await.jobs[0].node.clone();
+    rig.process(&server).pause();
+    sleep(seconds(2)).await;
+    assert_eq!(rig.state(&server).await, NodeState::Away);
+    rig.process(&server).resume();
+    rig.settle().await;
+    assert_eq!(rig.status().await.jobs.iter().map(|job| &job.error).collect::<Vec<_>>(), [&None]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_keeps_the_inputs_that_are_moved_off_its_server() {
     let rig = Rig::new(|config| (config.job_slots, config.release_delay) = (1, seconds(0))).await;
     rig.load(40).await;
@@ -289,6 +303,20 @@ async fn garbage_goes_after_the_grace_even_if_the_leader_changes() {
     rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load: LoadId(1), replace: None })).await.unwrap();
     let stage = rig.propose(Op::Table(TABLE, TableOp::Stage { load: LoadId(1), files: vec![late] })).await;
     assert!(matches!(stage, Err(CallError::Refused(Refusal::Stale(_)))), "what was deleted cannot be committed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_goes_even_if_no_leader_lasts_for_the_grace() {
+    let rig = Rig::new(|config| config.garbage_grace = seconds(60)).await;
+    rig.seal(0).await;
+    rig.file().await;
+    assert_eq!(rig.in_deep_storage().await, 3, "a seal, its checkpoint, and a file that was never committed");
+    for _ in 0..20 {
+        rig.cut_off(&[&rig.leading().await]);
+        sleep(seconds(15)).await;
+    }
+    assert!(rig.catalog().await.epoch.0 > 20);
+    assert_eq!(rig.in_deep_storage().await, 1);
 }
 
 #[tokio::test(start_paused = true)]
