@@ -48,6 +48,13 @@ def content(file):
         return None
 
 
+def is_of_stream(file):
+    """Whether its footer (docs/segment-format.md) names the column of offsets, which the files of loads do not have."""
+    data = content(file) or b""
+    footer = int.from_bytes(data[-20:-16], "little")
+    return b"__offset" in data[-20 - footer : -20]
+
+
 def segments(server):
     return sorted((server.dir / "data/segments").glob("*.seg"))
 
@@ -237,12 +244,13 @@ class Faults:
             yield from self.with_disks([wiped], lambda server: shutil.rmtree(server.dir))
 
     def damage_tail(self):
-        """Without servers there are no jobs and no handoffs, so new files are the tails', and ingesters have them."""
+        """Without servers there are no jobs and no handoffs, so a new file is a tail's, which ingesters have, or a
+        load's, which nobody has."""
         folder = self.cluster.deep / "segments"
         with contextmanager(self.kill_all)("server"):
             before = set(folder.glob("*.seg"))
             time.sleep(2)
-            files = sorted(set(folder.glob("*.seg")) - before)[-8:]
+            files = sorted(filter(is_of_stream, set(folder.glob("*.seg")) - before))[-8:]
             time.sleep(1)
             with self.damaged_until_repair(files):
                 yield

@@ -97,12 +97,13 @@ fail `coverage`, as they must: the servers are down nearly throughout, so under 
    partition, 1 s chunks, no servers, no loads, each new file damaged after 3 s) showed two faults of Baton's, and the last run one of the checker's:
    - The scrub fell behind a growing tail: most seals were restored only after 47 to 64 s. Since 07d01ec it takes 1 to 3 s.
    - A bit flipped in the padding, which no checksum covers, was never restored (2 of 15 seals). Since 8a654d2, 32 of 32 are restored.
-   - **Open:** the fault takes every new file for a tail's, but a load can upload one in the same seconds, and of that no good copy exists.
-     In round 7 the coordinator's log names the file as a load's ("a load is held up"), and that load hung until its client gave up after 90 s. The
-     fault should leave out the files of loads. It has not been changed, so `repair` can fail falsely, also in a mixed run.
+   - The fault took every new file for a tail's, but a load can upload one in the same seconds, and of that no good copy exists.
+     In round 7 the coordinator's log names the file as a load's ("a load is held up"), and that load hung until its client gave up after 90 s.
+     The race is rare: 12 more faults with that seed did not meet it. A copy of the fault that picked *only* a load's file failed `repair` at its first try,
+     and the load was not committed. The fault now picks its eight files among those that have a column of offsets; nothing else about it has changed.
 
    Which of the three caused the failures of rounds 5 and 6 is not known: their files had been collected before they could be examined.
-6. **Open, wording only: `baton load` printed both "the change may yet take effect" and "nothing was loaded".** Seen in round 6's 923999, after
+6. **Wording only, and since fixed: `baton load` printed both "the change may yet take effect" and "nothing was loaded".** Seen in round 6's 923999, after
    a load had waited 69 s for servers. It ended with status 1 and nothing had been loaded, so no check failed.
 
 ## The checker's own mistakes
