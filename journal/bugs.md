@@ -82,6 +82,19 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 
 [placement.md](placement.md#what-went-wrong) has the figures.
 
+## Found by reading the finished code
+
+- **A refused request could succeed later.** Only requests that were carried out were remembered, so a delayed copy of a refused
+  one was judged afresh: a replacement that was told "409, nothing changed" could still replace. A refusal is now committed before it is told.
+  Tested in `coordinator/tests/cluster`, and the simulation holds every refusal against the commits.
+- **`baton load` said both "may yet take effect" and "nothing was loaded".** The first was the broker's word on one request, and is now left out.
+- **A lost file of a tail blocked its partition's handoffs for ever.** `baton table give-up` is the way out; see [damage.md](damage.md#giving-up).
+- **Eight lost files kept an ingester from fetching any older one**, since it tried the newest eight again and again. Lost files now come last.
+  The test of `give-up` loses ten in a row.
+- **Nothing was deleted if no leader lasted for the grace period**, as the timers belonged to a term; see [garbage.md](garbage.md).
+- **A job was abandoned after 1.5 s of its server's silence**, however long it had run. It now waits for as long as it has worked, or until
+  the server counts as lost. Both are tested in `coordinator/tests/cluster`.
+
 ## Found by fuzzing
 
 [docs/fuzzing.md](../docs/fuzzing.md) says what was run. Segments, partials, events, table files and native queries gave nothing.

@@ -20,3 +20,18 @@ writes what is there already. A server that knows only a file's name restores it
 **A tail's files** have no copy on any disk. Ingesters keep the bytes, and since the same rows give the same file, can write one again
 from merged batches or from the log. The result counts only if it has the committed checksum, so a changed table can make a repair fail but
 not lie. A seal of more than 1,024 rows picks its time buckets from a sample, so from the log it may come out differently; that is not tested.
+
+## Giving up
+
+When neither memory nor the log can give a tail's file back, its partition can hand nothing off. Only an operator may accept that loss.
+
+| Option | |
+|---|---|
+| Take the file out of its stretch, wherever that is | Ingesters answer for offsets, not files. One that has not heard would still count the rows, and one that has would answer an older version short |
+| Hand the lost file off, and let `table delete` remove its time | That takes the other partitions' rows of the same time too |
+| **A handoff without the file, at the front of the tail** | No later version asks for those offsets, so ingesters need forget nothing. Chosen |
+
+These were reasoned about, not measured. The price is one command for each run of lost files. So that those reach the front soon, a leader that has lost a file
+seals at once. Only files that the leader has itself failed to fetch and to write again can be given up.
+
+A wrong guess: the test first added a column, to keep the log from giving the same file again. A column that is all null is not stored, so every file was restored.

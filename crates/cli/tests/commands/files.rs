@@ -161,8 +161,8 @@ fn lost_files_of_a_tail_are_never_left_out_until_they_are_given_up() {
         lost.extend(files().into_iter().filter(|file| is_lost(ten) && !before.contains(file)));
     }
     refused(cluster.command(), &["table", "give-up", "t", "1", "--yes"], &["has lost no file"]);
-    // With another column, the log's events give other files.
-    spec["columns"].as_array_mut().unwrap().push(json!({"name": "more", "type": "long"}));
+    // In another order, the log's events give other files.
+    spec["sort_by"] = json!(["s"]);
     run(cluster.command(), &["table", "update", "-"], &spec.to_string()).unwrap();
     cluster.stop();
     lost.iter().for_each(|file| std::fs::remove_file(file).unwrap());
