@@ -3,7 +3,7 @@
 ## Segments
 
 - **Release builds rejected every JSON event**, through a miscompilation in rustc 1.95. Found by the first timing run; see
-  [segment-format.md](segment-format.md#what-went-wrong).
+  [segment-format.md](segment-format.md#what-went-wrong). `scripts/find-miscompiled` has found no other case in our crates, and finds one that is planted.
 - **Half a surrogate pair in an ignored field rejected its event.** Found by the differential test against serde_json.
 - **Asking for a constant column's zone bounds panicked.** Found by the generated scans.
 

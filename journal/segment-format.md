@@ -88,7 +88,8 @@ A merge's peak memory is 56 bytes a row, output included: it holds one column at
   both cast to an integer and branched on (rust-lang/rust#158206); overflow checks happen to hide it. It was found when the timing
   example first ran. The parser no longer has that shape, and tests must be run with `--release` too.
   The bug leaves a `bool` that is read but never assigned in `--emit=mir`. One search for that, through the 199,000 functions
-  of the release build and its dependencies (the standard library aside), found no other case; new code can bring one.
+  of the release build and its dependencies (the standard library aside), found no other case. New code can bring one, so
+  `scripts/test` repeats it for our own crates, with `scripts/find-miscompiled`.
 - The differential test against serde_json found that half a surrogate pair in a field that is ignored cost the whole event.
 - To stop a tiny forged footer from claiming gigabytes, constant columns lost their zone bounds, and scans that asked for them panicked.
   The scan crate's generated tests found it.
