@@ -2,6 +2,7 @@
 
 use super::{
     CALLS, Tls,
+    bulk::Intake,
     frames::{MESSAGE_BYTES, Received},
     link::Link,
     socket,
@@ -33,23 +34,41 @@ const CONNECT_PATIENCE: Duration = Duration::from_millis(1300);
 pub struct TcpTransport {
     peers: Mutex<HashMap<String, Arc<Peer>>>,
     last_call: AtomicU64,
+    intake: Intake,
     tls: Option<Tls>,
 }
 
 struct Peer {
-    /// Bounded by `slots`: a call sends at most two.
+    /// Bounded by `slots`: a call has at most two in it.
     orders: mpsc::UnboundedSender<Order>,
     slots: Arc<Semaphore>,
 }
 
 enum Order {
     Call(u64, Bytes, Caller),
+    Pull(u64, Listener),
     Cancel(u64),
 }
 
+enum Reply {
+    Message(Bytes),
+    Offer(usize),
+}
+
+type Listener = oneshot::Sender<Result<Reply, CallError>>;
+
 struct Caller {
-    reply: oneshot::Sender<Result<Bytes, CallError>>,
+    /// `None` between the pieces of an offered reply.
+    listener: Option<Listener>,
+    /// Such a call lasts until its caller cancels it.
+    offered: bool,
     _slot: OwnedSemaphorePermit,
+}
+
+impl Caller {
+    fn tell(&mut self, reply: Result<Reply, CallError>) {
+        _ = self.listener.take().map(|listener| listener.send(reply));
+    }
 }
 
 impl TcpTransport {
@@ -79,12 +98,28 @@ impl Transport for TcpTransport {
         }
         let peer = self.peer(address);
         let _slot = peer.slots.clone().acquire_owned().await.expect("it is never closed");
-        let (call, (reply, replied)) = (self.last_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
-        _ = peer.orders.send(Order::Call(call, request, Caller { reply, _slot }));
+        let (call, (listener, replied)) = (self.last_call.fetch_add(1, Ordering::Relaxed), oneshot::channel());
+        _ = peer.orders.send(Order::Call(call, request, Caller { listener: Some(listener), offered: false, _slot }));
         let unfinished = CancelOnDrop(&peer, call);
-        let reply = replied.await;
-        std::mem::forget(unfinished);
-        reply.unwrap_or_else(|_| Err(CallError::Unreachable(format!("{address}: the connection has failed"))))
+        let failed = || CallError::Unreachable(format!("{address}: the connection has failed"));
+        let bytes = match replied.await.map_err(|_| failed())?? {
+            Reply::Offer(bytes) => bytes,
+            Reply::Message(reply) => {
+                std::mem::forget(unfinished);
+                return Ok(reply);
+            }
+        };
+        let pull = |expected| {
+            let (listener, replied) = oneshot::channel();
+            _ = peer.orders.send(Order::Pull(call, listener));
+            async move {
+                match replied.await.map_err(|_| failed())?? {
+                    Reply::Message(piece) if piece.len() == expected => Ok(piece),
+                    _ => Err(CallError::Unreachable(format!("{address} did not send what it had offered"))),
+                }
+            }
+        };
+        self.intake.fetch(bytes, pull).await
     }
 }
 
@@ -106,7 +141,7 @@ async fn connection(address: String, tls: Option<Tls>, mut orders: mpsc::Unbound
         }
     }
     let error = CallError::Unreachable(format!("{address}: {error}"));
-    callers.into_values().for_each(|caller| drop(caller.reply.send(Err(error.clone()))));
+    callers.values_mut().for_each(|caller| caller.tell(Err(error.clone())));
 }
 
 /// Returns `Ok` when the transport is dropped.
@@ -126,11 +161,17 @@ async fn converse(
         }
         for order in batch.drain(..) {
             match order {
-                Order::Call(_, _, caller) if caller.reply.is_closed() => {}
+                Order::Call(_, _, caller) if caller.listener.as_ref().is_some_and(Listener::is_closed) => {}
                 Order::Call(call, request, caller) => {
                     callers.insert(call, caller);
                     link.note_call();
                     link.outbox.message(call, request)?;
+                }
+                Order::Pull(call, listener) => {
+                    if let Some(caller) = callers.get_mut(&call) {
+                        caller.listener = Some(listener);
+                        link.outbox.pull(call);
+                    }
                 }
                 Order::Cancel(call) => {
                     if callers.remove(&call).is_some() {
@@ -141,10 +182,16 @@ async fn converse(
             }
         }
         while let Some(received) = link.inbox.next()? {
-            if let Received::Message(call, reply) = received
-                && let Some(caller) = callers.remove(&call)
-            {
-                _ = caller.reply.send(Ok(reply));
+            let (call, reply) = match received {
+                Received::Message(call, reply) => (call, Reply::Message(reply)),
+                Received::Offer(call, bytes) => (call, Reply::Offer(bytes)),
+                Received::Cancel(_) | Received::Pull(_) => continue,
+            };
+            let Some(caller) = callers.get_mut(&call) else { continue };
+            caller.offered |= matches!(reply, Reply::Offer(_));
+            caller.tell(Ok(reply));
+            if !caller.offered {
+                callers.remove(&call);
             }
         }
     }

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// The largest request or reply.
 pub const MESSAGE_BYTES: usize = 1 << 30;
 /// What a connection may hold of unsent messages, and of half-received ones. Beyond that it is closed.
-const BACKLOG_BYTES: usize = 2 * MESSAGE_BYTES;
+pub const BACKLOG_BYTES: usize = 2 * MESSAGE_BYTES;
 const FRAME_BYTES: usize = 64 << 10;
 const HEADER: usize = 13;
 const CHECKSUM: usize = 8;
@@ -26,10 +26,16 @@ const PART: u8 = 0;
 const LAST: u8 = 1;
 const CANCEL: u8 = 2;
 const ALIVE: u8 = 3;
+const OFFER: u8 = 4;
+const PULL: u8 = 5;
 
 pub enum Received {
     Message(u64, Bytes),
     Cancel(u64),
+    /// The call's reply has this many bytes, and waits to be pulled.
+    Offer(u64, usize),
+    /// Asks for the next piece of an offered reply, as a message.
+    Pull(u64),
 }
 
 #[derive(Default)]
@@ -63,6 +69,14 @@ impl Outbox {
 
     pub fn cancel(&mut self, call: u64) {
         self.frame(CANCEL, call, &[]);
+    }
+
+    pub fn offer(&mut self, call: u64, bytes: usize) {
+        self.frame(OFFER, call, &(bytes as u32).to_le_bytes());
+    }
+
+    pub fn pull(&mut self, call: u64) {
+        self.frame(PULL, call, &[]);
     }
 
     pub fn alive(&mut self) {
@@ -141,6 +155,11 @@ impl Inbox {
                     Some(if kind == LAST { Received::Message(call, message.into()) } else { Received::Cancel(call) })
                 }
                 ALIVE => None,
+                OFFER => match payload.try_into().map(|bytes| u32::from_le_bytes(bytes) as usize) {
+                    Ok(bytes @ 1..=MESSAGE_BYTES) => Some(Received::Offer(call, bytes)),
+                    _ => return Err(invalid("an offer has no possible length")),
+                },
+                PULL => Some(Received::Pull(call)),
                 _ => return Err(invalid("a frame is of an unknown kind")),
             };
             self.frames += 1;

@@ -2,7 +2,9 @@
 //!
 //! `socket` opens a connection, `frames` cuts messages up and puts them together, `link` moves the frames and notices
 //! silence. On top, each connection has one task that owns all of its state: `client` at one end, `server` at the other.
+//! Large replies travel only as fast as the caller asks for them (`bulk`).
 
+mod bulk;
 mod client;
 mod frames;
 mod link;

@@ -2,6 +2,7 @@
 
 use super::{
     CALLS, Tls,
+    bulk::Offered,
     frames::{MESSAGE_BYTES, Received, invalid},
     link::Link,
     socket,
@@ -12,7 +13,7 @@ use futures::FutureExt;
 use std::{collections::HashMap, io, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::{
     net::{TcpListener, TcpStream},
-    task::JoinSet,
+    task::{AbortHandle, JoinSet},
     time::sleep,
 };
 
@@ -51,32 +52,36 @@ pub async fn serve_with(listener: TcpListener, tls: Option<Tls>, handler: Arc<dy
 
 async fn converse(stream: TcpStream, tls: Option<Tls>, handler: Arc<dyn Handler>) -> io::Result<()> {
     let mut link = Link::new(socket::establish(stream, tls, false).await?);
-    let (mut tasks, mut running) = (JoinSet::new(), HashMap::new());
+    let (mut tasks, mut running, mut offered) = (JoinSet::new(), HashMap::new(), Offered::default());
     loop {
         let first_done = tokio::select! {
             Some(done) = tasks.join_next() => Some(done),
-            turned = link.turn(!running.is_empty()) => turned.map(|()| None)?,
+            turned = link.turn(running.len() + offered.len() > 0) => turned.map(|()| None)?,
         };
         for (call, reply) in first_done.into_iter().chain(std::iter::from_fn(|| tasks.try_join_next())).flatten() {
             if running.remove(&call).is_some() {
-                link.outbox.message(call, reply)?;
+                offered.reply(call, reply, &mut link.outbox)?;
             }
         }
         while let Some(received) = link.inbox.next()? {
             match received {
-                Received::Message(call, _) if running.len() >= CALLS || running.contains_key(&call) => {
+                Received::Message(call, _) if running.len() + offered.len() >= CALLS || running.contains_key(&call) => {
                     return Err(invalid("too many calls, or one twice"));
                 }
                 Received::Message(call, request) => {
                     link.note_call();
                     running.insert(call, tasks.spawn(respond(handler.clone(), call, request)));
                 }
-                Received::Cancel(call) => match running.remove(&call) {
-                    Some(task) => task.abort(),
-                    // The caller must drop what it has of the reply.
-                    None if link.outbox.withdraw(call) => link.outbox.cancel(call),
-                    None => {}
-                },
+                Received::Cancel(call) => {
+                    running.remove(&call).inspect(AbortHandle::abort);
+                    offered.take(call);
+                    if link.outbox.withdraw(call) {
+                        // The caller must drop what it has of the reply.
+                        link.outbox.cancel(call);
+                    }
+                }
+                Received::Pull(call) => offered.send_piece(call, &mut link.outbox)?,
+                Received::Offer(..) => return Err(invalid("a caller made an offer")),
             }
         }
     }
