@@ -10,7 +10,7 @@ use scenarios::*;
 fn main() {
     let argument = |index, default| std::env::args().nth(index).map_or(default, |it| it.parse().expect("a number"));
     let mut world = grow(argument(1, 3_000_000), argument(2, 1_000), world::GRACE);
-    for scenario in [lose_a_node, flap, restart_each_in_turn, add_a_tenth, lose_a_zone] {
+    for scenario in [stream, lose_a_node, flap, restart_each_in_turn, add_a_tenth, lose_a_zone] {
         scenario(&mut world);
         println!("  the longest call into placement took {:?}", std::mem::take(&mut world.longest_call));
     }

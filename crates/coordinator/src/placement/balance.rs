@@ -9,14 +9,22 @@ use std::{collections::BinaryHeap, ops::Bound, time::Duration};
 use tokio::time::Instant;
 
 /// Balancing starts when a server is this far from the mean, and goes on until all are within the second.
-const UNEVEN: f64 = 0.07;
-const EVEN: f64 = 0.03;
+const UNEVEN: Distance = Distance { share: 0.07, files: 6.0 };
+const EVEN: Distance = Distance { share: 0.03, files: 1.0 };
 /// A server gives up every so-manyth part, going round and round, so what leaves is an even slice of all time.
 const STRIDE: usize = 97;
 /// It tries this many parts, and its share of `CHECKS_AT_ONCE`, before it concludes that none can move.
 const TRIES: usize = 16;
 /// How long that conclusion stands, unless the membership changes.
 const GIVEN_UP: Duration = Duration::from_secs(30);
+
+/// The greater of a share of the mean and a number of typical files. Every compaction takes a few files off some
+/// servers, and the next new files go to those, so a difference of a few mends itself.
+#[derive(Clone, Copy)]
+struct Distance {
+    share: f64,
+    files: f64,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Balance {
@@ -64,7 +72,11 @@ impl Placement {
         let mut donors: BinaryHeap<_> =
             self.servers.iter().filter(|it| among(it)).map(|it| (it.load(), it.id)).collect();
         let mean = donors.iter().map(|(load, _)| load).sum::<u64>() as f64 / donors.len().max(1) as f64;
-        let is_off = |load: u64, share: f64| (load as f64 - mean).abs() > share * mean;
+        // The size of the file that the average byte is in.
+        let held = || self.servers.iter().filter(|it| among(it));
+        let file =
+            held().map(|it| it.squares).sum::<u128>() as f64 / held().map(|it| it.bytes).sum::<u64>().max(1) as f64;
+        let is_off = |load: u64, by: Distance| (load as f64 - mean).abs() > (by.share * mean).max(by.files * file);
         let within = if self.balance == Balance::Evening { EVEN } else { UNEVEN };
         if !donors.iter().any(|(load, _)| is_off(*load, within)) {
             return Balance::Even;

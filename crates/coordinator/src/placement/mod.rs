@@ -42,6 +42,10 @@ impl Key {
     }
 }
 
+fn square(part: &Part) -> u128 {
+    u128::from(part.file.file.bytes).pow(2)
+}
+
 struct Server {
     id: NodeId,
     /// An index into [`Placement::zones`].
@@ -53,6 +57,8 @@ struct Server {
     /// What the catalog says it holds.
     parts: BTreeSet<Key>,
     bytes: u64,
+    /// The sum of the squares of their sizes.
+    squares: u128,
     /// What it has been asked to load, ahead of a commit.
     incoming: BTreeSet<Key>,
     /// What the reservations and moves under way will add to `bytes`.
@@ -150,21 +156,22 @@ impl Placement {
             now,
         };
         this.update_servers(servers);
-        let mut held: BTreeMap<NodeId, (Vec<Key>, u64)> = BTreeMap::new();
+        let mut held: BTreeMap<NodeId, (Vec<Key>, u64, u128)> = BTreeMap::new();
         for table in catalog.tables.values() {
             for part in table.timeline.iter() {
                 let key = Key::of(table.id, &part.file);
                 this.check(key, table, part);
                 for holder in &part.holders {
-                    let (keys, bytes) = held.entry(*holder).or_default();
+                    let (keys, bytes, squares) = held.entry(*holder).or_default();
                     keys.push(key);
                     *bytes += part.file.file.bytes;
+                    *squares += square(part);
                 }
             }
         }
-        for (id, (keys, bytes)) in held {
+        for (id, (keys, bytes, squares)) in held {
             let server = this.server_mut(id);
-            (server.parts, server.bytes) = (keys.into_iter().collect(), bytes);
+            (server.parts, server.bytes, server.squares) = (keys.into_iter().collect(), bytes, squares);
         }
         this
     }
@@ -188,6 +195,7 @@ impl Placement {
                 incarnation: 0,
                 parts: BTreeSet::new(),
                 bytes: 0,
+                squares: 0,
                 incoming: BTreeSet::new(),
                 expected: 0,
                 missing: BTreeSet::new(),
@@ -244,6 +252,7 @@ impl Placement {
             let server = self.server_mut(*holder);
             server.parts.insert(key);
             server.bytes += part.file.file.bytes;
+            server.squares += square(part);
             server.surplus.remove(&key.id);
             server.missing.extend(lacking.contains(holder).then_some(key.id));
         }
@@ -257,6 +266,7 @@ impl Placement {
             let server = self.server_mut(*holder);
             server.parts.remove(&key);
             server.bytes -= part.file.file.bytes;
+            server.squares -= square(part);
             server.missing.remove(&key.id);
             if !server.incoming.contains(&key) {
                 self.release_later(*holder, key.id);

@@ -66,3 +66,12 @@ fn zones_that_cannot_be_even_come_to_rest() {
     disks.sort();
     assert!(disks[3] < disks[0] * 11 / 10, "the larger zone is even within itself: {disks:?}");
 }
+
+#[test]
+fn a_stream_that_is_compacted_on_servers_with_few_files_moves_next_to_nothing() {
+    for (parts, servers) in [(120, 60), (400, 120), (300, 6), (3_000, 30)] {
+        let mut world = World::new(servers, ZONES, GRACE);
+        world.append(parts);
+        stream(&mut world);
+    }
+}

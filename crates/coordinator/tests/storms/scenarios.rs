@@ -143,3 +143,21 @@ pub fn lose_a_zone(world: &mut World) {
     assert!(share <= 1.1, "{share}");
     assert_sound(world, "loss of a zone", format!("{share:.2} times its data moved in {took} s"));
 }
+
+/// Each round brings 40 small seals at once, which are then merged by tens.
+pub fn stream(world: &mut World) {
+    let mut written = 0;
+    for _ in 0..30 {
+        let seals = world.new_files(40, 10);
+        world.place(&seals);
+        world.pass(seconds(10));
+        for inputs in seals.chunks(10) {
+            written += 4 * world.merge(inputs);
+            world.pass(seconds(5));
+        }
+    }
+    let share = world.take_moved_bytes() as f64 / written as f64;
+    let servers = world.catalog.nodes.len();
+    println!("a stream on {servers} servers: {:.1}% of the bytes that were placed moved again", 100.0 * share);
+    assert!(share <= 0.01, "{share}");
+}

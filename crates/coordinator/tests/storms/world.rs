@@ -81,12 +81,39 @@ impl World {
 
     /// Places new parts the way that handoffs and loads do.
     pub fn append(&mut self, count: usize) {
-        let files: Vec<_> = (self.parts..).take(count).map(file).collect();
+        self.new_files(count, 1).chunks(1_000).for_each(|files| self.place(files));
+    }
+
+    pub fn new_files(&mut self, count: usize, times_smaller: u64) -> Vec<PartFile> {
+        let mut files: Vec<_> = (self.parts..).take(count).map(file).collect();
         self.parts += count as u64;
-        files.chunks(1_000).for_each(|files| self.place(files));
+        files.iter_mut().for_each(|it| it.file.bytes /= times_smaller);
+        files
     }
 
     pub fn place(&mut self, files: &[PartFile]) {
+        let load = LoadId(0);
+        let loading = vec![
+            TableOp::BeginLoad { load, replace: None },
+            TableOp::Stage { load, files: files.to_vec() },
+            TableOp::FinishLoad { load, files: files.len() as u64 },
+        ];
+        self.place_after(loading, files);
+    }
+
+    /// Swaps parts for one file, and returns its bytes.
+    pub fn merge(&mut self, inputs: &[PartFile]) -> u64 {
+        let mut merged = self.new_files(1, 1).remove(0);
+        merged.file.bytes = inputs.iter().map(|it| it.file.bytes).sum();
+        merged.spans = inputs.iter().flat_map(|it| it.spans.iter()).collect();
+        merged.content = Content::Rows { rows: inputs.iter().map(PartFile::rows).sum(), key: None };
+        let (read_at, inputs) = (self.catalog.version, inputs.iter().map(|it| it.file.id).collect());
+        let (bytes, outputs) = (merged.file.bytes, vec![merged.clone()]);
+        self.place_after(vec![TableOp::Compact { read_at, inputs, outputs, shards: false }], &[merged]);
+        bytes
+    }
+
+    fn place_after(&mut self, adding: Vec<TableOp>, files: &[PartFile]) {
         let mut choose = |file| {
             let mut holders = Holders::new();
             for _ in 0..2 {
@@ -94,14 +121,9 @@ impl World {
             }
             holders
         };
-        let (load, chosen) = (LoadId(0), files.iter().map(&mut choose).collect::<Vec<_>>());
-        let loading = [
-            TableOp::BeginLoad { load, replace: None },
-            TableOp::Stage { load, files: files.to_vec() },
-            TableOp::FinishLoad { load, files: files.len() as u64 },
-        ];
+        let chosen: Vec<_> = files.iter().map(&mut choose).collect();
         let places = files.iter().zip(&chosen).map(|(it, at)| TableOp::Place { part: it.file.id, holders: at.clone() });
-        self.commit(loading.into_iter().chain(places).map(|op| Op::Table(TABLE, op)).collect());
+        self.commit(adding.into_iter().chain(places).map(|op| Op::Table(TABLE, op)).collect());
         for (file, holders) in files.iter().zip(chosen) {
             holders
                 .iter()
