@@ -12,7 +12,7 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_catalog::{Catalog, Plan, Role, Table};
 use baton_scan::{Partial, summary};
-use baton_types::{EnvExt, Grain, Intervals, Missing, QueryError, Summary, scan::Scan};
+use baton_types::{EnvExt, Grain, Intervals, Missing, NodeId, QueryError, Summary, scan::Scan};
 use baton_wire::{CallError, Piece, RowsRead, RunScan, Scanned, TransportExt};
 use bytes::Bytes;
 use futures::{
@@ -33,8 +33,10 @@ use tokio::time::{Instant, sleep};
 /// A request that is slower than this, plus the time for its rows, is hedged if the budget allows.
 const HEDGE_AFTER: Duration = Duration::from_millis(60);
 const SLOWEST_ROWS_PER_MS: u64 = 100_000;
-/// Larger requests are not hedged, and like read-throughs are repeated only after a long silence: when nodes are silent
-/// because they are busy, repeating heavy work makes it worse.
+/// Where the second try would read files through from deep storage, the first gets this many times as long.
+const LAST_HOLDER_PATIENCE: u32 = 3;
+/// Larger requests are hedged only once no other node works on the scan, and like read-throughs are repeated only after
+/// a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
 const LIGHT_ROWS: u64 = 30_000_000;
 const LONG_SILENCE: Duration = Duration::from_millis(400);
 /// With no other source left, a node that has been silent for this long is given up.
@@ -55,6 +57,8 @@ pub(crate) struct Reader<'a> {
     pub node_bytes: usize,
     pub trace: Mutex<Trace>,
     reserved: Reservation<'a>,
+    /// The nodes that have a request of over [`LIGHT_ROWS`], once for each.
+    busy: Mutex<Vec<NodeId>>,
 }
 
 /// What became of some errands: each is in one of the replies or among the lost.
@@ -84,7 +88,8 @@ impl<'a> Reader<'a> {
     ) -> Self {
         let reserved = Reservation { memory: &broker.merging, bytes: AtomicU64::new(0) };
         let (affinity, node_bytes) = (mix(scan), broker.node_bytes);
-        Self { broker, catalog, table, scan, options, affinity, node_bytes, trace: Mutex::default(), reserved }
+        let (trace, busy) = Default::default();
+        Self { broker, catalog, table, scan, options, affinity, node_bytes, trace, reserved, busy }
     }
 
     /// For one of the scans that this one is split into.
@@ -124,7 +129,7 @@ impl<'a> Reader<'a> {
             return Ok(Replies::default());
         }
         let errands = self.errands(plan);
-        let heavy = errands.iter().map(|errand| errand.rows).sum::<u64>() > LIGHT_ROWS;
+        let heavy = rows(&errands) > LIGHT_ROWS;
         let Gathered { replies, lost } = self.broker.overdue.admit(heavy, self.gather(errands)).await?;
         if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
     }
@@ -208,7 +213,7 @@ impl<'a> Reader<'a> {
         let early = tokio::select! {
             biased;
             reply = &mut reply => Some(reply),
-            () = self.doubt(&peer, &errands) => None,
+            () = self.doubt(&peer, target.node, &errands) => None,
         };
         let reply = match early {
             Some(reply) => reply,
@@ -237,6 +242,10 @@ impl<'a> Reader<'a> {
         };
         let Scanned { partial, declined, read, .. } = match reply {
             Ok(scanned) => scanned,
+            // A node that has become slow falls behind while the others have room.
+            Err(CallError::Query(QueryError::Overloaded(why))) if is_easily_repeated(&errands) => {
+                return elsewhere(&why).await.inspect(|_| peer.overtaken());
+            }
             Err(CallError::Query(error)) => return Err(error),
             Err(error) => return elsewhere(&error.to_string()).await,
         };
@@ -268,7 +277,8 @@ impl<'a> Reader<'a> {
             read_through: target.read_through,
             memory_bytes: self.node_bytes as u64,
         };
-        peers.earn_hedge();
+        peers.earn_hedge(rows(errands));
+        let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.busy, target.node));
         let reply = peers.transport.call(&peer.address, request, QueryOptions::LONGEST).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.failed()
@@ -286,23 +296,45 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
-    async fn doubt(&self, peer: &Arc<Peer>, errands: &[Errand<'a>]) {
-        let peers = &self.broker.peers;
-        let rows: u64 = errands.iter().map(|errand| errand.rows).sum();
-        if rows > LIGHT_ROWS || !errands.iter().all(Errand::has_other_holder) {
-            return peers.silence(peer, LONG_SILENCE).await;
-        }
+    async fn doubt(&self, peer: &Arc<Peer>, node: NodeId, errands: &[Errand<'a>]) {
+        let (peers, rows) = (&self.broker.peers, rows(errands));
+        let patience = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_PATIENCE };
+        let is_due = || rows <= LIGHT_ROWS || self.busy.lock().iter().all(|other| *other == node);
         let slow = async {
-            sleep(HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)).await;
-            while !peers.spend_hedge() {
+            sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * patience).await;
+            while !(is_due() && peers.spend_hedge(rows)) {
                 sleep(HEDGE_AFTER).await;
             }
         };
         tokio::select! {
             biased;
-            () = peers.silence(peer, SILENCE) => {}
+            () = peers.silence(peer, if is_easily_repeated(errands) { SILENCE } else { LONG_SILENCE }) => {}
             () = slow => {}
         }
+    }
+}
+
+fn rows(errands: &[Errand]) -> u64 {
+    errands.iter().map(|errand| errand.rows).sum()
+}
+
+fn is_easily_repeated(errands: &[Errand]) -> bool {
+    rows(errands) <= LIGHT_ROWS && errands.iter().all(Errand::has_other_holder)
+}
+
+/// Lists a node until it is dropped.
+struct Busy<'a>(&'a Mutex<Vec<NodeId>>, NodeId);
+
+impl<'a> Busy<'a> {
+    fn new(list: &'a Mutex<Vec<NodeId>>, node: NodeId) -> Self {
+        list.lock().push(node);
+        Self(list, node)
+    }
+}
+
+impl Drop for Busy<'_> {
+    fn drop(&mut self) {
+        self.0.lock().extract_if(.., |node| *node == self.1).next();
     }
 }
 

@@ -22,16 +22,18 @@ const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
 const SHUN: Duration = Duration::from_millis(250);
 const LONGEST_SHUN: Duration = Duration::from_secs(16);
-/// One hedge is earned by this many requests, so hedges add at most 4%.
+/// One hedge is earned by this many requests of about its size, so hedges add at most 4%, and large requests cannot
+/// use up those that dashboards need.
 const HEDGE_PRICE: u32 = 25;
-const HEDGES_SAVED: u32 = 400;
+/// For each size of request: its most rows, and how many hedges can be saved up.
+const SIZES: [(u64, u32); 4] = [(1 << 19, 400), (1 << 22, 100), (1 << 25, 25), (u64::MAX, 5)];
 
 pub(crate) struct Peers {
     env: Arc<dyn Env>,
     pub transport: Arc<dyn Transport>,
     /// Bounded by the nodes that the catalog has ever had.
     known: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
-    hedge_credit: AtomicU32,
+    hedge_credits: [AtomicU32; SIZES.len()],
 }
 
 pub(crate) struct Peer {
@@ -51,7 +53,8 @@ struct Health {
 
 impl Peers {
     pub fn new(env: Arc<dyn Env>, transport: Arc<dyn Transport>) -> Self {
-        Self { env, transport, known: RwLock::default(), hedge_credit: AtomicU32::new(HEDGES_SAVED * HEDGE_PRICE) }
+        let hedge_credits = SIZES.map(|(_, saved)| AtomicU32::new(saved * HEDGE_PRICE));
+        Self { env, transport, known: RwLock::default(), hedge_credits }
     }
 
     /// `None` for a node that has been forgotten.
@@ -110,15 +113,22 @@ impl Peers {
         }
     }
 
-    pub fn earn_hedge(&self) {
-        if self.hedge_credit.load(Ordering::Relaxed) < HEDGES_SAVED * HEDGE_PRICE {
-            self.hedge_credit.fetch_add(1, Ordering::Relaxed);
+    /// With its limit.
+    fn hedge_credit(&self, rows: u64) -> (&AtomicU32, u32) {
+        let size = SIZES.partition_point(|(most, _)| *most < rows);
+        (&self.hedge_credits[size], SIZES[size].1 * HEDGE_PRICE)
+    }
+
+    pub fn earn_hedge(&self, rows: u64) {
+        let (credit, limit) = self.hedge_credit(rows);
+        if credit.load(Ordering::Relaxed) < limit {
+            credit.fetch_add(1, Ordering::Relaxed);
         }
     }
 
-    pub fn spend_hedge(&self) -> bool {
+    pub fn spend_hedge(&self, rows: u64) -> bool {
         let spend = |credit: u32| credit.checked_sub(HEDGE_PRICE);
-        self.hedge_credit.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok()
+        self.hedge_credit(rows).0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, spend).is_ok()
     }
 }
 

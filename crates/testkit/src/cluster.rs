@@ -1,6 +1,9 @@
 //! A cluster of real processes under `baton up`, on free ports and in a directory of its own.
 
-use crate::process::{PATIENCE, Process, wait_for};
+use crate::{
+    Proxy,
+    process::{PATIENCE, Process, wait_for},
+};
 use serde_json::Value;
 use std::{
     collections::BTreeMap,
@@ -97,11 +100,24 @@ impl Cluster {
 
     /// Starts a node by its `argv`, under `--no-restart`, and returns when it is ready.
     pub fn start_node(&mut self, name: &str) {
+        self.start_node_with(name, &[]);
+    }
+
+    /// Stops a node, under `--no-restart`, and starts it again so that the others reach it through the proxy.
+    pub fn put_behind_proxy(&mut self, name: &str) -> Proxy {
+        let node = self.node(name);
+        let proxy = Proxy::start(([127, 0, 0, 1], 0).into(), node["address"].as_str().unwrap());
+        self.signal(name, libc::SIGKILL);
+        self.start_node_with(name, &[format!("--advertise={}", proxy.address())]);
+        proxy
+    }
+
+    fn start_node_with(&mut self, name: &str, flags: &[String]) {
         self.own.remove(name);
         let node = self.node(name);
         let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
         let mut command = Command::new(&argv[0]);
-        command.args(&argv[1..]);
+        command.args(&argv[1..]).args(flags);
         let mut process = Process::start(command, node["log"].as_str().unwrap().as_ref());
         let ready = format!("{}/ready", node["url"].as_str().unwrap());
         process.wait_until(|| self.agent.get(&ready).call().is_ok_and(|reply| reply.status() == 200));

@@ -7,10 +7,12 @@ mod etcd;
 pub mod install;
 mod kafka;
 mod process;
+mod proxy;
 mod s3;
 
 pub use cluster::Cluster;
 pub use etcd::Etcd;
 pub use kafka::{Kafka, Producer};
 pub use process::{Process, cpu_time, free_port, wait_for};
+pub use proxy::{Illness, Proxy};
 pub use s3::{ConditionalPuts, S3};

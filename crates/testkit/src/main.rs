@@ -1,6 +1,6 @@
 //! Runs one of the test servers in the foreground, for scripts.
 
-use baton_testkit::{ConditionalPuts, Etcd, Kafka, S3};
+use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, Proxy, S3};
 use clap::Parser;
 use serde_json::{Map, Value, json};
 use std::{net::SocketAddr, path::PathBuf};
@@ -29,6 +29,15 @@ enum Server {
         #[arg(long)]
         racy: bool,
     },
+    /// Stands in front of a node, which must advertise it, and makes it ill. Each SIGUSR1 moves on to the next illness.
+    Proxy {
+        /// Where the node listens.
+        node: String,
+        #[arg(long, default_value = "127.0.0.1:0")]
+        listen: SocketAddr,
+        #[arg(long, value_delimiter = ',', default_value = "slow,none,mute,none,lossy,none,halting,none")]
+        illnesses: Vec<Illness>,
+    },
 }
 
 fn main() {
@@ -36,28 +45,35 @@ fn main() {
         Server::Kafka { topic, partitions } => {
             let kafka = Kafka::start();
             topic.iter().for_each(|topic| kafka.create_topic(topic, partitions));
-            announce_and_wait(json!({"kafka": kafka.address(), "pid": kafka.pid()}));
+            announce_and_wait(json!({"kafka": kafka.address(), "pid": kafka.pid()}), || {});
         }
         Server::Etcd => {
             let etcd = Etcd::start();
             let pids: Vec<_> = (0..etcd.endpoints().len()).map(|member| etcd.pid(member)).collect();
-            announce_and_wait(json!({"etcd": etcd.endpoints().join(","), "pids": pids}));
+            announce_and_wait(json!({"etcd": etcd.endpoints().join(","), "pids": pids}), || {});
         }
         Server::S3 { dir, listen, racy } => {
             let s3 = S3::start_at(&dir, listen, if racy { ConditionalPuts::Racy } else { ConditionalPuts::Atomic });
             let variables: Map<_, _> = s3.variables().into_iter().map(|(name, value)| (name, value.into())).collect();
-            announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}));
+            announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}), || {});
+        }
+        Server::Proxy { node, listen, illnesses } => {
+            let (proxy, mut illnesses) = (Proxy::start(listen, &node), illnesses.into_iter().cycle());
+            announce_and_wait(json!({"proxy": proxy.address()}), || proxy.set(illnesses.next().unwrap_or_default()));
         }
     }
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn announce_and_wait(how_to_reach: Value) {
-    let [mut interrupt, mut terminate] =
-        [SignalKind::interrupt(), SignalKind::terminate()].map(|kind| signal(kind).unwrap());
+async fn announce_and_wait(how_to_reach: Value, mut on_sigusr1: impl FnMut()) {
+    let [mut interrupt, mut terminate, mut user] =
+        [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::user_defined1()].map(|it| signal(it).unwrap());
     println!("{how_to_reach}");
-    tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+    loop {
+        tokio::select! {
+            _ = interrupt.recv() => return,
+            _ = terminate.recv() => return,
+            _ = user.recv() => on_sigusr1(),
+        }
     }
 }

@@ -5,6 +5,7 @@
 mod advise;
 mod bench;
 mod history;
+mod illness;
 mod queries;
 mod stream;
 mod support;
