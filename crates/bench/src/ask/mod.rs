@@ -4,9 +4,11 @@
 mod audience;
 mod oracle;
 mod query;
+mod record;
 mod results;
 
-pub use results::Results;
+pub use record::Record;
+use results::Results;
 
 use crate::{
     client::{self, Answer, Client, Failure, PATIENCE, Request},
@@ -22,6 +24,7 @@ use parking_lot::Mutex;
 use query::{Class, Query, Test};
 use results::Sampler;
 use std::{
+    path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -60,6 +63,9 @@ pub struct AskArgs {
     /// At most this many queries are under way. The others wait, and that counts
     #[arg(long, default_value_t = 900, value_parser = clap::value_parser!(u32).range(1..))]
     connections: u32,
+    /// Write each query's time, class, wait, rows read and failure to this file, as NDJSON
+    #[arg(long)]
+    record: Option<PathBuf>,
     #[command(flatten)]
     audience: AudienceArgs,
     #[command(flatten)]
@@ -77,6 +83,7 @@ struct Asker {
     tally: Arc<Mutex<Tally>>,
     sampler: Mutex<Sampler>,
     regressions: Mutex<Vec<String>>,
+    record: Option<Record>,
 }
 
 /// Runs the steps, and prints each one's results as it ends.
@@ -92,6 +99,7 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         tally: Arc::default(),
         sampler: Sampler::new(args.check).into(),
         regressions: Mutex::default(),
+        record: args.record.as_deref().map(Record::create).transpose()?,
     });
     let monitor = Arc::new(Monitor::new(&args.monitor, client, &ledger.table.name)?);
     let _series = AbortOnDropHandle::new(tokio::spawn(monitor.clone().follow(asker.tally.clone())));
@@ -141,6 +149,7 @@ impl Asker {
         let answer = answer.unwrap_or_else(|_| Err(Failure::Other("no answer in time".to_owned())));
         let outcome = answer.as_ref().map(|_| due.elapsed());
         self.tally.lock().record(lines(&question), due, outcome);
+        self.record.as_ref().inspect(|record| record.add(&question, due.elapsed(), &answer));
         if let Ok(body) = answer {
             self.sampler.lock().offer(question, body);
         }

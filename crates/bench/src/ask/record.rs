@@ -1,0 +1,45 @@
+//! A line for every query, to look at a fault's seconds or one kind of query afterwards.
+
+use super::audience::Question;
+use crate::{
+    client::{self, Failure},
+    now,
+};
+use anyhow::Context;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::{
+    fs::File,
+    io::{BufWriter, Write},
+    path::Path,
+    time::Duration,
+};
+
+pub struct Record(Mutex<BufWriter<File>>);
+
+#[derive(Deserialize)]
+struct Outline {
+    stats: Value,
+}
+
+impl Record {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self(BufWriter::new(file).into()))
+    }
+
+    pub fn add(&self, question: &Question, wait: Duration, answer: &Result<Bytes, Failure>) {
+        let stats = answer.as_ref().ok().and_then(|body| client::parse::<Outline>(body).ok()).map(|it| it.stats);
+        let line = json!({
+            "due": now() - wait.as_millis() as i64, "ms": wait.as_micros() as f64 / 1e3,
+            "class": format!("{:?}", question.class), "panel": question.query.panel.name,
+            "first_opening": question.first_opening, "stats": stats,
+            "failure": answer.as_ref().err().map(Failure::to_string),
+        });
+        if let Err(error) = writeln!(self.0.lock(), "{line}") {
+            eprintln!("cannot write the record: {error}");
+        }
+    }
+}
