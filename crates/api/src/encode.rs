@@ -1,6 +1,6 @@
 //! Writes results as JSON or CSV, straight from their Arrow columns.
 
-use crate::{ApiError, error::Code};
+use crate::{ApiError, error::Code, unsent};
 use arrow_array::{
     Array, BooleanArray, StringArray,
     cast::AsArray,
@@ -9,6 +9,7 @@ use arrow_array::{
 use arrow_schema::DataType;
 use baton_sql::Rows;
 use baton_types::{ColumnType, Interval, Millis, time};
+use bytes::Bytes;
 use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
 use chrono_tz::Tz;
 use std::{fmt, io::Write};
@@ -17,6 +18,8 @@ use std::{fmt, io::Write};
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// A result with more values is written away from the threads that take requests.
 const INLINE_VALUES: usize = 20_000;
+/// A guess at what one takes, written out.
+const VALUE_BYTES: usize = 16;
 
 /// How one row is written.
 #[derive(Clone, Copy, PartialEq)]
@@ -47,10 +50,10 @@ pub fn column_type(arrow: &DataType) -> ColumnType {
 pub async fn reply(
     rows: Rows,
     write: impl FnOnce(&Rows, &mut Vec<u8>) -> Result<(), ApiError> + Send + 'static,
-) -> Result<Vec<u8>, ApiError> {
+) -> Result<Bytes, ApiError> {
     let values = count_values(&rows);
     let work = move || {
-        let mut out = Vec::with_capacity(512 + values.min(INLINE_VALUES) * 16);
+        let mut out = Vec::with_capacity(512 + values.min(INLINE_VALUES) * VALUE_BYTES);
         write(&rows, &mut out).map(|()| out)
     };
     aside_if_large(values, work).await
@@ -63,11 +66,13 @@ pub fn count_values(rows: &Rows) -> usize {
 pub async fn aside_if_large(
     values: usize,
     work: impl FnOnce() -> Result<Vec<u8>, ApiError> + Send + 'static,
-) -> Result<Vec<u8>, ApiError> {
+) -> Result<Bytes, ApiError> {
     if values <= INLINE_VALUES {
-        return work();
+        return unsent::body(work()?);
     }
-    tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))?
+    let meanwhile = unsent::claim(values * VALUE_BYTES)?;
+    let work = move || work().inspect(|_| drop(meanwhile));
+    unsent::body(tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))??)
 }
 
 pub fn rows(rows: &Rows, layout: &Layout, out: &mut Vec<u8>) -> Result<(), ApiError> {

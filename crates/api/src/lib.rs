@@ -13,6 +13,7 @@ mod native;
 pub mod postgres;
 mod running;
 mod service;
+mod unsent;
 mod view;
 
 pub use access::{ADMIN, Caller, Credential, Door, new_token};

@@ -106,7 +106,7 @@ pub fn missing(missing: &[Missing]) -> Value {
     missing.iter().map(one).collect()
 }
 
-pub fn respond(content_type: &'static str, body: Vec<u8>) -> Response {
+pub fn respond(content_type: &'static str, body: bytes::Bytes) -> Response {
     let mut response = Response::new(body.into());
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
     response

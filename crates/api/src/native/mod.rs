@@ -111,7 +111,7 @@ impl Request {
     }
 
     /// The whole reply.
-    pub async fn answer(&self, service: &Service, query: &Query<'_>) -> std::result::Result<Vec<u8>, ApiError> {
+    pub async fn answer(&self, service: &Service, query: &Query<'_>) -> std::result::Result<bytes::Bytes, ApiError> {
         let options = Options { time_zone: None, plan_cache: query.options.cache };
         let work = |snapshot: Arc<dyn Snapshot>| async move {
             let name = self.common.table()?;

@@ -5,7 +5,10 @@ use super::{
     link::Link,
     values,
 };
-use crate::{ApiError, Code, Credential, Query, Service};
+use crate::{
+    ApiError, Code, Credential, Query, Service,
+    unsent::{Claim, claim},
+};
 use baton_sql::{Description, Parameter, Rows};
 use baton_types::{ColumnType, Value};
 use pgwire::messages::{
@@ -61,6 +64,8 @@ struct Portal {
     formats: Vec<i16>,
     /// Once it has run, the rows not yet sent. The result is whole before its first row is.
     rows: Option<Rows>,
+    /// For those of the rows that have not been sent.
+    claim: Claim,
 }
 
 pub struct Session {
@@ -175,7 +180,8 @@ impl Session {
         let texts = commands::split(text);
         for text in texts.iter().copied().chain(texts.is_empty().then_some("")) {
             let statement = Statement { command: Command::read(text)?, ids: Vec::new(), promised: None, bytes: 0 };
-            let mut portal = Portal { statement, parameters: Vec::new(), formats: Vec::new(), rows: None };
+            let mut portal =
+                Portal { statement, parameters: Vec::new(), formats: Vec::new(), rows: None, claim: Claim::default() };
             link.while_there(self.run(&mut portal)).await??;
             portal.rows.iter().try_for_each(|rows| link.send(values::describe(&rows.schema, &[])))?;
             self.execute(&mut portal, usize::MAX, link).await?;
@@ -262,7 +268,13 @@ impl Session {
         }
         self.portals.insert(
             bind.portal_name,
-            Portal { statement, parameters, formats: bind.result_column_format_codes, rows: None },
+            Portal {
+                statement,
+                parameters,
+                formats: bind.result_column_format_codes,
+                rows: None,
+                claim: Claim::default(),
+            },
         );
         Ok(())
     }
@@ -282,6 +294,7 @@ impl Session {
         }) {
             return Err(Code::Unsupported.because("the result's columns have changed; prepare the statement again"));
         }
+        portal.claim = claim(rows.batches.iter().map(|batch| batch.get_array_memory_size()).sum())?;
         rows.batches.reverse();
         portal.rows = Some(rows);
         Ok(())
@@ -306,6 +319,7 @@ impl Session {
                         return Ok(link.send(PortalSuspended::new())?);
                     }
                 }
+                portal.claim = Claim::default();
                 format!("SELECT {sent}")
             }
             Command::Set(name, value) => self.settings.set(name, value).map(|()| "SET".into())?,
