@@ -1,8 +1,9 @@
 //! The reply to a scan, while it is put together.
 
-use baton_scan::{Input, Limits, Partial, Pool, ScanError, Stats};
+use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
-use baton_wire::{CallError, RowsRead, RunScan, Scanned};
+use baton_wire::{CallError, RowsRead, RunScan, Scanned, answer};
+use bytes::Bytes;
 use metrics::counter;
 use std::sync::Arc;
 
@@ -52,17 +53,37 @@ impl Answer {
         self.partial = Some(partial);
     }
 
-    pub async fn finish(self, env: &dyn Env) -> Scanned {
+    /// The encoded reply. A large one counts in the pool's memory until it has been sent.
+    pub async fn finish(self, env: &dyn Env, pool: &Pool) -> Result<Bytes, CallError> {
         let Self { query, scan, asked, partial, stats, mut declined, .. } = self;
         let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
-        Scanned {
-            partial: if partial.len() > LARGE { env.compute(move || partial.encode()).await } else { partial.encode() },
-            covered: (asked - declined.len()) as u32,
-            declined,
-            read: RowsRead { raw: stats.raw, summarised: stats.summarised, indexed: stats.indexed },
+        let covered = (asked - declined.len()) as u32;
+        let read = RowsRead { raw: stats.raw, summarised: stats.summarised, indexed: stats.indexed };
+        let reply = move |partial| answer::<RunScan>(Scanned { partial, covered, declined, read });
+        if partial.len() <= LARGE {
+            return reply(partial.encode());
         }
+        let held = pool.hold(partial.heap_bytes());
+        let encode = move || {
+            let (encoded, _until_done) = (partial.encode(), held);
+            drop(partial);
+            reply(encoded)
+        };
+        let bytes = env.compute(encode).await?;
+        Ok(Bytes::from_owner(Unsent { _held: pool.hold(bytes.len()), bytes }))
+    }
+}
+
+struct Unsent {
+    bytes: Bytes,
+    _held: Held,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 

@@ -7,7 +7,8 @@ use crate::{
 use baton_catalog::TailPiece;
 use baton_holder::{Answer, refusal};
 use baton_scan::Input;
-use baton_wire::{CallError, Piece, RunScan, Scanned};
+use baton_wire::{CallError, Piece, RunScan};
+use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
@@ -40,7 +41,7 @@ fn collect(held: &Held, piece: &TailPiece, inputs: &mut Vec<Input>) -> Result<()
 }
 
 impl Ingester {
-    pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Scanned, CallError> {
+    pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let (mut answer, mut inputs, mut deadline) = (Answer::new(&request), Vec::new(), None);
         for (position, piece) in request.pieces.iter().enumerate() {
             if let Err(why) = self.find(piece, &mut inputs, &mut deadline).await {
@@ -49,7 +50,7 @@ impl Ingester {
         }
         let scanned = answer.scan(&self.pool, inputs).await.map_err(refusal)?;
         answer.add(&*self.env, scanned).await;
-        Ok(answer.finish(&*self.env).await)
+        answer.finish(&*self.env, &self.pool).await
     }
 
     async fn find(&self, piece: &Piece, inputs: &mut Vec<Input>, deadline: &mut Option<Instant>) -> Result<(), String> {

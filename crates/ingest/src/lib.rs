@@ -28,9 +28,7 @@ use baton_log::Log;
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Partition, TableId, Version};
-use baton_wire::{
-    Assignments, CallError, Handler, Leader, Ping, Report, Request, RunScan, Transport, WatchTails, answer,
-};
+use baton_wire::{Assignments, CallError, Handler, Leader, Ping, Report, Request, Transport, WatchTails, answer};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use slot::Slot;
@@ -209,7 +207,7 @@ impl Handler for Ingester {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
-            Request::RunScan(scan) => answer::<RunScan>(self.run_scan(scan).await?),
+            Request::RunScan(scan) => self.run_scan(scan).await,
             other => Err(other.misdirected()),
         }
     }

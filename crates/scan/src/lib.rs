@@ -19,5 +19,5 @@ pub use codec::Malformed;
 pub use error::ScanError;
 pub use fold::Stats;
 pub use partial::Partial;
-pub use pool::{Limits, Pool, run_here};
+pub use pool::{Held, Limits, Pool, run_here};
 pub use select::{Input, visible_rows};

@@ -4,7 +4,8 @@ use crate::{Server, source::Source};
 use baton_catalog::FilePiece;
 use baton_holder::{Answer, refusal};
 use baton_scan::ScanError;
-use baton_wire::{CallError, Piece, RunScan, Scanned};
+use baton_wire::{CallError, Piece, RunScan};
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 
 const OPENS_AT_ONCE: usize = 32;
@@ -13,7 +14,7 @@ const OPENS_AT_ONCE: usize = 32;
 type Asked<'a> = (usize, &'a FilePiece);
 
 impl Server {
-    pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Scanned, CallError> {
+    pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let (mut answer, mut asked) = (Answer::new(&request), Vec::with_capacity(request.pieces.len()));
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {
@@ -39,7 +40,7 @@ impl Server {
             }
         }
         left.into_iter().for_each(|((position, _), why)| answer.decline(position, why));
-        Ok(answer.finish(&*self.env).await)
+        answer.finish(&*self.env, &self.pool).await
     }
 
     /// Adds to the answer the pieces that can be read. Returns the others, each with the reason.

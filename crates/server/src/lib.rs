@@ -16,8 +16,7 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, Epoch};
 use baton_wire::{
-    CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, RunScan, Transport,
-    answer,
+    CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, Transport, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -126,7 +125,7 @@ impl Handler for Server {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
-            Request::RunScan(scan) => answer::<RunScan>(self.run_scan(scan).await?),
+            Request::RunScan(scan) => self.run_scan(scan).await,
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { epoch, files }) => {
                 self.obey(epoch)?;

@@ -37,7 +37,8 @@ pub async fn start(node: Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<
     let (threads, memory) = (settings.threads(), settings.memory());
     let kafka = settings.security.kafka()?;
     let log = || Arc::new(Logs::new(transport.clone(), args.log.clone()).with_kafka(kafka));
-    let pool = || Pool::new(threads, settings.scan_memory());
+    // The other half is for tables that double, and for merges.
+    let pool = || Pool::new(threads, settings.scan_memory() / 2);
     let disk = args.dir.join("data");
     Ok(match node.role {
         Role::Log => {

@@ -21,6 +21,8 @@ use tokio::sync::oneshot;
 const STEP: usize = 2 * ZONE;
 /// A scan that holds less is never refused because others hold too much.
 const FREE_BYTES: usize = 4 << 20;
+/// The last lane goes on until it has this part of the limit, however little the others have left of it.
+const LEAST_SHARE: usize = 8;
 
 pub(super) type Outcome = Result<(Partial, Stats)>;
 
@@ -76,8 +78,8 @@ pub(super) struct Job {
     shared: Mutex<Shared>,
 }
 
-/// Invariant: every block is in `claims`, or with a lane that is `seated`, or in `spare`; and while there are claims,
-/// a lane is `claiming` or none has joined yet. So the scan is complete when the last seated lane leaves.
+/// Invariant: every block is in `claims`, or with a lane that is `seated`, or in `spare`. The last seated lane leaves
+/// only when there are no claims, so the scan is then complete.
 struct Shared {
     claims: VecDeque<Claim>,
     unclaimed_blocks: usize,
@@ -129,9 +131,11 @@ impl Job {
 
     pub async fn lane(self: Arc<Self>) {
         let Some(mut seat) = self.join() else { return };
-        let mut folder = Folder::numbered(&self.plan.scan, &self.plan.vocabularies);
-        if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.partial, folder.stats)) {
-            self.end(Err(error));
+        while !seat.left {
+            let mut folder = Folder::numbered(&self.plan.scan, &self.plan.vocabularies);
+            if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.partial, folder.stats)) {
+                return self.end(Err(error));
+            }
         }
     }
 
@@ -221,12 +225,14 @@ impl<'a> Seat<'a> {
         }
         limits.check(folder.partial.heap_bytes())?;
         let pool_is_full = grew && shared.bytes > FREE_BYTES && memory.used.load(Relaxed) > memory.budget;
-        if shared.bytes <= limits.memory_bytes && !pool_is_full {
+        // Lanes grow alike, so their tables all double at about the same moment.
+        if shared.bytes <= limits.memory_bytes / 2 && !pool_is_full {
             return Ok(true);
         }
-        // Lanes mostly hold the same groups, so fewer of them need less.
+        // Lanes mostly hold the same groups, so fewer of them need less. Only merging shows how much less.
         shared.crowded = true;
-        if shared.claiming > 1 {
+        let is_over = shared.bytes > limits.memory_bytes;
+        if shared.claiming > 1 || is_over && (limits.memory_bytes / LEAST_SHARE..shared.bytes).contains(&bytes) {
             shared.claiming -= 1;
             shared.unclaimed_blocks += rest.blocks.len();
             shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.blocks.is_empty()));
@@ -234,13 +240,14 @@ impl<'a> Seat<'a> {
         }
         // What it adds to a vocabulary is not its own, but must be bounded too.
         limits.check(bytes / 2)?;
-        if pool_is_full && shared.bytes <= limits.memory_bytes {
+        if pool_is_full && !is_over {
             return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
         }
         Ok(true)
     }
 
-    /// Merges with the spare for as long as there is one, then becomes it, or else is the result.
+    /// Merges with the spare for as long as there is one, then becomes it, or else is the result. The last lane keeps
+    /// its seat if there are claims left.
     fn leave(&mut self, mut partial: Partial, stats: Stats) -> Result<()> {
         let job = self.job;
         let mut shared = job.shared.lock();
@@ -251,13 +258,17 @@ impl<'a> Seat<'a> {
             self.hold(&mut shared, partial.heap_bytes());
             job.plan.limits.check(self.bytes)?;
         }
+        if shared.seated == 1 && shared.is_wanted() && !shared.claims.is_empty() {
+            shared.claiming += 1;
+            shared.spare = Some((partial, std::mem::take(&mut self.bytes)));
+            return Ok(());
+        }
         self.left = true;
         shared.seated -= 1;
         if shared.seated > 0 || !shared.is_wanted() {
             shared.spare = Some((partial, self.bytes));
             return Ok(());
         }
-        assert!(shared.claims.is_empty(), "the last lane left blocks unread");
         self.hold(&mut shared, 0);
         let stats = shared.stats;
         drop(shared);

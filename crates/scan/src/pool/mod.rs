@@ -20,7 +20,10 @@ use cost::Tariff;
 use job::{Claim, Job, Plan, goes_backwards};
 use queue::Queue;
 use std::{
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -60,6 +63,15 @@ struct Memory {
     used: AtomicUsize,
 }
 
+/// Counts in a pool's memory until it is dropped.
+pub struct Held(Option<(Arc<Memory>, usize)>);
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.0.as_ref().inspect(|(memory, bytes)| _ = memory.used.fetch_sub(*bytes, Relaxed));
+    }
+}
+
 /// Clones share their threads, which end with the last.
 #[derive(Clone)]
 pub struct Pool(Option<Arc<Threads>>);
@@ -74,16 +86,25 @@ struct Threads {
 
 impl Pool {
     /// Starts `threads` for cheap scans, and as many at a lower priority for expensive ones. Their partials share
-    /// `memory_bytes`, and a quarter as much again goes to remembering what the codes of files stand for.
+    /// `memory_bytes`, and half as much again goes to remembering what the codes of files stand for. While tables
+    /// double and lanes merge, they hold up to twice their share.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
         let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
-        let (queue, vocabularies) = (Queue::new(count), Vocabularies::new(memory_bytes / 4));
+        let (queue, vocabularies) = (Queue::new(count), Vocabularies::new(memory_bytes / 2));
         Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), memory, vocabularies })))
     }
 
     /// Runs every scan on its caller, with no thread and no clock: for the simulation and tests.
     pub fn inline() -> Self {
         Self(None)
+    }
+
+    /// For what a finished scan keeps until it has been sent. Running scans get that much less.
+    pub fn hold(&self, bytes: usize) -> Held {
+        Held(self.0.as_ref().map(|threads| {
+            threads.memory.used.fetch_add(bytes, Relaxed);
+            (threads.memory.clone(), bytes)
+        }))
     }
 
     /// Folds all of `inputs` into one partial, or fails. Dropping the future stops the work within a slice.
