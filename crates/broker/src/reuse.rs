@@ -105,7 +105,7 @@ fn update<'a>(cached: Option<&Covered<Partial>>, wanted: Interval, reader: &Read
         let appended = wanted.covers(cached.interval).then(|| cached.behind(reader))??;
         let gained = Intervals::from(wanted).subtract(&cached.interval.into());
         let mut plan = if gained.is_empty() { Plan::default() } else { reader.plan(&gained) };
-        plan.tails.extend(appended.tails);
+        plan.add_appended(appended.tails);
         Some(Update { plan, adds: true })
     };
     cached.and_then(extend).unwrap_or_else(|| Update { plan: reader.plan(&wanted.into()), adds: false })

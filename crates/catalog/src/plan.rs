@@ -59,6 +59,27 @@ impl Plan<'_> {
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
+
+    /// Adds what [`Table::plan_appended`] gave for other time, in the same version. Where a partition's new offsets are
+    /// wanted in both stretches of time, they become one piece, so that their batches are opened once.
+    pub fn add_appended(&mut self, appended: Vec<TailPiece>) {
+        let planned = self.tails.len();
+        for mut new in appended {
+            // Each piece has all the offsets that have rows in its time, from its start on.
+            let found = self.tails[..planned].binary_search_by_key(&new.partition, |it| it.partition);
+            if let Some(old) = found.ok().map(|i| &mut self.tails[i])
+                && old.hidden.is_empty()
+                && new.hidden.is_empty()
+                && new.offsets.start < old.offsets.end
+            {
+                new.intervals = new.intervals.union(&old.intervals);
+                new.offsets.end = new.offsets.end.max(old.offsets.end);
+                old.offsets.end = new.offsets.start.max(old.offsets.start);
+            }
+            self.tails.push(new);
+        }
+        self.tails.retain(|piece| !piece.offsets.is_empty());
+    }
 }
 
 /// The summaries that can answer a scan, and the levels that its time buckets allow.

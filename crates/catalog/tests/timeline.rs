@@ -240,6 +240,15 @@ impl World {
                 let mut all = [had.clone(), names(self.read_tails(&table, &tails))].concat();
                 all.sort_unstable();
                 assert_eq!(all, truth(wanted), "seed {seed}: brought up to date from version {version}");
+
+                let Interval { from, to } = wanted.hull();
+                let mut plan = table.plan(&count(), &Interval::new(to, to + DAY).into(), |_| false);
+                plan.add_appended(tails);
+                let parts = plan.parts.iter().flat_map(|it| self.read(&it.piece, None));
+                let mut all =
+                    [had.clone(), names(parts.chain(self.read_tails(&table, &plan.tails)).collect())].concat();
+                all.sort_unstable();
+                assert_eq!(all, truth(&Interval::new(from, to + DAY).into()), "seed {seed}: lengthened from {version}");
             }
         }
         self.cached.push((self.catalog.version, wanted.clone(), truth(&wanted)));

@@ -3,6 +3,7 @@
 //! Rows enter in one way only: the catalog's tail lists a file of which this node has a copy. So all that is held is
 //! saved, whoever wrote it and whatever became of this node's own commits.
 
+use crate::bundle::Place;
 use baton_catalog::{Stretch, Tail};
 use baton_segment::Segment;
 use baton_types::{Epoch, FileId, Intervals, Millis, Offset, Offsets, PartFile, TableSpec};
@@ -20,23 +21,29 @@ pub struct Clock {
     pub wall: Millis,
 }
 
-/// Exactly the valid events of `offsets`: one stretch, or several merged. Its edges were once edges of stretches.
+/// Exactly the valid events of `offsets`: what is, or once was, one stretch.
 #[derive(Clone, Debug)]
 pub struct Batch {
     pub offsets: Offsets,
     pub segments: Vec<Segment>,
     pub spans: Intervals,
     pub rows: u64,
-    /// When its oldest rows were saved, by [`Clock::steady`].
+    /// When it was saved, by [`Clock::steady`].
     pub born: Millis,
-    /// The batches that it was merged from, while they are young. They have the same rows, and are short in time.
-    pub finer: Vec<Arc<Batch>>,
+    /// Where its rows can be read together with other batches'.
+    pub place: Option<Place>,
 }
 
 impl Batch {
     /// Whether it has offsets outside `wanted`.
     pub fn exceeds(&self, wanted: &Offsets) -> bool {
         self.offsets.start < wanted.start || wanted.end < self.offsets.end
+    }
+
+    /// Its share of its bundle.
+    fn bundled_bytes(&self) -> usize {
+        let share = |it: &Place| it.bundle.segment.bytes().len() as u64 * self.rows / it.bundle.rows;
+        self.place.as_ref().map_or(0, share) as usize
     }
 }
 
@@ -189,7 +196,7 @@ impl Held {
             spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
             rows: files.iter().map(PartFile::rows).sum(),
             born,
-            finer: Vec::new(),
+            place: None,
         })
     }
 
@@ -233,30 +240,27 @@ impl Held {
         true
     }
 
-    /// Puts one batch in the place of those that it was made of, if they are all still there.
-    pub fn swap(&mut self, parts: &[Arc<Batch>], merged: Batch) {
-        let place = self.overlapping(&merged.offsets);
-        if self.batches[place.clone()].iter().map(Arc::as_ptr).eq(parts.iter().map(Arc::as_ptr)) {
-            self.batches.splice(place, [Arc::new(merged)]);
-            self.count_bytes();
-        }
+    pub fn batches(&self) -> &[Arc<Batch>] {
+        &self.batches
     }
 
-    /// Lets go of the finer batches that were all born by `time`.
-    pub fn drop_finer(&mut self, time: Millis) {
-        let mut old =
-            self.batches.iter_mut().filter(|it| it.finer.last().is_some_and(|last| last.born <= time)).peekable();
-        if old.peek().is_some() {
-            old.for_each(|batch| Arc::make_mut(batch).finer.clear());
-            self.count_bytes();
+    /// Notes the bundle that has the rows of exactly these offsets, if they are still a batch.
+    pub fn place(&mut self, offsets: &Offsets, place: Option<Place>) {
+        let found = self.overlapping(offsets);
+        if let [batch] = &mut self.batches[found]
+            && batch.offsets == *offsets
+        {
+            let batch = Arc::make_mut(batch);
+            self.bytes -= batch.bundled_bytes();
+            batch.place = place;
+            self.bytes += batch.bundled_bytes();
         }
     }
 
     fn count_bytes(&mut self) {
-        let batches = self.batches.iter().flat_map(|batch| batch.finer.iter().chain([batch]));
-        let segments = batches.flat_map(|batch| &batch.segments).chain(self.copies.values());
+        let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
         let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.bytes().len())).collect();
-        self.bytes = distinct.values().sum();
+        self.bytes = distinct.into_values().chain(self.batches.iter().map(|batch| batch.bundled_bytes())).sum();
     }
 }
 

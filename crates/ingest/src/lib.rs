@@ -3,12 +3,13 @@
 //! ```text
 //! log ─► read ─► checkpoint ─► save ─┐  leader             ┌─► answer
 //!                                    ├───────► held ───────┼─► seal ─► save  (leader)
-//!           deep storage ─► follow ──┘  leader, follower   └─► upkeep: merge, drop
+//!           deep storage ─► follow ──┘  leader, follower   └─► bundle, across partitions
 //! ```
 //!
 //! `held` and `policy` decide, and do no I/O. An ingester has no catalog: the coordinator tells it about its own tails.
 
 mod answer;
+mod bundle;
 mod follow;
 mod held;
 mod lead;
@@ -60,9 +61,9 @@ pub struct Config {
     pub seal_rows: u64,
     /// How long rows normally stay in the tail, where caches read their deltas. At most half a chunk.
     pub seal_lag: Duration,
-    /// Seals and merges that may be encoded at once.
+    /// Seals that may be encoded at once.
     pub seal_threads: usize,
-    /// How long batches are kept beside their merger, for queries that want only a second or two.
+    /// How old small bundles are before they are merged with each other.
     pub merge_after: Duration,
     /// How long rows outlive their handoff, for queries that were planned before it.
     pub linger: Duration,
@@ -84,11 +85,11 @@ impl Config {
             seal_rows: 500_000,
             seal_lag: Duration::from_secs(30),
             seal_threads: 4,
-            merge_after: Duration::from_secs(20),
+            merge_after: Duration::from_secs(2),
             linger: Duration::from_secs(3),
             release_after: Duration::from_secs(120),
             scrub_interval: Duration::from_secs(5),
-            memory_bytes: 2 << 30,
+            memory_bytes: 8 << 30,
         }
     }
 }
@@ -136,6 +137,7 @@ impl Ingester {
             }
         });
         ingester.env.start(ingester.clone().watch_tails());
+        ingester.env.start(ingester.clone().bundle());
         ingester
     }
 
@@ -185,7 +187,9 @@ impl Ingester {
 
     /// All the work for one partition, for as long as this node leads or follows it.
     async fn tend(self: Arc<Self>, slot: Arc<Slot>) {
-        let work = async { tokio::join!(self.lead(&slot), self.follow(&slot), self.upkeep(&slot), self.scrub(&slot)) };
+        let work = async {
+            tokio::join!(self.lead(&slot), self.follow(&slot), self.drop_handed_off(&slot), self.scrub(&slot))
+        };
         tokio::select! {
             biased;
             () = slot.closed.cancelled() => {}

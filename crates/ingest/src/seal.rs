@@ -1,4 +1,4 @@
-//! Sealing, which runs behind ingestion, and the upkeep of the batches in memory.
+//! Sealing, which runs behind ingestion, and dropping what has been handed off.
 
 use crate::{
     Ingester,
@@ -58,37 +58,12 @@ impl Ingester {
         Ok(())
     }
 
-    /// Drops what has been handed off, and merges small batches.
-    pub(crate) async fn upkeep(&self, slot: &Slot) {
-        let ago = |age: Duration| self.clock().steady - age.as_millis() as Millis;
-        let drop_rows = async {
-            loop {
-                sleep(LOOK).await;
-                slot.held.send_if_modified(|held| held.drop_handed_off(ago(self.config.linger)));
-            }
-        };
-        let merge = async {
-            loop {
-                slot.held.send_if_modified(|held| {
-                    held.drop_finer(ago(self.config.merge_after));
-                    false
-                });
-                let due = {
-                    let held = slot.held.borrow();
-                    let parts = policy::merge(held.run_from(held.tail.sealed));
-                    parts.map(|parts| (held.spec.clone(), parts.to_vec()))
-                };
-                if let Some((spec, parts)) = due {
-                    let inputs = parts.clone();
-                    if let Ok(merged) = self.encode(move || write::merge(&spec, &inputs)).await {
-                        slot.held.send_modify(|held| held.swap(&parts, merged));
-                        continue;
-                    }
-                }
-                sleep(2 * LOOK).await;
-            }
-        };
-        tokio::join!(drop_rows, merge);
+    pub(crate) async fn drop_handed_off(&self, slot: &Slot) {
+        loop {
+            sleep(LOOK).await;
+            let lingered = self.clock().steady - self.config.linger.as_millis() as Millis;
+            slot.held.send_if_modified(|held| held.drop_handed_off(lingered));
+        }
     }
 
     /// Runs `work` at low priority, and only a few at a time, since each needs memory to sort in.

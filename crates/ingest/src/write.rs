@@ -1,6 +1,9 @@
 //! The heavy, pure work: events into a segment, and batches into one. The same input gives the same bytes.
 
-use crate::held::{Batch, Kind};
+use crate::{
+    bundle::Bundle,
+    held::{Batch, Kind},
+};
 use baton_catalog::Checkpoint;
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
 use baton_types::{OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
@@ -31,17 +34,21 @@ pub fn gather(spec: &TableSpec, batches: &[Arc<Batch>], offsets: &Offsets) -> Re
     let mut rows = Rows::with_offsets(spec);
     for batch in batches {
         for segment in &batch.segments {
-            let section = &segment.sections()[0];
-            // News of a checkpoint can outrun news of its new column, which must not be dropped.
-            if let Some((name, _)) = section.columns().find(|(name, _)| *name != OFFSET && spec.column(name).is_none())
-            {
-                return Err(Error::Input(format!("this node has not yet heard of the column {name}")));
-            }
+            let section = known_section(spec, segment)?;
             let selection = batch.exceeds(offsets).then(|| rows_in(section, offsets)).transpose()?;
             rows.push_section(segment, 0, selection)?;
         }
     }
     Ok(rows)
+}
+
+/// News of a checkpoint can outrun news of its new column, which must not be dropped.
+fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
+    let section = &segment.sections()[0];
+    match section.columns().find(|(name, _)| *name != OFFSET && spec.column(name).is_none()) {
+        Some((name, _)) => Err(Error::Input(format!("this node has not yet heard of the column {name}"))),
+        None => Ok(section),
+    }
 }
 
 fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
@@ -59,14 +66,20 @@ pub fn encode(rows: &Rows, kind: Kind) -> Result<Vec<Segment>, Error> {
     rows.write(&Split { strays_apart: kind == Kind::Seal, ..Split::default() })
 }
 
-pub fn merge(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Batch, Error> {
-    let offsets = batches[0].offsets.start..batches[batches.len() - 1].offsets.end;
-    Ok(Batch {
-        segments: encode(&gather(spec, batches, &offsets)?, Kind::Checkpoint)?,
-        offsets,
-        spans: batches.iter().flat_map(|batch| batch.spans.iter()).collect(),
-        rows: batches.iter().map(|batch| batch.rows).sum(),
-        born: batches[0].born,
-        finer: batches.to_vec(),
-    })
+/// Each batch must be one segment. Its label is its position.
+pub fn bundle(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Bundle, Error> {
+    let mut rows = Rows::with_labels(spec);
+    for batch in batches {
+        let [segment] = &batch.segments[..] else { unreachable!("the policy bundles no other") };
+        known_section(spec, segment)?;
+        rows.push_section(segment, 0, None)?;
+    }
+    let [segment] = <[_; 1]>::try_from(rows.write(&Split::default())?).expect("the policy bounds its rows");
+    // Checking a column is left to its first reader, who would be a dashboard.
+    let section = &segment.sections()[0];
+    for (name, _) in section.columns() {
+        section.column(name)?.map(|column| column.index()).transpose()?;
+    }
+    let spans = batches.iter().flat_map(|batch| batch.spans.iter()).collect();
+    Ok(Bundle { spans, batches: batches.len(), rows: rows.len() as u64, segment })
 }

@@ -19,7 +19,7 @@ pub use format::{BLOCK, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
 pub use pack::{prefetch, vectorized};
 pub use read::{Block, Column, Dictionary, Index, Section, Segment, ZONE};
-pub use rows::{Field, MAX_RECORD_BYTES, Rows};
+pub use rows::{Field, LABEL, MAX_RECORD_BYTES, Rows};
 pub use write::{Split, SummaryWriter, bucket_rows};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

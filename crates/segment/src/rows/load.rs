@@ -1,6 +1,6 @@
 //! Brings one column of all the rows into memory, with one sorted dictionary.
 
-use super::{Borrowed, Cells, Rows, Words};
+use super::{Borrowed, Cells, LABEL, Rows, Words};
 use crate::{BLOCK, Block, Column, Error, Kind, Result, double};
 use baton_types::{Interval, TIME};
 use std::borrow::Cow;
@@ -51,9 +51,12 @@ impl Rows {
     fn load_numbers(&self, field: usize, own_keys: &[i64], own_valid: &[bool]) -> Result<Keys> {
         let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
         let mut buffer = [0; BLOCK];
-        for part in &self.borrowed {
+        for (label, part) in (0..).zip(&self.borrowed) {
             let (start, end) = (keys.len(), keys.len() + part.rows());
-            if let Some(column) = self.source(part, field)? {
+            if self.fields[field].name == LABEL {
+                keys.resize(end, label);
+                valid.resize(end, true);
+            } else if let Some(column) = self.source(part, field)? {
                 part.for_each_block(column, |block, rows| {
                     block.unpack(&mut buffer);
                     extend(&mut keys, &buffer[..block.rows()], rows);

@@ -14,6 +14,8 @@ use baton_types::{OFFSET, TIME, TableSpec};
 use std::ops::Range;
 use words::Words;
 
+/// A hidden column: see [`Rows::with_labels`].
+pub const LABEL: &str = "__label";
 /// Row numbers are 32 bits wide.
 const MAX_ROWS: usize = 1 << 31;
 
@@ -66,6 +68,11 @@ impl Rows {
     /// For a table's raw rows, with `__offset`.
     pub fn with_offsets(spec: &TableSpec) -> Self {
         Self::of_table(spec, Some(Field { name: OFFSET.to_owned(), kind: Kind::Long }))
+    }
+
+    /// For a table's raw rows from other files, each with the number of the push that brought it, as [`LABEL`].
+    pub fn with_labels(spec: &TableSpec) -> Self {
+        Self::of_table(spec, Some(Field { name: LABEL.to_owned(), kind: Kind::Long }))
     }
 
     fn of_table(spec: &TableSpec, hidden: Option<Field>) -> Self {

@@ -1,0 +1,88 @@
+//! Bundles: the rows of many small batches, of any partitions, sorted and indexed together.
+//!
+//! A scan pays for each input that it opens, and a second brings a checkpoint from every partition. With bundles it
+//! opens one input for each second. A bundle is only a copy: which rows count is still decided batch by batch, and each
+//! row is labelled with its batch, so that any choice of them can be read.
+
+use crate::{
+    Ingester,
+    held::{Batch, Held},
+    policy::{self, Bundling},
+    slot::Slot,
+    write,
+};
+use baton_segment::Segment;
+use baton_types::{EnvExt, Intervals, Millis};
+use futures::{StreamExt, stream};
+use std::{collections::BTreeMap, sync::Arc};
+use tokio::time::sleep;
+
+const LOOKS_A_CHECKPOINT: u32 = 10;
+const BUNDLED_AT_ONCE: usize = 2;
+
+#[derive(Debug)]
+pub struct Bundle {
+    pub segment: Segment,
+    pub spans: Intervals,
+    /// Its rows are labelled from 0 up to this.
+    pub batches: usize,
+    pub rows: u64,
+}
+
+/// Invariant: the rows of the bundle that have this label are exactly those of the batch that holds the place.
+#[derive(Clone, Debug)]
+pub struct Place {
+    pub bundle: Arc<Bundle>,
+    pub label: usize,
+}
+
+impl Ingester {
+    /// Partitions are bundled with those that have the same leader, since queries ask for those together.
+    pub(crate) async fn bundle(self: Arc<Self>) {
+        loop {
+            sleep(self.config.checkpoint_interval / LOOKS_A_CHECKPOINT).await;
+            let mut groups = BTreeMap::<_, Vec<Arc<Slot>>>::new();
+            for slot in self.slots.read().values() {
+                let held = slot.held.borrow();
+                let group = (held.epoch_led().is_none(), slot.table, held.tail.leader);
+                groups.entry(group).or_default().push(slot.clone());
+            }
+            stream::iter(groups.into_values()).for_each_concurrent(BUNDLED_AT_ONCE, |it| self.tidy(it)).await;
+        }
+    }
+
+    async fn tidy(&self, slots: Vec<Arc<Slot>>) {
+        let mut members = Vec::new();
+        for slot in &slots {
+            let held = slot.held.borrow();
+            let member = |batch: &Arc<Batch>| policy::Member {
+                batch: batch.clone(),
+                sealed: batch.offsets.start < held.tail.sealed,
+                owner: slot.clone(),
+            };
+            members.extend(held.batches().iter().map(member));
+        }
+        let now: Millis = self.clock().steady;
+        let Bundling { dissolve, gather } = policy::bundle(&self.config, slots.len(), members, now);
+        // Nobody waits for a change of place, so none is announced.
+        let settle = |slot: &Slot, batch: &Batch, place| {
+            slot.held.send_if_modified(|held: &mut Held| {
+                held.place(&batch.offsets, place);
+                false
+            });
+        };
+        dissolve.iter().for_each(|member| settle(&member.owner, &member.batch, None));
+        if gather.is_empty() {
+            return;
+        }
+        let (spec, batches) = (slots[0].held.borrow().spec.clone(), gather.iter().map(|it| it.batch.clone()));
+        let batches: Vec<_> = batches.collect();
+        let Ok(bundle) = self.env.background(move || write::bundle(&spec, &batches).map(Arc::new)).await else {
+            return;
+        };
+        for (label, member) in gather.iter().enumerate() {
+            settle(&member.owner, &member.batch, Some(Place { bundle: bundle.clone(), label }));
+        }
+        metrics::counter!("baton_ingest_bundles_total").increment(1);
+    }
+}
