@@ -178,7 +178,7 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "How long a replacement can be undone" rollback_window: Span = rollback_window,
     "A load that sends nothing for this long is abandoned" load_timeout: Span = load_timeout,
     "Commits between snapshots of the catalog" snapshot_every: Count = snapshot_every,
-    "Compaction and summary jobs at once on a server; 0 turns both off" job_slots: usize = job_slots,
+    "The most jobs at once on a server, which runs one for each four threads but at least two; 0 turns both off" job_slots: usize = job_slots,
     "Without it, files are rewritten only to purge deleted rows" compaction: bool = policy.compaction,
     "Compaction aims at files of up to this many rows" file_rows: Count = policy.file_rows,
     "How many files of like size are merged at once" fan_in: Count = policy.fan_in,

@@ -25,7 +25,7 @@ pub struct Config {
     pub load_timeout: Duration,
     /// Commits between snapshots of a small catalog. A large one gets them less often.
     pub snapshot_every: u64,
-    /// Compaction and summary jobs that one server runs at once. Zero turns both off.
+    /// The most compaction and summary jobs that one server runs at once, however many cores it has. Zero turns both off.
     pub job_slots: usize,
     pub policy: Policy,
 }
@@ -43,7 +43,7 @@ impl Config {
             rollback_window: Duration::from_secs(3_600),
             load_timeout: Duration::from_secs(600),
             snapshot_every: 2_000,
-            job_slots: 2,
+            job_slots: 8,
             policy: Policy::default(),
         }
     }

@@ -22,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(3_600);
 /// After a failure a job's parts are left alone for this long, doubling up to `MOST_DOUBLINGS` times.
 const BACK_OFF: Duration = Duration::from_millis(250);
 const MOST_DOUBLINGS: u32 = 9;
+const THREADS_A_JOB: usize = 4;
+/// So that a long job does not hold up all others.
+const FEWEST_SLOTS: usize = 2;
 const ENDED_KEPT: usize = 100;
 /// Time alone makes work due, so all of a table is looked at this often: once more for each `SMALL_TABLE` parts.
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
@@ -133,9 +136,10 @@ impl Jobs {
     }
 
     /// The servers that have room for a job, with how much.
-    fn vacancies<'a>(&self, servers: &'a [Member], slots: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
+    fn vacancies<'a>(&self, servers: &'a [Member], most: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
         let available = servers.iter().filter(|it| it.is_available());
-        let mut vacancies: BTreeMap<_, _> = available.map(|it| (it.id, (slots, it))).collect();
+        let slots = |server: &Member| (server.threads as usize / THREADS_A_JOB).max(FEWEST_SLOTS).min(most);
+        let mut vacancies: BTreeMap<_, _> = available.map(|it| (it.id, (slots(it), it))).collect();
         for job in self.running.values() {
             vacancies.entry(job.server).and_modify(|(free, _)| *free = free.saturating_sub(1));
         }

@@ -41,6 +41,7 @@ pub struct Member {
     /// It has been up for long enough, given its record, to be handed others' work for the sake of balance.
     pub steady: bool,
     pub incarnation: u64,
+    pub threads: u32,
 }
 
 impl Member {
@@ -112,8 +113,8 @@ impl Members {
             _ => Standing::Up,
         };
         let steady = standing == Standing::Up && (flaps == 0 || self.clock - since >= grace / 8);
-        let incarnation = heard.map_or(0, |it| it.beat.incarnation);
-        Some(Member { id, node, standing, draining: catalog.draining.contains(&id), steady, incarnation })
+        let (incarnation, threads) = heard.map_or((0, 0), |it| (it.beat.incarnation, it.beat.report.threads));
+        Some(Member { id, node, standing, draining: catalog.draining.contains(&id), steady, incarnation, threads })
     }
 
     /// In the order of their ids.

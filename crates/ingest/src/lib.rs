@@ -153,6 +153,7 @@ impl Ingester {
         Report {
             partitions: slots.values().map(|slot| slot.report()).collect(),
             problem: slots.values().find_map(|slot| slot.problem()),
+            ..Report::default()
         }
     }
 

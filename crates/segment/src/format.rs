@@ -61,7 +61,7 @@ pub(crate) enum Holds {
     Summaries { spans: Vec<(Millis, Millis)> },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SectionEntry {
     pub summary: Option<(u64, Level)>,
     pub rows: u32,
@@ -69,7 +69,7 @@ pub(crate) struct SectionEntry {
     pub columns: Vec<ColumnEntry>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ColumnEntry {
     pub name: String,
     pub kind: Kind,

@@ -1,25 +1,26 @@
 //! Compaction and summaries, on threads that yield to queries. A job only writes new files to deep storage: until the
 //! coordinator commits them they are garbage, so a job that is killed leaves nothing that counts.
 
-use crate::{Server, source::Source};
+use crate::{
+    Server,
+    source::Source,
+    summarise::{self, Candidate},
+};
 use baton_catalog::FilePiece;
-use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary, visible_rows};
+use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split, SummaryWriter};
 use baton_types::{
-    Column, EnvExt, FileRef, Hidden, Interval, Intervals, Level, Measure, Millis, PartFile, Summary, TableSpec, Value,
-    Version,
+    Column, EnvExt, FileRef, Hidden, Interval, Intervals, Level, Millis, PartFile, TableSpec, Value, Version,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut, Job, RunJob, SectionSource};
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use std::{collections::BTreeMap, fmt::Display, ops::Bound, sync::Arc};
 
 /// Scattered rows are split over this many buckets at most. Those from further back stay together.
 const MOST_EDGES: usize = 36;
-/// A section that needs more memory than this is not built; queries read what is below it.
-const SECTION_BYTES: usize = 768 << 20;
-/// A generous bound on a group without sketches, to stop early on a section that will not pay.
-const GROUP_BYTES: usize = 160;
+/// A summary job gets a thread for each this many rows, so that a large one does not take much longer than a small one.
+const ROWS_A_THREAD: u64 = 8_000_000;
 
 fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
@@ -127,15 +128,25 @@ impl Server {
         spans: Intervals,
         opened: &Opened,
     ) -> Result<Vec<Segment>, CallError> {
-        let mut file = SummaryWriter::default();
-        for sources in sources.chunk_by(|a, b| a.summary == b.summary) {
+        let step = async |sources: &[SectionSource]| {
             let definition = spec.summary(sources[0].summary).ok_or_else(|| failed("an unknown summary"))?.clone();
-            let levels: Vec<_> = sources.iter().map(|it| (it.level, it.rows, opened.inputs(&it.inputs))).collect();
-            let spec = spec.clone();
-            let step = move || add_sections(&mut file, &spec, &definition, &levels).map(|()| file);
-            file = self.env.background(step).await.map_err(failed)?;
-        }
-        Ok(vec![self.env.background(move || file.finish(&spans)).await.map_err(failed)?])
+            let candidate =
+                |it: &SectionSource| Candidate { level: it.level, rows: it.rows, inputs: opened.inputs(&it.inputs) };
+            let (spec, spans, candidates) = (spec.clone(), spans.clone(), sources.iter().map(candidate).collect());
+            let turn = self.summarisers.clone().acquire_owned().await;
+            let build = move || (summarise::sections(&spec, &definition, candidates, &spans), turn).0;
+            self.env.background(build).await.map_err(failed)
+        };
+        let threads = sources.iter().map(|it| it.rows).max().unwrap_or(0).div_ceil(ROWS_A_THREAD).max(1);
+        let steps = sources.chunk_by(|a, b| a.summary == b.summary).enumerate();
+        let steps: Vec<_> = steps.map(|(nth, sources)| step(sources).map_ok(move |built| (nth, built))).collect();
+        let built: BTreeMap<_, _> = stream::iter(steps).buffer_unordered(threads as usize).try_collect().await?;
+        let mut file = SummaryWriter::default();
+        let join = move || {
+            built.into_values().for_each(|sections| file.append(&sections));
+            file.finish(&spans)
+        };
+        Ok(vec![self.env.background(join).await.map_err(failed)?])
     }
 }
 
@@ -183,36 +194,4 @@ fn rewrite(
         edges.reverse();
     }
     rows.write(&Split { most_rows: file_rows as usize, edges, strays_apart: false }).map_err(failed)
-}
-
-/// Adds the levels of one summary that pay. `levels` run from coarse to fine, each with the rows that it would save
-/// reading. A finer level has no fewer groups, so the first that does not pay is the last that is tried.
-fn add_sections(
-    file: &mut SummaryWriter,
-    spec: &TableSpec,
-    definition: &Summary,
-    levels: &[(Level, u64, Vec<Input>)],
-) -> Result<(), ScanError> {
-    let sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
-    let mut coarser: Option<(Level, Partial)> = None;
-    for (level, rows, inputs) in levels {
-        let most = (rows / Summary::SHRINK) as usize;
-        if coarser.as_ref().is_some_and(|(_, coarser)| coarser.len() > most) {
-            break;
-        }
-        let room = most.saturating_mul(GROUP_BYTES + 16 * definition.aggregates.len()).saturating_add(8 << 20);
-        let memory_bytes =
-            if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) };
-        let partial = match run_here(&summary::scan(spec, definition, *level), inputs, Limits { memory_bytes }) {
-            Ok((partial, _)) if partial.len() <= most => partial,
-            Ok(_) | Err(ScanError::TooLarge(_)) => break,
-            Err(error) => return Err(error),
-        };
-        // A coarser level is worth its bytes only if it at least halves this one.
-        if let Some((level, coarser)) = coarser.take().filter(|(_, coarser)| 2 * coarser.len() <= partial.len()) {
-            summary::section(file, spec, definition, level, &coarser)?;
-        }
-        coarser = Some((*level, partial));
-    }
-    coarser.map_or(Ok(()), |(level, finest)| summary::section(file, spec, definition, level, &finest).map(drop))
 }

@@ -8,6 +8,7 @@ mod job;
 mod scrub;
 mod shelf;
 mod source;
+mod summarise;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
@@ -29,6 +30,7 @@ use std::{
     },
     time::Duration,
 };
+use tokio::sync::Semaphore;
 
 /// Of one request's files, so many are worked on at a time.
 const FILES_AT_ONCE: usize = 8;
@@ -37,6 +39,8 @@ const FILES_AT_ONCE: usize = 8;
 pub struct Config {
     pub node: Node,
     pub coordinators: Vec<String>,
+    /// The cores that it plans to use. They decide how much of its jobs runs at once.
+    pub threads: usize,
     /// Files that stay mapped. Linux allows a process 65,530 mappings by default.
     pub open_files: usize,
     /// The cache of files that were read through from deep storage. Scans may have as much again in use.
@@ -52,6 +56,7 @@ impl Config {
         Self {
             node,
             coordinators,
+            threads: 1,
             open_files: 20_000,
             read_through_bytes: 512 << 20,
             scrub_bytes_per_second: 4 << 20,
@@ -67,6 +72,8 @@ pub struct Server {
     pool: Arc<Pool>,
     shelf: Arc<Shelf>,
     borrowed: Borrowed,
+    /// A turn for each summary that is being built.
+    summarisers: Arc<Semaphore>,
     /// The highest that a coordinator has shown.
     epoch: AtomicU64,
 }
@@ -84,10 +91,12 @@ impl Server {
         let shelf = Shelf::start(env.clone(), disk, deep.clone(), config.open_files);
         env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
         let reporting = shelf.clone();
-        let report = move || Report { problem: reporting.problem(), ..Report::default() };
+        let report =
+            move || Report { problem: reporting.problem(), threads: config.threads as u32, ..Report::default() };
         Arc::new(Self {
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
             borrowed: Borrowed::new(config.read_through_bytes),
+            summarisers: Arc::new(Semaphore::new((config.threads / 2).max(2))),
             epoch: AtomicU64::default(),
             env,
             deep,

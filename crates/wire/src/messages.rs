@@ -85,6 +85,8 @@ pub struct Heartbeat {
 pub struct Report {
     /// From ingesters, for the partitions that they lead or follow.
     pub partitions: Vec<PartitionReport>,
+    /// From servers: the cores that they plan to use.
+    pub threads: u32,
     /// Something that an operator should know, such as a failing disk.
     pub problem: Option<String>,
 }

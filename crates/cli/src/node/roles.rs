@@ -59,7 +59,9 @@ pub async fn start(node: Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<
             started(ingester, Ingester::is_ready)
         }
         Role::Server => {
-            let config = settings.server.apply(baton_server::Config::new(node, coordinators), memory);
+            let config = settings
+                .server
+                .apply(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) }, memory);
             let disk = Arc::new(DirStore::mapped(disk)?);
             started(
                 Server::start(env, config, transport, args.storage.deep(START_PATIENCE).await?, disk, pool().into()),

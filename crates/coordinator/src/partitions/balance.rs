@@ -164,7 +164,15 @@ mod tests {
         let member = |id| {
             let (name, address, zone) = (String::new(), String::new(), format!("{}", id % zones));
             let node = Node { name, role: Role::Ingester, address, zone }.into();
-            Member { id: NodeId(id), node, standing: Standing::Up, draining: false, steady: true, incarnation: 0 }
+            Member {
+                id: NodeId(id),
+                node,
+                standing: Standing::Up,
+                draining: false,
+                steady: true,
+                incarnation: 0,
+                threads: 1,
+            }
         };
         (0..count).map(member).collect()
     }

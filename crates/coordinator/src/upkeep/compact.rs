@@ -13,7 +13,7 @@ const FEWEST_SHARDS: usize = 8;
 const MOST_SHARDS: u64 = 16;
 
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
-    let View { table, version, policy } = *view;
+    let View { table, version, policy, .. } = *view;
     let raw = || siblings.iter().copied().filter(|part| !part.is_summary() && !table.is_frozen(part, version));
     let full = policy.file_rows / 2;
     // Scattered rows are sorted out into their months once there are enough to make files that are worth having.

@@ -52,6 +52,7 @@ enum Work {
 struct View<'a> {
     table: &'a Table,
     version: Version,
+    now: Millis,
     policy: &'a Policy,
 }
 
@@ -72,7 +73,7 @@ pub fn due(
     busy: &BTreeSet<FileId>,
     policy: &Policy,
 ) -> Vec<Task> {
-    let view = View { table, version, policy };
+    let view = View { table, version, now, policy };
     let mut families = BTreeMap::<Home, Vec<&Part>>::new();
     let mut working = BTreeSet::new();
     for part in table.timeline.descendants(None, window) {

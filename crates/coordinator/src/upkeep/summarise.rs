@@ -3,8 +3,9 @@
 use super::{Task, View, Work, home::Home, runs, tier};
 use baton_catalog::{Origin, Part, PlannedPart, Table};
 use baton_types::{
-    FileId, Interval, Intervals, Level,
+    FileId, Interval, Intervals, Level, Millis,
     scan::{Expr, Filter, Output, Scan},
+    time::MINUTE,
 };
 use baton_wire::SectionSource;
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use std::sync::Arc;
 const FAN_IN: usize = 4;
 /// One summary is built from at most this many files' worth of raw rows.
 const FILES_A_JOB: u64 = 16;
+/// A seal waits this long, or for a chunk, for enough others to be merged with before it is summarised.
+const LONGEST_WAIT: Millis = 3 * MINUTE;
 /// Summaries that are larger than this together stay as they are, under a parent with coarser levels only.
 const ABSORBED_BYTES: u64 = 256 << 20;
 
 /// Only among roots are new summaries made. Anywhere, old ones are renewed.
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -> Vec<Task> {
-    let View { table, policy, .. } = *view;
+    let View { table, now, policy, .. } = *view;
     let task = |kind, parts: &[&Part], absorb: bool| {
         let absorbs = parts.iter().filter(|part| absorb && part.is_summary()).map(|part| part.id()).collect();
         view.task(kind, parts, Work::Summarise { definitions: table.definitions(), absorbs })
@@ -34,6 +37,14 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
         return tasks;
     }
 
+    // Seals come in waves. One that is summarised alone hardly shrinks, and can then be merged only with its siblings.
+    let patience = LONGEST_WAIT.min(table.spec.chunk.0);
+    let is_new = |part: &Part| {
+        matches!(part.origin, Origin::Stream { .. }) && (now - part.file.spans.hull().to).abs() < patience
+    };
+    if policy.compaction {
+        raw.retain(|part| !is_new(part) || part.rows() >= policy.file_rows / 2);
+    }
     if raw.iter().map(|part| part.rows()).sum::<u64>() >= policy.summary_rows {
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         tasks.extend(runs(&raw, FILES_A_JOB * policy.file_rows).map(|run| task("summarise", run, false)));

@@ -9,7 +9,7 @@ pub use split::{Split, bucket_rows};
 
 use crate::{
     Error, Result, Rows, Segment,
-    format::{self, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
+    format::{self, ColumnEntry, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
 use baton_types::{Intervals, Level, SummaryId};
@@ -81,6 +81,16 @@ impl SummaryWriter {
         }
         let all = 0..rows.len();
         rows.encode(&sorter.finish(), &[all], Some((summary.0, level)), std::slice::from_mut(&mut self.0))
+    }
+
+    /// Adds the other's sections.
+    pub fn append(&mut self, other: &Self) {
+        let (start, mut sections) = (self.0.bytes.len() as u64, other.0.sections.clone());
+        for ColumnEntry { blocks, dictionary, index, .. } in sections.iter_mut().flat_map(|it| &mut it.columns) {
+            [blocks].into_iter().chain(dictionary).chain(index).for_each(|extent| extent.at += start);
+        }
+        self.0.bytes.extend_from_slice(&other.0.bytes);
+        self.0.sections.extend(sections);
     }
 
     /// `spans` holds the time of every row that was summarised.

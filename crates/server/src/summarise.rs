@@ -1,0 +1,105 @@
+//! Builds the levels of one summary that pay. Pure.
+//!
+//! Only the finest level that pays is built from the job's inputs, and each coarser one from the level before. A level
+//! that will not pay is told by one of its buckets.
+
+use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
+use baton_segment::SummaryWriter;
+use baton_types::{
+    Intervals, Level, Measure, Summary, TableSpec,
+    scan::{Filter, Output, Scan},
+};
+
+/// A section that needs more memory than this is not built; queries read what is below it.
+const SECTION_BYTES: usize = 768 << 20;
+/// A generous bound on a group without sketches, to stop early on a section that will not pay.
+const GROUP_BYTES: usize = 160;
+/// A bucket is tried first only if it has at most this share of the rows.
+const LARGEST_SAMPLE: f64 = 0.34;
+/// A level is tried in full unless its sample promises this many times the groups that would pay.
+const SAMPLE_ERROR: f64 = 1.2;
+
+/// What one level can be built from.
+pub(crate) struct Candidate {
+    pub level: Level,
+    pub inputs: Vec<Input>,
+    /// How many rows a query reads if the level is not kept.
+    pub rows: u64,
+}
+
+/// `candidates` run from coarse to fine, and `spans` holds all their rows.
+pub(crate) fn sections(
+    spec: &TableSpec,
+    definition: &Summary,
+    candidates: Vec<Candidate>,
+    spans: &Intervals,
+) -> Result<SummaryWriter, ScanError> {
+    let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
+    for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
+        let (scan, mut most) = (summary::scan(spec, definition, level), (rows / Summary::SHRINK) as usize);
+        if let Some((finer_level, finer)) = &finer {
+            // A coarser level is worth its bytes only if it at least halves the rows.
+            if buckets(spans, *finer_level) <= 2 * buckets(spans, level) {
+                continue;
+            }
+            most = most.min(rows_of(finer) / 2);
+            if rows_of(finer) < inputs.iter().map(rows_of).sum() {
+                inputs = vec![finer.clone()];
+            }
+        }
+        let limits = limits(definition, most);
+        if finer.is_none() && is_hopeless(&scan, level, &inputs, most, limits)? {
+            continue;
+        }
+        let Some(partial) = fold(&scan, &inputs, limits)?.filter(|partial| partial.len() <= most) else { continue };
+        let mut section = SummaryWriter::default();
+        if summary::section(&mut section, spec, definition, level, &partial)? {
+            file.append(&section);
+            finer = Some((level, Input::whole(section.finish(spans)?, 0)));
+        }
+    }
+    Ok(file)
+}
+
+fn rows_of(input: &Input) -> usize {
+    input.segment.sections()[input.section].rows()
+}
+
+/// Roughly, since months differ.
+fn buckets(spans: &Intervals, level: Level) -> i64 {
+    let grain = level.grain();
+    (spans.widen(&grain).length() as f64 / grain.bucket(spans.hull().from).length() as f64).round() as i64
+}
+
+fn limits(definition: &Summary, groups: usize) -> Limits {
+    let sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
+    let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates.len()).saturating_add(8 << 20);
+    Limits {
+        memory_bytes: if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) },
+    }
+}
+
+/// `None` if it outgrows its memory.
+fn fold(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<Option<Partial>, ScanError> {
+    match run_here(scan, inputs, limits) {
+        Err(ScanError::TooLarge(_)) => Ok(None),
+        folded => folded.map(|(partial, _)| Some(partial)),
+    }
+}
+
+/// Whether the level would have well over `most` groups, if all buckets are like that of the largest input's middle row.
+fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, limits: Limits) -> Result<bool, ScanError> {
+    let Some(largest) = inputs.iter().max_by_key(|input| rows_of(input)) else { return Ok(true) };
+    let middle = largest.segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
+    let bucket = Intervals::from(level.grain().bucket(middle.expect("times are never null")));
+    let within = |input: &Input| Input { intervals: input.intervals.intersect(&bucket), ..input.clone() };
+    let sample: Vec<_> = inputs.iter().map(within).collect();
+
+    let nothing = Scan { filter: Filter::TRUE, output: Output::Groups { keys: vec![], aggregates: vec![] }, top: None };
+    let count = |inputs| run_here(&nothing, inputs, limits).map(|(_, stats)| stats.selected as f64);
+    let share = count(&sample)? / count(inputs)?;
+    if !(share > 0.0 && share <= LARGEST_SAMPLE) {
+        return Ok(false);
+    }
+    Ok(fold(scan, &sample, limits)?.is_none_or(|groups| groups.len() as f64 / share > most as f64 * SAMPLE_ERROR))
+}
