@@ -79,7 +79,7 @@ impl<'a> Errand<'a> {
 
     pub fn of_tail(piece: TailPiece, table: &Table) -> Self {
         let tail = &table.tails[piece.partition.0 as usize];
-        let rows = tail.stretches_in(&piece.offsets).iter().flat_map(|it| &it.files).map(|file| file.rows()).sum();
+        let rows = tail.rows_in(&piece.offsets);
         // A follower gets the newest checkpoint a moment after the leader.
         let first_is_fresher = piece.offsets.end == tail.saved;
         let holders = tail.leader.into_iter().chain(tail.follower).collect();

@@ -99,11 +99,7 @@ impl Table {
         let roots = self.timeline.children(None, wanted.hull());
         let mut plan = Plan { parts: self.plan_parts(roots, scan, &wanted, answers), tails: Vec::new() };
         for (partition, tail) in self.partitions() {
-            let mut touching = tail.stretches.iter().filter(|stretch| stretch.touches(&wanted));
-            if let Some(first) = touching.next() {
-                let end = touching.next_back().unwrap_or(first).offsets.end;
-                plan.tails.push(self.tail_piece(partition, first.offsets.start..end, &wanted));
-            }
+            plan.tails.extend(tail.touching(&wanted).map(|offsets| self.tail_piece(partition, offsets, &wanted)));
         }
         plan
     }

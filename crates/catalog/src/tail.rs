@@ -8,9 +8,11 @@ use crate::{
     Origin, Part, Refusal, Table,
     commit::{Step, require},
 };
-use baton_types::{Content, Epoch, FileId, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, Reject};
+use baton_types::{
+    Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, Reject,
+};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Invariant: `cut <= sealed <= saved`; `stretches` tile `[cut, saved)` in order, and `sealed` is one of their edges.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,26 @@ pub struct Tail {
     pub shift: i64,
     /// The last few.
     pub skips: Vec<Skip>,
+    #[serde(skip)]
+    outline: Outline,
+}
+
+/// What planning needs of each stretch, side by side: every query looks at every partition's. It is worked out when
+/// first asked for, and forgotten when the tail is opened for a change.
+#[derive(Clone, Debug, Default)]
+struct Outline(OnceLock<Box<[Outlined]>>);
+
+#[derive(Clone, Debug)]
+struct Outlined {
+    offsets: Offsets,
+    hull: Interval,
+    rows: u64,
+}
+
+impl PartialEq for Outline {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// Says which history an offset belongs to. Only the log can tell whether one continues another. Zero if unknown.
@@ -107,6 +129,29 @@ impl Tail {
         self.skips.drain(..self.skips.len().saturating_sub(SKIPS_KEPT));
     }
 
+    fn outline(&self) -> &[Outlined] {
+        let outlined = |stretch: &Arc<Stretch>| Outlined {
+            offsets: stretch.offsets.clone(),
+            hull: stretch.files.iter().map(|file| file.spans.hull()).collect::<Intervals>().hull(),
+            rows: stretch.files.iter().map(PartFile::rows).sum(),
+        };
+        self.outline.0.get_or_init(|| self.stretches.iter().map(outlined).collect())
+    }
+
+    /// From the first stretch that may have rows in `intervals` to the last.
+    pub fn touching(&self, intervals: &Intervals) -> Option<Offsets> {
+        let (hull, both) = (intervals.hull(), self.outline().iter().zip(&self.stretches));
+        let mut touching = both.filter(|(it, stretch)| it.hull.overlaps(hull) && stretch.touches(intervals));
+        let first = touching.next()?;
+        Some(first.0.offsets.start..touching.next_back().unwrap_or(first).0.offsets.end)
+    }
+
+    /// The rows of the stretches that hold any of `offsets`.
+    pub fn rows_in(&self, offsets: &Offsets) -> u64 {
+        let from_last = self.outline().iter().rev().take_while(|it| offsets.start < it.offsets.end);
+        from_last.filter(|it| it.offsets.start < offsets.end).map(|it| it.rows).sum()
+    }
+
     fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
         let found = self.stretches.binary_search_by_key(&offset, |stretch| stretch.offsets.end);
         found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
@@ -129,7 +174,10 @@ fn raw_rows<'a>(files: impl IntoIterator<Item = &'a PartFile>) -> Result<u64, Re
 impl Table {
     fn tail_mut(&mut self, partition: Partition) -> Result<&mut Tail, Refusal> {
         let tail = self.tails.get_mut(partition.0 as usize);
-        tail.map(Arc::make_mut).ok_or_else(|| Refusal::NotFound(format!("there is no partition {partition}")))
+        let tail =
+            tail.map(Arc::make_mut).ok_or_else(|| Refusal::NotFound(format!("there is no partition {partition}")))?;
+        tail.outline = Outline::default();
+        Ok(tail)
     }
 
     fn owned_tail(&mut self, partition: Partition, epoch: Epoch) -> Result<&mut Tail, Refusal> {
