@@ -98,8 +98,8 @@ fn read(name: &str, column: &Column) {
     if let Some(index) = column.index().unwrap() {
         print!(
             "{:>9.0} for {:?} rows",
-            time(1, || index.rows(key, 0..usize::MAX, &mut Vec::new())).1,
-            index.count(key)
+            time(1, || index.list(key).map(|mut it| it.rows(0..usize::MAX, &mut Vec::new()))).1,
+            index.list(key).map(|it| it.count())
         );
     }
     println!();

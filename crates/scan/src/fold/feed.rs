@@ -8,7 +8,7 @@ use crate::{
         totals::Targets,
     },
     select::{
-        batch::{Batch, Picked, count},
+        batch::{Batch, take},
         find_column, full_column,
         term::Term,
         test::Test,
@@ -16,8 +16,11 @@ use crate::{
     summary,
     vector::Vector,
 };
-use baton_segment::{Column, Section};
-use baton_types::scan::{Aggregate, Function};
+use baton_segment::{BLOCK, Column, Kind, Mask, Section};
+use baton_types::{
+    ColumnType,
+    scan::{Aggregate, Expr, Function},
+};
 
 pub(super) struct Feed<'a> {
     filter: Option<Test<'a>>,
@@ -29,6 +32,10 @@ enum Source<'a> {
     /// Only whether they are null matters.
     Presence(&'a Column),
     Values(Term<'a>),
+    /// For a sum of longs that are mostly 0: only the others.
+    Nonzero(&'a Column),
+    /// For the least or greatest long: only the blocks whose bounds pass what is known.
+    Outliers(&'a Column),
     /// The values that the aggregate before has just read, in the same rows.
     Again,
     /// The state is absent if every value was null, or if the count is all that is wanted.
@@ -51,11 +58,29 @@ pub(super) struct Grouped<'a> {
 
 #[derive(Default)]
 pub(super) struct FeedScratch {
-    passed: Vec<Picked>,
+    passed: Vec<u16>,
     subset: Batch,
     targets: Vec<u32>,
     weights: Vec<i64>,
+    source: SourceScratch,
+}
+
+#[derive(Default)]
+struct SourceScratch {
     values: Vector,
+    nonzero: (Vec<u16>, Vec<i64>),
+    targets: Vec<u32>,
+}
+
+/// The groups of the rows at some positions.
+fn targets_at<'a>(all: Targets, positions: &[u16], room: &'a mut Vec<u32>) -> Targets<'a> {
+    match all {
+        Targets::Same { group, .. } => Targets::Same { group, rows: positions.len() },
+        Targets::Few { each, .. } | Targets::Each(each) => {
+            take(each, positions, room);
+            Targets::of(room)
+        }
+    }
 }
 
 impl<'a> Feed<'a> {
@@ -63,7 +88,8 @@ impl<'a> Feed<'a> {
         let Aggregate { function, filter } = aggregate;
         let counts = |function: &Function| matches!(function, Function::Count(_));
         let read_already = before.is_some_and(|it| {
-            !counts(&it.function) && operand(&it.function) == operand(function) && it.filter == *filter
+            let alike = operand(&it.function) == operand(function) && it.filter == *filter;
+            alike && !counts(&it.function) && Source::partly(&it.function, section).is_none()
         });
         let source = match (operand(function), summary::stored_in(section, function)?) {
             (None, _) => Source::Rows,
@@ -75,44 +101,54 @@ impl<'a> Feed<'a> {
             (Some(_), None) if read_already && section.summary().is_none() => Source::Again,
             (Some(value), None) => match Term::bind(value, section)? {
                 Term::Column(column) if counts(function) => Source::Presence(column),
-                term => Source::Values(term),
+                term => Source::partly(function, section).unwrap_or(Source::Values(term)),
             },
         };
         Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, section)).transpose()?, source })
     }
 
     pub fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {
-        let FeedScratch { passed, subset, targets, weights, values } = scratch;
-        let Some(filter) = &mut self.filter else { return self.source.feed(state, rows, values) };
-        rows.batch.picked().clone_into(passed);
-        filter.narrow(passed)?;
+        let FeedScratch { passed, subset, targets, weights, source } = scratch;
+        let Some(filter) = &mut self.filter else { return self.source.feed(state, rows, source) };
+        let passing = filter.passing(rows.batch, Mask::first(rows.batch.len()))?;
         if let (Source::Rows, Targets::Same { group, .. }, None) = (&self.source, rows.targets, rows.weights) {
-            state.counted.add(group, count(passed) as i64);
+            state.counted.add(group, passing.count() as i64);
             return Ok(());
         }
-        subset.fill(passed, usize::MAX);
-        if subset.len() == 0 {
+        passed.resize(BLOCK, 0);
+        let passed = passing.list(passed.first_chunk_mut().expect("just made room"));
+        if passed.is_empty() {
             return Ok(());
         }
-        let targets = match rows.targets {
-            Targets::Same { group, .. } => Targets::Same { group, rows: subset.len() },
-            Targets::Few { each: all, .. } | Targets::Each(all) => {
-                rows.batch.pick(subset, all, targets);
-                Targets::of(targets)
-            }
-        };
+        let targets = targets_at(rows.targets, passed, targets);
         let weights = rows.weights.map(|all| {
-            rows.batch.pick(subset, all, weights);
+            take(all, passed, weights);
             weights.as_slice()
         });
         state.counted.add_rows(rows.groups, targets, weights);
-        self.source.feed(state, Grouped { batch: subset, targets, weights, ..rows }, values)
+        if matches!(self.source, Source::Rows) {
+            return Ok(());
+        }
+        rows.batch.subset(passed, subset);
+        self.source.feed(state, Grouped { batch: subset, targets, weights, ..rows }, source)
     }
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    /// A source that leaves out values that cannot change the aggregate, if there is one.
+    fn partly(function: &Function, section: &'a Section) -> Option<Self> {
+        let Expr::Column(column) = operand(function).filter(|_| section.summary().is_none())? else { return None };
+        let column = section.column(&column.name).ok()?.filter(|it| it.kind() == Kind::Long && !it.has_nulls())?;
+        match function {
+            Function::Sum(_) | Function::Avg(_) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
+            Function::Min(_) | Function::Max(_) => Some(Self::Outliers(column)),
+            _ => None,
+        }
+    }
+
     /// Every row has been counted already, so this takes the nulls off again.
-    fn feed(&mut self, state: &mut State, rows: Grouped, values: &mut Vector) -> Result<()> {
+    fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut SourceScratch) -> Result<()> {
+        let values = &mut scratch.values;
         let Grouped { batch, targets, weights, groups } = rows;
         match self {
             Self::Rows => return Ok(()),
@@ -125,6 +161,20 @@ impl Source<'_> {
                 batch.mark_nulls(column, values);
             }
             Self::Values(term) => term.eval(batch, values)?,
+            Self::Nonzero(column) => {
+                let (positions, keys) = batch.nonzero(column, &mut scratch.nonzero);
+                values.reset(ColumnType::Long);
+                values.words.extend_from_slice(keys);
+                state.add(groups, targets_at(targets, positions, &mut scratch.targets), values, None);
+                return Ok(());
+            }
+            Self::Outliers(column) => {
+                let matter = state.may_change(targets);
+                values.clear_text(false);
+                if !matter((column.min(), column.max())) || !batch.keys_where(column, matter, &mut values.words) {
+                    return Ok(());
+                }
+            }
             Self::Again => {}
         }
         if values.nulls.is_empty() {

@@ -97,8 +97,8 @@ impl<'a> Slots<'a> {
                     let since = f64::from_bits(WHOLE.to_bits() | (time - origin) as u64) - WHOLE;
                     ((since + 0.5) * inverse - 0.5 + 1.5 * WHOLE).to_bits() as u32
                 };
-                let bounds = batch.picked().iter().map(|it| time.block_bounds(it.block));
-                let (min, max) = bounds.fold((i64::MAX, i64::MIN), |all, it| (all.0.min(it.0), all.1.max(it.1)));
+                let (min, max) = (time.min(), time.max());
+                let (min, max) = if slot(min) == slot(max) { (min, max) } else { batch.bounds(time) };
                 to.resize(batch.len(), 0);
                 if slot(min) == slot(max) {
                     to.fill(slot(min));

@@ -8,13 +8,7 @@ use crate::{
     Input, Partial,
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
-    select::{
-        Effort, Selector,
-        batch::{Batch, Picked},
-        find_column, full_column,
-        term::Term,
-        test::Test,
-    },
+    select::{Effort, Selector, batch::Batch, find_column, full_column, term::Term, test::Test},
     summary,
     vector::{Cell, Vector},
 };
@@ -31,9 +25,6 @@ use std::{
     sync::Arc,
 };
 use vocabulary::{Numbering, Vocabulary};
-
-/// Enough to pay for a batch's fixed costs, and few enough for its arrays to stay in the first-level cache.
-const BATCH_ROWS: usize = 768;
 
 /// The rows that a scan looked at, after pruning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +105,6 @@ pub(crate) struct Folder<'a> {
     pub bar: i64,
     /// For each key, or for none.
     numberings: Vec<Option<Numbering<'a>>>,
-    picked: Vec<Picked>,
     batch: Batch,
     scratch: Scratch,
 }
@@ -131,17 +121,8 @@ struct Scratch {
 
 impl<'a> Folder<'a> {
     pub fn new(scan: &'a Scan) -> Self {
-        let (numberings, picked, batch, scratch) = Default::default();
-        Self {
-            scan,
-            partial: Partial::empty(scan),
-            stats: Stats::default(),
-            bar: i64::MAX,
-            numberings,
-            picked,
-            batch,
-            scratch,
-        }
+        let (numberings, batch, scratch) = Default::default();
+        Self { scan, partial: Partial::empty(scan), stats: Stats::default(), bar: i64::MAX, numberings, batch, scratch }
     }
 
     /// The keys that have a vocabulary hold its numbers in the partial, until [`spell`].
@@ -173,16 +154,12 @@ impl<'a> Folder<'a> {
         }
         let Reading { selector, outputs, .. } = reading;
         let section = selector.section;
-        let Effort { blocks, rows, indexed } = selector.select(blocks, &mut self.picked)?;
+        let Effort { blocks, rows, indexed } = selector.select(blocks, &mut self.batch)?;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
-        let picked = std::mem::take(&mut self.picked);
-        let mut rest = picked.as_slice();
-        while !rest.is_empty() && !self.is_satisfied() {
-            rest = self.batch.fill(rest, BATCH_ROWS);
+        while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(outputs, section)?;
         }
-        self.picked = picked;
         Ok(())
     }
 
@@ -199,9 +176,6 @@ impl<'a> Folder<'a> {
 
     fn add_batch(&mut self, outputs: &mut Option<Outputs<'a>>, section: &'a Section) -> Result<()> {
         let Self { scan, batch, scratch, .. } = self;
-        if batch.len() == 0 {
-            return Ok(());
-        }
         let outputs = match outputs {
             Some(outputs) => outputs,
             None => outputs.insert(Outputs::bind(scan, section)?),

@@ -2,7 +2,7 @@
 
 use super::{
     dictionary::{Dictionary, Pairs},
-    totals::{Counts, Sums, Targets, raise},
+    totals::{Counts, Sums, Targets, lowest, raise},
 };
 use crate::{
     codec::{Malformed, Reader, Writer},
@@ -97,6 +97,13 @@ impl State {
             Kept::DoubleSum(sums) => sums.resize(groups, 0.0),
             Kept::Extreme { words, .. } => words.resize(groups, i64::MIN),
         );
+    }
+
+    /// For the least or greatest word: whether words within some bounds may change it, in any of these groups.
+    pub fn may_change(&self, targets: Targets) -> impl Fn((i64, i64)) -> bool + use<> {
+        let Kept::Extreme { words, flip } = &self.kept else { unreachable!("it keeps an extreme") };
+        let (lowest, flip) = (lowest(words, targets), *flip);
+        move |(min, max)| (min ^ flip).max(max ^ flip) > lowest
     }
 
     /// Adds values, none of them null, each as often as its weight says. The caller keeps `counted`.

@@ -108,10 +108,21 @@ fn visit_if_few(each: &[u32], values: &[i64], matters: impl Fn(i64) -> bool, mut
     )
 }
 
+/// No group among the targets has a lower `best`.
+pub(crate) fn lowest(best: &[i64], targets: Targets) -> i64 {
+    let among = match targets {
+        Targets::Same { group, .. } => &best[group as usize..][..1],
+        Targets::Few { first, count, .. } => &best[first as usize..][..count],
+        Targets::Each(each) if best.len() <= each.len() => best,
+        Targets::Each(_) => &[i64::MIN],
+    };
+    among.iter().fold(i64::MAX, |min, &it| min.min(it))
+}
+
 /// Raises each group's `best` to the greatest of its `words ^ flip`. After a while few words can raise any.
 pub(crate) fn raise(best: &mut [i64], targets: Targets, words: &[i64], flip: i64) {
-    if let Targets::Few { each, first, count } = targets {
-        let lowest = best[first as usize..][..count].iter().fold(i64::MAX, |min, &it| min.min(it));
+    if let Targets::Few { each, .. } = targets {
+        let lowest = lowest(best, targets);
         let raise = |group: u32, word: i64| best[group as usize] = best[group as usize].max(word ^ flip);
         if visit_if_few(each, words, |word| word ^ flip > lowest, raise) {
             return;

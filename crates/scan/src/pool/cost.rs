@@ -4,9 +4,9 @@ use crate::{
     Input, Stats,
     error::Result,
     fold::Reading,
-    select::{Selector, batch::count},
+    select::{Selector, batch::Batch},
 };
-use baton_segment::{BLOCK, Section};
+use baton_segment::{BLOCK, Section, ZONE};
 use baton_types::{
     OFFSET, TIME,
     scan::{Expr, Function, Output, Scan},
@@ -29,6 +29,7 @@ const LANE_WORK: [Duration; 2] = [Duration::from_millis(1), Duration::from_milli
 /// Sections up to this size are checked so quickly, when first read, that any thread may do it.
 const SMALL_SECTION_ROWS: usize = 1 << 16;
 const SAMPLED_INPUTS: usize = 8;
+const SAMPLED_ZONES: usize = 64;
 const SAMPLED_BLOCKS: usize = 4;
 /// The share of rows that is taken to be selected where nothing can be sampled.
 const BLIND_SHARE: f64 = 0.05;
@@ -166,14 +167,18 @@ fn are_open(input: &Input, list: impl FnOnce(&mut dyn FnMut(&Expr))) -> bool {
 /// The share of the blocks that pruning leaves, and how many rows are selected in one of those.
 fn sample(selector: &mut Selector) -> (f64, f64) {
     let blocks = selector.section.blocks();
-    let left: Vec<_> = selector.candidates(0..blocks).collect();
-    let share = left.len() as f64 / blocks as f64;
+    // Of a large section, only some zones are looked at.
+    let zones = (0..blocks).step_by(ZONE * blocks.div_ceil(ZONE * SAMPLED_ZONES)).map(|it| it..blocks.min(it + ZONE));
+    let left: Vec<_> = zones.clone().flat_map(|zone| selector.candidates(zone)).collect();
+    let share = left.len() as f64 / zones.map(|zone| zone.len()).sum::<usize>() as f64;
+    if let Some(listed) = selector.indexed_share().map(|share| share * BLOCK as f64) {
+        return (share * listed.min(1.0), listed.max(1.0));
+    }
     let sampled = left.iter().step_by(left.len().div_ceil(SAMPLED_BLOCKS).max(1));
-    let (samples, mut selected, mut picked) = (sampled.len().max(1), 0, Vec::new());
+    let (samples, mut selected, mut batch) = (sampled.len().max(1), 0, Batch::default());
     for &block in sampled {
         // An error will be met again, by the lane that reads this block.
-        selected += selector.select(block..block + 1, &mut picked).map_or(0, |_| count(&picked));
+        selected += selector.select(block..block + 1, &mut batch).map_or(0, |_| batch.selected());
     }
-    let touched = selector.indexed_share().map_or(1.0, |share| (share * BLOCK as f64).min(1.0));
-    (share * touched, selected as f64 / samples as f64 / touched.max(f64::MIN_POSITIVE))
+    (share, selected as f64 / samples as f64)
 }

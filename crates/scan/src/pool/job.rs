@@ -6,8 +6,9 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{Folder, Reading, leading_column, spell, vocabulary::Vocabulary},
+    select::STEP,
 };
-use baton_segment::{Section, ZONE};
+use baton_segment::Section;
 use baton_types::scan::Scan;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
@@ -17,8 +18,6 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// Lanes look at the clock after this many blocks.
-const STEP: usize = 2 * ZONE;
 /// A scan that holds less is never refused because others hold too much.
 const FREE_BYTES: usize = 4 << 20;
 /// The last lane goes on until it has this part of the limit, however little the others have left of it.
@@ -50,8 +49,9 @@ impl Claim {
         Self { input: self.input, blocks: taken }
     }
 
-    pub fn step(&mut self, backwards: bool) -> Option<Range<usize>> {
-        Some(self.cut(STEP, backwards).blocks).filter(|blocks| !blocks.is_empty())
+    /// Lanes look at the clock after each.
+    pub fn step(&mut self, reading: &Reading, backwards: bool) -> Option<Range<usize>> {
+        Some(self.cut(reading.selector.step(), backwards).blocks).filter(|blocks| !blocks.is_empty())
     }
 }
 
@@ -189,7 +189,7 @@ impl<'a> Seat<'a> {
                 Some((same, reading)) if same == input => reading,
                 _ => Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?,
             };
-            while let Some(blocks) = claim.step(backwards) {
+            while let Some(blocks) = claim.step(&reading, backwards) {
                 folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
                 if slice.is_over() {
                     if !self.report(folder, &claim)? {

@@ -153,7 +153,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     for mut claim in Claim::all(inputs, 0, backwards) {
         let input = claim.input;
         let mut reading = Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?;
-        while let Some(blocks) = claim.step(backwards) {
+        while let Some(blocks) = claim.step(&reading, backwards) {
             folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
             limits.check(folder.partial.heap_bytes())?;
         }

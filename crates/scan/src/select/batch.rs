@@ -1,8 +1,15 @@
-//! Selected rows of one section, gathered over several blocks so that later steps pay their fixed costs seldom.
+//! Selected rows of one section, taken a batch at a time. A batch spans as many blocks as it needs to fill up, so that
+//! later steps pay their fixed costs seldom, and what the next rows need is loaded while these are read.
 
-use crate::vector::{Cell, Vector, to_word};
+use crate::{
+    error::Result,
+    vector::{Cell, Vector, to_word},
+};
 use baton_segment::{BLOCK, Block, Column, Kind, Mask, vectorized};
-use std::ops::Range;
+use std::{
+    cell::{Ref, RefCell},
+    ops::{Range, RangeInclusive},
+};
 
 static EVERY_ROW: [u16; BLOCK] = {
     let (mut rows, mut row) = ([0; BLOCK], 0);
@@ -13,7 +20,8 @@ static EVERY_ROW: [u16; BLOCK] = {
     rows
 };
 
-const BLOCKS_AHEAD: usize = 8;
+/// Values are loaded at most this many blocks ahead, and their entries in the directory as many again.
+const AHEAD: usize = 16;
 
 /// Some rows of one block.
 #[derive(Clone, Copy)]
@@ -27,133 +35,296 @@ pub(super) fn is_cached(column: &Column) -> bool {
     column.blocks() <= 32
 }
 
-/// How many rows they have in all.
-pub(crate) fn count(picked: &[Picked]) -> usize {
-    vectorized(
-        #[inline(always)]
-        || picked.iter().flat_map(|it| it.rows.0).map(|word| word.count_ones() as usize).sum(),
-    )
+/// The selected rows of one block. It has at least one.
+#[derive(Clone, Copy, Default)]
+struct Run {
+    block: u32,
+    /// Where they are in [`Batch::rows`], unless they are the whole block.
+    start: u32,
+    len: u32,
 }
 
+/// Invariant: the batch has at most [`BLOCK`] rows, so a [`Mask`] can name its *positions*.
 #[derive(Default)]
 pub(crate) struct Batch {
-    /// None is empty.
-    picked: Vec<Picked>,
-    /// For each, the positions of its rows in the batch.
-    places: Vec<Range<usize>>,
-    /// Each row's number in its block, then leftovers. Whole blocks leave their stretch unwritten.
+    /// Of all the selected rows, in order.
+    runs: Vec<Run>,
+    /// Each row's number in its block, then leftovers.
     rows: Vec<u16>,
+    /// The runs of this batch, and their rows in all.
+    current: Range<usize>,
+    len: usize,
+    /// The runs that are to be loaded while it is read. Earlier batches have loaded those before.
+    loading: Range<usize>,
+    /// The serial of the column that was last tested, and its keys. The filters of several aggregates often share it.
+    tested: RefCell<(Option<u64>, Vec<i64>)>,
 }
 
 impl Batch {
     pub fn len(&self) -> usize {
-        self.places.last().map_or(0, |last| last.end)
+        self.len
     }
 
-    pub fn picked(&self) -> &[Picked] {
-        &self.picked
+    /// The rows of all batches.
+    pub fn selected(&self) -> usize {
+        self.runs.iter().map(|run| run.len as usize).sum()
     }
 
-    /// Replaces its rows with the first of `picked`, until it has `enough`. Returns the others.
-    pub fn fill<'p>(&mut self, mut picked: &'p [Picked], enough: usize) -> &'p [Picked] {
-        self.picked.clear();
-        self.places.clear();
-        self.picked.reserve(picked.len());
-        self.places.reserve(picked.len());
+    /// How many blocks those are in.
+    pub fn selected_blocks(&self) -> usize {
+        self.runs.len()
+    }
+
+    fn restart(&mut self) {
+        (self.current, self.len, self.loading) = (0..0, 0, 0..0);
+    }
+
+    /// Selects these rows instead. There is no batch until [`Self::advance`].
+    pub fn select(&mut self, picked: &[Picked]) {
+        self.restart();
+        self.runs.clear();
         vectorized(
             #[inline(always)]
             || {
-                let mut len = 0;
-                while len < enough
-                    && let Some(next) = picked.split_off_first()
-                {
-                    if next.rows.is_empty() {
-                        continue;
+                let mut start = 0;
+                for Picked { block, rows } in picked.iter().filter(|it| !it.rows.is_empty()) {
+                    let mut run = Run { block: *block as u32, start: start as u32, len: BLOCK as u32 };
+                    if rows.0.iter().fold(!0, |all, word| all & word) != !0 {
+                        if self.rows.len() < start + BLOCK {
+                            self.rows.resize(start + BLOCK + BLOCK / 8, 0);
+                        }
+                        run.len = rows.list(self.rows[start..].first_chunk_mut().expect("just made room")).len() as u32;
+                        start += run.len as usize;
                     }
-                    if self.rows.len() < len + BLOCK {
-                        self.rows.resize(len + BLOCK + BLOCK / 8, 0);
-                    }
-                    let listed = self.rows[len..].first_chunk_mut().expect("just made room");
-                    let count = if next.rows == Mask::first(BLOCK) { BLOCK } else { next.rows.list(listed).len() };
-                    self.picked.push(*next);
-                    self.places.push(len..len + count);
-                    len += count;
-                }
-            },
-        );
-        picked
-    }
-
-    /// Each block, its rows, and the position of the first of them in the batch.
-    #[inline]
-    fn blocks(&self) -> impl Iterator<Item = (usize, &[u16], usize)> {
-        let rows = |place: &Range<usize>| if place.len() == BLOCK { &EVERY_ROW } else { &self.rows[place.clone()] };
-        self.picked.iter().zip(&self.places).map(move |(picked, place)| (picked.block, rows(place), place.start))
-    }
-
-    pub fn rows_of_first(&self) -> &[u16] {
-        self.blocks().next().map_or(&[], |(_, rows, _)| rows)
-    }
-
-    /// Of `items`, one for each row, takes those of a subset's rows.
-    pub fn pick<T: Copy + Default>(&self, subset: &Self, items: &[T], taken: &mut Vec<T>) {
-        taken.resize(subset.len(), T::default());
-        let mut wholes = self.picked.iter().zip(&self.places);
-        vectorized(
-            #[inline(always)]
-            || {
-                for (block, rows, start) in subset.blocks() {
-                    let (whole, place) = wholes.find(|it| it.0.block == block).expect("it is a subset");
-                    // A row's position is the number of rows before it.
-                    let (words, mut before) = (&whole.rows.0, [place.start; BLOCK / 64]);
-                    for i in 1..BLOCK / 64 {
-                        before[i] = before[i - 1] + words[i - 1].count_ones() as usize;
-                    }
-                    for (to, &row) in taken[start..].iter_mut().zip(rows) {
-                        let i = usize::from(row) % BLOCK / 64;
-                        *to = items[before[i] + (words[i] & ((1 << (row % 64)) - 1)).count_ones() as usize];
-                    }
+                    self.runs.push(run);
                 }
             },
         );
     }
 
-    /// Lets `read` write an item for each row of each block.
-    #[inline(always)]
-    fn read<T: Copy + Default>(&self, column: &Column, to: &mut Vec<T>, read: impl Fn(Block, &Mask, &[u16], &mut [T])) {
-        to.resize(self.len(), T::default());
-        // Where rows are dense, the next batch probably has the next blocks. Else load what this one is about to need.
-        let (dense, cached) = (self.len() >= 32 * self.picked.len(), is_cached(column));
-        let mut ahead = self.blocks().take(if dense || cached { 0 } else { usize::MAX });
-        ahead.by_ref().take(BLOCKS_AHEAD).for_each(|(block, rows, _)| column.prefetch(block, Some(rows)));
-        for ((block, rows, start), picked) in self.blocks().zip(&self.picked) {
-            if let Some((block, rows, _)) = ahead.next() {
-                column.prefetch(block, Some(rows));
-            } else if dense && !cached {
-                column.prefetch(block + self.picked.len(), None);
-            }
-            read(column.block(block), &picked.rows, rows, &mut to[start..][..rows.len()]);
+    /// As [`Self::select`], by the rows' numbers in the section, which ascend.
+    pub fn select_listed(&mut self, listed: &[u32]) {
+        self.restart();
+        self.rows.clear();
+        self.rows.extend(listed.iter().map(|&row| (row % BLOCK as u32) as u16));
+        let blocks = listed.last().map_or(0, |last| (last - listed[0]) as usize / BLOCK + 2);
+        self.runs.resize(blocks.min(listed.len()) + 1, Run::default());
+        let (mut count, mut before) = (0, u32::MAX);
+        for (&row, start) in listed.iter().zip(0..) {
+            // Without a branch, which would often be mispredicted.
+            self.runs[count].start = start;
+            count += usize::from(row / BLOCK as u32 != before);
+            before = row / BLOCK as u32;
         }
+        self.runs.truncate(count);
+        let mut end = listed.len() as u32;
+        for run in self.runs.iter_mut().rev() {
+            (run.block, run.len, end) = (listed[run.start as usize] / BLOCK as u32, end - run.start, run.start);
+        }
+    }
+
+    /// Goes on to the next batch, if there is one.
+    pub fn advance(&mut self) -> bool {
+        let (start, mut end) = (self.current.end, self.current.end);
+        self.len = 0;
+        while let Some(run) = self.runs.get(end).filter(|run| self.len + run.len as usize <= BLOCK) {
+            (self.len, end) = (self.len + run.len as usize, end + 1);
+        }
+        self.current = start..end;
+        let horizon = self.runs.len().min(end + (end - start + 1).min(AHEAD));
+        self.loading = self.loading.end..horizon.max(self.loading.end);
+        self.tested.get_mut().0 = None;
+        self.len > 0
+    }
+
+    /// Goes through all batches, and selects only the positions that `keeps` gives for each.
+    pub fn retain(&mut self, mut keeps: impl FnMut(&Self) -> Result<Mask>) -> Result<()> {
+        let (mut kept, room) = (Self::default(), &mut [0; BLOCK]);
+        while self.advance() {
+            self.add_to(keeps(self)?.list(room), &mut kept);
+        }
+        self.restart();
+        (self.runs, self.rows) = (kept.runs, kept.rows);
+        Ok(())
+    }
+
+    /// Makes `subset` the batch of the rows at `positions`, which ascend.
+    pub fn subset(&self, positions: &[u16], subset: &mut Self) {
+        subset.restart();
+        subset.runs.clear();
+        subset.rows.clear();
+        self.add_to(positions, subset);
+        subset.advance();
+    }
+
+    fn add_to(&self, mut positions: &[u16], other: &mut Self) {
+        other.rows.reserve(positions.len());
+        for (block, rows, first) in self.blocks() {
+            let start = other.rows.len();
+            other.rows.extend(positions.iter().map_while(|&position| rows.get(usize::from(position) - first)));
+            let len = other.rows.len() - start;
+            other.runs.extend((len > 0).then_some(Run { block: block as u32, start: start as u32, len: len as u32 }));
+            positions = &positions[len..];
+        }
+    }
+
+    #[inline(always)]
+    fn rows_of(&self, run: Run) -> &[u16] {
+        if run.len as usize == BLOCK { &EVERY_ROW } else { &self.rows[run.start as usize..][..run.len as usize] }
+    }
+
+    /// Each block, its rows, and the position of the first of them.
+    #[inline(always)]
+    pub fn blocks(&self) -> impl Iterator<Item = (usize, &[u16], usize)> {
+        self.runs[self.current.clone()].iter().scan(0, |end, &run| {
+            let first = std::mem::replace(end, *end + run.len as usize);
+            Some((run.block as usize, self.rows_of(run), first))
+        })
+    }
+
+    /// Visits what [`Self::blocks`] gives, while loading those ahead whose bounds say that it `reads` them.
+    #[inline(always)]
+    fn read(&self, column: &Column, reads: impl Fn((i64, i64)) -> bool, mut visit: impl FnMut(Block, &[u16], usize)) {
+        vectorized(
+            #[inline(always)]
+            || {
+                let (mut loading, mut first) = (if is_cached(column) { 0..0 } else { self.loading.clone() }, 0);
+                if loading.contains(&0) {
+                    self.runs.iter().take(AHEAD).for_each(|run| column.prefetch_entry(run.block as usize));
+                }
+                for i in self.current.clone() {
+                    while loading.start <= i + AHEAD
+                        && let Some(next) = loading.next()
+                    {
+                        if let Some(later) = self.runs.get(next + AHEAD) {
+                            column.prefetch_entry(later.block as usize);
+                        }
+                        let next = self.runs[next];
+                        if reads(column.block_bounds(next.block as usize)) {
+                            column.prefetch(next.block as usize, self.rows_of(next));
+                        }
+                    }
+                    let run = self.runs[i];
+                    visit(column.block(run.block as usize), self.rows_of(run), first);
+                    first += run.len as usize;
+                }
+            },
+        );
     }
 
     /// Each row's key. That of a null means nothing, unless the column is coded.
     pub fn keys(&self, column: &Column, to: &mut Vec<i64>) {
-        self.read(column, to, |block, mask, rows, to| match to.try_into() {
-            Ok(whole) => block.unpack(whole),
-            Err(_) => block.gather_listed(mask, rows, to),
-        });
+        self.keys_where(column, |_| true, to);
+    }
+
+    /// Reads only the blocks whose bounds say that they `matter`; the rows of the others get their block's least key.
+    /// If none matters it returns false, and what `to` holds means nothing.
+    #[inline]
+    pub fn keys_where(&self, column: &Column, matter: impl Fn((i64, i64)) -> bool, to: &mut Vec<i64>) -> bool {
+        to.resize(self.len, 0);
+        let mut any = false;
+        self.read(
+            column,
+            &matter,
+            #[inline(always)]
+            |block, rows, first| {
+                let (to, matters) = (&mut to[first..][..rows.len()], matter((block.min(), block.max())));
+                any |= matters;
+                match <&mut [i64; BLOCK]>::try_from(&mut *to) {
+                    Ok(whole) if matters => block.unpack(whole),
+                    Ok(_) => {}
+                    Err(_) if matters => block.gather(rows, to),
+                    Err(_) => to.fill(block.min()),
+                }
+            },
+        );
+        any
     }
 
     /// Each row's key less `base`, which must fit.
     pub fn codes(&self, column: &Column, base: i64, to: &mut Vec<u32>) {
-        self.read(column, to, |block, _, rows, to| match to.try_into() {
-            Ok(whole) => block.unpack_u32(base, whole),
-            Err(_) => block.gather_u32(base, rows, to),
-        });
+        to.resize(self.len, 0);
+        self.read(
+            column,
+            |_| true,
+            #[inline(always)]
+            |block, rows, first| match (&mut to[first..][..rows.len()]).try_into() {
+                Ok(whole) => block.unpack_u32(base, whole),
+                Err(_) => block.gather_u32(base, rows, &mut to[first..]),
+            },
+        );
+    }
+
+    /// The positions and keys of at least those rows whose key is not 0.
+    pub fn nonzero<'s>(&self, column: &Column, room: &'s mut (Vec<u16>, Vec<i64>)) -> (&'s [u16], &'s [i64]) {
+        let ((positions, keys), mut count) = (room, 0);
+        positions.resize(self.len + BLOCK, 0);
+        keys.resize(self.len + BLOCK, 0);
+        self.read(
+            column,
+            |_| true,
+            #[inline(always)]
+            |block, rows, first| {
+                let positions = positions[count..].first_chunk_mut().expect("there is room");
+                let found = block.gather_nonzero(rows, positions, keys[count..].first_chunk_mut().expect("likewise"));
+                positions[..found].iter_mut().for_each(|position| *position += first as u16);
+                count += found;
+            },
+        );
+        (&positions[..count], &keys[..count])
+    }
+
+    /// The least and greatest key that its blocks have.
+    pub fn bounds(&self, column: &Column) -> (i64, i64) {
+        let each = self.runs[self.current.clone()].iter().map(|run| column.block_bounds(run.block as usize));
+        each.fold((i64::MAX, i64::MIN), |all, it| (all.0.min(it.0), all.1.max(it.1)))
+    }
+
+    /// The positions whose key is in `keys`.
+    pub fn between(&self, column: &Column, keys: &RangeInclusive<i64>) -> Mask {
+        if self.current.len() > 1 || self.len < BLOCK {
+            let (low, high) = (*keys.start(), *keys.end());
+            return self.matching(column, |key| (low <= key) & (key <= high));
+        }
+        let mut found = Mask::NONE;
+        self.read(
+            column,
+            |_| true,
+            #[inline(always)]
+            |block, _, _| found = block.between(keys),
+        );
+        found
+    }
+
+    /// The positions that are not null and whose key passes a test that is cheap.
+    #[inline(always)]
+    pub fn matching(&self, column: &Column, passes: impl Fn(i64) -> bool) -> Mask {
+        let (keys, mut found) = self.tested(column);
+        vectorized(
+            #[inline(always)]
+            || found &= &Mask::of(&keys, passes),
+        );
+        found
+    }
+
+    /// Each row's key, and the positions that are not null.
+    pub fn tested(&self, column: &Column) -> (Ref<'_, [i64]>, Mask) {
+        if self.tested.borrow().0 != Some(column.serial()) {
+            let (serial, keys) = &mut *self.tested.borrow_mut();
+            *serial = Some(column.serial());
+            self.keys(column, keys);
+        }
+        let mut nulls = Vector::default();
+        self.mark_nulls(column, &mut nulls);
+        let valid = Mask::first(self.len).without(&Mask::of(&nulls.nulls, |null| null));
+        (Ref::map(self.tested.borrow(), |it| it.1.as_slice()), valid)
     }
 
     pub fn mark_nulls(&self, column: &Column, to: &mut Vector) {
-        for (block, rows, start) in self.blocks().filter(|it| column.has_nulls() && column.block(it.0).has_nulls()) {
+        if !column.has_nulls() {
+            return;
+        }
+        for (block, rows, start) in self.blocks().filter(|it| column.block(it.0).has_nulls()) {
             let valid = column.block(block).valid();
             to.nulls.resize(start, false);
             to.nulls.extend(rows.iter().map(|&row| !valid.contains(row.into())));
@@ -174,6 +345,12 @@ impl Batch {
         }
         self.mark_nulls(column, to);
     }
+}
+
+/// Replaces `taken` with the `items` at some positions.
+pub(crate) fn take<T: Copy>(items: &[T], positions: &[u16], taken: &mut Vec<T>) {
+    taken.clear();
+    taken.extend(positions.iter().map(|&position| items[usize::from(position)]));
 }
 
 /// What one of a column's keys stands for.

@@ -7,12 +7,16 @@ pub(crate) mod term;
 pub(crate) mod test;
 
 use crate::{ScanError, error::Result};
-use batch::Picked;
-use baton_segment::{BLOCK, Column, Index, Kind, Mask, Section, Segment, ZONE};
+use batch::{Batch, Picked};
+use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME, scan::Filter};
 use smallvec::SmallVec;
 use std::{iter::once_with, ops::Range};
 use test::Test;
+
+/// The blocks that are selected from at a time. With an index, at least as many as have the second number of its rows.
+pub(crate) const STEP: usize = 2 * ZONE;
+const LISTED_STEP: f64 = 4_096.0;
 
 /// The rows of a section whose `__time` is in `intervals`, whose `__offset` is in `offsets`, and that are not `hidden`.
 ///
@@ -45,9 +49,15 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     if matches!(selector.test, Test::Always(true)) {
         return Ok(None);
     }
-    let (mut visible, mut picked) = (Vec::new(), Vec::new());
-    selector.select(0..selector.section.blocks(), &mut picked)?;
-    picked.iter().for_each(|it| it.rows.for_each(|row| visible.push((it.block * BLOCK + row) as u32)));
+    let (mut visible, mut batch, blocks) = (Vec::new(), Batch::default(), selector.section.blocks());
+    for start in (0..blocks).step_by(STEP) {
+        selector.select(start..blocks.min(start + STEP), &mut batch)?;
+        while batch.advance() {
+            for (block, rows, _) in batch.blocks() {
+                visible.extend(rows.iter().map(|&row| (block * BLOCK) as u32 + u32::from(row)));
+            }
+        }
+    }
     Ok((visible.len() < selector.section.rows()).then_some(visible))
 }
 
@@ -102,9 +112,10 @@ pub(crate) struct Effort {
 pub(crate) struct Selector<'a> {
     pub section: &'a Section,
     test: Test<'a>,
-    /// The rows of these keys stand in for a part of the test.
-    lookup: Option<(&'a Index, SmallVec<[i64; 4]>)>,
+    /// If there are any, their rows stand in for a part of the test.
+    listings: SmallVec<[Listing<'a>; 1]>,
     listed: Vec<u32>,
+    picked: Vec<Picked>,
 }
 
 impl<'a> Selector<'a> {
@@ -118,7 +129,7 @@ impl<'a> Selector<'a> {
         let test = Test::all(
             [times].into_iter().chain(offsets).chain(shown).chain(once_with(|| Test::bind(filter, section))),
         )?;
-        let mut selector = Self { section, test, lookup: None, listed: Vec::new() };
+        let mut selector = Self { section, test, listings: SmallVec::new(), listed: Vec::new(), picked: Vec::new() };
         selector.choose_index()?;
         Ok(selector)
     }
@@ -139,10 +150,12 @@ impl<'a> Selector<'a> {
                 _ => continue,
             };
             let Some(index) = column.index()? else { continue };
-            if let Some(rows) =
-                keys.iter().map(|&key| index.count(key)).sum::<Option<usize>>().filter(|&it| it < fewest)
-            {
-                (fewest, self.lookup) = (rows, Some((index, keys.into())));
+            let Some(listings) = keys.iter().map(|&key| index.list(key)).collect::<Option<SmallVec<_>>>() else {
+                continue;
+            };
+            let rows = listings.iter().map(Listing::count).sum();
+            if rows < fewest {
+                (fewest, self.listings) = (rows, listings);
                 replaced = Some(part);
             }
         }
@@ -165,8 +178,13 @@ impl<'a> Selector<'a> {
 
     /// The share of the section's rows that the index leads to, if one is used.
     pub fn indexed_share(&self) -> Option<f64> {
-        let (index, keys) = self.lookup.as_ref()?;
-        Some(keys.iter().filter_map(|&key| index.count(key)).sum::<usize>() as f64 / self.section.rows() as f64)
+        let rows = self.listings.iter().map(Listing::count).reduce(|a, b| a + b)?;
+        Some(rows as f64 / self.section.rows() as f64)
+    }
+
+    /// How many blocks to select from at a time.
+    pub fn step(&self) -> usize {
+        self.indexed_share().map_or(STEP, |share| STEP.max((LISTED_STEP / (share * BLOCK as f64)) as usize))
     }
 
     /// Those of `blocks` that the bounds do not rule out.
@@ -177,40 +195,46 @@ impl<'a> Selector<'a> {
         near.filter(|&block| self.test.may_hold(&|column| column.block_bounds(block)))
     }
 
-    /// Replaces `picked` with the selected rows of `blocks`, in order. Some of its blocks may have none.
-    pub fn select(&mut self, blocks: Range<usize>, picked: &mut Vec<Picked>) -> Result<Effort> {
-        picked.clear();
-        let mut effort = Effort::default();
-        if self.lookup.is_some() {
-            self.look_up(blocks, picked);
-            (effort.rows, effort.indexed) = (self.listed.len() as u64, self.listed.len() as u64);
-        } else {
-            picked.reserve(blocks.len().min(ZONE));
-            self.candidates(blocks).for_each(|block| {
-                let rows = (self.section.rows() - block * BLOCK).min(BLOCK);
-                effort.rows += rows as u64;
-                picked.push(Picked { block, rows: Mask::first(rows) });
-            });
+    /// Replaces the rows that `batch` goes through with those selected in `blocks`.
+    pub fn select(&mut self, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
+        if !self.listings.is_empty() {
+            return self.look_up(blocks, batch);
         }
-        self.test.narrow(picked)?;
-        Ok(Effort { blocks: picked.len() as u64, ..effort })
+        let (mut picked, mut effort) = (std::mem::take(&mut self.picked), Effort::default());
+        picked.clear();
+        picked.reserve(blocks.len().min(ZONE));
+        self.candidates(blocks).for_each(|block| {
+            let rows = (self.section.rows() - block * BLOCK).min(BLOCK);
+            (effort.blocks, effort.rows) = (effort.blocks + 1, effort.rows + rows as u64);
+            picked.push(Picked { block, rows: Mask::first(rows) });
+        });
+        self.test.narrow(&mut picked)?;
+        batch.select(&picked);
+        self.picked = picked;
+        Ok(effort)
     }
 
-    fn look_up(&mut self, blocks: Range<usize>, picked: &mut Vec<Picked>) {
-        self.listed.clear();
+    /// Tests only the listed rows, a batch at a time: most blocks have too few of them to be compared whole.
+    fn look_up(&mut self, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
         let mut candidates = self.candidates(blocks);
-        let (Some((index, keys)), Some(first)) = (&self.lookup, candidates.next()) else { return };
-        let last = candidates.next_back().unwrap_or(first);
+        let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
-        for &key in keys {
-            index.rows(key, first * BLOCK..(last + 1) * BLOCK, &mut self.listed);
+        let Self { listings, listed, test, .. } = self;
+        listed.clear();
+        if let Some(near) = near {
+            listings.iter_mut().for_each(|listing| listing.rows(near.clone(), listed));
         }
-        if keys.len() > 1 {
-            self.listed.sort_unstable();
+        if listings.len() > 1 {
+            listed.sort();
+            // Only a hostile file lists a row twice.
+            listed.dedup();
         }
-        for listed in self.listed.chunk_by(|a, b| a / BLOCK as u32 == b / BLOCK as u32) {
-            let rows = &mut picked.push_mut(Picked { block: listed[0] as usize / BLOCK, rows: Mask::NONE }).rows;
-            listed.iter().for_each(|&row| rows.insert(row as usize % BLOCK));
+        batch.select_listed(listed);
+        let effort =
+            Effort { blocks: batch.selected_blocks() as u64, rows: listed.len() as u64, indexed: listed.len() as u64 };
+        if !matches!(test, Test::Always(true)) {
+            batch.retain(|batch| test.passing(batch, Mask::first(batch.len())))?;
         }
+        Ok(effort)
     }
 }

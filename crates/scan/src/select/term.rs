@@ -1,18 +1,12 @@
 //! An expression bound to one section's columns.
 
-use super::{
-    batch::Batch,
-    find_column,
-    hash::Hash,
-    test::{Test, subtract},
-    time_column,
-};
+use super::{batch::Batch, find_column, hash::Hash, test::Test, time_column};
 use crate::{
     ScanError,
     error::Result,
     vector::{Cell, Vector, to_double, to_word},
 };
-use baton_segment::{Column, Section};
+use baton_segment::{BLOCK, Column, Mask, Section};
 use baton_types::{
     ColumnType, Grain, Interval, TIME,
     scan::{Expr, Operator},
@@ -161,19 +155,16 @@ fn combine_longs(left: &mut Vector, operator: Operator, right: &[i64]) -> Result
 
 /// Evaluates each branch only in the rows that take it.
 fn choose(branches: &mut [(Test, Term)], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
-    let (mut rest, mut taken) = (batch.picked().to_vec(), Batch::default());
-    let positions: Vec<u32> = (0..batch.len() as u32).collect();
+    let (mut rest, mut taken, room) = (Mask::first(batch.len()), Batch::default(), &mut [0; BLOCK]);
     // The branches' values end to end, and where among them each row's is.
     let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);
-    let mut picked = Vec::new();
     for (when, then) in branches {
-        let mut passed = rest.clone();
-        when.narrow(&mut passed)?;
-        subtract(&mut rest, &passed);
-        taken.fill(&passed, usize::MAX);
+        let passed = when.passing(batch, rest)?;
+        rest = rest.without(&passed);
+        let positions = passed.list(room);
+        batch.subset(positions, &mut taken);
         then.eval(&taken, to)?;
-        batch.pick(&taken, &positions, &mut picked);
-        picked.iter().zip(all.len() as u32..).for_each(|(&row, place)| places[row as usize] = place);
+        positions.iter().zip(all.len() as u32..).for_each(|(&row, place)| places[usize::from(row)] = place);
         all.append(to);
     }
     *to = all.take(places.into_iter());

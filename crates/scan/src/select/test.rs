@@ -204,17 +204,30 @@ impl<'a> Test<'a> {
 
     /// Takes out the rows for which it does not hold. It goes a column at a time, so that each is read as a stream.
     pub fn narrow(&mut self, picked: &mut [Picked]) -> Result<()> {
-        match self {
-            Self::Always(true) => {}
-            Self::Always(false) => picked.iter_mut().for_each(|it| it.rows = Mask::NONE),
-            Self::All(parts) => parts.iter_mut().try_for_each(|part| part.narrow(picked))?,
-            Self::Any(parts) => {
-                let mut undecided = picked.to_vec();
-                parts.iter_mut().try_for_each(|part| part.reject(&mut undecided))?;
+        self.narrow_in(None, picked)
+    }
+
+    /// Those of a batch's `positions` at which it holds.
+    pub fn passing(&mut self, batch: &Batch, positions: Mask) -> Result<Mask> {
+        let mut picked = [Picked { block: 0, rows: positions }];
+        self.narrow_in(Some(batch), &mut picked).map(|()| picked[0].rows)
+    }
+
+    /// With a batch, the one mask that is picked names its positions, and not a block's rows.
+    fn narrow_in(&mut self, batch: Option<&Batch>, picked: &mut [Picked]) -> Result<()> {
+        match (self, batch) {
+            (Self::Always(true), _) => {}
+            (Self::Always(false), _) => picked.iter_mut().for_each(|it| it.rows = Mask::NONE),
+            (_, Some(_)) if picked[0].rows.is_empty() => {}
+            (Self::All(parts), _) => parts.iter_mut().try_for_each(|part| part.narrow_in(batch, picked))?,
+            (Self::Any(parts), _) => {
+                let mut undecided = SmallVec::<[_; 1]>::from_slice(picked);
+                parts.iter_mut().try_for_each(|part| part.reject(batch, &mut undecided))?;
                 subtract(picked, &undecided);
             }
-            Self::Not(inner) => inner.reject(picked)?,
-            Self::Between(column, keys) => {
+            (Self::Not(inner), _) => inner.reject(batch, picked)?,
+            (Self::Between(column, keys), Some(batch)) => picked[0].rows &= &batch.between(column, keys),
+            (Self::Between(column, keys), None) => {
                 let reads = |(min, max)| min < *keys.start() || *keys.end() < max;
                 stream(
                     column,
@@ -224,10 +237,22 @@ impl<'a> Test<'a> {
                     |block, rows| *rows &= &column.block(block).between(keys),
                 );
             }
-            Self::AnyOf(column, keys, verdicts) => stream(
+            (Self::AnyOf(column, keys, _), Some(batch)) if keys.len() <= FEW_KEYS => {
+                let mut found = Mask::NONE;
+                keys.iter().for_each(|&key| found |= &batch.between(column, &(key..=key)));
+                picked[0].rows &= &found;
+            }
+            (Self::AnyOf(column, keys, _), Some(batch)) if !column.kind().is_coded() => {
+                keep_in(batch, column, &mut picked[0].rows, |key| keys.binary_search(&key).is_ok());
+            }
+            (Self::AnyOf(column, keys, verdicts), Some(batch)) => keep_in(batch, column, &mut picked[0].rows, |code| {
+                verdicts.of(column, code, || keys.binary_search(&code).is_ok())
+            }),
+            (Self::AnyOf(column, keys, verdicts), None) => stream(
                 column,
                 picked,
                 |_| true,
+                #[inline(always)]
                 |block, rows| {
                     let near = within(keys, column.block_bounds(block));
                     let listed = |key| near.binary_search(&key).is_ok();
@@ -240,33 +265,28 @@ impl<'a> Test<'a> {
                     }
                 },
             ),
-            Self::Like(column, pattern, verdicts) => stream(
-                column,
-                picked,
-                |_| true,
-                |block, rows| {
-                    keep_keys(column, block, rows, |code| {
-                        verdicts.of(column, code, || is_like(pattern, cell(column, code)))
-                    });
-                },
-            ),
-            Self::Computed(computed) => {
-                for Picked { block, rows } in picked.iter_mut().filter(|it| !it.rows.is_empty()) {
-                    computed.narrow(*block, rows)?;
+            (Self::Like(column, pattern, verdicts), _) => {
+                let mut passes = |code| verdicts.of(column, code, || is_like(pattern, cell(column, code)));
+                match batch {
+                    Some(batch) => keep_in(batch, column, &mut picked[0].rows, passes),
+                    None => stream(column, picked, |_| true, |block, rows| keep_keys(column, block, rows, &mut passes)),
                 }
+            }
+            (Self::Computed(computed), _) => {
+                picked.iter_mut().filter(|it| !it.rows.is_empty()).try_for_each(|it| computed.narrow(batch, it))?;
             }
         }
         Ok(())
     }
 
     /// Takes out the rows for which it holds.
-    fn reject(&mut self, picked: &mut [Picked]) -> Result<()> {
-        let mut passed = picked.to_vec();
-        self.narrow(&mut passed).map(|()| subtract(picked, &passed))
+    fn reject(&mut self, batch: Option<&Batch>, picked: &mut [Picked]) -> Result<()> {
+        let mut passed = SmallVec::<[_; 1]>::from_slice(picked);
+        self.narrow_in(batch, &mut passed).map(|()| subtract(picked, &passed))
     }
 }
 
-pub(super) fn subtract(picked: &mut [Picked], other: &[Picked]) {
+fn subtract(picked: &mut [Picked], other: &[Picked]) {
     picked.iter_mut().zip(other).for_each(|(mine, theirs)| mine.rows = mine.rows.without(&theirs.rows));
 }
 
@@ -287,7 +307,7 @@ fn stream(
                     && !rows.is_empty()
                     && reads(column.block_bounds(*block))
                 {
-                    column.prefetch(*block, None);
+                    column.prefetch(*block, &[]);
                 }
                 if let Some(Picked { block, rows }) =
                     picked.get_mut(i.wrapping_sub(ahead)).filter(|it| !it.rows.is_empty())
@@ -316,6 +336,13 @@ fn keep_keys(column: &Column, block: usize, rows: &mut Mask, mut passes: impl Fn
     keep(rows, |_, row| passes(keys[row]));
 }
 
+/// Likewise, of a batch's positions.
+fn keep_in(batch: &Batch, column: &Column, positions: &mut Mask, mut passes: impl FnMut(i64) -> bool) {
+    let (keys, valid) = batch.tested(column);
+    *positions &= &valid;
+    keep(positions, |_, position| passes(keys[position]));
+}
+
 /// `passes` is given each row's position among the rows, and the row.
 fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
     let (before, mut position) = (std::mem::replace(rows, Mask::NONE), 0);
@@ -326,9 +353,17 @@ fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
 }
 
 impl Computed<'_> {
-    fn narrow(&mut self, block: usize, rows: &mut Mask) -> Result<()> {
+    fn narrow(&mut self, outer: Option<&Batch>, picked: &mut Picked) -> Result<()> {
         let Self { batch, values: [left, right], .. } = self;
-        batch.fill(&[Picked { block, rows: *rows }], usize::MAX);
+        let room = &mut [0; BLOCK];
+        let listed = picked.rows.list(room);
+        if let Some(outer) = outer {
+            outer.subset(listed, batch);
+        } else {
+            batch.select(&[*picked]);
+            batch.advance();
+        }
+        let rows = &mut picked.rows;
         self.left.eval(batch, left)?;
         if let Check::Compare(_, term) = &mut self.check {
             term.eval(batch, right)?;
@@ -336,7 +371,6 @@ impl Computed<'_> {
         let likely = Some(&left.words).filter(|_| !left.is_text).and_then(|words| self.check.sift(words));
         if let Some(likely) = likely {
             // Few rows are left for the exact check, in the scans that a large one is split into.
-            let listed = batch.rows_of_first();
             *rows = Mask::NONE;
             likely.for_each(|position| {
                 if self.check.passes(left, right, position) {

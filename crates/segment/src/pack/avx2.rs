@@ -1,15 +1,38 @@
-//! Kernels for AVX2, for widths up to 25, at which every value lies within four bytes.
+//! Kernels for AVX2. Values are shuffled into the narrowest lanes that hold them, whichever bit they start at.
 
-use super::{Lane, Packed};
+use super::{Lane, NARROW, Packed};
 use crate::{BLOCK, Mask};
-use std::arch::x86_64::*;
+use std::{arch::x86_64::*, array::from_fn, mem::transmute};
+
+/// For each byte, the positions of its ones.
+static ONES: [[u16; 8]; 256] = {
+    let (mut table, mut n) = ([[0; 8]; 256], 0usize);
+    while n < 256 * 8 {
+        let (byte, bit) = (n / 8, n % 8);
+        table[byte][(byte & ((1 << bit) - 1)).count_ones() as usize] = bit as u16;
+        n += 1;
+    }
+    table
+};
+
+/// For each width up to 8 and each of eight values: its two bytes, and the factor that moves it to the top of those.
+static TINY: [[[u16; 8]; 2]; 9] = {
+    let (mut table, mut n) = ([[[0; 8]; 2]; 9], 8);
+    while n < 9 * 8 {
+        let (width, i) = (n / 8, n % 8);
+        table[width][0][i] = (i * width / 8) as u16 * 0x0101 + 0x0100;
+        table[width][1][i] = 1 << (16 - width - i * width % 8);
+        n += 1;
+    }
+    table
+};
 
 #[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
 pub fn run<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
 
-/// Visits the values in numbered vectors of eight. Lanes past the last value hold anything.
+/// Visits [`NARROW`] values in numbered vectors of eight. Lanes past the last value hold anything.
 #[inline]
 #[target_feature(enable = "avx2")]
 fn vectors(packed: Packed<'_>, mut visit: impl FnMut(usize, __m256i)) {
@@ -30,25 +53,148 @@ fn vectors(packed: Packed<'_>, mut visit: impl FnMut(usize, __m256i)) {
     }
 }
 
+#[inline]
 #[target_feature(enable = "avx2")]
-pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut [T; BLOCK]) {
-    vectors(packed, |i, values| {
-        // SAFETY: both types are 32 plain bytes.
-        let values = unsafe { std::mem::transmute::<__m256i, [u32; 8]>(values) };
-        to.as_chunks_mut().0[i] = values.map(|value| base.plus(value.into()));
-    });
+fn narrow_lanes<T: Lane>(values: __m256i, base: T) -> [T; 8] {
+    // SAFETY: both types are 32 plain bytes.
+    unsafe { transmute::<__m256i, [u32; 8]>(values) }.map(|value| base.plus(value.into()))
 }
 
-/// The positions whose value is from `low` to `low + range`.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn wide_lanes<T: Lane>(values: [__m256i; 2], base: T) -> [T; 8] {
+    // SAFETY: both types are 64 plain bytes.
+    unsafe { transmute::<[__m256i; 2], [u64; 8]>(values) }.map(|value| base.plus(value))
+}
+
+#[target_feature(enable = "avx2")]
+pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut [T; BLOCK]) {
+    if packed.width <= NARROW {
+        return vectors(packed, |i, values| to.as_chunks_mut().0[i] = narrow_lanes(values, base));
+    }
+    // Each two values are shuffled from a load of their own.
+    let (width, ones) = (usize::from(packed.width), _mm256_set1_epi64x(packed.ones() as i64));
+    let loads: [usize; 4] = from_fn(|pair| 2 * pair * width / 8);
+    let bits: [u64; 8] = from_fn(|i| (i * width - 8 * loads[i / 2]) as u64);
+    let plan = [bits.map(|bit| bit / 8 * 0x0101_0101_0101_0101 + 0x0706_0504_0302_0100), bits.map(|bit| bit % 8)];
+    // SAFETY: both types are 128 plain bytes.
+    let [bytes, shifts] = unsafe { transmute::<[[u64; 8]; 2], [[__m256i; 2]; 2]>(plan) };
+    for (i, to) in to.as_chunks_mut().0.iter_mut().take(packed.count.div_ceil(8)).enumerate() {
+        let half = |half: usize| {
+            // SAFETY: the loads end within 64 bytes of a value's start, and `SLACK` bytes follow the values.
+            let raw = unsafe {
+                let first = packed.bytes.as_ptr().add(i * width);
+                _mm256_loadu2_m128i(first.add(loads[2 * half + 1]).cast(), first.add(loads[2 * half]).cast())
+            };
+            _mm256_and_si256(_mm256_srlv_epi64(_mm256_shuffle_epi8(raw, bytes[half]), shifts[half]), ones)
+        };
+        *to = wide_lanes([half(0), half(1)], base);
+    }
+}
+
+/// Needs at least eight positions, and as many as `to` is long.
+#[target_feature(enable = "avx2")]
+pub fn gather<T: Lane>(packed: Packed<'_>, base: T, positions: &[u16], to: &mut [T]) {
+    let (bytes, count) = (packed.bytes.as_ptr(), _mm_set1_epi16(packed.count as i16));
+    let (width, seven) = (_mm256_set1_epi32(packed.width.into()), _mm256_set1_epi32(7));
+    // The last eight overlap those before.
+    for at in (0..positions.len().div_ceil(8)).map(|i| (8 * i).min(positions.len() - 8)) {
+        // SAFETY: the load is of eight positions. None exceeds the count, so every gather starts among the values or
+        // at their end, and `SLACK` bytes follow them.
+        let values = unsafe {
+            let positions = _mm_min_epu16(_mm_loadu_si128(positions[at..at + 8].as_ptr().cast()), count);
+            let bit = _mm256_madd_epi16(_mm256_cvtepu16_epi32(positions), width);
+            let (byte, shift) = (_mm256_srli_epi32::<3>(bit), _mm256_and_si256(bit, seven));
+            if packed.width <= NARROW {
+                let values = _mm256_srlv_epi32(_mm256_i32gather_epi32::<1>(bytes.cast(), byte), shift);
+                narrow_lanes(_mm256_and_si256(values, _mm256_set1_epi32(packed.ones() as i32)), base)
+            } else {
+                let [bytes_at, shifts] = transmute::<[__m256i; 2], [[__m128i; 2]; 2]>([byte, shift]);
+                let half = |half: usize| {
+                    let words = _mm256_i32gather_epi64::<1>(bytes.cast(), bytes_at[half]);
+                    let values = _mm256_srlv_epi64(words, _mm256_cvtepu32_epi64(shifts[half]));
+                    _mm256_and_si256(values, _mm256_set1_epi64x(packed.ones() as i64))
+                };
+                wide_lanes([half(0), half(1)], base)
+            }
+        };
+        to[at..at + 8].copy_from_slice(&values);
+    }
+}
+
+/// The positions whose value, which is [`NARROW`], is from `low` to `low + range`.
 #[target_feature(enable = "avx2")]
 pub fn between(packed: Packed<'_>, low: u32, range: u32) -> Mask {
-    let (low, range, mut bytes) = (_mm256_set1_epi32(low as i32), _mm256_set1_epi32(range as i32), [0; BLOCK / 8]);
-    vectors(packed, |i, values| {
-        let above = _mm256_sub_epi32(values, low);
-        let within = _mm256_cmpeq_epi32(_mm256_min_epu32(above, range), above);
-        bytes[i] = _mm256_movemask_ps(_mm256_castsi256_ps(within)) as u8;
-    });
+    let mut bytes = [0; BLOCK / 8];
+    if (1..=8).contains(&packed.width) {
+        between_tiny(packed, low as u16, range as u16, &mut bytes);
+    } else {
+        let (low, range) = (_mm256_set1_epi32(low as i32), _mm256_set1_epi32(range as i32));
+        vectors(packed, |i, values| {
+            let above = _mm256_sub_epi32(values, low);
+            let within = _mm256_cmpeq_epi32(_mm256_min_epu32(above, range), above);
+            bytes[i] = _mm256_movemask_ps(_mm256_castsi256_ps(within)) as u8;
+        });
+    }
     let mut mask = Mask::read(&bytes);
-    mask &= &Mask::first(packed.count);
+    if packed.count < BLOCK {
+        mask &= &Mask::first(packed.count);
+    }
     mask
+}
+
+/// Compares 32 values at a time, each at the top of 16 bits. The bits below it cannot change the outcome.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn between_tiny(packed: Packed<'_>, low: u16, range: u16, to: &mut [u8; BLOCK / 8]) {
+    let (width, spare) = (usize::from(packed.width), 16 - packed.width);
+    // SAFETY: both types are 16 plain bytes.
+    let [first, factors] =
+        TINY[width].map(|it| unsafe { _mm256_broadcastsi128_si256(transmute::<[u16; 8], __m128i>(it)) });
+    let second = _mm256_add_epi8(first, _mm256_set1_epi8(width as i8));
+    // With the sign bits flipped, a signed comparison does for an unsigned one.
+    let [low, most] =
+        [low << spare, range << spare | ((1 << spare) - 1)].map(|it| _mm256_set1_epi16((it ^ 0x8000) as i16));
+    for (i, to) in to.as_chunks_mut().0.iter_mut().take(packed.count.div_ceil(32)).enumerate() {
+        // SAFETY: the loads end within 32 bytes of a value's start, and `SLACK` bytes follow the values.
+        let raw = unsafe {
+            let start = packed.bytes.as_ptr().add(i * 4 * width);
+            _mm256_loadu2_m128i(start.add(2 * width).cast(), start.cast())
+        };
+        let outside = |bytes| {
+            let values = _mm256_mullo_epi16(_mm256_shuffle_epi8(raw, bytes), factors);
+            _mm256_cmpgt_epi16(_mm256_sub_epi16(values, low), most)
+        };
+        *to = (!_mm256_movemask_epi8(_mm256_packs_epi16(outside(first), outside(second)))).to_le_bytes();
+    }
+}
+
+#[target_feature(enable = "avx2,popcnt")]
+pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
+    let mut count = 0;
+    for (word, first) in mask.0.into_iter().zip((0..).step_by(64)).filter(|it| it.0 != 0) {
+        let mut first = _mm_set1_epi16(first);
+        for byte in word.to_le_bytes() {
+            // SAFETY: an entry has 16 bytes. Each earlier step has added at most 8 to `count`, and this one stores 8 rows.
+            unsafe {
+                let rows = _mm_add_epi16(_mm_loadu_si128(ONES[usize::from(byte)].as_ptr().cast()), first);
+                _mm_storeu_si128(to.as_mut_ptr().add(count).cast(), rows);
+            }
+            count += byte.count_ones() as usize;
+            first = _mm_add_epi16(first, _mm_set1_epi16(8));
+        }
+    }
+    count
+}
+
+#[target_feature(enable = "bmi2,popcnt")]
+pub fn deposit(ranks: &Mask, mask: &Mask) -> Mask {
+    let (mut rows, mut rank) = (*mask, 0);
+    for word in &mut rows.0 {
+        let pair = u128::from(ranks.0[rank / 64]) | u128::from(*ranks.0.get(rank / 64 + 1).unwrap_or(&0)) << 64;
+        let next = (pair >> (rank % 64)) as u64;
+        rank += word.count_ones() as usize;
+        *word = _pdep_u64(next, *word);
+    }
+    rows
 }

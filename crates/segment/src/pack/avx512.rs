@@ -1,6 +1,6 @@
 //! Kernels for AVX-512 with VBMI and VBMI2. One permute and one shift spread 64 packed bytes over lanes of any size.
 
-use super::{Lane, Packed};
+use super::{Lane, NARROW, Packed};
 use crate::{BLOCK, Mask};
 use std::arch::x86_64::*;
 
@@ -114,7 +114,7 @@ pub fn gather<T: Lane>(packed: Packed<'_>, base: T, positions: &[u16], to: &mut 
             let positions = _mm512_cvtepu16_epi32(_mm256_maskz_loadu_epi16(live, positions.as_ptr().cast()));
             let bit = _mm512_madd_epi16(_mm512_min_epu32(positions, splat::<4>(packed.count as u64)), width);
             let (byte, shift) = (_mm512_srli_epi32::<3>(bit), _mm512_and_si512(bit, splat::<4>(7)));
-            let narrow = (packed.width <= 25).then(|| {
+            let narrow = (packed.width <= NARROW).then(|| {
                 let values = _mm512_srlv_epi32(_mm512_i32gather_epi32::<1>(byte, bytes.cast()), shift);
                 _mm512_and_si512(values, splat::<4>(packed.ones()))
             });
@@ -169,17 +169,6 @@ pub fn expand<T: Lane>(values: &[T; BLOCK], mask: &Mask, other: T, to: &mut [T; 
         }
         taken += bits.count_ones() as usize;
     }
-}
-
-pub fn deposit(ranks: &Mask, mask: &Mask) -> Mask {
-    let (mut rows, mut rank) = (*mask, 0);
-    for word in &mut rows.0 {
-        let pair = u128::from(ranks.0[rank / 64]) | u128::from(*ranks.0.get(rank / 64 + 1).unwrap_or(&0)) << 64;
-        let next = (pair >> (rank % 64)) as u64;
-        rank += word.count_ones() as usize;
-        *word = _pdep_u64(next, *word);
-    }
-    rows
 }
 
 }

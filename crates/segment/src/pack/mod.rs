@@ -16,6 +16,8 @@ pub use simd::{Simd, prefetch, vectorized};
 
 /// Kernels may load this many bytes beyond the last value. Files are padded so that they can.
 pub const SLACK: usize = 64;
+/// Up to this width every value lies within four bytes.
+const NARROW: u8 = 25;
 
 /// The width that holds `0..=most`. Those are avoided at which one value (two, up to 32) could straddle nine bytes.
 pub fn width_for(most: u64) -> u8 {
@@ -89,18 +91,19 @@ impl<'a> Packed<'a> {
     pub fn unpack<T: Lane>(self, simd: Simd, base: T, to: &mut [T; BLOCK]) {
         assert!(self.count <= BLOCK && usize::from(self.width) <= 8 * size_of::<T>());
         on!(simd, Avx512 => avx512::unpack(self, base, to));
-        if self.width <= 25 {
-            on!(simd, Avx2 => avx2::unpack(self, base, to));
-        }
+        on!(simd, Avx2 => avx2::unpack(self, base, to));
         to[..self.count].iter_mut().enumerate().for_each(|(i, to)| *to = base.plus(self.get(i)));
     }
 
     /// Writes `base` plus the values at some positions, which must be below [`Self::len`] to mean anything.
-    #[inline]
+    #[inline(always)]
     pub fn gather<T: Lane>(self, simd: Simd, base: T, positions: &[u16], to: &mut [T]) {
         assert!(positions.len() == to.len() && self.count <= BLOCK);
         if positions.len() > 4 {
             on!(simd, Avx512 => avx512::gather(self, base, positions, to));
+        }
+        if positions.len() >= 8 {
+            on!(simd, Avx2 => avx2::gather(self, base, positions, to));
         }
         to.iter_mut().zip(positions).for_each(|(to, &i)| *to = base.plus(self.get(i.into())));
     }
@@ -110,7 +113,7 @@ impl<'a> Packed<'a> {
     pub fn between(self, simd: Simd, low: u64, high: u64) -> Mask {
         assert!(self.count <= BLOCK);
         on!(simd, Avx512 => avx512::between(self, low, high - low));
-        if self.width <= 25 {
+        if self.width <= NARROW {
             on!(simd, Avx2 => avx2::between(self, low as u32, (high - low) as u32));
         }
         let mut values = [0i64; BLOCK];
@@ -142,6 +145,7 @@ impl Lane for i64 {
 #[inline]
 pub fn list(simd: Simd, mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
     on!(simd, Avx512 => avx512::list(mask, to));
+    on!(simd, Avx2 => avx2::list(mask, to));
     let mut count = 0;
     mask.for_each(|row| {
         to[count] = row as u16;
@@ -154,13 +158,15 @@ pub fn list(simd: Simd, mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
 pub fn expand<T: Lane>(simd: Simd, values: &[T; BLOCK], mask: &Mask, other: T, to: &mut [T; BLOCK]) {
     on!(simd, Avx512 => avx512::expand(values, mask, other, to));
     to.fill(other);
-    let mut values = values.iter();
-    mask.for_each(|row| to[row] = *values.next().expect("one for each row"));
+    let mut rows = [0; BLOCK];
+    let count = list(simd, mask, &mut rows);
+    rows[..count].iter().zip(values).for_each(|(&row, &value)| to[usize::from(row) % BLOCK] = value);
 }
 
 /// The rows of `mask` whose rank among its rows is in `ranks`.
 pub fn deposit(simd: Simd, ranks: &Mask, mask: &Mask) -> Mask {
-    on!(simd, Avx512 => avx512::deposit(ranks, mask));
+    on!(simd, Avx512 => avx2::deposit(ranks, mask));
+    on!(simd, Avx2 => avx2::deposit(ranks, mask));
     let (mut rows, mut rank) = (Mask::NONE, 0);
     mask.for_each(|row| {
         rows.0[row / 64] |= u64::from(ranks.contains(rank)) << (row % 64);

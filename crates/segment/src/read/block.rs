@@ -23,7 +23,7 @@ pub struct Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn new(entry: BlockEntry, column: &'a [u8], rows: usize, coded: bool) -> Option<Self> {
         let mut rest = column.get(entry.at as usize..)?;
         let mut mask = |flag: u8| {
@@ -53,6 +53,11 @@ impl<'a> Block<'a> {
             && self.packed.width() == pack::width_for(range)
             && (range.count_ones() == u32::from(self.packed.width())
                 || self.packed.between(Simd::best(), 0, range) == Mask::first(self.packed.len()))
+    }
+
+    /// Whether most of its rows have the key 0, and take no room.
+    pub(super) fn is_mostly_zero(&self) -> bool {
+        self.min == 0 && (self.max == 0 || self.present.is_some())
     }
 
     #[inline]
@@ -107,37 +112,42 @@ impl<'a> Block<'a> {
     }
 
     /// Writes the key of `rows[i]` to `to[i]`. Rows may come in any order.
-    #[inline]
+    #[inline(always)]
     pub fn gather(&self, rows: &[u16], to: &mut [i64]) {
         self.gather_onto(self.min, rows, to);
     }
 
-    /// As [`Self::gather`], for the rows of `mask`, which `rows` lists. Of a sparse block it reads only those packed.
-    #[inline]
-    pub fn gather_listed(&self, mask: &Mask, rows: &[u16], to: &mut [i64]) {
-        let Some(present) = self.present.map(Mask::read) else { return self.gather(rows, to) };
-        pack::vectorized(
-            #[inline(always)]
-            || {
-                to.fill(self.min);
-                let (mut packed_before, mut listed_before) = (0, 0);
-                for (present, listed) in present.0.into_iter().zip(mask.0) {
-                    let mut both = present & listed;
-                    while both != 0 {
-                        let below = (both - 1) & !both;
-                        let value = self.packed.get((packed_before + (present & below).count_ones()) as usize);
-                        to[(listed_before + (listed & below).count_ones()) as usize] = self.min.plus(value);
-                        both &= both - 1;
-                    }
-                    packed_before += present.count_ones();
-                    listed_before += listed.count_ones();
+    /// Of `rows`, which ascend, writes the positions and keys of at least those whose key is not 0, and counts them.
+    #[inline(always)]
+    pub fn gather_nonzero(&self, rows: &[u16], positions: &mut [u16; BLOCK], keys: &mut [i64; BLOCK]) -> usize {
+        match self.present.filter(|_| self.min == 0) {
+            None if (self.min, self.max) == (0, 0) => 0,
+            None => {
+                if rows.len() == BLOCK {
+                    self.unpack(keys)
+                } else {
+                    self.gather(rows, keys)
                 }
-            },
-        );
+                positions[..rows.len()].iter_mut().zip(0..).for_each(|(to, position)| *to = position);
+                rows.len()
+            }
+            Some(present) if rows.len() == BLOCK => {
+                self.packed.unpack(Simd::best(), 0, keys);
+                Mask::read(present).list(positions).len()
+            }
+            Some(present) => {
+                let mut count = 0;
+                self.visit_packed(present, rows, |position, value| {
+                    (positions[count], keys[count]) = (position as u16, value as i64);
+                    count += 1;
+                });
+                count
+            }
+        }
     }
 
     /// As [`Self::unpack_u32`], for some rows.
-    #[inline]
+    #[inline(always)]
     pub fn gather_u32(&self, base: i64, rows: &[u16], to: &mut [u32]) {
         self.gather_onto(self.min.wrapping_sub(base) as u32, rows, to);
     }
@@ -154,39 +164,52 @@ impl<'a> Block<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn gather_onto<T: Lane>(&self, base: T, rows: &[u16], to: &mut [T]) {
         let to = &mut to[..rows.len()];
         match self.present {
             _ if self.min >= self.max => to.fill(base),
             None => self.packed.gather(Simd::best(), base, rows, to),
-            Some(present) => self.gather_sparse(&Mask::read(present), base, rows, to),
+            Some(present) => {
+                to.fill(base);
+                self.visit_packed(present, rows, |position, value| to[position] = base.plus(value));
+            }
         }
     }
 
-    fn gather_sparse<T: Lane>(&self, present: &Mask, base: T, rows: &[u16], to: &mut [T]) {
-        if rows.len() > BLOCK / 8 {
-            let mut all = [base; BLOCK];
-            self.unpack_onto(base, &mut all);
-            return to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row) % BLOCK]);
-        }
-        pack::vectorized(
-            #[inline(always)]
-            || {
-                let mut before = [0; BLOCK / 64];
+    /// Visits those of `rows` that a sparse block has packed, with their position among `rows` and their value.
+    #[inline(always)]
+    fn visit_packed(&self, present: &[u8; MASK_BYTES], rows: &[u16], mut visit: impl FnMut(usize, u64)) {
+        let word = |i: usize| u64::from_le_bytes(present.as_chunks().0[i]);
+        let place = |row: u16| (usize::from(row) % BLOCK / 64, row % 64);
+        let mut before = None;
+        for (chunk, rows) in rows.chunks(64).enumerate() {
+            // Without a branch for each row, which would often be mispredicted.
+            let mut hits =
+                rows.iter().rev().fold(0u64, |hits, &row| hits << 1 | word(place(row).0) >> place(row).1 & 1);
+            if hits == 0 {
+                continue;
+            }
+            if before.is_none() {
+                let before = before.insert([0; BLOCK / 64]);
                 for i in 1..BLOCK / 64 {
-                    before[i] = before[i - 1] + present.0[i - 1].count_ones();
+                    before[i] = before[i - 1] + word(i - 1).count_ones();
                 }
-                for (to, &row) in to.iter_mut().zip(rows) {
-                    let (i, bit) = (usize::from(row) % BLOCK / 64, row % 64);
-                    let rank = before[i] + (present.0[i] & ((1 << bit) - 1)).count_ones();
-                    *to = base.plus(self.packed.get(rank as usize) * (present.0[i] >> bit & 1));
-                }
-            },
-        );
+            }
+            while let (Some(before), 1..) = (&before, hits) {
+                let hit = hits.trailing_zeros() as usize;
+                let (i, bit) = place(rows[hit]);
+                visit(
+                    chunk * 64 + hit,
+                    self.packed.get((before[i] + (word(i) & ((1 << bit) - 1)).count_ones()) as usize),
+                );
+                hits &= hits - 1;
+            }
+        }
     }
 
     /// The rows whose key is in `keys`. It costs nothing if the bounds decide.
+    #[inline]
     pub fn between(&self, keys: &RangeInclusive<i64>) -> Mask {
         let (low, high) = (self.min.max(*keys.start()), self.max.min(*keys.end()));
         if low > high {
@@ -199,6 +222,7 @@ impl<'a> Block<'a> {
     }
 
     /// The rows whose key is one of `keys`, which are sorted. Best for a few; it skips those outside the bounds.
+    #[inline]
     pub fn any_of(&self, keys: &[i64]) -> Mask {
         let keys = &keys[keys.partition_point(|&key| key < self.min)..];
         let mut mask = Mask::NONE;
@@ -213,6 +237,7 @@ impl<'a> Block<'a> {
     }
 
     /// Turns matches among the packed values into rows.
+    #[inline]
     fn spread(&self, mut matches: Mask, min_matches: bool) -> Mask {
         if let Some(present) = self.present.map(Mask::read) {
             matches = pack::deposit(Simd::best(), &matches, &present);

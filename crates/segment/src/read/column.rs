@@ -32,6 +32,7 @@ pub struct Column {
     min: i64,
     max: i64,
     has_nulls: bool,
+    mostly_zero_blocks: usize,
     dictionary: Dictionary,
     index: Option<(Bytes, Extent, OnceLock<Result<Index>>)>,
 }
@@ -54,6 +55,7 @@ impl Column {
             min: i64::MAX,
             max: i64::MIN,
             has_nulls: false,
+            mostly_zero_blocks: 0,
             dictionary: dictionary.unwrap_or_default(),
             index: entry.index.map(|extent| (body.clone(), extent, OnceLock::new())),
         };
@@ -74,6 +76,7 @@ impl Column {
             let block = self.try_block(i).filter(Block::is_sound);
             let block = block.ok_or_else(|| crate::Error::Corrupt(format!("block {i} is malformed")))?;
             let (min, max, has_nulls) = (block.min(), block.max(), block.has_nulls());
+            self.mostly_zero_blocks += usize::from(block.is_mostly_zero());
             let zone = &mut self.zones[i / ZONE];
             *zone = (zone.0.min(min), zone.1.max(max));
             (self.min, self.max) = (self.min.min(min), self.max.max(max));
@@ -124,6 +127,12 @@ impl Column {
         self.has_nulls
     }
 
+    /// Whether [`Block::gather_nonzero`] leaves out most rows of most blocks.
+    #[inline]
+    pub fn is_mostly_zero(&self) -> bool {
+        2 * self.mostly_zero_blocks > self.blocks()
+    }
+
     /// Empty unless the column is coded.
     #[inline]
     pub fn dictionary(&self) -> &Dictionary {
@@ -136,7 +145,7 @@ impl Column {
         checked.get_or_init(|| Index::open(fetch(body, *extent)?, self.rows)).as_ref().map(Some).map_err(Clone::clone)
     }
 
-    #[inline]
+    #[inline(always)]
     fn entry(&self, i: usize) -> BlockEntry {
         match self.constant {
             Some(key) => BlockEntry { min: key, max: key, packed: self.rows_of(i) as u16, ..BlockEntry::default() },
@@ -149,33 +158,48 @@ impl Column {
         (self.rows - block * BLOCK).min(BLOCK)
     }
 
-    #[inline]
+    #[inline(always)]
     fn try_block(&self, i: usize) -> Option<Block<'_>> {
         Block::new(self.entry(i), &self.bytes, self.rows_of(i), self.kind.is_coded())
     }
 
     /// Holds the rows from `i * BLOCK`. This reads only the directory.
-    #[inline]
+    #[inline(always)]
     pub fn block(&self, i: usize) -> Block<'_> {
         assert!(i < self.blocks());
         self.try_block(i).expect("checked when opened")
     }
 
-    /// Starts loading what reading these rows of a block will need, or all of it. Any block will do.
+    /// Starts loading a block's entry in the directory, which [`Self::prefetch`] has to wait for. Any block will do.
     #[inline(always)]
-    pub fn prefetch(&self, i: usize, rows: Option<&[u16]>) {
+    pub fn prefetch_entry(&self, i: usize) {
+        prefetch(&self.bytes, i * BlockEntry::BYTES);
+        prefetch(&self.bytes, (i + 1) * BlockEntry::BYTES - 1);
+    }
+
+    /// Starts loading what reading some rows of a block will need. They ascend; if none is given, all are meant.
+    #[inline(always)]
+    pub fn prefetch(&self, i: usize, rows: &[u16]) {
         const LINE: usize = 64;
-        if i >= self.blocks() || self.constant.is_some() {
-            return;
-        }
         let BlockEntry { at, packed, width, flags, .. } = self.entry(i);
         let (at, width) = (at as usize, usize::from(width));
-        let masks = usize::from(flags & BlockEntry::NULLS) + usize::from(flags / BlockEntry::SPARSE);
-        let bytes = masks * MASK_BYTES + usize::from(packed) * width / 8;
-        match rows.filter(|rows| flags == 0 && rows.len() * LINE < bytes) {
-            Some(rows) => rows.iter().for_each(|&row| prefetch(&self.bytes, at + usize::from(row) * width / 8)),
-            None => (0..bytes / LINE + 2).for_each(|line| prefetch(&self.bytes, at + line * LINE)),
+        let masks = MASK_BYTES * (usize::from(flags & BlockEntry::NULLS) + usize::from(flags / BlockEntry::SPARSE));
+        let byte = |row: &u16| at + usize::from(*row) * width / 8;
+        let (from, to) = match (flags, rows) {
+            (0, _) if width == 0 => return,
+            (0, [row]) => return prefetch(&self.bytes, byte(row)),
+            (0, [first, .., last]) if rows.len() * LINE < byte(last) - byte(first) => {
+                return rows.iter().for_each(|row| prefetch(&self.bytes, byte(row)));
+            }
+            (0, [first, .., last]) => (byte(first), byte(last)),
+            // So few rows are unlikely to be among those packed.
+            (BlockEntry::SPARSE, [_] | [_, _]) => (at, at + masks),
+            _ => (at, at + masks + usize::from(packed) * width / 8),
+        };
+        for line in 0..(to - from) / LINE + 1 {
+            prefetch(&self.bytes, from + line * LINE);
         }
+        prefetch(&self.bytes, to);
     }
 
     /// The least and greatest key of a block.

@@ -60,9 +60,9 @@ fn exercise(column: &Column) {
         valid.for_each(|row| assert!((block.min()..=block.max()).contains(&keys[row])));
         some[..valid.count()].iter().step_by(50).for_each(|&key| _ = column.key_of(&column.value(key)));
         assert!(block.any_of(&[keys[0]]).without(&Mask::first(block.rows())).is_empty());
-        if let Ok(Some(index)) = column.index() {
+        if let Some(mut listing) = column.index().ok().flatten().and_then(|index| index.list(some[0])) {
             let mut rows = Vec::new();
-            index.rows(some[0], 0..usize::MAX, &mut rows);
+            listing.rows(0..usize::MAX, &mut rows);
             assert!(rows.is_sorted_by(|a, b| a < b) && rows.iter().all(|&row| (row as usize) < column.rows()));
         }
     }

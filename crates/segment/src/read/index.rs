@@ -56,7 +56,8 @@ impl Index {
             previous = key;
             let key = key.expect("above none");
             rows.clear();
-            if self.rows(key, 0..usize::MAX, &mut rows) {
+            if let Some(mut listing) = self.list(key) {
+                listing.rows(0..usize::MAX, &mut rows);
                 check!(rows.len() as u64 == counts.get(i), "an index's list is malformed");
                 sum = rows.iter().fold(sum, |sum, &row| sum.wrapping_add(hasher.hash_one((key, row))));
             } else {
@@ -97,45 +98,80 @@ impl Index {
         (keys.get(i) == wanted).then(|| (counts.get(i) as usize, starts.get(i) as usize, lists))
     }
 
-    /// How many rows have `key`. `None` if it is so common that it has no list: comparing blocks is faster then.
-    pub fn count(&self, key: i64) -> Option<usize> {
-        self.find(key).map_or(Some(0), |(count, ..)| RowList::of(count, self.section_rows).map(|list| list.count))
-    }
-
-    /// Appends, in order, the rows among `rows` that have `key`. Returns false, and appends none, if it has no list.
-    pub fn rows(&self, key: i64, rows: Range<usize>, to: &mut Vec<u32>) -> bool {
-        let Some((count, start, lists)) = self.find(key) else { return true };
-        let Some(list) = RowList::of(count, self.section_rows) else { return false };
-        vectorized(
-            #[inline(always)]
-            || decode(lists, start, list, rows.start..rows.end.min(self.section_rows), to),
-        );
-        true
+    /// The rows that have `key`. `None` if it is so common that it has no list: comparing blocks is faster then.
+    pub fn list(&self, key: i64) -> Option<Listing<'_>> {
+        let (list, start, lists) = match self.find(key) {
+            Some((count, start, lists)) => (RowList::of(count, self.section_rows)?, start, lists),
+            None => (RowList { count: 0, low_bits: 0, bits: 0 }, 0, &[][..]),
+        };
+        Some(Listing { lists, start, list, section_rows: self.section_rows, resume: Place::default() })
     }
 }
 
-#[inline(always)]
-fn decode(lists: &[u8], start: usize, list: RowList, mut wanted: Range<usize>, to: &mut Vec<u32>) {
-    let bits = |at: usize, count: usize| word(lists, (start + at) / 8) >> ((start + at) % 8) & ((1 << count) - 1);
-    let mut i = 0;
-    for at in (0..list.bits - list.highs()).step_by(WINDOW) {
-        let mut ones = bits(list.highs() + at, WINDOW);
-        // A row's high bits are the number of zeros before its one.
-        if at + WINDOW - (i + ones.count_ones() as usize) < wanted.start >> list.low_bits {
-            i += ones.count_ones() as usize;
-            continue;
-        }
-        while ones != 0 && i < list.count {
-            let high = at + ones.trailing_zeros() as usize - i;
-            let row = high << list.low_bits | bits(i * list.low_bits, list.low_bits) as usize;
-            if row >= wanted.end {
-                return;
+/// One key's rows. It remembers how far it has been read, so that reading on costs nothing for the rows before.
+pub struct Listing<'a> {
+    lists: &'a [u8],
+    /// The bit at which its list starts.
+    start: usize,
+    list: RowList,
+    section_rows: usize,
+    resume: Place,
+}
+
+/// A bit of a list's unary part, and the ones before it. Each is a row, whose high bits are the zeros before its one.
+#[derive(Clone, Copy, Default)]
+struct Place {
+    bit: usize,
+    ones: usize,
+}
+
+impl Place {
+    /// No later row has lower high bits, and no earlier one higher.
+    fn high(self) -> usize {
+        self.bit - self.ones
+    }
+}
+
+impl Listing<'_> {
+    pub fn count(&self) -> usize {
+        self.list.count
+    }
+
+    /// Appends, in order, those that are among `rows`.
+    pub fn rows(&mut self, rows: Range<usize>, to: &mut Vec<u32>) {
+        vectorized(
+            #[inline(always)]
+            || self.decode(rows.start..rows.end.min(self.section_rows), to),
+        );
+    }
+
+    #[inline(always)]
+    fn decode(&mut self, mut wanted: Range<usize>, to: &mut Vec<u32>) {
+        let Self { lists, start, list, .. } = *self;
+        let bits = |at: usize, count: usize| word(lists, (start + at) / 8) >> ((start + at) % 8) & ((1 << count) - 1);
+        let (first, last) = (wanted.start >> list.low_bits, wanted.end >> list.low_bits);
+        let mut at = if self.resume.high() < first { self.resume } else { Place::default() };
+        let mut found = [0; 64];
+        while at.bit < list.bits - list.highs() && at.ones < list.count && at.high() <= last {
+            if at.high() < last {
+                self.resume = at;
             }
-            if row >= wanted.start {
-                to.push(row as u32);
-                wanted.start = row + 1;
+            let mut ones = bits(list.highs() + at.bit, WINDOW);
+            let next = Place { bit: at.bit + WINDOW, ones: at.ones + ones.count_ones() as usize };
+            if next.high() >= first {
+                let mut count = 0;
+                for i in at.ones..next.ones.min(list.count) {
+                    let high = at.bit + ones.trailing_zeros() as usize - i;
+                    let row = high << list.low_bits | bits(i * list.low_bits, list.low_bits) as usize;
+                    found[count % 64] = row as u32;
+                    // Rows ascend even if the file is hostile.
+                    count += usize::from((wanted.start <= row) & (row < wanted.end));
+                    wanted.start = wanted.start.max(row + 1);
+                    ones &= ones - 1;
+                }
+                to.extend_from_slice(&found[..count]);
             }
-            (ones, i) = (ones & (ones - 1), i + 1);
+            at = next;
         }
     }
 }

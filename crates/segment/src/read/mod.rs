@@ -11,7 +11,7 @@ mod index;
 pub use block::Block;
 pub use column::{Column, ZONE};
 pub use dictionary::Dictionary;
-pub use index::Index;
+pub use index::{Index, Listing};
 
 use crate::{
     Error, Result, check,

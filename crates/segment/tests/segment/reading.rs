@@ -80,13 +80,16 @@ fn indexes_list_the_rows_of_a_key() {
         let Some(index) = column.index().unwrap() else { return };
         for (probe, key) in probes.iter().filter_map(|probe| Some((probe, column.key_of(probe)?))) {
             let all: Vec<_> = (0..values.len() as u32).filter(|&row| values[row as usize] == *probe).collect();
-            assert_eq!(index.count(key), (all.len() * 32 <= values.len()).then_some(all.len()));
+            let listing = index.list(key);
+            assert_eq!(listing.as_ref().map(|it| it.count()), (all.len() * 32 <= values.len()).then_some(all.len()));
+            let Some(mut listing) = listing else { continue };
+            // One listing for all, so that it both reads on and goes back.
             let edge = all.choose(random).map_or(0, |&row| row as usize);
-            for rows in [0..usize::MAX, edge..edge + 9_000, edge + 1..values.len(), 0..edge] {
+            let steps = (0..values.len()).step_by(5_000).map(|start| start..start + 5_000);
+            for rows in steps.chain([0..usize::MAX, 0..edge, edge..edge + 9_000, edge + 1..values.len(), 0..edge]) {
                 let mut listed = Vec::new();
-                assert_eq!(index.rows(key, rows.clone(), &mut listed), index.count(key).is_some());
-                let expected = all.iter().filter(|&&row| rows.contains(&(row as usize)));
-                assert!(index.count(key).is_none() || expected.eq(&listed));
+                listing.rows(rows.clone(), &mut listed);
+                assert!(all.iter().filter(|&&row| rows.contains(&(row as usize))).eq(&listed));
             }
         }
     });
