@@ -48,10 +48,11 @@ impl Default for Limits {
 impl Limits {
     fn check(&self, bytes: usize) -> Result<()> {
         if bytes > self.memory_bytes {
-            return Err(ScanError::TooLarge(format!(
-                "the query needs more than {} MiB on one node; narrow it, group by less, or use APPROX_COUNT_DISTINCT",
-                self.memory_bytes >> 20
-            )));
+            return Err(ScanError::TooLarge(
+                "the query needs more than --node-memory allows on one node; narrow it, group by less, or use \
+                 APPROX_COUNT_DISTINCT"
+                    .into(),
+            ));
         }
         Ok(())
     }
