@@ -314,7 +314,7 @@ components:
       properties:
         name: *string
         columns: {$ref: "#/components/schemas/Columns"}
-        source: {type: object, properties: {kafka: *string, topic: *string, partitions: *integer}}
+        source: {type: object, properties: {kafka: *string, topic: *string, partitions: *integer, time_field: *string}}
         chunk: {type: string, default: 10m}
         replicas: {type: integer, default: 2}
         retention: *string

@@ -8,7 +8,7 @@ type Cell = { kind?: Kind; text: string };
 type Event = Map<string, Cell>;
 
 export type Guess = { name: string; type: ColumnType; keep: boolean; example: string; note?: string };
-export type Inferred = { columns: Guess[]; events: number; unreadable: number; untimed: number };
+export type Inferred = { columns: Guess[]; events: number; unreadable: number; untimed: number; time: string };
 
 const MAX_EVENTS = 1_000;
 const RFC_3339 = /^\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)$/;
@@ -53,7 +53,6 @@ function readCsv(text: string): (Event | undefined)[] {
 function guess(name: string, cells: Cell[], lenient: boolean): Guess {
   const found = { name, example: cells[0]?.text ?? "", keep: true };
   const seen = (kind: Kind) => cells.filter((cell) => cell.kind === kind).length;
-  if (name === "__time") return { ...found, type: "timestamp" };
   if (/^__|^$|[()"]/.test(name))
     return { ...found, type: "string", keep: false, note: "Not a name that a column can have" };
   if (seen("nested")) return { ...found, type: "string", keep: false, note: "Objects and arrays cannot be stored" };
@@ -75,11 +74,20 @@ function guess(name: string, cells: Cell[], lenient: boolean): Guess {
 
 function infer(read: (Event | undefined)[], lenient: boolean): Inferred {
   const events = read.filter((event) => event !== undefined);
-  const names = new Set(["__time", ...events.flatMap((event) => [...event.keys()])]);
+  const names = [...new Set(events.flatMap((event) => [...event.keys()]))];
   const cells = (name: string) => events.flatMap((event) => event.get(name) ?? []).filter((cell) => cell.kind);
-  const timed = cells("__time").filter(({ kind, text }) => kind === "long" || RFC_3339.test(text));
+  // Thirteen digits are the milliseconds of the years 2001 to 2286.
+  const looksTimed = ({ kind, text }: Cell) => (kind === "long" ? /^\d{13}$/ : RFC_3339).test(text);
+  const isTime = (name: string) => 2 * cells(name).filter(looksTimed).length > events.length;
+  const time = (names.includes("__time") ? undefined : names.find(isTime)) ?? "__time";
+  const timed = cells(time).filter(({ kind, text }) => kind === "long" || RFC_3339.test(text));
+  const note = time === "__time" ? undefined : `Taken from the field ${time}`;
   return {
-    columns: [...names].map((name) => guess(name, cells(name), lenient)),
+    time,
+    columns: [
+      { name: "__time", type: "timestamp", keep: true, example: cells(time)[0]?.text ?? "", note },
+      ...names.filter((name) => name !== time).map((name) => guess(name, cells(name), lenient)),
+    ],
     events: events.length,
     unreadable: read.length - events.length,
     untimed: events.length - timed.length,

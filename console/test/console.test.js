@@ -152,7 +152,7 @@ test("Cluster shows nodes and rejected events, and cancels a query", async () =>
 test("New table infers the columns of NDJSON and of CSV", async () => {
   const samples = {
     "a.ndjson": `{"__time":1,"id":${HUGE},"price":1,"ok":true,"zip":"01","tags":[]}\n{"__time":2,"price":2.0,"ok":null}\n`,
-    "b.csv": `__time,id,price,ok,zip\r\n1,${HUGE},1,true,01\r\n2,,2.0,,"1,""2""\n3"\r\n`,
+    "b.csv": `at,id,price,ok,zip\r\n1799000000000,${HUGE},1,true,01\r\n1799000000001,,2.0,,"1,""2""\n3"\r\n`,
   };
   await open("new-table");
   await button("File").click();

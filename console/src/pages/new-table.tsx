@@ -90,7 +90,7 @@ export function NewTable() {
           {from === "File"
             ? "The start of the file is read in the browser. "
             : "The broker reads the topic's latest records, which must be JSON objects. "}
-          Each event needs its time in <code>__time</code>.
+          Each event needs a time: in <code>__time</code>, or else in the first field that looks like one.
         </p>
         <Problem error={error ?? tables.error} />
       </Card>
@@ -110,7 +110,7 @@ function Draft({ sample }: { sample: Sample }) {
   const spec = {
     name,
     columns: kept.map(({ name, type }) => ({ name, type })),
-    source: sample.source,
+    source: sample.time === "__time" ? sample.source : { ...sample.source, time_field: sample.time },
     replicas: Number(replicas),
     retention: retention || undefined,
     sort_by: kept.some((it) => it.name === sort) ? [sort] : undefined,
@@ -147,8 +147,8 @@ function Draft({ sample }: { sample: Sample }) {
         )}
         {sample.untimed > 0 && (
           <div class="notice warn">
-            In {format.number(sample.untimed)} of them, <code>__time</code> is not there as epoch milliseconds or RFC
-            3339. Such events are rejected.
+            In {format.number(sample.untimed)} of them, <code>{sample.time}</code> is not there as epoch milliseconds or
+            RFC 3339. Such events are rejected.
           </div>
         )}
         <Grid

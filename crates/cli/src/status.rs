@@ -30,6 +30,9 @@ fn describe(status: &Value) -> String {
     text += &section("Nodes", items(&status["nodes"]), "name role state address zone segments bytes problem");
     let columns = "name segments rows bytes lag rejected under_replicated jobs_due loads problem";
     text += &section("Tables", items(&status["tables"]), columns);
+    if items(&status["tables"]).any(|table| table["rejected"] != 0) {
+        text += "To see why events were rejected: baton sql \"SELECT * FROM sys.rejected\"\n";
+    }
     for table in items(&status["tables"]) {
         let name = terminal::cell(&table["name"]);
         let columns = "partition state leader follower offsets/cut offsets/sealed offsets/saved lag reason";

@@ -6,7 +6,8 @@ use crate::{
     terminal,
 };
 use anyhow::Context;
-use baton_types::{Env, Interval, SystemEnv, TableSpec};
+use baton_segment::Rows;
+use baton_types::{Env, Interval, Offset, SystemEnv, TIME, TableSpec};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -65,7 +66,11 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
         Command::Show { table } => return Ok(client.get(&["tables", &table]).await.map(|spec| print_file(&spec))?),
         Command::Create { file } => {
             let spec = read(&file)?;
-            (format!("created {}", spec.name), client.post(&["tables"], &json!(spec)).await?)
+            let reply = client.post(&["tables"], &json!(spec)).await?;
+            if let Some(trouble) = try_topic(client, &spec).await {
+                eprintln!("note: {trouble}");
+            }
+            (format!("created {}", spec.name), reply)
         }
         Command::Update { file } => (format!("updated from {}", file.display()), update(client, &file, yes).await?),
         Command::Drop { table } => {
@@ -107,6 +112,26 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
     };
     terminal::print(&format!("{done}, at version {}\n", reply["version"]));
     Ok(())
+}
+
+/// Why a new table would stay empty, or lose events, to judge by its topic's latest records.
+async fn try_topic(client: &Client, spec: &TableSpec) -> Option<String> {
+    let topic = json!({"kafka": spec.source.kafka.as_ref()?, "topic": spec.topic()});
+    let sample = match client.post(&["sample"], &topic).await {
+        Ok(sample) => sample,
+        Err(failure) => return Some(format!("{failure}\nthe table keeps trying; `baton status` shows how it goes")),
+    };
+    let (mut rows, events) = (Rows::new(spec), items(&sample["events"]).filter_map(Value::as_str));
+    let rejects: Vec<_> = events.filter_map(|it| rows.push_json(it.as_bytes(), Offset::default()).err()).collect();
+    let (why, all) = (rejects.first()?, rejects.len() + rows.len());
+    let time = spec.field_of(TIME);
+    let hint = why.to_string().starts_with(time).then_some("\nsource.time_field says which field has the time");
+    Some(format!(
+        "{} of the topic's latest {all} events will be rejected ({why}){}\n\
+         to read them again, drop the table and create it from a corrected file",
+        rejects.len(),
+        hint.unwrap_or_default()
+    ))
 }
 
 /// Asks the broker what the request would do, and the user whether to do it.

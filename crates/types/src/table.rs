@@ -86,6 +86,16 @@ impl TableSpec {
         self.columns.iter().find(|column| column.name == name)
     }
 
+    /// What events and loaded files call a column.
+    pub fn field_of<'a>(&'a self, column: &'a str) -> &'a str {
+        self.source.time_field.as_deref().filter(|_| column == TIME).unwrap_or(column)
+    }
+
+    /// The column that a field of an event or of a loaded file goes to.
+    pub fn column_of(&self, field: &str) -> Option<&Column> {
+        self.columns.iter().find(|column| self.field_of(&column.name) == field)
+    }
+
     pub fn summary(&self, id: SummaryId) -> Option<&Summary> {
         self.summaries.iter().find(|summary| summary.id() == id)
     }
@@ -115,6 +125,11 @@ impl TableSpec {
             self.chunk
         );
         self.source.validate()?;
+        let time = self.field_of(TIME);
+        require!(
+            time == TIME || (1..=128).contains(&time.len()) && self.column(time).is_none(),
+            "source.time_field: {time:?} will not do; name a field of the events, and leave it out of columns"
+        );
         self.validate_dimensions("sort_by", &self.sort_by)?;
         self.validate_dimensions("indexes", &self.indexes)?;
         require!(self.summaries.len() <= Self::MAX_SUMMARIES, "summaries: keep at most {}", Self::MAX_SUMMARIES);
@@ -251,6 +266,9 @@ pub struct Source {
     pub topic: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partitions: Option<u32>,
+    /// What events and loaded files call `__time`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_field: Option<String>,
 }
 
 impl Source {

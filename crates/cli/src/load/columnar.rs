@@ -27,14 +27,15 @@ fn footer(file: &File) -> anyhow::Result<ArrowReaderMetadata> {
 pub fn survey(path: &Path, input: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
     let footer = footer(&File::open(path)?)?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
-    ensure!(schema.field_with_name(TIME).is_ok(), "it has no column {TIME}; give the event time that name");
+    let time = spec.field_of(TIME);
+    ensure!(schema.field_with_name(time).is_ok(), "it has no column {time}; give the event time that name");
     for field in schema.fields() {
         let (name, found) = (field.name(), field.data_type());
-        if let Some(column) = spec.column(name).filter(|column| !converts(found, column.kind)) {
+        if let Some(column) = spec.column_of(name).filter(|column| !converts(found, column.kind)) {
             bail!("{name}: the file has {found} where the table has {}; cast it when you write the file", column.kind);
         }
     }
-    let starts = statistics::StatisticsConverter::try_new(TIME, schema, footer.parquet_schema());
+    let starts = statistics::StatisticsConverter::try_new(time, schema, footer.parquet_schema());
     let starts = starts.and_then(|starts| starts.row_group_mins(groups)).ok().and_then(|starts| times(&starts).ok());
     let mut slices: Vec<Slice> = Vec::new();
     for (i, group) in groups.iter().enumerate() {
@@ -76,7 +77,7 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), ArrowReaderOptions::new().with_schema(viewed))?;
 
     let fields = footer.schema().fields().iter().enumerate();
-    let wanted = fields.filter(|(_, field)| spec.column(field.name()).is_some()).map(|(i, _)| i);
+    let wanted = fields.filter(|(_, field)| spec.column_of(field.name()).is_some()).map(|(i, _)| i);
     let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
     let groups = slice.range.start as usize..slice.range.end as usize;
     let earlier = footer.metadata().row_groups().iter().take(groups.start);
@@ -86,8 +87,9 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(BATCH_ROWS).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
         let converted = spec.columns.iter().filter_map(|column| {
-            let array = convert(batch.column_by_name(&column.name)?, column.kind).map(|array| (&column.name, array));
-            Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {}: {why}", row + at as u64 + 1, column.name)))
+            let field = spec.field_of(&column.name);
+            let array = convert(batch.column_by_name(field)?, column.kind).map(|array| (&column.name, array));
+            Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {field}: {why}", row + at as u64 + 1)))
         });
         into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
         into.write_if_full()?;

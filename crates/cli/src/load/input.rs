@@ -61,7 +61,7 @@ impl Input {
         let (row_bytes, names) = match self.format {
             Format::Parquet => return columnar::survey(&self.path, input, spec).map(|(it, names)| (it, Some(names))),
             Format::Ndjson => (line_bytes, None),
-            Format::Csv => (spec.columns.len() as u64 * 8, Some(self.csv()?.1)),
+            Format::Csv => (spec.columns.len() as u64 * 8, Some(self.csv(spec)?.1)),
         };
         let (step, expansion) = match (self.format, self.compression) {
             (Format::Ndjson, None) => (SLICE_BYTES, 1),
@@ -122,10 +122,11 @@ impl Input {
         format!("line {}", before.unwrap_or(0) + 1)
     }
 
-    fn csv(&self) -> anyhow::Result<(csv::Reader<impl Read>, Vec<String>)> {
+    fn csv(&self, spec: &TableSpec) -> anyhow::Result<(csv::Reader<impl Read + use<>>, Vec<String>)> {
         let mut reader = csv::Reader::from_reader(self.text(0)?);
         let names: Vec<_> = reader.headers().context("line 1")?.iter().map(str::to_owned).collect();
-        ensure!(names.iter().any(|name| name == TIME), "line 1 must name the columns, {TIME} among them");
+        let time = spec.field_of(TIME);
+        ensure!(names.iter().any(|name| name == time), "line 1 must name the columns, {time} among them");
         let twice = names.iter().enumerate().find(|(i, name)| names[..*i].contains(name));
         twice.map_or(Ok(()), |(_, name)| Err(anyhow!("line 1 names {name:?} twice; rename one")))?;
         Ok((reader, names))
@@ -133,16 +134,16 @@ impl Input {
 
     /// Each record becomes an event, so that CSV is held to the same rules.
     fn read_csv(&self, into: &mut Gatherer) -> anyhow::Result<()> {
-        let (mut reader, names) = self.csv()?;
-        let columns: Vec<_> = names.iter().map(|name| into.spec().column(name).cloned()).collect();
+        let (mut reader, names) = self.csv(into.spec())?;
+        let columns: Vec<_> = names.iter().map(|name| into.spec().column_of(name).cloned()).collect();
         let (mut record, mut event) = (csv::StringRecord::new(), Vec::new());
         while reader.read_record(&mut record)? {
             let line = || format!("line {}", record.position().map_or(0, csv::Position::line));
             event.clear();
-            for (column, text) in columns.iter().zip(&record) {
+            for ((column, name), text) in columns.iter().zip(&names).zip(&record) {
                 let Some(column) = column.as_ref().filter(|_| !text.is_empty()) else { continue };
                 event.push(if event.is_empty() { b'{' } else { b',' });
-                serde_json::to_writer(&mut event, &column.name)?;
+                serde_json::to_writer(&mut event, name)?;
                 event.push(b':');
                 serde_json::to_writer(&mut event, &csv_value(column, text).with_context(line)?)?;
             }

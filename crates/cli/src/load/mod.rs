@@ -136,9 +136,10 @@ fn survey(args: &Args, spec: &TableSpec) -> anyhow::Result<(Vec<Input>, Vec<plan
         let input = Input::new(path, args.format).with_context(place)?;
         let (more, names) = input.survey(inputs.len(), spec).with_context(place)?;
         if let Some(names) = names {
-            let ignored = names.iter().filter(|name| spec.column(name).is_none());
+            let ignored = names.iter().filter(|name| spec.column_of(name).is_none());
             notes.extend(ignored.map(|name| format!("the table has no column {name:?}, so it is left out")));
-            let absent = spec.columns.iter().filter(|column| !names.contains(&column.name));
+            let absent =
+                spec.columns.iter().filter(|column| names.iter().all(|name| name != spec.field_of(&column.name)));
             notes.extend(absent.map(|it| format!("a file has no column {:?}, so it is null there", it.name)));
         }
         slices.extend(more);

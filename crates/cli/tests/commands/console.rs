@@ -16,6 +16,17 @@ fn a_sample_has_the_latest_records_of_the_partitions_that_have_any() {
     kafka.producer(&[]).send("k", 5, events(0..5_000).lines());
     assert_eq!(records(), json!(events(0..3).lines().chain(events(4_900..5_000).lines()).collect::<Vec<_>>()));
     assert_eq!(sample("absent").0, 503);
+
+    // `table create` takes one too. A busy Kafka can give it the other note.
+    let notes = |name: &str, topic: &str| {
+        let mut spec = table(name);
+        spec["source"] = json!({"kafka": kafka.address(), "topic": topic, "time_field": "ts"});
+        let created = cluster.command().args(["table", "create", &file(&cluster, "t.json", spec.to_string())]).output();
+        String::from_utf8(created.unwrap().stderr).unwrap()
+    };
+    assert!(notes("a", "absent").contains("keeps trying"));
+    let told = (0..20).map(|n| notes(&format!("t{n}"), "k")).find(|told| !told.contains("keeps trying")).unwrap();
+    assert!(told.contains("103 of the topic's latest 103 events") && told.contains("time_field"), "{told}");
 }
 
 #[test]

@@ -129,6 +129,29 @@ fn destroying_data_says_how_much_and_takes_a_yes() {
 }
 
 #[test]
+fn events_and_files_may_have_their_own_name_for_the_time() {
+    let (cluster, mut spec) = (cluster(&[]), table("t"));
+    let update = |spec: &Value| run(cluster.command(), &["table", "update", "-"], &spec.to_string());
+    spec["source"] = json!({"time_field": "n"});
+    assert!(update(&spec).unwrap_err().1.contains("leave it out of columns"));
+    spec["source"] = json!({"time_field": "ts"});
+    update(&spec).unwrap();
+    run(cluster.command(), &["produce", "t"], "{\"ts\": 1, \"__time\": 9}\n{\"__time\": 9}\n").unwrap();
+    let column = |time| Arc::new(Int64Array::from(vec![time])) as _;
+    let files = [
+        file(&cluster, "a.ndjson", r#"{"ts": 2}"#),
+        file(&cluster, "a.csv", "__time,ts\n9,3\n"),
+        file(&cluster, "a.parquet", parquet(vec![("__time", column(9)), ("ts", column(4))])),
+    ];
+    files.iter().for_each(|file| _ = baton(&cluster, &["load", "t", file]));
+    wait_for_count(|| cluster.command(), 4);
+    let times = rows(cluster.command(), "SELECT CAST(__time AS BIGINT) FROM t ORDER BY 1");
+    assert_eq!(times, json!([[1], [2], [3], [4]]));
+    assert_eq!(rows(cluster.command(), "SELECT reason FROM sys.rejected"), json!([["ts: missing"]]));
+    assert!(baton(&cluster, &["status"]).contains("sys.rejected"));
+}
+
+#[test]
 fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
     let mut cluster = cluster(&["--no-restart"]);
     run(cluster.command(), &["produce", "t", "--partition", "1"], &events(0..50)).unwrap();

@@ -59,7 +59,8 @@ impl Target for Tables {
         assert_eq!(stored.as_ref(), Ok(&table), "the catalog keeps a table as it was given");
         _ = sample::TABLE.validate_change(&table);
         let mut rows = Rows::with_offsets(&table);
-        rows.push_json(br#"{"__time": 0}"#, Offset(0)).expect("only the time is needed");
+        rows.push_json(serde_json::json!({table.field_of("__time"): 0}).to_string().as_bytes(), Offset(0))
+            .expect("only the time is needed");
         let file = rows.write(&Split::default()).expect("a valid table can have rows").remove(0);
         sample::summarise(&table, &file).expect("a valid table's summaries can be built");
         Ok(())

@@ -16,6 +16,7 @@ pub(super) struct Parser {
     /// The fields that events can set.
     positions: hashbrown::HashMap<Box<[u8]>, usize>,
     time: Option<usize>,
+    time_field: String,
     offset: Option<usize>,
     /// By position in the record. Producers rarely change their order, so names are rarely parsed or looked up.
     leads: Vec<Lead>,
@@ -58,12 +59,14 @@ impl Rows {
 }
 
 impl Parser {
-    pub fn new(fields: &[Field]) -> Self {
+    pub fn new(fields: &[Field], time_field: &str) -> Self {
         let position = |name| fields.iter().position(|field| field.name == name && field.kind == Kind::Long);
         let settable = fields.iter().zip(0..).filter(|(field, _)| field.name != OFFSET);
+        let name = |field: &Field| if field.name == TIME { time_field } else { &field.name }.as_bytes().into();
         Self {
-            positions: settable.map(|(field, i)| (field.name.as_bytes().into(), i)).collect(),
+            positions: settable.map(|(field, i)| (name(field), i)).collect(),
             time: position(TIME),
+            time_field: time_field.into(),
             offset: position(OFFSET),
             leads: Vec::new(),
             values: Vec::new(),
@@ -95,7 +98,7 @@ impl Parser {
             }
         })?;
         let timed = self.values.iter().any(|(field, _)| Some(*field) == self.time);
-        if timed { Ok(()) } else { Err(format!("{TIME}: missing")) }
+        if timed { Ok(()) } else { Err(format!("{}: missing", self.time_field)) }
     }
 
     /// Reads the whole record. While it reads a value, `lead` is where the bytes that lead up to it start.

@@ -77,19 +77,23 @@ impl Rows {
 
     fn of_table(spec: &TableSpec, hidden: Option<Field>) -> Self {
         let fields = spec.columns.iter().map(|it| Field { name: it.name.clone(), kind: it.kind.into() });
-        let rows = Self::with_fields(fields.chain(hidden).collect());
+        let rows = Self::of_fields(fields.chain(hidden).collect(), spec.field_of(TIME));
         Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), ..rows }
     }
 
     /// For a summary's rows. The names must differ, and `__time` be among them.
     pub fn with_fields(fields: Vec<Field>) -> Self {
+        Self::of_fields(fields, TIME)
+    }
+
+    fn of_fields(fields: Vec<Field>, time_field: &str) -> Self {
         let cells = |field: &Field| match field.kind.is_coded() {
             true => Cells::Coded { codes: Vec::new(), words: Words::default() },
             false => Cells::Numbers { keys: Vec::new(), valid: Vec::new() },
         };
         Self {
             cells: fields.iter().map(cells).collect(),
-            parser: json::Parser::new(&fields),
+            parser: json::Parser::new(&fields, time_field),
             fields,
             sort_by: Vec::new(),
             indexes: Vec::new(),
