@@ -8,10 +8,15 @@ use crate::{
     peers::{Peer, SILENCE},
     route::{Errand, Target, mix, route},
     trace::Trace,
+    way::Way,
 };
 use arrow_array::RecordBatch;
 use baton_catalog::{Catalog, Plan, Role, Table};
-use baton_scan::{Partial, summary};
+use baton_scan::{
+    Partial,
+    sieve::{self, Verdict},
+    summary,
+};
 use baton_types::{EnvExt, Grain, Intervals, Missing, NodeId, QueryError, Summary, scan::Scan};
 use baton_wire::{CallError, Piece, RowsRead, RunScan, Scanned, TransportExt};
 use bytes::Bytes;
@@ -111,8 +116,14 @@ impl<'a> Reader<'a> {
 
     /// The scan's result, without any cache.
     pub async fn answer(&self, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
-        let (replies, scan) = (self.read(self.plan(intervals)).await?, self.scan.clone());
-        self.work(replies.bytes(), move || replies.merge_into(None, &scan)?.finish(&scan)).await
+        let mut way = Way::first(self.scan);
+        loop {
+            let (replies, scan) = (self.read(self.plan(intervals), &way).await?, way.scan.clone());
+            match self.work(replies.bytes(), move || sieve::conclude(&replies.merge_into(None, &scan)?, &scan)).await? {
+                Verdict::Exact(rows) => return Ok(rows),
+                Verdict::Again(sieve) => way = way.next(sieve),
+            }
+        }
     }
 
     /// Runs work on about `bytes` of partials, elsewhere if it could hold up other queries.
@@ -124,13 +135,15 @@ impl<'a> Reader<'a> {
         }
     }
 
-    pub async fn read(&self, plan: Plan<'a>) -> Result<Replies, QueryError> {
+    pub async fn read(&self, plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
         if plan.is_empty() {
             return Ok(Replies::default());
         }
         let errands = self.errands(plan);
-        let heavy = rows(&errands) > LIGHT_ROWS;
-        let Gathered { replies, lost } = self.broker.overdue.admit(heavy, self.gather(errands)).await?;
+        let rows = rows(&errands);
+        self.trace.lock().read_as(way);
+        let round = Round { reader: self, way, rows };
+        let Gathered { replies, lost } = self.broker.overdue.admit(rows > LIGHT_ROWS, round.gather(errands)).await?;
         if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
     }
 
@@ -164,14 +177,26 @@ impl<'a> Reader<'a> {
         }
         QueryError::Missing(missing)
     }
+}
 
+/// One read of one plan.
+struct Round<'r, 'a> {
+    reader: &'r Reader<'a>,
+    way: &'r Way,
+    /// Of all its errands.
+    rows: u64,
+}
+
+impl<'a> Round<'_, 'a> {
     fn gather<'s>(&'s self, errands: Vec<Errand<'a>>) -> BoxFuture<'s, Gathering<'a>> {
         async move {
-            let (peers, now) = (&self.broker.peers, Instant::now());
-            let disfavour = |node| Some(peers.disfavour(&peers.get(self.catalog, node)?, now));
-            let servers = self.catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server).map(|(id, _)| *id);
+            let (peers, now) = (&self.reader.broker.peers, Instant::now());
+            let disfavour = |node| Some(peers.disfavour(&peers.get(self.reader.catalog, node)?, now));
+            let servers =
+                self.reader.catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server).map(|(id, _)| *id);
             let servers = Mutex::new(servers);
-            let (routed, stranded) = route(errands, self.affinity, disfavour, || servers.lock().by_ref().collect());
+            let (routed, stranded) =
+                route(errands, self.reader.affinity, disfavour, || servers.lock().by_ref().collect());
             let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
             let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
@@ -185,13 +210,16 @@ impl<'a> Reader<'a> {
         for errand in stranded {
             match (&errand.piece, errand.part) {
                 (Piece::Tail(tail), _) => {
-                    let files = self.table.tail_files(tail);
+                    let files = self.reader.table.tail_files(tail);
                     others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
                 }
                 (Piece::File(piece), Some(part)) if part.is_summary() => {
-                    let children = self.table.timeline.children(Some(part.id()), piece.intervals.hull());
-                    let parts = self.table.plan_parts(children, self.scan, &piece.intervals, |it| self.answers(it));
-                    others.extend(self.errands(Plan { parts, tails: Vec::new() }));
+                    let children = self.reader.table.timeline.children(Some(part.id()), piece.intervals.hull());
+                    let parts = self
+                        .reader
+                        .table
+                        .plan_parts(children, self.reader.scan, &piece.intervals, |it| self.reader.answers(it));
+                    others.extend(self.reader.errands(Plan { parts, tails: Vec::new() }));
                 }
                 _ => lost.push(errand),
             }
@@ -201,10 +229,10 @@ impl<'a> Reader<'a> {
     }
 
     async fn ask(&self, target: Target, errands: Vec<Errand<'a>>) -> Gathering<'a> {
-        let peers = &self.broker.peers;
-        let peer = peers.get(self.catalog, target.node).expect("routed to a node of this version");
+        let peers = &self.reader.broker.peers;
+        let peer = peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
         let elsewhere = |why: &str| {
-            self.trace.lock().second_tries += 1;
+            self.reader.trace.lock().second_tries += 1;
             metrics::counter!("baton_broker_second_tries_total").increment(1);
             let why: Arc<str> = format!("{}: {why}", peer.name).into();
             self.gather(errands.iter().map(|errand| errand.clone().tried(target, false, why.clone())).collect())
@@ -254,7 +282,7 @@ impl<'a> Reader<'a> {
         if declined.is_empty() {
             return Ok(mine);
         }
-        self.trace.lock().second_tries += 1;
+        self.reader.trace.lock().second_tries += 1;
         let retry = |(index, why): (u32, String)| {
             errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
@@ -262,23 +290,25 @@ impl<'a> Reader<'a> {
     }
 
     fn accept(&self, target: Target, partial: &Bytes, read: RowsRead) -> Result<(), QueryError> {
-        self.trace.lock().answered(target.node, read);
-        if partial.len() < LIGHT_BYTES { Ok(()) } else { self.reserved.grow(partial.len() as u64 * EXPANSION) }
+        self.reader.trace.lock().answered(target.node, read);
+        if partial.len() < LIGHT_BYTES { Ok(()) } else { self.reader.reserved.grow(partial.len() as u64 * EXPANSION) }
     }
 
     /// A reply that accounts for every piece, or an error.
     async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
-        let peers = &self.broker.peers;
+        let peers = &self.reader.broker.peers;
         let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
+        let share = rows(errands) as f64 / self.rows.max(1) as f64;
         let request = RunScan {
-            query: self.options.id,
-            scan: self.scan.clone(),
+            query: self.reader.options.id,
+            scan: self.way.scan.clone(),
             pieces,
             read_through: target.read_through,
-            memory_bytes: self.node_bytes as u64,
+            memory_bytes: self.reader.node_bytes as u64,
+            trial: self.way.trial(&self.reader.broker.sieves, share),
         };
         peers.earn_hedge(rows(errands));
-        let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.busy, target.node));
+        let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));
         let reply = peers.transport.call(&peer.address, request, QueryOptions::LONGEST).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.failed()
@@ -297,9 +327,9 @@ impl<'a> Reader<'a> {
 
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
     async fn doubt(&self, peer: &Arc<Peer>, node: NodeId, errands: &[Errand<'a>]) {
-        let (peers, rows) = (&self.broker.peers, rows(errands));
+        let (peers, rows) = (&self.reader.broker.peers, rows(errands));
         let patience = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_PATIENCE };
-        let is_due = || rows <= LIGHT_ROWS || self.busy.lock().iter().all(|other| *other == node);
+        let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == node);
         let slow = async {
             sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * patience).await;
             while !(is_due() && peers.spend_hedge(rows)) {

@@ -15,6 +15,7 @@ mod route;
 mod split;
 mod system;
 mod trace;
+mod way;
 
 use baton_catalog::{Catalog, Node, Op, Refusal, Replica, TableOp};
 use baton_segment::{Rows, Segment};
@@ -31,6 +32,7 @@ use tokio::{
 };
 use {peers::Peers, pinned::Pinned, reuse::Windows};
 
+pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use trace::Stats;
 
 #[derive(Clone, Debug)]
@@ -45,6 +47,7 @@ pub struct Config {
     pub node_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
+    pub sieves: SieveSizes,
 }
 
 impl Config {
@@ -56,6 +59,7 @@ impl Config {
             merge_bytes: 2 << 30,
             node_bytes: 512 << 20,
             max_queries: 4_096,
+            sieves: SieveSizes::default(),
         }
     }
 }
@@ -115,6 +119,7 @@ pub struct Broker {
     windows: Windows,
     merging: gather::Memory,
     node_bytes: usize,
+    sieves: SieveSizes,
     running: Semaphore,
     overdue: overload::Overdue,
     splitting: Semaphore,
@@ -135,6 +140,7 @@ impl Broker {
             windows: Windows::new(config.cache_bytes, env.random()),
             merging: gather::Memory::new(config.merge_bytes),
             node_bytes: config.node_bytes as usize,
+            sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
             splitting: Semaphore::new(split::AT_ONCE),
             overdue: overload::Overdue::default(),

@@ -8,10 +8,16 @@
 //! by the events that have been saved since. The short edge is read again when `from` moves. A partial is named by the
 //! rows that it stands for (an interval, at some versions), never by files, so seals and compaction do not touch it.
 
-use crate::gather::{Reader, Replies};
+use crate::{
+    gather::{Reader, Replies},
+    way::Way,
+};
 use arrow_array::RecordBatch;
 use baton_catalog::Plan;
-use baton_scan::Partial;
+use baton_scan::{
+    Partial,
+    sieve::{self, Verdict},
+};
 use baton_types::{
     Interval, Intervals, Millis, QueryError, TableId, Version,
     scan::Scan,
@@ -46,8 +52,9 @@ struct Covered<T> {
     value: T,
 }
 
-#[derive(Default)]
 struct Window {
+    /// How both partials were read.
+    way: Way,
     edge: Option<Covered<Partial>>,
     body: Option<Covered<Partial>>,
     results: Vec<Covered<RecordBatch>>,
@@ -141,22 +148,22 @@ impl Window {
     }
 
     /// Keeps the partials only if they are at most `largest`.
-    fn finish(&mut self, scan: &Scan, largest: usize) -> Result<RecordBatch, QueryError> {
+    fn finish(&mut self, scan: &Scan, largest: usize) -> Result<Verdict, QueryError> {
         let keep = self.partial_bytes() <= largest;
         let (Some(edge), Some(mut body)) = (self.edge.take(), self.body.take()) else {
             unreachable!("both were just applied")
         };
         if !keep {
             body.value.absorb(scan, edge.value);
-            return body.value.finish(scan);
+            return sieve::conclude(&body.value, scan);
         }
         let (edge, body) = (&self.edge.insert(edge).value, &self.body.insert(body).value);
         if edge.is_empty() {
-            return body.finish(scan);
+            return sieve::conclude(body, scan);
         }
         let mut whole = body.clone();
         whole.merge(scan, edge);
-        whole.finish(scan)
+        sieve::conclude(&whole, scan)
     }
 }
 
@@ -173,10 +180,13 @@ impl Windows {
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let (version, scan, largest) = (reader.catalog.version, reader.scan.clone(), self.largest);
+        let (version, largest) = (reader.catalog.version, self.largest);
         let anchor = anchor(wanted, now, reader.affinity);
-        let key = Key { table: reader.table.id, scan: scan.clone(), anchor, summaries: reader.uses_summaries() };
-        let new = || Ok::<_, Infallible>(Entry { window: Arc::default(), bytes: ENTRY_OVERHEAD as u64 });
+        let key = Key { table: reader.table.id, scan: reader.scan.clone(), anchor, summaries: reader.uses_summaries() };
+        let new = || {
+            let window = Window { way: Way::first(reader.scan), edge: None, body: None, results: Vec::new() };
+            Ok::<_, Infallible>(Entry { window: Arc::new(Mutex::new(window)), bytes: ENTRY_OVERHEAD as u64 })
+        };
         let Ok(entry) = self.cache.get_or_insert_with(&key, new);
         let mut window = entry.window.clone().lock_owned().await;
 
@@ -188,32 +198,49 @@ impl Windows {
             }
         }
         let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
-        let for_edge = update(window.edge.as_ref(), edge, reader);
-        let for_body = update(window.body.as_ref(), body, reader);
-        reader.trace.lock().reused = match (for_edge.adds, for_body.adds) {
-            (true, true) => Some("all but the newest rows"),
-            (false, true) => Some("all but the window's two edges"),
-            (_, false) => None,
-        };
-        let (of_edge, of_body) = futures::try_join!(reader.read(for_edge.plan), reader.read(for_body.plan))?;
+        let rows = loop {
+            let for_edge = update(window.edge.as_ref(), edge, reader);
+            let for_body = update(window.body.as_ref(), body, reader);
+            reader.trace.lock().reused = match (for_edge.adds, for_body.adds) {
+                (true, true) => Some("all but the newest rows"),
+                (false, true) => Some("all but the window's two edges"),
+                (_, false) => None,
+            };
+            let (of_edge, of_body) =
+                futures::try_join!(reader.read(for_edge.plan, &window.way), reader.read(for_body.plan, &window.way))?;
 
-        // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
-        let effort = window.partial_bytes() + of_edge.bytes() + of_body.bytes();
-        let (of_edge, of_body) = ((for_edge.adds, of_edge), (for_body.adds, of_body));
-        let merge = move || {
-            apply(&mut window.edge, of_edge, edge, version, &scan)?;
-            apply(&mut window.body, of_body, body, version, &scan)?;
-            let rows = window.finish(&scan, largest)?;
-            if rows.get_array_memory_size() <= largest {
-                window.results.retain(|result| result.interval != wanted);
-                window
-                    .results
-                    .insert(0, Covered { interval: wanted, versions: version..=version, value: rows.clone() });
-                window.results.truncate(RESULTS_KEPT);
+            // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
+            let effort = window.partial_bytes() + of_edge.bytes() + of_body.bytes();
+            let (of_edge, of_body) = ((for_edge.adds, of_edge), (for_body.adds, of_body));
+            let merge = move || {
+                let scan = window.way.scan.clone();
+                apply(&mut window.edge, of_edge, edge, version, &scan)?;
+                apply(&mut window.body, of_body, body, version, &scan)?;
+                let rows = match window.finish(&scan, largest)? {
+                    Verdict::Exact(rows) => rows,
+                    Verdict::Again(sieve) => {
+                        (window.way, window.edge, window.body) = (window.way.next(sieve), None, None);
+                        return Ok((window, None));
+                    }
+                };
+                window.way.succeeded();
+                if rows.get_array_memory_size() <= largest {
+                    window.results.retain(|result| result.interval != wanted);
+                    window
+                        .results
+                        .insert(0, Covered { interval: wanted, versions: version..=version, value: rows.clone() });
+                    window.results.truncate(RESULTS_KEPT);
+                }
+                Ok::<_, QueryError>((window, Some(rows)))
+            };
+            let rows;
+            (window, rows) = reader.work(effort, merge).await?;
+            if let Some(rows) = rows {
+                break rows;
             }
-            Ok::<_, QueryError>((rows, window.bytes() as u64))
         };
-        let (rows, bytes) = reader.work(effort, merge).await?;
+        let bytes = window.bytes() as u64;
+        drop(window);
         if bytes > entry.bytes || bytes < entry.bytes / 2 {
             _ = self.cache.replace(key, Entry { bytes: bytes + bytes / 8, ..entry }, true);
         }

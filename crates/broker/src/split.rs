@@ -1,6 +1,6 @@
 //! Scans that are too large to be answered at once are answered by several, all at the pinned version.
 
-use crate::gather::Reader;
+use crate::{gather::Reader, way::Way};
 use arrow_array::RecordBatch;
 use baton_scan::{Partial, split};
 use baton_types::{EnvExt, Intervals, QueryError, scan::Scan};
@@ -30,7 +30,7 @@ impl split::Source for Rows<'_> {
         reduce: impl FnOnce(Partial) -> Result<T, QueryError> + Send + 'static,
     ) -> Result<T, QueryError> {
         let reader = self.whole.for_part(&scan, memory_bytes);
-        let (replies, scan) = (reader.read(reader.plan(self.intervals)).await?, scan.clone());
+        let (replies, scan) = (reader.read(reader.plan(self.intervals), &Way::whole(&scan)).await?, scan.clone());
         self.whole.trace.lock().add_part(&reader.trace.lock());
         self.work(move || reduce(replies.merge_into(None, &scan)?)).await
     }

@@ -1,5 +1,6 @@
 //! How a scan was answered, for `stats` and `EXPLAIN`.
 
+use crate::way::Way;
 use baton_catalog::{Plan, Table};
 use baton_types::{Level, NodeId, SummaryId};
 use baton_wire::RowsRead;
@@ -32,6 +33,8 @@ pub(crate) struct Trace {
     pub second_tries: u64,
     /// How many scans it was split into, if it was too large.
     parts: u64,
+    /// The open buckets of the last sieve, and all.
+    sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
     summaries: BTreeMap<(SummaryId, Level), u64>,
@@ -48,6 +51,10 @@ impl Trace {
                 None => self.raw_files += 1,
             }
         }
+    }
+
+    pub fn read_as(&mut self, way: &Way) {
+        self.sieve = way.scan.sieve.as_ref().map(|sieve| (sieve.open.len(), 1 << sieve.bits));
     }
 
     pub fn answered(&mut self, node: NodeId, read: RowsRead) {
@@ -70,6 +77,9 @@ impl Trace {
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
         lines.extend((self.parts > 0).then(|| format!("too large for one pass: split into {} scans", self.parts)));
+        lines.extend(
+            self.sieve.map(|(open, all)| format!("sieve: groups made in {open} of {all} buckets, the rest bounded")),
+        );
         for ((id, level), pieces) in &self.summaries {
             let by = table.spec.summary(*id).map(|summary| summary.by.join(", ")).unwrap_or_default();
             lines.push(format!("summary by ({by}) per {}: {pieces} pieces", level.name()));

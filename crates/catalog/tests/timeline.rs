@@ -49,7 +49,12 @@ struct World {
 }
 
 fn count() -> Scan {
-    Scan { filter: Filter::TRUE, output: Output::Groups { keys: Vec::new(), aggregates: Vec::new() }, top: None }
+    Scan {
+        filter: Filter::TRUE,
+        output: Output::Groups { keys: Vec::new(), aggregates: Vec::new() },
+        top: None,
+        sieve: None,
+    }
 }
 
 impl World {

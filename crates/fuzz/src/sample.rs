@@ -47,7 +47,7 @@ pub fn checkpoint(rows: i64) -> Segment {
 }
 
 pub fn fold(scan: &Scan, input: Input) -> Result<Partial, ScanError> {
-    Ok(run_here(scan, &[input], Limits { memory_bytes: 64 << 20 })?.0)
+    Ok(run_here(scan, &[input], Limits::of(64 << 20))?.0)
 }
 
 /// A file with each of a table's summaries, by the hour and the day.
@@ -90,8 +90,9 @@ pub fn scans() -> Vec<Scan> {
         let aggregates = functions.map(|function| Aggregate { function: function(it.clone()), filter: Filter::TRUE });
         let by = |keys| Output::Groups { keys, aggregates: aggregates.clone().collect() };
         let outputs = [by(vec![]), by(vec![it.clone(), Expr::TimeFloor(Grain::every(HOUR))]), by(vec![it.clone()])];
-        scans.extend(outputs.map(|output| Scan { filter: Filter::TRUE, output, top: None }));
-        let rows = |filter| Scan { filter, output: Output::Rows(vec![it.clone()]), top: Some(top.clone()) };
+        scans.extend(outputs.map(|output| Scan { filter: Filter::TRUE, output, top: None, sieve: None }));
+        let rows =
+            |filter| Scan { filter, output: Output::Rows(vec![it.clone()]), top: Some(top.clone()), sieve: None };
         scans.extend(filters(column).into_iter().map(rows));
     }
     scans

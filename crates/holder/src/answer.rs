@@ -24,7 +24,8 @@ pub struct Answer {
 impl Answer {
     pub fn new(request: &RunScan) -> Self {
         let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
-        let limits = Limits { memory_bytes: usize::try_from(request.memory_bytes).unwrap_or(usize::MAX) };
+        let limits =
+            Limits { memory_bytes: usize::try_from(request.memory_bytes).unwrap_or(usize::MAX), trial: request.trial };
         Self { query, scan, asked, limits, partial: None, stats: Stats::default(), declined: Vec::new() }
     }
 

@@ -120,13 +120,23 @@ impl Rig {
     /// The rows of these offsets, or why the ingester declines.
     async fn count(&self, offsets: Range<u64>) -> Result<i64, String> {
         let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
-        let scan =
-            Arc::new(Scan { filter: Filter::TRUE, output: Output::Groups { keys: vec![], aggregates }, top: None });
+        let scan = Arc::new(Scan {
+            filter: Filter::TRUE,
+            output: Output::Groups { keys: vec![], aggregates },
+            top: None,
+            sieve: None,
+        });
         let (offsets, intervals) = (Offset(offsets.start)..Offset(offsets.end), Intervals::all());
         let pieces =
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
-        let request =
-            RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through: false, memory_bytes: u64::MAX };
+        let request = RunScan {
+            query: QueryId(0),
+            scan: scan.clone(),
+            pieces,
+            read_through: false,
+            memory_bytes: u64::MAX,
+            trial: None,
+        };
         let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
         let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
         reply.declined.pop().map_or(Ok(rows.column(0).as_primitive::<Int64Type>().value(0)), |(_, why)| Err(why))

@@ -61,7 +61,7 @@ impl split::Source for Node {
         reduce: impl FnOnce(Partial) -> Result<T, QueryError> + Send + 'static,
     ) -> Result<T, QueryError> {
         self.scans.fetch_add(1, Relaxed);
-        let (partial, _) = self.pool.run(scan.clone(), self.inputs.clone(), Limits { memory_bytes }).await?;
+        let (partial, _) = self.pool.run(scan.clone(), self.inputs.clone(), Limits::of(memory_bytes)).await?;
         let sent = self.work(move || partial.encode()).await;
         self.work(move || reduce(Partial::decode(&scan, sent).unwrap())).await
     }
@@ -101,10 +101,11 @@ async fn main() {
             let order = vec![Order { column: keys.len(), descending: true, nulls_first: true }];
             let (rows, aggregates) = (keys.len() * 99 + 1, vec![Aggregate { function, filter: Filter::TRUE }]);
             let top = Some(Top { order, limit: Some(100) });
-            let scan = Arc::new(Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top });
+            let scan =
+                Arc::new(Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top, sieve: None });
 
             let (start, cpu) = (Instant::now(), cpu_seconds());
-            let whole = node.pool.run(scan.clone(), node.inputs.clone(), Limits { memory_bytes: NODE_BYTES }).await;
+            let whole = node.pool.run(scan.clone(), node.inputs.clone(), Limits::of(NODE_BYTES)).await;
             let refused = matches!(whole, Err(ScanError::TooLarge(_))).then(|| start.elapsed());
             let result = split::answer(&node, &scan, NODE_BYTES).await.unwrap();
             let values = result.columns().last().unwrap().as_primitive::<Int64Type>().values();

@@ -2,7 +2,7 @@
 //!
 //! `select` finds an [`Input`]'s rows, on packed keys. `fold` gathers their columns and adds them to a `partial`.
 //! The [`Pool`] decides where and when that runs. Raw rows and [`summary`] rows fold into the same partial.
-//! A scan with too many groups is [`split`] into several.
+//! A top-N of many groups goes through a [`sieve`]. A scan with too many groups even so is [`split`] into several.
 
 mod codec;
 mod error;
@@ -10,6 +10,7 @@ mod fold;
 mod partial;
 mod pool;
 mod select;
+pub mod sieve;
 mod sketch;
 pub mod split;
 pub mod summary;

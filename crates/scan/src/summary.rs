@@ -109,7 +109,7 @@ pub fn scan(spec: &TableSpec, summary: &Summary, level: Level) -> Scan {
         functions.extend(function.filter(|function| !functions.contains(function)));
     }
     let aggregates = functions.into_iter().map(|function| Aggregate { function, filter: Filter::TRUE }).collect();
-    Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top: None }
+    Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top: None, sieve: None }
 }
 
 /// Adds to `file` the section that holds a partial of [`scan`], sorted by `by[0]`, time, and the rest of `by`.

@@ -58,7 +58,7 @@ fn grouped(keys: &[&str], filter: Filter) -> Arc<Scan> {
         [Function::Rows, Function::Sum(column("id"))].map(|function| Aggregate { function, filter: Filter::TRUE });
     let order = (0..keys.len()).map(|column| Order { column, descending: false, nulls_first: false }).collect();
     let output = Output::Groups { keys: keys.iter().map(|key| column(key)).collect(), aggregates: aggregates.into() };
-    Arc::new(Scan { filter, output, top: Some(Top { order, limit: None }) })
+    Arc::new(Scan { filter, output, top: Some(Top { order, limit: None }), sieve: None })
 }
 
 fn longs(partial: &Partial, scan: &Scan, column: usize) -> Vec<i64> {
@@ -101,7 +101,7 @@ async fn the_sort_key_and_the_index_spare_most_rows() {
 async fn the_newest_rows_skip_older_files() {
     let top = Top { order: vec![Order { column: 0, descending: true, nulls_first: true }], limit: Some(3) };
     let output = Output::Rows(vec![column("__time"), column("id")]);
-    let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: Some(top) });
+    let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: Some(top), sieve: None });
     for (pool, most) in [(Pool::inline(), FILE_ROWS), (Pool::new(4, 1024 * MIB), FILES * FILE_ROWS)] {
         let (partial, stats) = pool.run(scan.clone(), INPUTS.clone(), Limits::default()).await.unwrap();
         assert_eq!(longs(&partial, &scan, 1), [1, 2, 3].map(|back| FILES * FILE_ROWS - back));
@@ -111,7 +111,7 @@ async fn the_newest_rows_skip_older_files() {
 
 #[tokio::test]
 async fn a_scan_is_too_large_only_if_its_result_is() {
-    let limits = Limits { memory_bytes: 8 * MIB };
+    let limits = Limits::of(8 * MIB);
     for pool in [Pool::inline(), Pool::new(8, 1024 * MIB)] {
         let huge = pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), limits).await;
         assert!(matches!(huge, Err(ScanError::TooLarge(_))));

@@ -75,6 +75,7 @@ fn limits(definition: &Summary, groups: usize) -> Limits {
     let sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
     let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates.len()).saturating_add(8 << 20);
     Limits {
+        trial: None,
         memory_bytes: if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) },
     }
 }
@@ -95,7 +96,12 @@ fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, limits:
     let within = |input: &Input| Input { intervals: input.intervals.intersect(&bucket), ..input.clone() };
     let sample: Vec<_> = inputs.iter().map(within).collect();
 
-    let nothing = Scan { filter: Filter::TRUE, output: Output::Groups { keys: vec![], aggregates: vec![] }, top: None };
+    let nothing = Scan {
+        filter: Filter::TRUE,
+        output: Output::Groups { keys: vec![], aggregates: vec![] },
+        top: None,
+        sieve: None,
+    };
     let count = |inputs| run_here(&nothing, inputs, limits).map(|(_, stats)| stats.selected as f64);
     let share = count(&sample)? / count(inputs)?;
     if !(share > 0.0 && share <= LARGEST_SAMPLE) {

@@ -94,11 +94,18 @@ impl Rig {
         let function = Function::Sum(Expr::Column(Column { name: "v".into(), kind: ColumnType::Long }));
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
-        let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None });
+        let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None });
         let piece = |&file| FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] };
         let pieces = files.iter().map(piece).map(Piece::File).collect();
         let reply = self
-            .call(RunScan { query: QueryId(0), scan: scan.clone(), pieces, read_through, memory_bytes: u64::MAX })
+            .call(RunScan {
+                query: QueryId(0),
+                scan: scan.clone(),
+                pieces,
+                read_through,
+                memory_bytes: u64::MAX,
+                trial: None,
+            })
             .await
             .unwrap();
         assert_eq!(reply.covered as usize + reply.declined.len(), files.len());

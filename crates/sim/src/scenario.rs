@@ -1,6 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::world::{Dice, Weather, ms};
+use baton_broker::SieveSizes;
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -146,6 +147,8 @@ impl Scenario {
 
     pub fn broker(dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_broker::Config {
         let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
-        baton_broker::Config { cache_bytes, ..baton_broker::Config::new(node, coordinators) }
+        // So that a top-N of a few groups goes through a sieve.
+        let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
+        baton_broker::Config { cache_bytes, sieves, ..baton_broker::Config::new(node, coordinators) }
     }
 }

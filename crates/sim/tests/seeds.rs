@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_000;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 16] = [
+const MUST_HAPPEN: [&str; 17] = [
     "answers that used a cache",
+    "answers that used a sieve",
     "answers that used a summary",
     "deep files restored",
     "disks swapped for empty or old ones",

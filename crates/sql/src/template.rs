@@ -71,7 +71,7 @@ impl Template {
         let scan = if filter == self.scan.filter {
             self.scan.clone()
         } else {
-            Arc::new(Scan { filter, output: self.scan.output.clone(), top: self.scan.top.clone() })
+            Arc::new(Scan { filter, output: self.scan.output.clone(), top: self.scan.top.clone(), sieve: None })
         };
         Ok(TableScan { table: self.table.clone(), intervals, scan })
     }

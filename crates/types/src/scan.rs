@@ -17,6 +17,27 @@ pub struct Scan {
     pub output: Output,
     /// Keeps only the first rows of the result, in order. Always exact.
     pub top: Option<Top>,
+    /// Set only by a broker, on its way to a top-N.
+    pub sieve: Option<Sieve>,
+}
+
+/// Groups fall into `2^bits` buckets by hash. Only those of the open buckets are made; of the others a bound is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sieve {
+    pub bits: u8,
+    pub open: Vec<u32>,
+}
+
+impl Sieve {
+    pub const MAX_BITS: u8 = 20;
+}
+
+/// Lets a node that finds very many groups send a sample instead, from which a [`Sieve`] can be chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trial {
+    pub most_groups: u64,
+    pub sample_rows: u64,
+    pub bits: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

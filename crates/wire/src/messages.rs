@@ -4,7 +4,8 @@ use crate::{AppendLog, Call, CallError, FetchLog, LogReply, ReleaseLog};
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
-    SummaryId, TableId, TableSpec, Version, scan::Scan,
+    SummaryId, TableId, TableSpec, Version,
+    scan::{Scan, Trial},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -254,6 +255,7 @@ pub struct RunScan {
     pub read_through: bool,
     /// What its partials may take on the node.
     pub memory_bytes: u64,
+    pub trial: Option<Trial>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

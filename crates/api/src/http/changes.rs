@@ -46,7 +46,8 @@ pub struct OnePartition {
 
 async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
     let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
-    let scan = Arc::new(Scan { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None });
+    let scan =
+        Arc::new(Scan { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None, sieve: None });
     let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan };
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;

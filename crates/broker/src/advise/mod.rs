@@ -65,7 +65,12 @@ impl Sample<'_> {
     async fn counts(&self, by: &[String]) -> Result<Vec<f64>, QueryError> {
         let keys = by.iter().filter_map(|name| self.spec.column(name).cloned()).map(Expr::Column).collect();
         let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
-        let scan = Arc::new(Scan { filter: Filter::TRUE, output: Output::Groups { keys, aggregates }, top: None });
+        let scan = Arc::new(Scan {
+            filter: Filter::TRUE,
+            output: Output::Groups { keys, aggregates },
+            top: None,
+            sieve: None,
+        });
         let scan = TableScan { table: self.spec.name.clone(), intervals: self.window.into(), scan };
         let groups: RecordBatch = self.snapshot.scan(&scan).await?;
         Ok(groups.column(by.len()).as_primitive::<Int64Type>().values().iter().map(|rows| *rows as f64).collect())

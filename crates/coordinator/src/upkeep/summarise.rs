@@ -85,7 +85,7 @@ pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId], 
         for level in Level::FINE_TO_COARSE.into_iter().rev().filter(|level| *level <= coarsest) {
             // The planner looks only at the time buckets of a scan, and asks which summaries will do.
             let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates: Vec::new() };
-            let scan = Scan { filter: Filter::TRUE, output, top: None };
+            let scan = Scan { filter: Filter::TRUE, output, top: None, sieve: None };
             let plan = |tops: &[&'_ Arc<Part>]| {
                 let planned = table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), |it| it == definition);
                 (planned.iter().map(rows).sum(), planned.into_iter().map(|planned| planned.piece).collect())

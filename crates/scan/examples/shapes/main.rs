@@ -61,7 +61,7 @@ fn shape(name: &str, filter: Filter) -> Arc<Scan> {
         }
         "newest" => {
             let output = Output::Rows(["__time", "domain", "bid"].map(column).into());
-            return Arc::new(Scan { filter, output, top: Some(first(0)) });
+            return Arc::new(Scan { filter, output, top: Some(first(0)), sieve: None });
         }
         _ => {
             let keys: Vec<_> = name.split(',').map(column).collect();
@@ -69,7 +69,7 @@ fn shape(name: &str, filter: Filter) -> Arc<Scan> {
             (keys, vec![rows, sum], Some(top))
         }
     };
-    Arc::new(Scan { filter, output: Output::Groups { keys, aggregates }, top })
+    Arc::new(Scan { filter, output: Output::Groups { keys, aggregates }, top, sieve: None })
 }
 
 fn cpu_time() -> Duration {
@@ -209,7 +209,7 @@ fn main() {
                 "summary" => &*summaries,
                 _ => &history,
             };
-            let (scan, limits) = (shape(shape_name, filter.clone()), Limits { memory_bytes: 8 << 30 });
+            let (scan, limits) = (shape(shape_name, filter.clone()), Limits::of(8 << 30));
             let ((partial, stats), wall, cpu) =
                 time(|| runtime.block_on(pool.run(scan.clone(), inputs.clone(), limits)).unwrap());
             // As a broker does: into a partial that has these groups already.

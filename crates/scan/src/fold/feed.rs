@@ -16,10 +16,10 @@ use crate::{
     summary,
     vector::Vector,
 };
-use baton_segment::{BLOCK, Column, Kind, Mask, Section};
+use baton_segment::{BLOCK, Column, Kind, Mask, Section, vectorized};
 use baton_types::{
     ColumnType,
-    scan::{Aggregate, Expr, Function},
+    scan::{Aggregate, Expr, Filter, Function},
 };
 
 pub(super) struct Feed<'a> {
@@ -54,6 +54,20 @@ pub(super) struct Grouped<'a> {
     pub weights: Option<&'a [i64]>,
     /// How many groups the partial has.
     pub groups: usize,
+    /// Values below zero count as zero, so that a sum bounds that of any of the rows.
+    pub only_gains: bool,
+}
+
+impl Grouped<'_> {
+    fn adjust(&self, values: &mut Vector) {
+        if self.only_gains && !values.is_text {
+            // For doubles too, since their words order as they do.
+            vectorized(
+                #[inline(always)]
+                || values.words.iter_mut().for_each(|word| *word = 0.max(*word)),
+            );
+        }
+    }
 }
 
 #[derive(Default)]
@@ -84,8 +98,12 @@ fn targets_at<'a>(all: Targets, positions: &[u16], room: &'a mut Vec<u32>) -> Ta
 }
 
 impl<'a> Feed<'a> {
-    pub fn bind(aggregate: &'a Aggregate, before: Option<&Aggregate>, section: &'a Section) -> Result<Self> {
-        let Aggregate { function, filter } = aggregate;
+    pub fn bind(
+        function: &'a Function,
+        filter: &'a Filter,
+        before: Option<&Aggregate>,
+        section: &'a Section,
+    ) -> Result<Self> {
         let counts = |function: &Function| matches!(function, Function::Count(_));
         let read_already = before.is_some_and(|it| {
             let alike = operand(&it.function) == operand(function) && it.filter == *filter;
@@ -149,7 +167,7 @@ impl<'a> Source<'a> {
     /// Every row has been counted already, so this takes the nulls off again.
     fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut SourceScratch) -> Result<()> {
         let values = &mut scratch.values;
-        let Grouped { batch, targets, weights, groups } = rows;
+        let Grouped { batch, targets, weights, groups, .. } = rows;
         match self {
             Self::Rows => return Ok(()),
             Self::Stored { nulls, state: stored, needs_state } => {
@@ -165,6 +183,7 @@ impl<'a> Source<'a> {
                 let (positions, keys) = batch.nonzero(column, &mut scratch.nonzero);
                 values.reset(ColumnType::Long);
                 values.words.extend_from_slice(keys);
+                rows.adjust(values);
                 state.add(groups, targets_at(targets, positions, &mut scratch.targets), values, None);
                 return Ok(());
             }
@@ -177,6 +196,7 @@ impl<'a> Source<'a> {
             }
             Self::Again => {}
         }
+        rows.adjust(values);
         if values.nulls.is_empty() {
             state.add(groups, targets, values, weights);
             return Ok(());
@@ -202,7 +222,7 @@ fn present(values: &Vector, targets: Targets) -> (Vec<u32>, Vec<u32>) {
 
 fn feed_stored(
     state: &mut State,
-    Grouped { batch, targets, weights, groups }: Grouped,
+    rows @ Grouped { batch, targets, weights, groups, .. }: Grouped,
     nulls: &Column,
     stored: Option<Option<&Column>>,
     values: &mut Vector,
@@ -217,6 +237,7 @@ fn feed_stored(
     }
     let Some(Some(stored)) = stored else { return Ok(()) };
     batch.values(stored, values);
+    rows.adjust(values);
     let outcome = if values.nulls.is_empty() {
         state.add_stored(groups, targets, values)
     } else {

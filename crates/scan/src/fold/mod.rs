@@ -2,6 +2,8 @@
 
 mod feed;
 mod key;
+mod sift;
+pub(crate) mod tables;
 pub(crate) mod vocabulary;
 
 use crate::{
@@ -9,21 +11,24 @@ use crate::{
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
     select::{Effort, Selector, batch::Batch, find_column, full_column, term::Term, test::Test},
+    sieve::Ranking,
     summary,
     vector::{Cell, Vector},
 };
 use baton_segment::{Column, Kind, Section};
 use baton_types::{
     ColumnType,
-    scan::{Expr, Order, Output, Scan},
+    scan::{Aggregate, Expr, Order, Output, Scan},
 };
 use feed::{Feed, FeedScratch, Grouped};
 use key::{Key, KeyScratch};
 use serde::{Deserialize, Serialize};
+use sift::{Sifted, Sifter};
 use std::{
     ops::{AddAssign, Range},
     sync::Arc,
 };
+use tables::CodeTables;
 use vocabulary::{Numbering, Vocabulary};
 
 /// The rows that a scan looked at, after pruning.
@@ -53,6 +58,7 @@ pub(crate) struct Reading<'a> {
     pub selector: Selector<'a>,
     /// Bound only once a row is selected, so that other columns are not even opened before.
     outputs: Option<Outputs<'a>>,
+    sifted: Option<Sifted<'a>>,
     /// The [`Folder::bar`] that the selector knows.
     bar: i64,
 }
@@ -64,7 +70,7 @@ enum Outputs<'a> {
 
 impl<'a> Reading<'a> {
     pub fn new(scan: &'a Scan, input: &'a Input) -> Result<Self> {
-        Ok(Self { selector: Selector::new(input, &scan.filter)?, outputs: None, bar: i64::MAX })
+        Ok(Self { selector: Selector::new(input, &scan.filter)?, outputs: None, sifted: None, bar: i64::MAX })
     }
 }
 
@@ -72,7 +78,9 @@ impl<'a> Outputs<'a> {
     fn bind(scan: &'a Scan, section: &'a Section) -> Result<Self> {
         Ok(match &scan.output {
             Output::Groups { keys, aggregates } => {
-                let feed = |(i, it)| Feed::bind(it, aggregates[..i].last(), section);
+                let feed = |(i, it): (usize, &'a Aggregate)| {
+                    Feed::bind(&it.function, &it.filter, aggregates[..i].last(), section)
+                };
                 Self::Groups {
                     keys: keys.iter().map(|key| Key::bind(key, section)).collect::<Result<_>>()?,
                     feeds: aggregates.iter().enumerate().map(feed).collect::<Result<_>>()?,
@@ -99,10 +107,13 @@ pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
 
 pub(crate) struct Folder<'a> {
     scan: &'a Scan,
-    pub partial: Partial,
+    partial: Partial,
     pub stats: Stats,
     /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
     pub bar: i64,
+    /// With more it fails as too large.
+    pub most_groups: usize,
+    sifter: Option<Sifter<'a>>,
     /// For each key, or for none.
     numberings: Vec<Option<Numbering<'a>>>,
     batch: Batch,
@@ -120,21 +131,44 @@ struct Scratch {
 }
 
 impl<'a> Folder<'a> {
-    pub fn new(scan: &'a Scan) -> Self {
+    pub fn new(scan: &'a Scan, hashes: &'a CodeTables<u32>) -> Self {
+        let sifter = scan.sieve.as_ref().and_then(|sieve| Some(Sifter::new(sieve, Ranking::of(scan)?, hashes)));
         let (numberings, batch, scratch) = Default::default();
-        Self { scan, partial: Partial::empty(scan), stats: Stats::default(), bar: i64::MAX, numberings, batch, scratch }
+        Self {
+            scan,
+            partial: Partial::empty(scan),
+            stats: Stats::default(),
+            bar: i64::MAX,
+            most_groups: usize::MAX,
+            sifter,
+            numberings,
+            batch,
+            scratch,
+        }
     }
 
     /// The keys that have a vocabulary hold its numbers in the partial, until [`spell`].
-    pub fn numbered(scan: &'a Scan, vocabularies: &'a [Option<Arc<Vocabulary>>]) -> Self {
+    pub fn numbered(self, vocabularies: &'a [Option<Arc<Vocabulary>>]) -> Self {
         let numberings = vocabularies.iter().map(|it| it.as_deref().map(Numbering::new)).collect();
-        let mut folder = Self { numberings, ..Self::new(scan) };
+        let mut folder = Self { numberings, ..self };
         replace_dictionaries(&mut folder.partial, vocabularies, |_, _| Dictionary::new(ColumnType::Long));
         folder
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.partial.heap_bytes() + self.numberings.iter().flatten().map(Numbering::heap_bytes).sum::<usize>()
+        self.partial_bytes() + self.numberings.iter().flatten().map(Numbering::heap_bytes).sum::<usize>()
+    }
+
+    /// Without what it has added to vocabularies.
+    pub fn partial_bytes(&self) -> usize {
+        self.partial.heap_bytes() + self.sifter.as_ref().map_or(0, Sifter::heap_bytes)
+    }
+
+    pub fn end(mut self) -> (Partial, Stats) {
+        if let (Body::Groups(groups), Some(sifter)) = (&mut self.partial.0, self.sifter) {
+            groups.ceilings = sifter.ceilings();
+        }
+        (self.partial, self.stats)
     }
 
     /// Whether any rows will do, and it has enough.
@@ -152,11 +186,15 @@ impl<'a> Folder<'a> {
         if reading.selector.is_hopeless() || self.is_satisfied() {
             return Ok(());
         }
-        let Reading { selector, outputs, .. } = reading;
+        let Reading { selector, outputs, sifted, .. } = reading;
         let section = selector.section;
         let Effort { blocks, rows, indexed } = selector.select(blocks, &mut self.batch)?;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
+        if let Some(sifter) = &mut self.sifter {
+            self.stats.selected += self.batch.selected() as u64;
+            self.batch.retain(|batch| sifter.sift(sifted, section, batch))?;
+        }
         while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(outputs, section)?;
         }
@@ -183,6 +221,9 @@ impl<'a> Folder<'a> {
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, scratch)?;
+                if groups.keys.len() > self.most_groups {
+                    return Err(crate::ScanError::TooLarge("the scan has too many groups for its trial".into()));
+                }
             }
             (Outputs::Rows(terms), Body::Rows(rows)) => {
                 scratch.columns.resize_with(terms.len(), Vector::default);
@@ -242,7 +283,7 @@ fn add_to_groups(
         batch.keys(column, &mut scratch.weights);
         scratch.weights.as_slice()
     });
-    let rows = Grouped { batch, targets, weights, groups: partial.grow() };
+    let rows = Grouped { batch, targets, weights, groups: partial.grow(), only_gains: false };
     partial.rows.add_rows(rows.groups, targets, weights);
     feeds.iter_mut().zip(&mut partial.states).try_for_each(|(feed, state)| feed.feed(state, rows, &mut scratch.feed))
 }

@@ -4,6 +4,7 @@
 //! a scan with many groups. So a pool remembers the number that each code stands for, as scans meet it. Their lanes
 //! group by these numbers, and strings are put back once, at the end. See journal/kernels.md.
 
+use super::tables::CodeTables;
 use crate::{partial::dictionary::Dictionary, select::batch::cell, vector::Vector};
 use baton_segment::{Column, prefetch};
 use baton_types::ColumnType;
@@ -11,32 +12,39 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
-const FORGET_EVERY: usize = 16;
-
-/// By the column's name. When they outgrow their budget all are forgotten.
+/// By the column's name, and beside them the hashes of codes. What outgrows the budget is forgotten whole.
 pub(crate) struct Vocabularies {
     budget: usize,
     by_name: Mutex<BTreeMap<String, Arc<Vocabulary>>>,
+    hashes: Mutex<Arc<CodeTables<u32>>>,
 }
 
 impl Vocabularies {
     pub fn new(budget: usize) -> Self {
-        Self { budget, by_name: Mutex::default() }
+        Self { budget, by_name: Mutex::default(), hashes: Mutex::default() }
+    }
+
+    pub fn hashes(&self) -> Arc<CodeTables<u32>> {
+        let mut hashes = self.hashes.lock();
+        if hashes.bytes() > self.budget {
+            *hashes = Arc::default();
+        }
+        hashes.clone()
     }
 
     pub fn of(&self, column: &str) -> Arc<Vocabulary> {
         let mut by_name = self.by_name.lock();
-        if by_name.values().map(|it| it.bytes.load(Relaxed)).sum::<usize>() > self.budget {
+        if by_name.values().map(|it| it.bytes.load(Relaxed) + it.tables.bytes()).sum::<usize>() > self.budget {
             by_name.clear();
         }
         let new = || {
             let strings = Mutex::new(Dictionary::new(ColumnType::String));
-            Arc::new(Vocabulary { strings, tables: Mutex::default(), bytes: AtomicUsize::new(0) })
+            Arc::new(Vocabulary { strings, tables: CodeTables::default(), bytes: AtomicUsize::new(0) })
         };
         by_name.entry(column.to_owned()).or_insert_with(new).clone()
     }
@@ -45,15 +53,10 @@ impl Vocabularies {
 pub(crate) struct Vocabulary {
     /// Only grows, so a number never changes its meaning.
     strings: Mutex<Dictionary>,
-    /// For each code its number plus 1, or 0. By [`Column::serial`] rather than by file, so that what was read from a
-    /// copy that went bad is not believed of the next copy.
-    tables: Mutex<BTreeMap<u64, Table>>,
+    /// For each code its number plus 1, or 0.
+    tables: CodeTables<AtomicU32>,
+    /// Of the strings.
     bytes: AtomicUsize,
-}
-
-struct Table {
-    column: Weak<u64>,
-    numbers: Arc<[AtomicU32]>,
 }
 
 /// One lane's use of a vocabulary for one key.
@@ -99,7 +102,9 @@ impl<'a> Numbering<'a> {
     pub fn ids_of_slots(&mut self, column: &Column, slots: &[u32], dictionary: &mut Dictionary, ids: &mut Vec<u32>) {
         let table = match self.table.take() {
             Some((serial, table)) if serial == column.serial() => table,
-            _ => self.table_of(column),
+            _ => {
+                self.vocabulary.tables.get_or_make(column, || (column.min()..=column.max()).map(|_| 0.into()).collect())
+            }
         };
         ids.clear();
         ids.extend(slots.iter().map(|&slot| table[slot as usize].load(Relaxed).wrapping_sub(1)));
@@ -132,24 +137,6 @@ impl<'a> Numbering<'a> {
         intern(&mut strings, &mut self.found);
         self.added_bytes += strings.heap_bytes() - before;
         self.vocabulary.bytes.fetch_add(strings.heap_bytes() - before, Relaxed);
-    }
-
-    fn table_of(&self, column: &Column) -> Arc<[AtomicU32]> {
-        let (mut tables, bytes) = (self.vocabulary.tables.lock(), &self.vocabulary.bytes);
-        if let Some(table) = tables.get(&column.serial()) {
-            return table.numbers.clone();
-        }
-        // Now and then, so that it costs little for each table, forget the files that have gone.
-        if tables.len().is_multiple_of(FORGET_EVERY) {
-            for (_, gone) in tables.extract_if(.., |_, table| table.column.strong_count() == 0) {
-                bytes.fetch_sub(gone.numbers.len() * 4, Relaxed);
-            }
-        }
-        let slots = (column.max() - column.min()) as usize + 1;
-        bytes.fetch_add(slots * 4, Relaxed);
-        let numbers: Arc<[_]> = (0..slots).map(|_| AtomicU32::new(0)).collect();
-        tables.insert(column.serial(), Table { column: column.watch(), numbers: numbers.clone() });
-        numbers
     }
 
     fn number_to_id(&mut self, dictionary: &mut Dictionary, numbers: &mut [u32]) {

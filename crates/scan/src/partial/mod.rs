@@ -1,5 +1,6 @@
 //! The result of a scan over some of its rows, in a form that can still be merged.
 
+pub(crate) mod ceilings;
 pub(crate) mod dictionary;
 mod keys;
 pub(crate) mod state;
@@ -16,6 +17,7 @@ use baton_types::{
     scan::{Aggregate, Output, Scan},
 };
 use bytes::Bytes;
+use ceilings::Ceilings;
 use keys::Keys;
 use state::State;
 use std::sync::Arc;
@@ -32,12 +34,13 @@ pub(crate) enum Body {
     Rows(Rows),
 }
 
-/// Invariant: every state has grown to the number of groups. No group is ever dropped before `finish`.
+/// Invariant: every state has grown to the number of groups. Without `ceilings`, every row is in a group.
 #[derive(Clone, Debug)]
 pub(crate) struct Groups {
     pub keys: Keys,
     pub rows: Counts,
     pub states: Vec<State>,
+    pub ceilings: Option<Ceilings>,
 }
 
 /// With a limit, those that cannot be among the first are dropped from time to time.
@@ -54,7 +57,7 @@ impl Partial {
         Self(match &scan.output {
             Output::Groups { keys, aggregates } => {
                 let states = aggregates.iter().map(|it| State::new(&it.function)).collect();
-                let mut groups = Groups { keys: Keys::new(keys), rows: Counts::default(), states };
+                let mut groups = Groups { keys: Keys::new(keys), rows: Counts::default(), states, ceilings: None };
                 groups.grow();
                 Body::Groups(groups)
             }
@@ -75,7 +78,7 @@ impl Partial {
     /// Whether no row went into it, so that merging it changes nothing.
     pub fn is_empty(&self) -> bool {
         match &self.0 {
-            Body::Groups(groups) => groups.rows.get(0) == 0,
+            Body::Groups(groups) => groups.is_empty(),
             Body::Rows(rows) => rows.len == 0,
         }
     }
@@ -83,8 +86,9 @@ impl Partial {
     /// Takes constant time for each column.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
-            Body::Groups(Groups { keys, rows, states }) => {
-                keys.heap_bytes() + rows.heap_bytes() + states.iter().map(State::heap_bytes).sum::<usize>()
+            Body::Groups(Groups { keys, rows, states, ceilings }) => {
+                let ceilings = ceilings.as_ref().map_or(0, |it| size_of_val(&it.totals[..]));
+                keys.heap_bytes() + rows.heap_bytes() + ceilings + states.iter().map(State::heap_bytes).sum::<usize>()
             }
             Body::Rows(rows) => rows.columns.iter().map(Vector::heap_bytes).sum(),
         }
@@ -117,6 +121,7 @@ impl Partial {
                 groups.keys.write(&mut to);
                 groups.rows.write(&mut to);
                 groups.states.iter().for_each(|state| state.write(&mut to));
+                Ceilings::write(&groups.ceilings, &mut to);
             }
             Body::Rows(rows) => {
                 to.number(rows.len as u64);
@@ -136,7 +141,8 @@ impl Partial {
                 let keys = Keys::read(keys, &mut from)?;
                 let rows = Counts::read(keys.len(), &mut from)?;
                 let states = aggregates.iter().map(|it| State::read(&it.function, keys.len(), &mut from));
-                Body::Groups(Groups { states: states.collect::<Result<_, _>>()?, keys, rows })
+                let states = states.collect::<Result<_, _>>()?;
+                Body::Groups(Groups { keys, rows, states, ceilings: Ceilings::read(&mut from)? })
             }
             Output::Rows(values) => {
                 let len = from.number()? as usize;
@@ -149,8 +155,20 @@ impl Partial {
         from.end().map(|()| Self(body))
     }
 
-    /// The scan's result, with the columns of [`Scan::schema`].
+    pub(crate) fn ceilings(&self) -> Option<&Ceilings> {
+        if let Body::Groups(groups) = &self.0 { groups.ceilings.as_ref() } else { None }
+    }
+
+    /// The scan's result, with the columns of [`Scan::schema`]. After a trial or a sieve use [`crate::sieve::conclude`].
     pub fn finish(&self, scan: &Scan) -> Result<RecordBatch, QueryError> {
+        match self.ceilings() {
+            Some(_) => Err(QueryError::Internal("a partial lacks some of its groups".into())),
+            None => self.finish_groups(scan),
+        }
+    }
+
+    /// The result of the groups or rows that it has.
+    pub(crate) fn finish_groups(&self, scan: &Scan) -> Result<RecordBatch, QueryError> {
         let mut columns = match (&self.0, &scan.output) {
             (Body::Groups(groups), Output::Groups { aggregates, .. }) => groups.finish(scan, aggregates)?,
             (Body::Rows(rows), Output::Rows(_)) => rows.columns.clone(),
@@ -176,7 +194,15 @@ impl Groups {
         groups
     }
 
+    fn is_empty(&self) -> bool {
+        self.rows.get(0) == 0 && self.ceilings.is_none()
+    }
+
     fn merge(&mut self, other: &Self) {
+        match self.is_empty() {
+            true => self.ceilings.clone_from(&other.ceilings),
+            false => Ceilings::merge(&mut self.ceilings, &other.ceilings),
+        }
         let targets = self.keys.merge(&other.keys);
         let groups = self.grow();
         self.rows.merge(groups, &other.rows, &targets);

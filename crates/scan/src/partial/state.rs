@@ -255,6 +255,18 @@ impl State {
         Ok(out)
     }
 
+    /// A group's sum, if it keeps sums.
+    #[inline]
+    pub fn sum(&self, group: u32) -> f64 {
+        match &self.kept {
+            Kept::LongSum(sums) => {
+                i64::try_from(sums.get(group)).map_or_else(|_| sums.get(group) as f64, |it| it as f64)
+            }
+            Kept::DoubleSum(sums) => sums[group as usize],
+            _ => f64::NAN,
+        }
+    }
+
     /// Replaces sets of values, if it keeps any, with their sizes. Only for an aggregate with a filter of its own.
     pub fn count_sets(&mut self) {
         if let Kept::Values(kept) = &self.kept {

@@ -21,6 +21,7 @@ const PER_VALUE: f64 = 1.5;
 const PER_SLOW_VALUE: f64 = 8.0;
 /// To find a group in one file, and to merge it with other lanes'.
 const PER_GROUP: f64 = 50.0;
+const PER_BUCKET: f64 = 4.0;
 /// Where the keys could make more groups than there are rows, this many are taken to share one.
 const ROWS_PER_GROUP: f64 = 8.0;
 /// A lane gets at least this much work and, if lanes are costly, still at most about the second.
@@ -133,7 +134,9 @@ impl<'a> Tariff<'a> {
             selected += weight * left * rows;
             groups = groups.max(self.most_groups(input.section()?));
         }
-        let per_lane = groups.min(selected / ROWS_PER_GROUP) * PER_GROUP;
+        let made = self.scan.sieve.as_ref().map_or(1.0, |it| it.open.len() as f64 / f64::from(it.bits).exp2());
+        let buckets = self.scan.sieve.as_ref().map_or(0.0, |it| f64::from(it.bits).exp2());
+        let per_lane = groups.min(selected / ROWS_PER_GROUP) * made * PER_GROUP + buckets * PER_BUCKET;
         Ok(Estimate {
             cost: nanos(self.price(inputs.len(), blocks, selected) + per_lane),
             per_lane: nanos(per_lane),

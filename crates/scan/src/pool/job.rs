@@ -5,7 +5,7 @@ use super::{Limits, Memory, conclude, queue::Slice};
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Reading, leading_column, spell, vocabulary::Vocabulary},
+    fold::{Folder, Reading, leading_column, spell, tables::CodeTables, vocabulary::Vocabulary},
     select::STEP,
 };
 use baton_segment::Section;
@@ -62,12 +62,13 @@ pub(super) fn goes_backwards(scan: &Scan) -> bool {
 
 pub(super) struct Plan {
     pub scan: Arc<Scan>,
-    pub inputs: Vec<Input>,
+    pub inputs: Arc<[Input]>,
     /// The inputs before this one are in `done`.
     pub first: usize,
     pub done: Partial,
     /// For each key, or for none.
     pub vocabularies: Vec<Option<Arc<Vocabulary>>>,
+    pub hashes: Arc<CodeTables<u32>>,
     pub limits: Limits,
     pub lanes: usize,
 }
@@ -132,8 +133,9 @@ impl Job {
     pub async fn lane(self: Arc<Self>) {
         let Some(mut seat) = self.join() else { return };
         while !seat.left {
-            let mut folder = Folder::numbered(&self.plan.scan, &self.plan.vocabularies);
-            if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.partial, folder.stats)) {
+            let mut folder = Folder::new(&self.plan.scan, &self.plan.hashes).numbered(&self.plan.vocabularies);
+            folder.most_groups = self.plan.limits.most_groups();
+            if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.end())) {
                 return self.end(Err(error));
             }
         }
@@ -223,7 +225,7 @@ impl<'a> Seat<'a> {
         if !shared.is_wanted() {
             return Err(ScanError::Internal("nobody is waiting".into()));
         }
-        limits.check(folder.partial.heap_bytes())?;
+        limits.check(folder.partial_bytes())?;
         let pool_is_full = grew && shared.bytes > FREE_BYTES && memory.used.load(Relaxed) > memory.budget;
         // Lanes grow alike, so their tables all double at about the same moment.
         if shared.bytes <= limits.memory_bytes / 2 && !pool_is_full {
@@ -248,7 +250,7 @@ impl<'a> Seat<'a> {
 
     /// Merges with the spare for as long as there is one, then becomes it, or else is the result. The last lane keeps
     /// its seat if there are claims left.
-    fn leave(&mut self, mut partial: Partial, stats: Stats) -> Result<()> {
+    fn leave(&mut self, (mut partial, stats): (Partial, Stats)) -> Result<()> {
         let job = self.job;
         let mut shared = job.shared.lock();
         shared.stats += stats;

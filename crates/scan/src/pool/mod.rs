@@ -10,12 +10,14 @@ use crate::{
     error::Result,
     fold::{
         Folder, Reading, leading_column,
+        tables::CodeTables,
         vocabulary::{Vocabularies, Vocabulary},
     },
     partial::Body,
+    sieve,
 };
 use admission::Backlog;
-use baton_types::scan::{Expr, Output, Scan};
+use baton_types::scan::{Expr, Output, Scan, Sieve, Trial};
 use cost::Tariff;
 use job::{Claim, Job, Plan, goes_backwards};
 use queue::Queue;
@@ -37,15 +39,25 @@ const NUMBERED_STRINGS: usize = 1_024;
 pub struct Limits {
     /// For the scan's partials. Beyond it the scan fails as too large.
     pub memory_bytes: usize,
+    /// With one, a scan of many groups gives a sample. See [`crate::sieve`].
+    pub trial: Option<Trial>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { memory_bytes: 1 << 30 }
+        Self::of(1 << 30)
     }
 }
 
 impl Limits {
+    pub fn of(memory_bytes: usize) -> Self {
+        Self { memory_bytes, trial: None }
+    }
+
+    fn most_groups(&self) -> usize {
+        self.trial.map_or(usize::MAX, |trial| trial.most_groups as usize)
+    }
+
     fn check(&self, bytes: usize) -> Result<()> {
         if bytes > self.memory_bytes {
             return Err(ScanError::TooLarge(
@@ -110,22 +122,43 @@ impl Pool {
 
     /// Folds all of `inputs` into one partial, or fails. Dropping the future stops the work within a slice.
     pub async fn run(&self, scan: Arc<Scan>, inputs: Vec<Input>, limits: Limits) -> Result<(Partial, Stats)> {
+        let inputs: Arc<[Input]> = inputs.into();
+        let trial = match (self.fold(scan.clone(), inputs.clone(), limits).await, limits.trial) {
+            (Err(ScanError::TooLarge(_)), Some(trial)) => trial,
+            (outcome, _) => return outcome,
+        };
+        let selected = Tariff::new(&scan).estimate(&inputs).unwrap_or_default().selected;
+        let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
+        let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
+        let (positions, sample): (Vec<_>, Vec<_>) = sieve::sample(&inputs, share).into_iter().unzip();
+        let sampled = self.fold(closed, sample.into(), Limits { trial: None, ..limits }).await;
+        let (mut partial, stats) = sampled.map_err(|error| match error {
+            ScanError::Corrupt { input, .. } => error.at(positions[input]),
+            other => other,
+        })?;
+        sieve::extrapolate(&mut partial, trial, share);
+        Ok((partial, stats))
+    }
+
+    async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, mut limits: Limits) -> Result<(Partial, Stats)> {
         let Some(threads) = &self.0 else { return run_here(&scan, &inputs, limits) };
-        check_order(&scan)?;
-        let limits = Limits { memory_bytes: limits.memory_bytes.min(threads.memory.budget) };
-        let tariff = Tariff::new(&scan);
-        let (first, done) = start(&scan, &inputs, tariff)?;
+        check(&scan)?;
+        limits.memory_bytes = limits.memory_bytes.min(threads.memory.budget);
+        let (tariff, hashes) = (Tariff::new(&scan), threads.vocabularies.hashes());
+        let (first, done) = start(Folder::new(&scan, &hashes), &scan, &inputs, tariff)?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
         let estimate = tariff.estimate(&inputs[first..]).unwrap_or_default();
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
+        // With so few rows, two more passes would cost more than the groups.
+        limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
         let _admitted = threads.backlog.admit(cost, threads.count)?;
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS;
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
-        let plan = Plan { scan, inputs, first, done, vocabularies, limits, lanes };
+        let plan = Plan { scan, inputs, first, done, vocabularies, hashes, limits, lanes };
         let (job, outcome) = Job::new(plan, stats, threads.memory.clone());
         threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         outcome.await.unwrap_or_else(|_| Err(ScanError::Internal("the scan was lost".into())))
@@ -149,22 +182,29 @@ impl Threads {
 
 /// Runs a scan on this thread, however long it takes: for work that is already in the background.
 pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats)> {
-    check_order(scan)?;
-    let (mut folder, backwards) = (Folder::new(scan), goes_backwards(scan));
+    check(scan)?;
+    let hashes = CodeTables::default();
+    let (mut folder, backwards) = (Folder::new(scan, &hashes), goes_backwards(scan));
+    folder.most_groups = limits.most_groups();
     for mut claim in Claim::all(inputs, 0, backwards) {
         let input = claim.input;
         let mut reading = Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?;
         while let Some(blocks) = claim.step(&reading, backwards) {
             folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
-            limits.check(folder.partial.heap_bytes())?;
+            limits.check(folder.partial_bytes())?;
         }
     }
-    conclude(scan, (folder.partial, folder.stats), limits)
+    conclude(scan, folder.end(), limits)
 }
 
 /// Folds the first inputs, for as long as that is cheap. Returns how many.
-fn start(scan: &Scan, inputs: &[Input], tariff: Tariff) -> Result<(usize, (Partial, Stats))> {
-    let (mut folder, mut done) = (Folder::new(scan), 0);
+fn start<'a>(
+    mut folder: Folder<'a>,
+    scan: &'a Scan,
+    inputs: &'a [Input],
+    tariff: Tariff,
+) -> Result<(usize, (Partial, Stats))> {
+    let mut done = 0;
     for input in inputs {
         let left = ON_CALLER.checked_sub(tariff.spent(done, &folder.stats));
         let Some(left) = left.filter(|_| tariff.is_ready(input)) else { break };
@@ -176,7 +216,7 @@ fn start(scan: &Scan, inputs: &[Input], tariff: Tariff) -> Result<(usize, (Parti
         folder.fold(&mut reading, blocks).map_err(|error| error.at(done))?;
         done += 1;
     }
-    Ok((done, (folder.partial, folder.stats)))
+    Ok((done, folder.end()))
 }
 
 fn conclude(scan: &Scan, (mut partial, stats): (Partial, Stats), limits: Limits) -> Result<(Partial, Stats)> {
@@ -191,13 +231,19 @@ fn ends_early(scan: &Scan) -> bool {
     leading_column(scan).is_some() || any_will_do && matches!(scan.output, Output::Rows(_))
 }
 
-fn check_order(scan: &Scan) -> Result<()> {
+fn check(scan: &Scan) -> Result<()> {
     let columns = match &scan.output {
         Output::Groups { keys, aggregates } => keys.len() + aggregates.len(),
         Output::Rows(values) => values.len(),
     };
     if scan.top.iter().flat_map(|top| &top.order).any(|order| order.column >= columns) {
         return Err(ScanError::Internal("the scan is ordered by a column that it lacks".into()));
+    }
+    let is_sound = |Sieve { bits, open }: &Sieve| {
+        (1..=Sieve::MAX_BITS).contains(bits) && open.iter().all(|bucket| bucket >> bits == 0)
+    };
+    if !scan.sieve.iter().all(is_sound) {
+        return Err(ScanError::Internal("the scan's sieve is malformed".into()));
     }
     Ok(())
 }

@@ -68,7 +68,7 @@ pub(super) async fn answer(
     let greatest = [1, 2].map(|column| Order { column, descending: true, nulls_first: false });
     let output = Output::Groups { keys: vec![hash(keys, bits)], aggregates: bound.into() };
     let top = Some(Top { order: greatest.into(), limit: Some(kept + 1) });
-    let buckets = finish(source, Scan { filter: scan.filter.clone(), output, top }, memory).await?;
+    let buckets = finish(source, Scan { filter: scan.filter.clone(), output, top, sieve: None }, memory).await?;
     let (kept, total) = (kept as usize, |row| number(&buckets, 2, row).unwrap_or(0.0));
     let others = (buckets.num_rows() > kept).then(|| match number(&buckets, 1, kept) {
         Some(0.0) => total(kept) * SLACK,

@@ -53,7 +53,7 @@ impl Cuts {
         let below = Value::Long((1 << HASH_BITS) / (count / SAMPLES).max(1) as i64);
         let drawn = Filter::Range(hash(&parts, HASH_BITS), Bound::Unbounded, Bound::Excluded(below));
         let output = Output::Groups { keys: parts.clone(), aggregates: Vec::new() };
-        let scan = Arc::new(Scan { filter: Filter::All(vec![filter, drawn]), output, top: None });
+        let scan = Arc::new(Scan { filter: Filter::All(vec![filter, drawn]), output, top: None, sieve: None });
         let choose = move |partial: crate::Partial| {
             let (len, Body::Groups(groups)) = (partial.len(), partial.0) else { unreachable!("it is of groups") };
             for (column, by) in parts.into_iter().enumerate().skip(first) {

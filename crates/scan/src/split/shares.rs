@@ -104,7 +104,7 @@ async fn census(source: &impl Source, scan: &Scan, memory: usize) -> Result<Vec<
     let sets = aggregates.iter().filter_map(|it| Some(count(Some(set_of(it)?), &it.filter)));
     let aggregates = [count(None, &Filter::TRUE)].into_iter().chain(sets).collect();
     let output = Output::Groups { keys: Vec::new(), aggregates };
-    let counts = finish(source, Scan { filter: scan.filter.clone(), output, top: None }, memory).await?;
+    let counts = finish(source, Scan { filter: scan.filter.clone(), output, top: None, sieve: None }, memory).await?;
     Ok(counts.columns().iter().map(|it| it.as_primitive::<Int64Type>().value(0) as usize).collect())
 }
 

@@ -121,6 +121,11 @@ impl Draw {
         input
     }
 
+    pub fn winners_by(&mut self, column: usize) -> Top {
+        let order = Order { column, descending: self.below(8) > 0, nulls_first: self.below(2) == 0 };
+        Top { order: vec![order], limit: self.pick(&[None, Some(0), Some(1), Some(1), Some(2), Some(4)]) }
+    }
+
     fn grain(&mut self) -> Grain {
         let fixed = |length, origin| Period::Fixed { length, origin };
         let periods =
@@ -212,8 +217,12 @@ impl Draw {
             aggregates.extend(function.argument().map(|it| Aggregate { function: Function::Max(it.clone()), filter }));
         }
         let output = if self.below(5) == 0 { Output::Rows(keys) } else { Output::Groups { keys, aggregates } };
-        let mut scan =
-            Scan { filter: if self.below(4) == 0 { Filter::TRUE } else { self.filter(2) }, output, top: None };
+        let mut scan = Scan {
+            filter: if self.below(4) == 0 { Filter::TRUE } else { self.filter(2) },
+            output,
+            top: None,
+            sieve: None,
+        };
         let columns = scan.kinds().len();
         let order = |it: &mut Self| Order {
             column: it.below(columns),

@@ -3,6 +3,7 @@
 
 mod draw;
 mod reference;
+mod sieve;
 mod split;
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};

@@ -1,10 +1,11 @@
 //! A scan that is split gives what it gives whole, even if some of its parts are refused.
 
 use crate::{draw::Draw, files, for_each_seed, lines, reference::number};
+use arrow_array::RecordBatch;
 use baton_scan::{Input, Limits, Partial, run_here, split};
 use baton_types::{
     Column, ColumnType, QueryError, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use futures::executor::block_on;
 use std::sync::{
@@ -42,7 +43,7 @@ impl split::Source for Files<'_> {
 }
 
 /// Makes it likely to be split in each of the ways.
-fn sharpen(draw: &mut Draw, scan: &mut Scan) {
+pub fn sharpen(draw: &mut Draw, scan: &mut Scan) {
     let Output::Groups { keys, aggregates } = &mut scan.output else { return };
     let column = |(name, kind): (&str, _)| Expr::Column(Column { name: name.into(), kind });
     let (name, numbers) =
@@ -51,10 +52,22 @@ fn sharpen(draw: &mut Draw, scan: &mut Scan) {
     let function = draw.pick(&[function.clone(), function, Function::CountDistinct(name.clone())]);
     keys.extend(Some(name).filter(|_| draw.below(2) == 0));
     let filter = aggregates.first().map_or(Filter::TRUE, |it| it.filter.clone());
-    let order =
-        Order { column: keys.len() + aggregates.len(), descending: draw.below(8) > 0, nulls_first: draw.below(2) == 0 };
+    let column = keys.len() + aggregates.len();
     aggregates.push(Aggregate { function, filter });
-    scan.top = Some(Top { order: vec![order], limit: draw.pick(&[None, Some(0), Some(1), Some(1), Some(2), Some(4)]) });
+    scan.top = Some(draw.winners_by(column));
+}
+
+pub fn assert_same_winners(scan: &Scan, whole: &RecordBatch, parts: &RecordBatch) {
+    let near = |(a, b): (&Value, &Value)| a == b || (number(a) - number(b)).abs() <= 1e-9 * number(a).abs().max(1.0);
+    let alike = |a: &Vec<Value>, b: &Vec<Value>| a.iter().zip(b).all(near);
+    let (whole, parts) = (lines(whole), lines(parts));
+    assert_eq!(whole.len(), parts.len(), "{scan:?}");
+    for (wanted, got) in whole.iter().zip(&parts) {
+        // Sums of doubles that differ only by rounding may sort either way.
+        let ranked = (wanted.last().unwrap(), got.last().unwrap());
+        let tied = matches!(ranked.0, Value::Double(it) if it.is_finite()) && near(ranked);
+        assert!(alike(wanted, got) || tied, "{got:?} is not {wanted:?}; {scan:?}");
+    }
 }
 
 #[test]
@@ -76,17 +89,7 @@ fn split_scans_agree_with_whole_ones() {
                 Err(QueryError::TooLarge(_) | QueryError::Overloaded(_)) => continue,
                 parts => parts.unwrap_or_else(|error| panic!("{error}; seed {seed}: {scan:?}")),
             };
-            let near =
-                |(a, b): (&Value, &Value)| a == b || (number(a) - number(b)).abs() <= 1e-9 * number(a).abs().max(1.0);
-            let alike = |a: &Vec<Value>, b: &Vec<Value>| a.iter().zip(b).all(near);
-            let (whole, parts) = (lines(&whole), lines(&parts));
-            assert_eq!(whole.len(), parts.len(), "seed {seed}: {scan:?}");
-            for (wanted, got) in whole.iter().zip(&parts) {
-                // Sums of doubles that differ only by rounding may sort either way.
-                let ranked = (wanted.last().unwrap(), got.last().unwrap());
-                let tied = matches!(ranked.0, Value::Double(it) if it.is_finite()) && near(ranked);
-                assert!(alike(wanted, got) || tied, "{got:?} is not {wanted:?}; seed {seed}: {scan:?}");
-            }
+            assert_same_winners(&scan, &whole, &parts);
             if source.reads.into_inner() <= 2 { &in_two } else { &in_shares }.fetch_add(1, Relaxed);
         }
     });

@@ -69,7 +69,7 @@ impl Shape {
             Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
         };
         let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
-        Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }) }
+        Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }), sieve: None }
     }
 
     /// The right answer, worked out row by row.
@@ -185,7 +185,11 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
     };
     let outcome = answer.map(|answer| {
         let (rows, explained) = answer.value;
-        for (word, what) in [("cache:", "answers that used a cache"), ("summary by", "answers that used a summary")] {
+        for (word, what) in [
+            ("cache:", "answers that used a cache"),
+            ("summary by", "answers that used a summary"),
+            ("sieve:", "answers that used a sieve"),
+        ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
         }
         Answered {

@@ -242,7 +242,7 @@ impl Access {
         let Outputs { values, aggregates } = self.outputs;
         let output = if self.grouped { Output::Groups { keys: values, aggregates } } else { Output::Rows(values) };
         let top = self.top.filter(|top| top.limit.is_some() || !top.order.is_empty());
-        let scan = Scan { filter: Filter::TRUE, output, top };
+        let scan = Scan { filter: Filter::TRUE, output, top, sieve: None };
         let schema = scan.schema().into();
         let origin = Origin::Scan(Template::new(self.table.name.clone(), Condition::All(self.conditions), scan));
         let name = datafusion::common::TableReference::bare(self.table.name.as_str());

@@ -1,0 +1,49 @@
+//! How the rows of a scan are read: on trial, through a sieve, or whole. It can cost time, never a right answer.
+
+use baton_scan::sieve::Sizes;
+use baton_types::scan::{Scan, Sieve, Trial};
+use std::sync::Arc;
+
+/// After so many sieves in a row have proved nothing, all groups are made.
+const MOST_SIEVES: u8 = 2;
+
+#[derive(Clone)]
+pub(crate) struct Way {
+    /// With its sieve, if any.
+    pub scan: Arc<Scan>,
+    on_trial: bool,
+    /// How many ways have failed since the last result.
+    failures: u8,
+}
+
+impl Way {
+    pub fn first(scan: &Arc<Scan>) -> Self {
+        Self { scan: scan.clone(), on_trial: true, failures: 0 }
+    }
+
+    /// Always gives a result.
+    pub fn whole(scan: &Arc<Scan>) -> Self {
+        Self { on_trial: false, ..Self::first(scan) }
+    }
+
+    /// After this one has failed, and its ceilings suggest `sieve`.
+    pub fn next(&self, sieve: Option<Sieve>) -> Self {
+        let sieve = sieve.filter(|_| self.failures < MOST_SIEVES);
+        let outcome = match (&self.scan.sieve, &sieve) {
+            (None, Some(_)) => "first",
+            (Some(_), Some(_)) => "again",
+            (_, None) => "none",
+        };
+        metrics::counter!("baton_broker_sieves_total", "chosen" => outcome).increment(1);
+        Self { scan: Arc::new(Scan { sieve, ..Scan::clone(&self.scan) }), on_trial: false, failures: self.failures + 1 }
+    }
+
+    pub fn succeeded(&mut self) {
+        self.failures = 0;
+    }
+
+    /// For a node that reads this `share` of the rows.
+    pub fn trial(&self, sizes: &Sizes, share: f64) -> Option<Trial> {
+        self.on_trial.then(|| sizes.trial(&self.scan, share.min(1.0)))?
+    }
+}

@@ -1,0 +1,183 @@
+//! Adds every selected row to its bucket's ceiling, and lets only the rows of open buckets go on to be grouped.
+
+use super::{
+    feed::{Feed, FeedScratch, Grouped},
+    tables::CodeTables,
+};
+use crate::{
+    error::Result,
+    partial::{
+        ceilings::Ceilings,
+        dictionary::look_up,
+        state::State,
+        totals::{Counts, Targets},
+    },
+    select::{
+        batch::{Batch, cell},
+        full_column,
+        term::Term,
+    },
+    sieve::Ranking,
+    sketch::{hash_text, hash_word},
+    summary,
+    vector::{Cell, Vector},
+};
+use baton_segment::{Column, Mask, Section, vectorized};
+use baton_types::scan::{Expr, Function, Sieve};
+use std::sync::Arc;
+
+/// A dictionary is hashed whole once a scan has met one row for this many of its strings. Later scans gain too.
+const STRINGS_PER_ROW: usize = 64;
+
+/// One lane's buckets.
+pub(super) struct Sifter<'a> {
+    sieve: &'a Sieve,
+    ranking: Ranking<'a>,
+    hashes: &'a CodeTables<u32>,
+    /// All three are empty until a row comes.
+    open_bits: Vec<u32>,
+    rows: Counts,
+    state: State,
+    buckets: Vec<u32>,
+    scratch: Scratch,
+}
+
+#[derive(Default)]
+struct Scratch {
+    codes: Vec<u32>,
+    hashes: Vec<u32>,
+    weights: Vec<i64>,
+    values: Vector,
+    feed: FeedScratch,
+}
+
+/// A sifter's columns in one section.
+pub(super) struct Sifted<'a> {
+    keys: Vec<Hashed<'a>>,
+    feed: Feed<'a>,
+    weights: Option<&'a Column>,
+}
+
+struct Hashed<'a> {
+    term: Term<'a>,
+    by_code: Option<Arc<[u32]>>,
+    rows_seen: usize,
+}
+
+/// All nodes must compute it alike, and `bucket` too: a group that is open on one must be open on all.
+fn hash(cell: Cell) -> u32 {
+    match cell {
+        Cell::Null => 1,
+        Cell::Word(word) => (hash_word(word) >> 32) as u32,
+        Cell::Text(text) => hash_text(text) as u32,
+    }
+}
+
+/// Adds a key to the hash of the keys before it. The bucket is the top bits.
+#[inline(always)]
+fn combine(before: u32, key: u32) -> u32 {
+    (before.rotate_left(15) ^ key).wrapping_mul(0x9e37_79b1)
+}
+
+impl<'a> Hashed<'a> {
+    fn read(&mut self, batch: &Batch, tables: &CodeTables<u32>, scratch: &mut Scratch) -> Result<()> {
+        self.rows_seen += batch.len();
+        if let Term::Column(column) = self.term
+            && column.kind().is_coded()
+        {
+            if self.by_code.is_none() {
+                let pays = column.dictionary().len() <= self.rows_seen * STRINGS_PER_ROW;
+                let make = || (column.min()..=column.max()).map(|code| hash(cell(column, code))).collect();
+                self.by_code = if pays { Some(tables.get_or_make(column, make)) } else { tables.get(column) };
+            }
+            if let Some(by_code) = &self.by_code {
+                batch.codes(column, column.min(), &mut scratch.codes);
+                scratch.hashes.resize(batch.len(), 0);
+                look_up(by_code, &scratch.codes, &mut scratch.hashes);
+                return Ok(());
+            }
+        }
+        self.term.eval(batch, &mut scratch.values)?;
+        scratch.hashes.clear();
+        scratch.hashes.extend((0..batch.len()).map(|row| hash(scratch.values.get(row))));
+        Ok(())
+    }
+}
+
+impl<'a> Sifter<'a> {
+    pub fn new(sieve: &'a Sieve, ranking: Ranking<'a>, hashes: &'a CodeTables<u32>) -> Self {
+        let (open_bits, rows, buckets, scratch) = Default::default();
+        Self { sieve, ranking, hashes, open_bits, rows, state: State::new(ranking.function), buckets, scratch }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.rows.heap_bytes() + self.state.heap_bytes()
+    }
+
+    fn bind(&self, section: &'a Section) -> Result<Sifted<'a>> {
+        let Ranking { keys, function, filter, .. } = self.ranking;
+        let key = |key: &'a Expr| Ok(Hashed { term: Term::bind(key, section)?, by_code: None, rows_seen: 0 });
+        Ok(Sifted {
+            keys: keys.iter().map(key).collect::<Result<_>>()?,
+            feed: Feed::bind(function, filter, None, section)?,
+            weights: section.summary().map(|_| full_column(section, summary::ROWS)).transpose()?,
+        })
+    }
+
+    /// Counts all the batch's rows in the ceilings, and returns the positions of those in open buckets.
+    pub fn sift(&mut self, bound: &mut Option<Sifted<'a>>, section: &'a Section, batch: &Batch) -> Result<Mask> {
+        let Sifted { keys, feed, weights } = match bound {
+            Some(sifted) => sifted,
+            None => bound.insert(self.bind(section)?),
+        };
+        let Self { sieve, buckets, scratch, .. } = self;
+        let (groups, shift) = (1 << sieve.bits, 32 - u32::from(sieve.bits));
+        if self.open_bits.is_empty() {
+            self.open_bits = vec![0; usize::div_ceil(groups, 32)];
+            sieve.open.iter().for_each(|&bucket| self.open_bits[bucket as usize / 32] |= 1 << (bucket % 32));
+            self.state.grow(groups);
+        }
+        buckets.clear();
+        buckets.resize(batch.len(), 0);
+        let last = keys.len() - 1;
+        for (position, key) in keys.iter_mut().enumerate() {
+            key.read(batch, self.hashes, scratch)?;
+            let shift = if position == last { shift } else { 0 };
+            vectorized(
+                #[inline(always)]
+                || buckets.iter_mut().zip(&scratch.hashes).for_each(|(all, &key)| *all = combine(*all, key) >> shift),
+            );
+        }
+        let weights = weights.map(|column| {
+            batch.keys(column, &mut scratch.weights);
+            scratch.weights.as_slice()
+        });
+        let targets = Targets::Each(buckets);
+        if !self.ranking.sums() {
+            self.rows.add_rows(groups, targets, weights);
+        }
+        feed.feed(&mut self.state, Grouped { batch, targets, weights, groups, only_gains: true }, &mut scratch.feed)?;
+        let Scratch { codes: places, hashes: words, .. } = scratch;
+        places.clear();
+        places.extend(buckets.iter().map(|bucket| bucket / 32));
+        look_up(&self.open_bits, places, words);
+        Ok(vectorized(
+            #[inline(always)]
+            || {
+                words.iter_mut().zip(&*buckets).for_each(|(word, bucket)| *word >>= bucket % 32);
+                Mask::of(words, |word| word & 1 == 1)
+            },
+        ))
+    }
+
+    /// `None` if it met no row.
+    pub fn ceilings(self) -> Option<Ceilings> {
+        let Self { open_bits, rows, state, ranking, sieve, .. } = self;
+        let base = ranking.filter.is_true().then_some(&rows);
+        let total = |bucket| match ranking.function {
+            Function::Sum(_) => state.sum(bucket),
+            _ => (state.counted.get(bucket) + base.map_or(0, |rows| rows.get(bucket))) as f64,
+        };
+        (!open_bits.is_empty()).then(|| Ceilings::new(sieve, (0..1 << sieve.bits).map(total)))
+    }
+}
