@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! heartbeats ─► members ─► election ─► term ─┬─ partitions   who reads which partition
+//!                                            ├─ propose      clients' changes
 //!                                            ├─ handoff      seals ──────┐
 //!                                            ├─ loads        staged files ├─ copies ─► servers
 //!                                            ├─ jobs         outputs ────┘
@@ -11,7 +12,7 @@
 //!                                  all of them ─► commit ─► the sequence
 //! ```
 //!
-//! Nothing here but `commit` and `garbage` can make an answer wrong: the catalog checks every op, and a deposed leader
+//! Nothing here but `commit`, `propose` and `garbage` can break a promise: the catalog checks every op, and a deposed leader
 //! cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
 mod commit;
@@ -26,6 +27,7 @@ pub mod members;
 mod mend;
 mod partitions;
 pub mod placement;
+mod propose;
 mod repair;
 mod retention;
 mod status;
@@ -119,7 +121,7 @@ impl Handler for Coordinator {
             }
             Request::WatchTails(watch) => answer::<WatchTails>(partitions::watch(&*self.term()?, watch).await?),
             Request::Save(save) => answer::<Save>(self.term()?.save(save).await?),
-            Request::Propose(proposal) => answer::<Propose>(self.term()?.propose(proposal).await?),
+            Request::Propose(proposal) => answer::<Propose>(propose::run(self.term()?, proposal).await?),
             Request::GetStatus(_) => answer::<GetStatus>(status::gather(&*self.term()?).await?),
             other => Err(other.misdirected()),
         }

@@ -6,7 +6,7 @@ use crate::{
     garbage, handoff,
     jobs::{self, Jobs},
     loads::{self, Loads},
-    members::{FRESH, Member, Standing},
+    members::{Member, Standing},
     mend::{self, Suspects},
     partitions::{self, Watchers},
     placement::Placement,
@@ -14,7 +14,7 @@ use crate::{
 };
 use baton_catalog::{Catalog, Op, Refusal, Role, TableOp, Tail};
 use baton_types::{EnvExt, Epoch, Millis, NodeId, TableId, Version};
-use baton_wire::{Call, CallError, Propose, Save, TransportExt, Welcome};
+use baton_wire::{Call, CallError, Save, TransportExt, Welcome};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::BTreeMap,
@@ -263,42 +263,5 @@ impl Term {
         let catalog = self.commit(table, vec![op]).await?;
         let tail = catalog.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
         Ok(tail.ok_or_else(|| Refusal::NotFound("the table has been dropped".into()))?.clone())
-    }
-
-    pub async fn propose(self: Arc<Self>, Propose { stamp, id, op }: Propose) -> Result<Version, CallError> {
-        let once = Op::Once { stamp, id };
-        let outcome = match op {
-            Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } | Op::Never { .. } => {
-                return Err(Refusal::Invalid("only a coordinator does that".into()).into());
-            }
-            Op::Table(table, TableOp::FinishLoad { load, files }) => {
-                self.during(loads::finish(&self, once, table, load, files)).await?
-            }
-            Op::Forget(id) => {
-                // A node that is heard joins again, and one that has just stopped still counts as heard.
-                sleep(FRESH).await;
-                let node = self.catalog().nodes.get(&id).cloned();
-                match node.filter(|node| self.members.lock().is_heard(&node.name, Instant::now())) {
-                    Some(node) => {
-                        let why = format!("{} is running and would join again; stop it first", node.name);
-                        Err(Refusal::Stale(why).into())
-                    }
-                    None => self.committer.commit(vec![once, op]).await,
-                }
-            }
-            op => self.committer.commit(vec![once, op]).await,
-        };
-        let refusal = match outcome {
-            Err(CallError::Refused(Refusal::Repeated(version))) => return Ok(version),
-            Err(CallError::Refused(refusal)) => refusal,
-            outcome => return outcome.map(|catalog| catalog.version),
-        };
-        // A refusal says that no copy of the request has been carried out, or ever will be. So it is committed too.
-        match self.committer.commit(vec![Op::Never { stamp, id }]).await {
-            Err(CallError::Refused(Refusal::Repeated(version))) => Ok(version),
-            Err(CallError::Refused(why)) if stamp < self.catalog().floor => Err(CallError::Failed(why.to_string())),
-            Ok(_) | Err(CallError::Refused(_)) => Err(refusal.into()),
-            Err(unknown) => Err(unknown),
-        }
     }
 }

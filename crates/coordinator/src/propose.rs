@@ -1,0 +1,45 @@
+//! A client's change. However many copies of the request arrive, and at whichever leaders, they have one outcome.
+
+use crate::{loads, members::FRESH, term::Term};
+use baton_catalog::{Op, Refusal, TableOp};
+use baton_types::Version;
+use baton_wire::{CallError, Propose};
+use std::sync::Arc;
+use tokio::time::{Instant, sleep};
+
+pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op }: Propose) -> Result<Version, CallError> {
+    let once = Op::Once { stamp, id };
+    let outcome = match op {
+        Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } | Op::Never { .. } => {
+            return Err(Refusal::Invalid("only a coordinator does that".into()).into());
+        }
+        Op::Table(table, TableOp::FinishLoad { load, files }) => {
+            term.during(loads::finish(&term, once, table, load, files)).await?
+        }
+        Op::Forget(id) => {
+            // A node that is heard joins again, and one that has just stopped still counts as heard.
+            sleep(FRESH).await;
+            let node = term.catalog().nodes.get(&id).cloned();
+            match node.filter(|node| term.members.lock().is_heard(&node.name, Instant::now())) {
+                Some(node) => {
+                    let why = format!("{} is running and would join again; stop it first", node.name);
+                    Err(Refusal::Stale(why).into())
+                }
+                None => term.committer.commit(vec![once, op]).await,
+            }
+        }
+        op => term.committer.commit(vec![once, op]).await,
+    };
+    let refusal = match outcome {
+        Err(CallError::Refused(Refusal::Repeated(version))) => return Ok(version),
+        Err(CallError::Refused(refusal)) => refusal,
+        outcome => return outcome.map(|catalog| catalog.version),
+    };
+    // A refusal says that no copy of the request has been carried out, or ever will be. So it is committed too.
+    match term.committer.commit(vec![Op::Never { stamp, id }]).await {
+        Err(CallError::Refused(Refusal::Repeated(version))) => Ok(version),
+        Err(CallError::Refused(why)) if stamp < term.catalog().floor => Err(CallError::Failed(why.to_string())),
+        Ok(_) | Err(CallError::Refused(_)) => Err(refusal.into()),
+        Err(unknown) => Err(unknown),
+    }
+}
