@@ -26,12 +26,25 @@ One file for each key decision: the problem, the options with their numbers, and
 | [kernels](kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [advise](advise.md) | Choosing a sort key and summaries for an unseen schema |
 | [top-n](top-n.md) | Exact answers over very many groups |
-| [advise](advise.md) | From recent queries to a sort key and summaries |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
-| [clients](clients.md), [console](console.md) | Druid's and PostgreSQL's clients; the console |
+| [console](console.md) | The console |
+| [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |
 | [simulation](simulation.md), [independent-check](independent-check.md), [separate-machines](separate-machines.md) | Three ways of trying to break the promises |
 | [bugs](bugs.md) | What they found |
+
+## The six trade-offs that were built both ways
+
+| | Question | Chosen | The loser's commit |
+|---|---|---|---|
+| 1 | [Our own format, or Parquet](segment-format.md) | Our own | d957a4a |
+| 2 | [Partials cached on brokers, data nodes or both](sliding-windows.md) | Brokers | f486e38 |
+| 3 | [Exact top-N by rounds with thresholds, or by a partitioned merge](top-n.md) | See there | 1ace595 |
+| 4 | [Placing each part, or groups](placement.md) | Each part | 4583c45 |
+| 5 | [Which replica, and when to hedge](scale-out.md) | Affinity, with hedges | 287cfa4 |
+| 6 | [The checkpoint interval](tail.md) | 1 s | A setting |
+
+Also [our own frames, or gRPC](wire.md): ours; baf00cf has both.

@@ -48,5 +48,6 @@ A change is judged on the leader's draft, which is worthless if the leader has b
 load does not exist while its successor has just committed it. A refusal is therefore held back until that draft has been
 committed or, if the draft is empty, until a read of the head shows that nobody else has written.
 
-One gap is known. If a request is refused and an earlier copy of it is still in the network, that copy is judged again when
-it arrives, and may then succeed. Closing it needs refusals in the catalog, and so a commit for each.
+That left a gap: a copy of a refused request that was still in the network was judged again when it arrived, and could then succeed.
+Since a9cb13c a client's refusal is itself committed before it is told, in the map that remembers the requests that were carried out. It costs
+a commit for each. The reason is not stored, as it can be as long as the request; a repeat is judged only as "refused before".

@@ -1,6 +1,6 @@
 # The independent check on real processes
 
-`scripts/check` was written by somebody who had read the brief and the documents, and none of Baton's code or journal.
+`scripts/check` was written from the project's requirements and documents, without reading Baton's code or journal.
 [check/PROMISES.md](../check/PROMISES.md) lists the promises, how each is checked, and those that are not.
 
 ## Choices
@@ -62,7 +62,7 @@ every partial answer was exact. Every error, partial answer and missing reply ca
 the broker that was hit, or (one error and one partial a run) after the planted deletion of files. While healthy, events
 were visible within 1.2 s.
 
-From round 4 on, the runs were made by a second person, who had written neither Baton nor the checker. Round 4 tested 2405eab
+From round 4 on, the runs were made by a reviewer who had written neither Baton nor the checker. Round 4 tested 2405eab
 with the changes of b10dbbe, 8add1f3 and b88715d (the fix for finding 3). One run failed `forwards`: finding 4. All else held as
 before, and healthy events were visible within 1.4 s. Beside its four mixed runs, a one-off client read `/offsets` from one broker and then
 queried one drawn afresh: in 3,258 such pairs no answer stopped short of `saved`.
@@ -117,7 +117,7 @@ fail `coverage`, as they must: the servers are down nearly throughout, so under 
 
 ### Three of those changes, reviewed
 
-By the second person. The first two were made before the checker's first commit, so their old forms are known only from the list above.
+By that reviewer. The first two were made before the checker's first commit, so their old forms are known only from the list above.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|

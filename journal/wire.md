@@ -2,7 +2,7 @@
 
 ## The problem
 
-The design named tonic. But a cached dashboard query is little more than its calls, and the target of 15,000 queries a
+We had planned on tonic. But a cached dashboard query is little more than its calls, and the target of 15,000 queries a
 second on 16 cores leaves about 1 ms of CPU for each query, with two calls in it.
 
 ## Both ways
