@@ -1,0 +1,162 @@
+"""Runs Baton under load and faults, records what clients see, and holds that against the promises."""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import threading
+import traceback
+from pathlib import Path
+
+from . import askers, ending, judge, network, questions
+from .changes import Changer
+from .cluster import Cluster
+from .data import MINUTE, SECOND
+from .nemesis import Nemesis
+from .plants import PLANTS
+from .record import Record
+from .table import Table
+
+# A run that has none of one of these has not tested what it claims to.
+EVIDENCE = ["faults", "jobs: compact", "answers from a cache, without summaries", "answers from summaries, without a cache",
+            "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
+            "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
+LONG_EVIDENCE = ["partial answers", "changes: rollback", "appends held to 15 s"]
+SHORT = dict(seconds=30, rate=400, history=100_000, partitions=8, ingesters=2, brokers=2, pace=2.5, gap=1.5, timings=False)
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    add = parser.add_argument
+    add("--short", action="store_true", help="a small run that asserts no timings")
+    add("--plants", action="store_true", help="plant wrongs instead of faults, and require that each is found")
+    add("--judge", type=Path, metavar="DIR", help="only judge the record of an earlier run")
+    add("--baton", default="target/release/baton", type=os.path.abspath, help="the binary")
+    add("--testkit", default="target/release/baton-testkit", type=os.path.abspath, help="needed for --s3")
+    add("--kafka-jars", default=os.path.expanduser("~/.cache/baton/kafka/jars"), help="where the tests put them")
+    add("--dir", type=lambda path: Path(path).absolute(), help="a new directory for the record; else a temporary one, kept on failure")
+    add("--etcd", action="store_true", help="keep the catalog in three etcd members")
+    add("--s3", action="store_true", help="keep deep storage in an S3 server")
+    add("--kafka", action="store_true", help="feed the second table from Kafka")
+    add("--small-memory", default="2MiB", help="the last broker's --node-memory")
+    add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
+    add("--no-timings", dest="timings", action="store_false", help="for a machine that is busy with other things")
+    for name, default, meaning in [
+            ("seed", random.randrange(10**6), "of the data, questions and faults; timing differs all the same"),
+            ("seconds", 1800, "of faults"), ("gap", 2.0, "mean seconds between faults in a storm"),
+            ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
+            ("pace", 1.0, "mean seconds between a client's questions"), ("partitions", 20, "of each table"),
+            ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
+        add(f"--{name}", type=type(default), default=default, help=meaning)
+    if {"--short", "--plants"} & set(sys.argv):
+        parser.set_defaults(**SHORT)
+    return parser.parse_args()
+
+
+class Run:
+    def __init__(self, cluster):
+        self.cluster, self.options, self.record = cluster, cluster.options, Record(cluster.dir)
+        self.rng, self.stop = random.Random(self.options.seed), threading.Event()
+        self.record.add("setup", argv=sys.argv[1:], seed=self.options.seed, timings=self.options.timings,
+                        small_broker=cluster.brokers[-1], hosts={node.name: node.host for node in cluster.nodes})
+
+    def guarded(self, function, *args):
+        try:
+            function(*args)
+        except TimeoutError as error:
+            self.record.broken("recovers", str(error))
+        except Exception:
+            self.record.broken("the audit itself", traceback.format_exc())
+
+    def spawn(self, function, *args):
+        thread = threading.Thread(target=self.guarded, args=(function, *args), daemon=True)
+        thread.start()
+        return thread
+
+    def fork(self):
+        return random.Random(self.rng.random())
+
+    def feed(self, table, rate):
+        return [self.spawn(table.produce, p, rate / table.partitions, self.rng.getrandbits(32), self.stop)
+                for p in range(table.partitions)]
+
+    def finish(self, threads):
+        self.stop.set()
+        for thread in threads:
+            thread.join()
+
+    def with_faults(self):
+        options, threads, over = self.options, [], threading.Event()
+        tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew"),
+                  Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka)]
+        nemesis = Nemesis(self.cluster, self.record, tables, self.fork(), self.spawn)
+        watcher = self.spawn(ending.watch_jobs, nemesis, over)
+        changers = [Changer(table, self.fork()) for table in tables]
+        for changer in changers:
+            changer.history(options.history)
+        for table, changer in zip(tables, changers):
+            threads += self.feed(table, options.rate) + [self.spawn(changer.run, 3, self.stop)]
+            for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.foreigner] * 5 + [askers.pulse]:
+                threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
+        try:
+            nemesis.run(options.seconds)
+        finally:
+            self.finish(threads)
+        ending.settle(nemesis)
+        for table in tables:
+            ending.sweep(table)
+        over.set()
+        watcher.join()
+        if options.timings:
+            ending.two_copies(nemesis)
+
+    def with_plants(self):
+        tables = {plant: Table(self.cluster, self.record, plant.__name__, 10 * SECOND, "skew") for plant in PLANTS}
+        threads = [thread for table in tables.values() for thread in self.feed(table, 100)]
+        for plant, table in tables.items():
+            changer = Changer(table, self.fork())
+            changer.load([10**12, 10**12 + MINUTE], 20_000)
+            plant(table, changer)
+            table.insist(questions.census())
+        self.finish(threads)
+
+
+def main():
+    options = parse_options()
+    keep = options.dir or options.judge
+    if not options.judge:
+        network.enter()
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+        options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
+        print(f"seed {options.seed}, record in {options.dir}", flush=True)
+        with Cluster(options) as cluster:
+            if not cluster.network.private:
+                print("no network namespaces here, so no partitions")
+            run = Run(cluster)
+            run.guarded(run.with_plants if options.plants else run.with_faults)
+            ending.read_logs(cluster, run.record)
+
+    directory = options.judge or options.dir
+    findings, counts = judge.judge(directory)
+    if options.plants:
+        for plant, promise in PLANTS.items():
+            found = sorted({name for name, entry, _ in findings if entry.get("table") == plant.__name__})
+            print(f"planted {plant.__name__}: found {', '.join(found) or 'nothing'}")
+            if promise:
+                findings = [finding for finding in findings if finding[1].get("table") != plant.__name__]
+                findings += [("the audit itself", dict(start=0), f"missed {plant.__name__}")] * (promise not in found)
+        counts = {}
+    else:
+        needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
+        findings += [("the audit itself", dict(start=0), f"the run had no {name}") for name in needed if not counts[name]]
+    judge.report(directory, findings, counts)
+    if findings:
+        sys.exit(f"FAILED; the record is in {directory}")
+    shutil.rmtree(directory / "disks" if keep else directory, ignore_errors=True)
+    print("passed")
+
+
+main()

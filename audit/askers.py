@@ -1,0 +1,79 @@
+"""The clients that ask. Each runs in a thread until `stop` is set."""
+
+import threading
+import time
+
+from . import native, questions
+from .data import DAY, HOUR, MINUTE, SECOND
+from .table import now_ms
+
+
+def sliding(rng):
+    """A function that gives a window each time it is called. Both ends move."""
+    began = now_ms()
+    if rng.random() < .7:
+        width = rng.choice([20 * SECOND, MINUTE, MINUTE, 150 * SECOND, 150 * SECOND, 5 * MINUTE, 5 * MINUTE, rng.choice([HOUR, DAY])])
+        ahead, step = rng.choice([0, 0, -7 * SECOND, MINUTE]), rng.choice([1, 1, SECOND])
+        return lambda: [(now := now_ms() // step * step) - width, now + ahead]
+    # Over history, and faster than the clock, so that it crosses the bounds of hours too.
+    width, speed = rng.choice([(20 * MINUTE, 20), (90 * MINUTE, 60), (26 * HOUR, 300)])
+    end = began - rng.randrange(speed * 40 * SECOND, speed * 120 * SECOND)
+    return lambda: [(to := end + (now_ms() - began) * speed) - width, to]
+
+
+def dashboard(table, rng, pace, stop):
+    """Asks one thing of one broker again and again, which is what caches are for, and then something else."""
+    while not stop.is_set():
+        q, window, host = questions.draw(rng), sliding(rng), rng.choice(table.cluster.brokers)
+        how = dict(summaries=rng.random() < .7, partial=rng.random() < .4)
+        relative = rng.random() < .15 and dict(relative=True, window=[-rng.choice([30, 90, 200]) * SECOND, 0])
+        for _ in range(rng.randrange(8, 50)):
+            table.ask(q | (relative or dict(window=window())), host, **how)
+            if stop.wait(rng.expovariate(1 / pace)):
+                break
+
+
+def analyst(table, rng, pace, stop):
+    """Asks something new each time, with or without caches and summaries, and sometimes with too little patience."""
+    while not stop.wait(rng.expovariate(1 / pace)):
+        q = questions.draw(rng) | dict(window=sliding(rng)())
+        if rng.random() < .04:
+            q = questions.census()
+        elif q["kind"] == "top" and rng.random() < .02:
+            q |= dict(limit=rng.choice([None, 20_000]), offset=0, window=[now_ms() - 30 * SECOND, now_ms()])
+        table.ask(q, cache=rng.random() < .4, summaries=rng.random() < .7, partial=rng.random() < .5,
+                  timeout=rng.choice([20_000] * 8 + [2000, 15]))
+
+
+def foreigner(table, rng, pace, stop):
+    """Asks as Druid's and PostgreSQL's clients do. Their answers do not say what they have read, so each question is either
+    a census, whose answer shows it, or is only about batches that are known to be saved."""
+    while not stop.is_set():
+        via = rng.choice(["pg", "pg-prepared", "druid-sql", "native", "native"])
+        q = questions.census() if rng.random() < .25 else questions.draw(rng, simple=via == "native" and rng.random() < .5)
+        if via == "native" and not native.can_put(q):
+            continue
+        window, host, where = sliding(rng), rng.choice(table.cluster.brokers), q["where"]
+        for i in range(rng.randrange(3, 12)):
+            if q["kind"] != "census" and i % 4 == 0:
+                q = q | dict(where=where + [["batch", "<", table.first_unsaved_batch()]])
+            table.ask(q | dict(window=window()), host, via)
+            if stop.wait(rng.expovariate(1 / pace)):
+                break
+
+
+def pulse(table, rng, pace, stop):
+    """Asks without waiting for replies. So a broker that wakes up finds questions that were sent after others had moved on."""
+    def beat(host, offsets):
+        if offsets:
+            return table.read_offsets()
+        table.ask(questions.census(window=[now_ms() - 12 * SECOND, now_ms() + MINUTE]), host, timeout=8000)
+
+    threads = []
+    while not stop.is_set():
+        threads = [thread for thread in threads if thread.is_alive()]
+        threads.append(threading.Thread(target=beat, args=(rng.choice(table.cluster.brokers), rng.random() < .1), daemon=True))
+        threads[-1].start()
+        time.sleep(pace / 12)
+    for thread in threads:
+        thread.join()

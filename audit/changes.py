@@ -1,0 +1,123 @@
+"""Loads, replacements, deletions and rollbacks of one table, one after the other.
+
+A probe before and after each shows where its fence fell, and whether it happened if its reply did not say.
+"""
+
+import json
+import re
+import subprocess
+import time
+
+import numpy as np
+
+from . import data, questions, web
+from .data import DAY, HOUR, LOADED, MINUTE, SECOND
+from .table import now_ms, wait
+
+# A change of unknown outcome that has not shown after this many seconds is taken never to happen. It is well above
+# the longest fault. If it did show later, the audit would fail, not pass.
+GIVE_UP = 30
+
+
+class Changer:
+    def __init__(self, table, rng):
+        self.table, self.rng, self.numbers = table, rng, np.random.default_rng(rng.getrandbits(32))
+        self.src = LOADED
+
+    def history(self, rows):
+        """Dense for two hours, and thin for two days before."""
+        now = now_ms()
+        for window in [now - 2 * HOUR, now], [now - 2 * DAY, now - 2 * HOUR]:
+            wait("history is loaded", lambda: self.load(window, rows // 2, clumps=40))
+
+    def run(self, pace, stop):
+        rng, chunk = self.rng, self.table.chunk
+        while not stop.wait(rng.expovariate(1 / pace)):
+            start = now_ms() - rng.randrange(rng.choice([5 * SECOND, 30 * SECOND, 5 * MINUTE, 2 * HOUR]))
+            ragged = [start, start + rng.randrange(SECOND, 40 * SECOND)]
+            whole = [start - start % chunk, start - start % chunk + chunk * rng.randrange(1, 4)]
+            kind = rng.choice(["load", "replace", "replace", "delete", "delete"])
+            if kind == "load":
+                self.load(ragged, rng.randrange(1, 4000), impatient=rng.random() < .1)
+            elif kind == "replace":
+                made = self.load(whole, rng.randrange(1, 8000), replace=True, impatient=rng.random() < .1)
+                if made and made["version"] and rng.random() < .4 and not stop.wait(rng.uniform(0, 4)):
+                    self.rollback(made)
+            else:
+                self.delete(*rng.choice([(ragged, [questions.condition(rng)]), ([start, start + 3 * SECOND], []),
+                                         ([start - 10 * MINUTE, start + MINUTE], [["country", "=", rng.randrange(8, 24)]]),
+                                         (ragged, [["skew", "=", 7919]]), (ragged, [["v", ">=", 500]])]))
+
+    def load(self, window, n, replace=False, impatient=False, clumps=None):
+        self.src += 1
+        times = self.numbers.integers(*window, n)
+        if clumps:  # Or there would be a file for each of thousands of chunks.
+            starts = self.numbers.integers(window[0], window[1] - 20 * SECOND, clumps)
+            times = self.numbers.choice(starts, n) + self.numbers.integers(0, 20 * SECOND, n)
+        rows = data.generate(self.numbers, np.sort(times), self.src)
+        self.table.record.rows(self.table.name, rows)
+        patience = self.rng.uniform(.05, .4) if impatient else None
+        return self.make("replace" if replace else "load", window, [], self.src,
+                         lambda: self.send_rows(rows, replace and window, patience), lambda before, after: self.src in after)
+
+    def delete(self, window, where):
+        body = dict(interval=questions.interval(window), **{"where": questions.sql_condition(*c) for c in where})
+        return self.make("delete", window, where, None, lambda: self.post("delete", body),
+                         lambda before, after: any(after.get(src, first + 1) > first for src, first in before.items()))
+
+    def rollback(self, made):
+        return self.make("rollback", made["window"], [], made["src"], lambda: self.post("rollback", dict(version=made["version"])),
+                         lambda before, after: made["src"] not in after)
+
+    def send_rows(self, rows, replace=None, patience=None):
+        """The outcome (done, refused or unknown), the version if it is done, and what was said."""
+        cluster = self.table.cluster
+        file = cluster.dir / f"{self.table.name}.ndjson"
+        file.write_bytes(b"\n".join(data.lines(rows)))
+        argv = [cluster.options.baton, "load", self.table.name, file, "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
+        try:
+            ran = subprocess.run(argv + (["--replace", questions.interval(replace)] if replace else []),
+                                 capture_output=True, text=True, timeout=patience or 200, env=cluster.env)
+        except subprocess.TimeoutExpired:
+            return "unknown", None, "killed"
+        finally:
+            file.unlink()
+        said = ran.stdout + ran.stderr
+        if ran.returncode == 0:
+            return "done", int(re.search(r"at version (\d+)", said)[1]), said
+        return "refused" if ran.returncode == 1 else "unknown", None, said
+
+    def post(self, verb, body):
+        status, reply = web.call(self.rng.choice(self.table.cluster.brokers), f"/v1/tables/{self.table.name}/{verb}", body)
+        refused = 400 <= status < 500 or reply.get("code") == "unavailable" or "ConnectionRefused" in reply.get("message", "")
+        return "done" if status == 200 else "refused" if refused else "unknown", reply.get("version"), json.dumps(reply)
+
+    def make(self, verb, window, where, src, send, shows):
+        def probe():
+            q = questions.question("probe", ["src"], [["MIN", "seq", None]], window=window, where=where)
+            entry = self.table.insist(q, cache=False, summaries=False)
+            return entry, dict(json.loads(entry["rows"]))
+
+        before, firsts = probe()
+        if verb == "delete" and not firsts:
+            return None
+        start = self.table.record.now()
+        outcome, version, said = send()
+        self.table.record.add("sent", start, table=self.table.name, verb=verb, outcome=outcome, said=said,
+                              **(dict(version=version) if version else {}))
+        if outcome == "refused":
+            return None
+        deadline, not_yet = time.monotonic() + GIVE_UP, before
+        while True:
+            last = time.monotonic() > deadline
+            after, survivors = probe()
+            if version or shows(firsts, survivors):
+                break
+            if last:
+                return None
+            not_yet = after
+            time.sleep(.5)
+        return self.table.record.add(
+            "change", start, table=self.table.name, verb=verb, window=window, where=where, src=src, version=version,
+            versions=[version, version] if version else [not_yet["version"] + 1, after["version"]],
+            saved_before=before["offsets"], survivors=list(survivors.items()))

@@ -1,0 +1,113 @@
+"""The processes: Baton's nodes, and etcd, S3 and Kafka if they are asked for."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from .network import Network
+
+PEER, HTTP, PG = 7100, 7101, 7102
+
+# Everything that is rare in production happens every few seconds.
+SETTINGS = """--checkpoint-interval=400ms --seal-rows=2500 --seal-lag=5s --merge-after=2s --linger=1s --release-after=60s
+    --tail-scrub-interval=1s --scrub-pause=50ms --repair-grace=4s --release-delay=1s --garbage-grace=45s
+    --rollback-window=15s --load-timeout=20s --snapshot-every=150 --file-rows=60000 --fan-in=4 --summary-rows=1000
+    --threads=2 --memory=3GiB --allow-unauthenticated-network""".split()
+
+
+class Node:
+    def __init__(self, cluster, role, index):
+        self.cluster, self.role, self.name = cluster, role, f"{role}-{index}"
+        self.host = cluster.network.add()
+        self.dir = cluster.dir / "disks" / self.name
+        self.dir.mkdir(parents=True)
+        self.log = cluster.dir / "logs" / f"{self.name}.log"
+        self.argv = self.process = None
+
+    def start(self):
+        with open(self.log, "a") as log:
+            self.process = subprocess.Popen([*self.cluster.network.on(self.host), *map(str, self.argv)],
+                                            stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=self.cluster.env)
+
+    def send(self, number):
+        self.process.send_signal(number)
+
+    def stop(self, number=signal.SIGKILL):
+        process, self.process = self.process, None
+        if process:
+            process.send_signal(number)
+            try:
+                return process.wait(30)
+            except subprocess.TimeoutExpired:
+                process.kill()
+                return process.wait()
+
+
+class Cluster:
+    def __init__(self, options):
+        self.options, self.dir, self.network = options, options.dir, Network()
+        (self.dir / "logs").mkdir(parents=True)
+        counts = dict(etcd=3 * options.etcd, s3=options.s3, kafka=options.kafka, log=1, coordinator=2,
+                      ingester=options.ingesters, server=options.servers, broker=options.brokers)
+        self.nodes = [Node(self, role, i) for role, count in counts.items() for i in range(count)]
+        self.env = {k: v for k, v in os.environ.items() if not k.startswith(("BATON_", "AWS_")) and "proxy" not in k.lower()}
+        self.deep = self.dir / "disks/deep"
+        shared = ["--deep-storage", self.deep]
+        for node in self.of("s3"):
+            node.argv = [options.testkit, "s3", node.dir, "--listen", f"{node.host}:{PEER}"]
+            self.deep, shared = node.dir / "baton/deep", ["--deep-storage", "s3://baton/deep"]
+            self.env.update(AWS_ENDPOINT_URL=f"http://{node.host}:{PEER}", AWS_REGION="us-east-1",
+                            AWS_ACCESS_KEY_ID="baton", AWS_SECRET_ACCESS_KEY="baton-secret")
+        for node in self.of("etcd"):
+            node.argv = self.etcd(node)
+        for node in self.of("kafka"):
+            node.argv = self.kafka(node)
+        shared += ["--coordinators", self.addresses("coordinator"), "--log", self.addresses("log")]
+        shared += ["--etcd", self.addresses("etcd")] * options.etcd
+        settings = {flag.split("=")[0]: flag for flag in SETTINGS + [f"--{s}" for s in options.set]}
+        for node in self.of("log", "coordinator", "ingester", "server", "broker"):
+            node.argv = [options.baton, "node", node.role, "--name", node.name, "--dir", node.dir, *shared,
+                         "--listen", f"{node.host}:{PEER}", "--http", f"{node.host}:{HTTP}", *settings.values()]
+        for node in self.of("broker"):
+            node.argv += ["--pg-port", PG]
+        self.brokers = [node.host for node in self.of("broker")]
+        # The last broker gives a query so little memory on each node that large group-bys take several passes.
+        self.of("broker")[-1].argv += ["--node-memory", options.small_memory]
+
+    def of(self, *roles):
+        return [node for node in self.nodes if node.role in roles]
+
+    def addresses(self, role):
+        return ",".join(f"{node.host}:{PEER}" for node in self.of(role))
+
+    def etcd(self, node):
+        members = ",".join(f"{n.name}=http://{n.host}:{HTTP}" for n in self.of("etcd"))
+        clients, peers = f"http://{node.host}:{PEER}", f"http://{node.host}:{HTTP}"
+        return ["etcd", "--name", node.name, "--data-dir", node.dir, "--initial-cluster", members,
+                "--listen-client-urls", clients, "--advertise-client-urls", clients, "--listen-peer-urls", peers,
+                "--initial-advertise-peer-urls", peers, "--heartbeat-interval=30", "--election-timeout=300", "--pre-vote",
+                "--initial-cluster-state", "new"]
+
+    def kafka(self, node):
+        settings = node.dir / "settings"
+        settings.write_text("\n".join([
+            "node.id=1", "process.roles=broker,controller", f"controller.quorum.voters=1@{node.host}:{HTTP}",
+            "controller.listener.names=CONTROLLER", f"log.dirs={node.dir}/topics",
+            f"listeners=CONTROLLER://{node.host}:{HTTP},PLAINTEXT://{node.host}:{PEER}",
+            f"num.partitions={self.options.partitions}", "log.cleaner.enable=false", "log.retention.ms=-1",
+            "broker.heartbeat.interval.ms=500", "broker.session.timeout.ms=4000"]))
+        java = ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData",
+                "-cp", Path(self.options.kafka_jars) / "*"]
+        subprocess.run([*java, "kafka.tools.StorageTool", "format", "-t", "YXVkaXRhdWRpdGF1ZGl0YQ", "-c", settings],
+                       check=True, capture_output=True)
+        return [*java, "kafka.Kafka", settings]
+
+    def __enter__(self):
+        for node in self.nodes:
+            node.start()
+        return self
+
+    def __exit__(self, *_):
+        for node in reversed(self.nodes):
+            node.stop()

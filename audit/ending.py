@@ -1,0 +1,76 @@
+"""What is checked once the faults and the load have stopped."""
+
+import collections
+import re
+
+from . import faults, questions, web
+from .data import MINUTE, SECOND
+from .table import now_ms, wait
+
+
+def settle(nemesis):
+    def settled():
+        status = nemesis.status()
+        return status and status["settled"] and not any(table["under_replicated"] for table in status["tables"]) and status
+
+    nemesis.recover()
+    status = wait("the cluster has settled, with two copies of everything", settled)
+    for table in nemesis.tables:
+        rejected = next(t["rejected"] for t in status["tables"] if t["name"] == table.name)
+        if rejected != table.bad:
+            nemesis.record.broken("rejected", f"{table.name} was sent {table.bad} bad events, and counts {rejected}")
+        if table.saved != table.sent:
+            nemesis.record.broken("append-once", f"{table.name} was sent {table.sent}, and has saved {table.saved}")
+
+
+def sweep(table):
+    """Every broker must answer these, with and without caches and summaries."""
+    now = now_ms()
+    top = questions.question("top", ["flat"], [questions.SUM_V, questions.COUNT], order=[[1, True]], limit=10)
+    distinct = questions.question("distinct", ["country"], [["DISTINCT", "uid", None]])
+    for host in table.cluster.brokers:
+        for q in questions.census(), top, distinct:
+            table.insist(q, host=host, cache=False)
+            for step in range(4):
+                table.insist(q | dict(window=[now - 100 * MINUTE + step * SECOND, now + step * SECOND]), host=host, summaries=False)
+        for via in "pg", "pg-prepared", "druid-sql", "native":
+            table.insist(questions.census(), host=host, via=via)
+    table.insist(questions.census())
+
+
+def two_copies(nemesis):
+    """With deep storage's segments out of reach, any one server can be lost."""
+    cluster = nemesis.cluster
+    segments, away = cluster.deep / "segments", cluster.dir / "disks/away"
+    for server in cluster.of("server"):
+        settle(nemesis)
+        segments.rename(away)
+        for _ in faults.kill(cluster, None, [server]):
+            for table in nemesis.tables:
+                try:
+                    wait("it is answered", lambda: table.ask(questions.census(), cache=False, summaries=False)["status"] == 200, 60)
+                except TimeoutError:
+                    nemesis.record.broken("two-copies", f"{table.name} cannot be read without {server.name} and deep storage")
+            segments.mkdir(exist_ok=True)
+            for file in away.iterdir():
+                file.rename(segments / file.name)
+            away.rmdir()
+
+
+def watch_jobs(nemesis, stop):
+    """Counts the compaction and summary jobs that were seen to finish."""
+    jobs = set()
+    while True:
+        last = stop.wait(1)
+        status = nemesis.status()
+        jobs |= {(job["kind"], job["node"], job["started"]) for job in status and status["jobs"] or [] if job["ended"] and not job["error"]}
+        if last:
+            return nemesis.record.add("count", counts=collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs))
+
+
+def read_logs(cluster, record):
+    for node in cluster.of("log", "coordinator", "ingester", "server", "broker"):
+        if panic := re.search(r".*panicked.*\n?.*", node.log.read_text(errors="replace")):
+            record.broken("stays-up", f"{node.name}: {panic[0]}")
+        _, reply = web.call(node.host, "/metrics")
+        (cluster.dir / "logs" / f"{node.name}.metrics").write_text(reply.get("message", ""))

@@ -1,0 +1,183 @@
+"""The faults. Each is a generator: it does its harm, yields for as long as that lasts, and then mends it."""
+
+import contextlib
+import shutil
+import signal
+import time
+
+from . import web
+from .cluster import PEER
+from .table import wait
+
+
+def kill(cluster, rng, nodes):
+    for node in nodes:
+        node.stop()
+    yield
+    for node in nodes:
+        node.start()
+
+
+def terminate(cluster, rng, nodes):
+    for node in nodes:
+        node.stop(signal.SIGTERM)
+    yield
+    for node in nodes:
+        node.start()
+
+
+def pause(cluster, rng, nodes):
+    for node in nodes:
+        node.send(signal.SIGSTOP)
+    yield
+    for node in nodes:
+        node.send(signal.SIGCONT)
+
+
+def empty_disk(cluster, rng, nodes):
+    for _ in kill(cluster, rng, nodes):
+        for node in nodes:
+            shutil.rmtree(node.dir)
+            node.dir.mkdir()
+        yield
+
+
+def old_disk(cluster, rng, nodes):
+    """Swaps each disk for the one that the node had when this last happened to it."""
+    for _ in kill(cluster, rng, nodes):
+        for node in nodes:
+            old, spare = node.dir.with_suffix(".old"), node.dir.with_suffix(".spare")
+            if not old.exists():
+                shutil.copytree(node.dir, old)
+            node.dir.rename(spare)
+            old.rename(node.dir)
+            spare.rename(old)
+        yield
+
+
+def cut(cluster, pairs):
+    pairs = [(a.host, b.host) for a, b in pairs]
+    cluster.network.cut(pairs)
+    yield
+    cluster.network.cut(pairs, -1)
+
+
+def isolate(cluster, rng, nodes):
+    """Clients still reach them."""
+    others = [node for node in cluster.nodes if node not in nodes]
+    return cut(cluster, [pair for a in nodes for b in others for pair in ((a, b), (b, a))])
+
+
+def one_way(cluster, rng, nodes):
+    others, way = [node for node in cluster.nodes if node not in nodes], rng.choice([1, -1])
+    return cut(cluster, [(a, b)[::way] for a in nodes for b in others])
+
+
+def some_links(cluster, rng, nodes):
+    others = [node for node in cluster.nodes if node not in nodes and rng.random() < .5]
+    return cut(cluster, [pair for a in nodes for b in others for pair in ((a, b), (b, a))])
+
+
+def split(cluster, rng, nodes):
+    return isolate(cluster, rng, [node for node in cluster.nodes if node in nodes or rng.random() < .35])
+
+
+def spoil(rng, file):
+    """Flips a bit, zeroes a stretch, cuts the file short or deletes it. It may be gone already."""
+    with contextlib.suppress(FileNotFoundError), open(file, "r+b") as handle:
+        content, how = handle.read(), rng.randrange(4)
+        at = handle.seek(rng.randrange(len(content) or 1))
+        if how == 0 and content:
+            handle.write(bytes([content[at] ^ 1 << rng.randrange(8)]))
+        elif how == 1:
+            handle.write(bytes(min(512, len(content) - at)))
+        elif how == 2:
+            handle.truncate(at)
+        else:
+            file.unlink()
+
+
+def segments(directory):
+    with contextlib.suppress(FileNotFoundError):
+        return sorted(directory.rglob("*.seg"))
+    return []
+
+
+def damage_disk(cluster, rng, nodes):
+    for node in nodes:
+        for file in segments(node.dir):
+            if rng.random() < .15:
+                spoil(rng, file)
+    yield
+
+
+def spoil_for_a_while(rng, files):
+    """Puts the files back afterwards, as from a backup: other faults may take the last good copy meanwhile."""
+    backup = {}
+    for file in files:
+        with contextlib.suppress(FileNotFoundError):
+            backup[file] = file.read_bytes()
+            spoil(rng, file)
+    yield
+    for file, content in backup.items():
+        file.with_suffix(".restored").write_bytes(content)
+        file.with_suffix(".restored").rename(file)
+
+
+def damage_deep(cluster, rng, nodes):
+    """Some segments, and some of the newest files, which are checkpoints and seals."""
+    files = segments(cluster.deep)
+    return spoil_for_a_while(rng, [file for i, file in enumerate(reversed(files)) if rng.random() < (.2 if i < 200 else .01)])
+
+
+def damage_every_copy(cluster, rng, nodes):
+    held = [file for server in cluster.of("server") for file in segments(server.dir)]
+    names = {file.name for file in rng.sample(held, min(len(held), 20))}
+    for _ in spoil_for_a_while(rng, [cluster.deep / "segments" / name for name in sorted(names)]):
+        for file in held:
+            if file.name in names:
+                spoil(rng, file)
+        yield
+
+
+def damage_catalog(cluster, rng, nodes):
+    """The newest snapshot, and one of the two copies of recent commits."""
+    commits = sorted(cluster.deep.glob("sequence/commits/*.commit"))[-20:]
+    snapshots = sorted(file for file in cluster.deep.glob("catalog/snapshots/*") if file.name.isdigit())
+    return spoil_for_a_while(rng, snapshots[1:][-1:] + [file.with_suffix(rng.choice([".claim", ".commit"])) for file in commits])
+
+
+def replace_member(cluster, rng, nodes):
+    """An etcd member loses its disk, and is replaced as docs/catalog.md says."""
+    (node,) = nodes
+
+    def etcd(verb, body):
+        other = rng.choice([member for member in cluster.of("etcd") if member is not node])
+        return web.call(other.host, f"/v3/cluster/member/{verb}", body, timeout=3, port=PEER)[1]
+
+    def reach(wanted):
+        members = etcd("list", {}).get("members")
+        listed = [member for member in members or [] if member["peerURLs"] == urls]
+        if members and bool(listed) != wanted:
+            return "members" in (etcd("add", dict(peerURLs=urls)) if wanted else etcd("remove", dict(ID=listed[0]["ID"])))
+        return members
+
+    urls = [f"http://{node.host}:{web.HTTP}"]
+    for _ in empty_disk(cluster, rng, nodes):
+        yield
+        wait("the member is removed", lambda: reach(False))
+        time.sleep(1)
+        wait("the member is added", lambda: reach(True))
+        time.sleep(1)
+        node.argv[-1] = "existing"
+    wait("the member has joined", lambda: web.call(node.host, "/health", timeout=2, port=PEER)[0] == 200)
+
+
+def drain(cluster, rng, nodes):
+    def ask(method):
+        status, _ = web.call(rng.choice(cluster.brokers), f"/v1/nodes/{nodes[0].name}/drain", b"", timeout=10, method=method)
+        return status == 200
+
+    ask("POST")
+    yield
+    wait("the drain is ended", lambda: ask("DELETE"))

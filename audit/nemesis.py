@@ -1,0 +1,120 @@
+"""When which fault happens. A round is a storm, recovery, some health, and single faults that users must not notice."""
+
+import threading
+import time
+
+from . import faults, questions, web
+from .table import wait
+
+NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
+
+
+class Nemesis:
+    def __init__(self, cluster, record, tables, rng, spawn):
+        self.cluster, self.record, self.tables, self.rng, self.spawn = cluster, record, tables, rng, spawn
+        self.busy, self.lock, self.leader = set(), threading.Lock(), None
+        common = [faults.kill, faults.kill, faults.pause, faults.pause] + NETWORK * cluster.network.private
+        menu = dict(server=common + [faults.terminate, faults.empty_disk, faults.old_disk, faults.damage_disk] * 2,
+                    ingester=common * 2 + [faults.terminate, faults.empty_disk], coordinator=common + [faults.terminate],
+                    broker=common + [faults.terminate], log=common[1:6], etcd=common, s3=common[1:6], kafka=common[1:6])
+        self.menu = [(fault, role) for role, choices in menu.items() if cluster.of(role) for fault in choices]
+        self.menu += [(fault, "deep") for fault in (faults.damage_deep, faults.damage_every_copy, faults.damage_catalog)] * 2
+        self.deck = []
+
+    def begin(self, fault, nodes, seconds):
+        """Starts a fault, unless one of its nodes has one already. Deep storage counts as a node."""
+        names = [node.name for node in nodes] or ["deep"]
+        with self.lock:
+            if self.busy & set(names):
+                return None
+            self.busy |= set(names)
+
+        def run(rng):
+            start = self.record.now()
+            for _ in fault(self.cluster, rng, nodes):
+                time.sleep(seconds)
+            self.record.add("fault", start, what=fault.__name__.replace("_", " "), nodes=names)
+            with self.lock:
+                self.busy -= set(names)
+
+        self.notice_deaths(nodes)
+        return self.spawn(run, type(self.rng)(self.rng.random()))
+
+    def notice_deaths(self, nodes):
+        for node in nodes:
+            if node.process and node.process.poll() is not None:
+                if node.role in ("etcd", "kafka", "s3"):
+                    self.record.add("count", counts={f"{node.role} ended by itself": 1})
+                else:
+                    self.record.broken("stays-up", f"{node.name} ended with {node.process.returncode}: {node.log.read_text()[-300:]}")
+                node.start()
+
+    def storm(self, seconds):
+        rng, end, running = self.rng, time.monotonic() + seconds, []
+        while time.monotonic() < end:
+            self.deck = self.deck or rng.sample(self.menu, len(self.menu))
+            fault, role = self.deck.pop()
+            nodes = self.cluster.of(role)
+            nodes = rng.sample(nodes, min(len(nodes), rng.choice([1, 1, 1, 1, 1, 2, 9])))
+            if fault is faults.kill and rng.random() < .03:
+                nodes = [node for node in self.cluster.nodes if node.name not in self.busy]
+            if thread := self.begin(fault, nodes, rng.choice([.1, .5, 1.5, 3, 5, 8])):
+                running.append(thread)
+                time.sleep(rng.expovariate(1 / self.cluster.options.gap))
+            time.sleep(.02)
+        for thread in running:
+            thread.join()
+
+    def status(self):
+        status, reply = web.call(self.rng.choice(self.cluster.brokers), "/v1/status", timeout=10)
+        return status == 200 and reply
+
+    def recover(self):
+        """Until every node is up, every broker answers, and what had been sent is saved."""
+        def all_up():
+            self.notice_deaths(self.cluster.nodes)
+            status = self.status()
+            self.leader = status and status["leader"]
+            return (status and all(node["state"] == "up" for node in status["nodes"])
+                    and all(p["state"] == "reading" for table in status["tables"] for p in table["partitions"]))
+
+        def caught_up(table, sent, host):
+            answer = table.ask(questions.census(), host, cache=False, summaries=False)
+            return "offsets" in answer and all(saved >= n for saved, n in zip(answer["offsets"], sent))
+
+        start = self.record.now()
+        wait("all nodes are up and all partitions are read", all_up)
+        for table in self.tables:
+            sent = list(table.sent)
+            for host in self.cluster.brokers:
+                wait("every broker counts all that was sent", lambda: caught_up(table, sent, host))
+        self.record.add("recovery", start)
+
+    def single(self):
+        rng = self.rng
+        node = rng.choice(self.cluster.of(rng.choice(["server", "server", "ingester", "ingester", "coordinator"])))
+        if node.role == "coordinator":
+            node = next(other for other in self.cluster.nodes if other.name == self.leader)
+        choices = [faults.kill, faults.pause, faults.terminate] + [faults.isolate] * self.cluster.network.private
+        choices += dict(server=[faults.empty_disk, faults.old_disk, faults.damage_disk, faults.drain], ingester=[faults.drain]).get(node.role, [])
+        start = self.record.now()
+        self.begin(rng.choice(choices), [node], rng.uniform(1, 7)).join()
+        self.recover()
+        self.record.add("period", start, state=f"one {node.role} is down")
+
+    def run(self, seconds):
+        end, rounds = time.monotonic() + seconds, 0
+        while time.monotonic() < end:
+            self.recover()
+            start = self.record.now()
+            time.sleep(22 if self.cluster.options.timings and rounds % 3 == 0 else 3)
+            self.record.add("period", start, state="healthy")
+            self.single()
+            if self.cluster.options.timings:
+                self.single()
+            if self.cluster.of("etcd") and rounds % 4 == 1:
+                self.begin(faults.replace_member, [self.rng.choice(self.cluster.of("etcd"))], 1).join()
+            self.storm(min(45, max(end - time.monotonic(), 20)))
+            rounds += 1
+            print(f"[{self.record.now():.0f} s] round {rounds} is over", flush=True)
+        self.recover()

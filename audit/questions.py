@@ -1,0 +1,96 @@
+"""Questions as data, so that one can be put in SQL, as a native query, and to the model.
+
+    keys     columns, or a length of time to floor `__time` to
+    aggs     [function, column, condition or None]
+    where    conditions, each [column, operator, value]
+    window   [from, to) in milliseconds; from NOW() if `relative`
+    order    [place in keys + aggs, descending]; then `limit` and `offset`
+    having   the least COUNT(*)
+"""
+
+import datetime
+
+from .data import DAY, HOUR, MINUTE, SECOND, STRINGS, text
+
+COUNT, SUM_V, SUM_W = ["COUNT", None, None], ["SUM", "v", None], ["SUM", "w", None]
+ALL_TIME = [0, 4_000_000_000_000]
+PERIODS = {10 * SECOND: "PT10S", MINUTE: "PT1M", HOUR: "PT1H", DAY: "P1D"}
+
+
+def question(kind, keys, aggs, **more):
+    return dict(kind=kind, keys=keys, aggs=aggs, where=[], window=ALL_TIME, relative=False, order=[], limit=None,
+                offset=0, having=None) | more
+
+
+def census(**more):
+    """What each partition and load contributes. Any event lost, doubled or swapped for another shows."""
+    return question("census", ["src"], [COUNT, ["MAX", "seq", None], ["SUM", "seq", None], SUM_V], **more)
+
+
+def condition(rng):
+    return rng.choice([["country", "=", rng.randrange(6)], ["country", "<>", 1], ["country", "IN", [0, 2, 5]],
+                       ["w", ">=", 2], ["v", "<", 0], ["v", ">=", -900], ["uid", "<", 100_000]])
+
+
+def top(rng, simple):
+    keys = rng.choice([["skew"], ["flat"], ["flat"], ["uid"]] + [["skew", "country"], ["flat", "w"], ["flat", "skew"],
+                      ["country", "uid"], [MINUTE, "flat"]] * (not simple))
+    rare = [["SUM", "d", None], ["MAX", "v", None], ["MIN", "v", None], ["COUNT", "v", None], ["AVG", "v", None],
+            ["DISTINCT", "country", None], ["DISTINCT", "uid", None], ["SUM", "v", ["w", "=", 1]], ["COUNT", None, ["v", "<", 0]]]
+    by = rng.choice([COUNT, COUNT, SUM_V, SUM_V, SUM_W] + [rng.choice(rare)] * 2 * (not simple))
+    others = [agg for agg in rng.sample([COUNT, SUM_V, SUM_W] + [rng.choice(rare)] * (not simple), rng.randrange(3)) if agg != by]
+    order, offset, having = [[len(keys), simple or rng.random() < .8]], 0, None
+    if not simple:
+        ties = [[i, rng.random() < .3] for i in range(len(keys))]
+        order = rng.choice([order] * 4 + [order + ties] * 4 + [order + [[len(keys) + 1, True]] * bool(others), ties])
+        offset, having = rng.choice([0] * 9 + [7]), rng.choice([None] * 19 + [2])
+    return question("top", keys, [by, *others], order=order, limit=rng.choice([1, 3, 10, 10, 10, 25, 100, 100, 400]),
+                    offset=offset, having=having)
+
+
+def draw(rng, simple=False):
+    """A `simple` one can be put as a native topN."""
+    totals = [COUNT, SUM_V, ["MIN", "v", None], ["MAX", "v", None], ["SUM", "d", None]]
+    distinct = ["DISTINCT", rng.choice(["uid", "flat", "skew"]), None]
+    drawn = top(rng, simple) if simple or rng.random() < .6 else rng.choice([
+        census(), census(), question("groups", ["country"], totals), question("groups", [], totals),
+        question("groups", [rng.choice([MINUTE, HOUR])], totals[:2]), question("groups", [HOUR, "country"], totals[:2]),
+        question("distinct", [], [distinct, COUNT]), question("distinct", ["country"], [distinct, COUNT])])
+    if drawn["kind"] != "census" and rng.random() < .3:
+        drawn["where"] = [condition(rng)]
+    return drawn
+
+
+def iso(millis):
+    return (datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=millis)).isoformat(timespec="milliseconds") + "Z"
+
+
+def interval(window):
+    return "/".join(map(iso, window))
+
+
+def sql_condition(column, operator, value):
+    literal = (lambda v: f"'{text(v)}'") if column in STRINGS else str
+    return f"{column} {operator} " + (f"({', '.join(map(literal, value))})" if operator == "IN" else literal(value))
+
+
+def sql(table, q):
+    def aggregate(function, column, only):
+        call = f"COUNT(DISTINCT {column})" if function == "DISTINCT" else f"{function}({column or '*'})"
+        return call + (f" FILTER (WHERE {sql_condition(*only)})" if only else "")
+
+    def instant(t):
+        if q["relative"]:
+            return f"NOW() {'-' if t < 0 else '+'} INTERVAL '{abs(t) // SECOND}' SECOND"
+        return f"TIMESTAMP '{iso(t)[:-1].replace('T', ' ')}'"
+
+    columns = [f"TIME_FLOOR(__time, '{PERIODS[key]}')" if key in PERIODS else key for key in q["keys"]]
+    columns += [aggregate(*agg) for agg in q["aggs"]]
+    where = [f"__time {operator} {instant(t)}" for operator, t in zip([">=", "<"], q["window"]) if t not in ALL_TIME or q["relative"]]
+    clauses = {"SELECT": ", ".join(f"{column} AS c{i}" for i, column in enumerate(columns)), "FROM": table,
+               "WHERE": " AND ".join(where + [sql_condition(*c) for c in q["where"]]),
+               "GROUP BY": ", ".join(str(i + 1) for i in range(len(q["keys"]))),
+               "HAVING": q["having"] and f"COUNT(*) >= {q['having']}",
+               "ORDER BY": ", ".join(f"c{i}" + " DESC" * descending for i, descending in q["order"]),
+               "LIMIT": q["limit"], "OFFSET": q["offset"]}
+    return " ".join(f"{word} {clause}" for word, clause in clauses.items() if clause)

@@ -1,0 +1,121 @@
+"""A table as its clients see it: they append to it and ask about it, and all of that goes on the record."""
+
+import collections
+import json
+import random
+import time
+
+import numpy as np
+
+from . import data, kafka, native, postgres, questions, web
+
+
+def wait(what, attempt, seconds=300):
+    """The first thing that `attempt` returns. The limit only tells slow from stuck."""
+    deadline = time.monotonic() + seconds
+    while not (result := attempt()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"after {seconds} s, still waiting until {what}")
+        time.sleep(.25)
+    return result
+
+
+def now_ms():
+    return int(time.time() * 1000)
+
+
+class Table:
+    def __init__(self, cluster, record, name, chunk, sort_by, on_kafka=False):
+        self.cluster, self.record, self.name, self.chunk = cluster, record, name, chunk
+        self.partitions = cluster.options.partitions
+        self.sent = [0] * self.partitions
+        self.saved = [0] * self.partitions  # As far as any answer has said.
+        self.unsaved = [collections.deque([(0, 1)]) for _ in self.sent]  # Each batch's end and number, and the next one's.
+        self.bad = 0
+        self.kafka = on_kafka and cluster.of("kafka")[0].host
+        source = dict(partitions=self.partitions)
+        if on_kafka:
+            (self.producer,) = wait("Kafka is up", lambda: kafka.register(self.kafka, name))
+            source = dict(kafka=cluster.addresses("kafka"), topic=name)
+        file = data.table_file(name, chunk, source, sort_by)
+        wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", file)[0] in (200, 201, 409))
+        record.add("table", table=name, partitions=self.partitions)
+
+    def produce(self, partition, rate, seed, stop):
+        """Appends one batch at a time, each until it is acknowledged. A batch's number is the second in which it was made."""
+        rng, recent = np.random.default_rng(seed), collections.deque(maxlen=3 if self.kafka else 500)
+        last = self.record.now()
+        while not stop.wait(rng.uniform(.1, .7)):
+            now = self.record.now()
+            n, last = 1 + int(rate * min(now - last, 3)), now
+            first, number = self.sent[partition], int(now) + 1
+            rows = data.generate(rng, data.live_times(rng, now_ms(), n), partition, first, number)
+            rows["bad"] = rng.random(n) < .0005
+            self.bad += int(rows["bad"].sum())
+            self.record.rows(self.name, rows)
+            self.sent[partition] += n
+            self.unsaved[partition].append((first + n, number))
+            recent.append((first, list(data.lines(rows))))
+            self.append(partition, *recent[-1])
+            if rng.random() < .03:
+                self.append(partition, *random.choice(recent))
+
+    def append(self, partition, first, lines):
+        def attempt():
+            if self.kafka:
+                offset = kafka.append(self.kafka, self.name, partition, self.producer, first, lines)
+                return offset is not None and [offset, offset + len(lines)]
+            path = f"/v1/tables/{self.name}/events?partition={partition}&producer=p{partition}&sequence={first}"
+            status, reply = web.call(random.choice(self.cluster.brokers), path, b"\n".join(lines), timeout=4)
+            if status != 200:
+                self.record.add("refused", table=self.name, status=status, error=reply)
+            return status == 200 and [reply["from"], reply["to"]]
+
+        start = self.record.now()
+        got = wait("an append is acknowledged", attempt)
+        self.record.add("append", start, table=self.name, partition=partition, sent=[first, first + len(lines)], got=got)
+
+    def first_unsaved_batch(self):
+        """Every event whose batch has a lower number is saved. A partition's later batches have no lower numbers."""
+        def of(partition):
+            batches = list(self.unsaved[partition])
+            return next((number for end, number in batches if end > self.saved[partition]), batches[-1][1])
+        return min(map(of, range(self.partitions)))
+
+    def ask(self, q, host=None, via="v1", cache=True, summaries=True, partial=False, timeout=20_000, port=web.HTTP):
+        host = host or random.choice(self.cluster.brokers)
+        sql, context = questions.sql(self.name, q), dict(useCache=cache, useSummaries=summaries, timeout=timeout)
+        start, more = self.record.now(), {}
+        if via == "v1":
+            body = dict(query=sql, cache=cache, summaries=summaries, allow_partial=partial, timeout_ms=timeout)
+            status, reply = web.call(host, "/v1/sql", body, port=port)
+            if status == 200:
+                offsets = reply["as_of"]["offsets"].get(self.name, {})
+                offsets = [offsets.get(str(p), 0) for p in range(self.partitions)]
+                more = dict(version=reply["as_of"]["version"], now=reply["as_of"]["now"], offsets=offsets,
+                            **{key: reply[key] for key in ("complete", "missing", "stats", "query_id")})
+                reply = reply["rows"]
+        elif via == "druid-sql":
+            status, reply = web.call(host, "/druid/v2/sql", dict(query=sql, resultFormat="array", context=context))
+        elif via == "native":
+            body, rows_of = native.put(self.name, q)
+            status, reply = web.call(host, "/druid/v2", body | dict(context=context))
+            reply = rows_of(reply) if status == 200 else reply
+        else:
+            status, reply = postgres.query(host, sql, prepared=via == "pg-prepared")
+        more |= dict(rows=json.dumps(reply)) if status == 200 else dict(error=reply)
+        entry = self.record.add("answer", start, table=self.name, question=q, via=via, broker=host, cache=cache,
+                                summaries=summaries, partial=partial, timeout=timeout, status=status, **more)
+        if "offsets" in entry:
+            self.saved = list(map(max, self.saved, entry["offsets"]))
+        return entry
+
+    def insist(self, q, **how):
+        return wait("a question is answered", lambda: (entry := self.ask(q, **how))["status"] == 200 and entry)
+
+    def read_offsets(self):
+        start = self.record.now()
+        status, reply = web.call(random.choice(self.cluster.brokers), f"/v1/tables/{self.name}/offsets", timeout=10)
+        if status == 200:
+            self.record.add("offsets", start, table=self.name, reply=reply,
+                            offsets=[reply.get(str(p), {}).get("saved", 0) for p in range(self.partitions)])

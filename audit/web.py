@@ -1,0 +1,25 @@
+"""One HTTP request on a connection of its own."""
+
+import http.client
+import json
+
+from .cluster import HTTP
+
+
+def call(host, path, body=None, timeout=40, port=HTTP, method=None):
+    """The status and the reply. The status is 0 if no whole reply came."""
+    connection = http.client.HTTPConnection(host, port, timeout=timeout)
+    try:
+        if body is not None and not isinstance(body, bytes):
+            body = json.dumps(body).encode()
+        connection.request(method or ("GET" if body is None else "POST"), path, body)
+        response = connection.getresponse()
+        content = response.read()
+    except (OSError, http.client.HTTPException) as error:
+        return 0, {"code": "no_reply", "message": repr(error)}
+    finally:
+        connection.close()
+    try:
+        return response.status, json.loads(content)
+    except ValueError:
+        return response.status, {"code": "not_json", "message": content.decode(errors="replace")}
