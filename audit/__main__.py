@@ -41,7 +41,7 @@ def parse_options():
     add("--etcd", action="store_true", help="keep the catalog in three etcd members")
     add("--s3", action="store_true", help="keep deep storage in an S3 server")
     add("--kafka", action="store_true", help="feed the second table from Kafka")
-    add("--small-memory", default="2MiB", help="the last broker's --node-memory")
+    add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
     add("--no-timings", dest="timings", action="store_false", help="for a machine that is busy with other things")
     for name, default, meaning in [

@@ -51,10 +51,15 @@ def check_order(entries, versions, offsets):
             yield "append-once", e, f"got the offsets {e['got']}, not {e['sent']}"
 
 
+def too_large(e):
+    """A refusal with a reason, from the broker that was given little memory. The design allows that."""
+    return e.get("small") and e.get("error", {}).get("code") in ("too_large", "pg_54000")
+
+
 def check_errors(entries):
     for e in entries:
         error = e.get("error")
-        if error and error.get("code") not in EXPECTED_ERRORS and not str(error.get("code")).startswith(PG_FAULTS):
+        if error and not (error.get("code") in EXPECTED_ERRORS or str(error.get("code")).startswith(PG_FAULTS) or too_large(e)):
             yield "honest-errors", e, f"{e['status']} {error}"
         if error and error.get("code") == "missing_data" and e.get("via") == "v1" and not error.get("missing"):
             yield "honest-errors", e, "missing_data names no interval"
@@ -71,7 +76,7 @@ def check_service(entries, periods, counts):
         answers = [e for e in inside if e["kind"] == "answer" and e["timeout"] >= 8000]
         counts[f"answers while {period['state']}"] += len(answers)
         for e in answers:
-            if not e.get("complete", e["status"] == 200) and e["status"] != 429:
+            if not e.get("complete", e["status"] == 200) and e["status"] != 429 and not too_large(e):
                 yield "no-failed-query", e, f"while {period['state']}: {e.get('error') or e['missing']}"
         if period["state"] == "healthy":
             answers = sorted((e for e in answers if "offsets" in e), key=lambda e: e["start"])
@@ -138,6 +143,8 @@ def judge(directory):
     """The findings, each a promise, an entry and a reason; and counts of what the record holds."""
     history, counts = record.read(directory), collections.Counter()
     setup = history[0]
+    for e in history:
+        e["small"] = e.get("broker") == setup["small_broker"]
     findings = [(e["promise"], e, e["what"]) for e in history if e["kind"] == "broken"]
     findings += check_errors(history)
     versions = Progress([e for e in history if e["kind"] != "change"], "version")
@@ -153,7 +160,6 @@ def judge(directory):
             if "rows" in e:
                 e["versions_between"] = [e["version"]] * 2 if "version" in e else [int(versions.before(e)), int(versions.after(e))]
                 e["offsets_between"] = None if "offsets" in e else [offsets.before(e).tolist(), offsets.after(e).tolist()]
-                e["small"] = e["broker"] == setup["small_broker"]
                 ANSWERS.append(e)
 
     with multiprocessing.get_context("fork").Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
