@@ -25,10 +25,13 @@ class Changer:
         self.src = LOADED
 
     def history(self, rows):
-        """Dense for two hours, and thin for two days before."""
+        """Two dense hours and two thin days. Then a replacement and a deletion, so that even the shortest run has them."""
         now = now_ms()
         for window in [now - 2 * HOUR, now], [now - 2 * DAY, now - 2 * HOUR]:
             wait("history is loaded", lambda: self.load(window, rows // 2, clumps=40))
+        start = (now - HOUR) // HOUR * HOUR
+        wait("history is replaced", lambda: self.load([start, start + MINUTE], 2000, replace=True))
+        wait("history is deleted", lambda: self.delete([start, start + HOUR], [["country", "=", 9]]))
 
     def run(self, pace, stop):
         rng, chunk = self.rng, self.table.chunk

@@ -1,8 +1,10 @@
 """The processes: Baton's nodes, and etcd, S3 and Kafka if they are asked for."""
 
+import json
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 from .network import Network
@@ -57,8 +59,6 @@ class Cluster:
         for node in self.of("s3"):
             node.argv = [options.testkit, "s3", node.dir, "--listen", f"{node.host}:{PEER}"]
             self.deep, shared = node.dir / "baton/deep", ["--deep-storage", "s3://baton/deep"]
-            self.env.update(AWS_ENDPOINT_URL=f"http://{node.host}:{PEER}", AWS_REGION="us-east-1",
-                            AWS_ACCESS_KEY_ID="baton", AWS_SECRET_ACCESS_KEY="baton-secret")
         for node in self.of("etcd"):
             node.argv = self.etcd(node)
         for node in self.of("kafka"):
@@ -106,6 +106,10 @@ class Cluster:
     def __enter__(self):
         for node in self.nodes:
             node.start()
+            while node.role == "s3" and "AWS_ENDPOINT_URL" not in self.env:  # Its first line says how to reach it.
+                time.sleep(.1)
+                if "\n" in (said := node.log.read_text()):
+                    self.env |= json.loads(said.splitlines()[0])["env"] | dict(AWS_REGION="us-east-1")
         return self
 
     def __exit__(self, *_):

@@ -29,6 +29,7 @@ def sweep(table):
     top = questions.question("top", ["flat"], [questions.SUM_V, questions.COUNT], order=[[1, True]], limit=10)
     distinct = questions.question("distinct", ["country"], [["DISTINCT", "uid", None]])
     for host in table.cluster.brokers:
+        table.ask(top | dict(keys=["flat", "uid"], order=[[2, True]]), host)
         for q in questions.census(), top, distinct:
             table.insist(q, host=host, cache=False)
             for step in range(4):
@@ -58,14 +59,18 @@ def two_copies(nemesis):
 
 
 def watch_jobs(nemesis, stop):
-    """Counts the compaction and summary jobs that were seen to finish."""
-    jobs = set()
+    """Counts the compaction and summary jobs that were seen to finish, and the scans that a broker split for lack of memory."""
+    jobs, splits, small = set(), collections.Counter(), nemesis.cluster.of("broker")[-1]
     while True:
         last = stop.wait(1)
         status = nemesis.status()
         jobs |= {(job["kind"], job["node"], job["started"]) for job in status and status["jobs"] or [] if job["ended"] and not job["error"]}
+        process, (_, metrics) = small.process, web.call(small.host, "/metrics", timeout=10)
+        if found := re.search(r"^baton_broker_split_scans_total (\d+)", metrics["message"], re.M):
+            splits[process] = int(found[1])
         if last:
-            return nemesis.record.add("count", counts=collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs))
+            counts = collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs)
+            return nemesis.record.add("count", counts={**counts, "group-bys in several passes": sum(splits.values())})
 
 
 def read_logs(cluster, record):
