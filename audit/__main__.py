@@ -25,7 +25,7 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "group-bys in several pa
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["partial answers", "changes: rollback", "appends held to 15 s"]
-SHORT = dict(seconds=30, rate=400, history=100_000, partitions=8, ingesters=2, brokers=2, pace=2.5, gap=1.5, timings=False)
+SHORT = dict(seconds=30, rate=400, history=100_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
 
 
 def parse_options():
@@ -46,7 +46,7 @@ def parse_options():
     add("--no-timings", dest="timings", action="store_false", help="for a machine that is busy with other things")
     for name, default, meaning in [
             ("seed", random.randrange(10**6), "of the data, questions and faults; timing differs all the same"),
-            ("seconds", 1800, "of faults"), ("gap", 2.0, "mean seconds between faults in a storm"),
+            ("seconds", 1800, "of faults"), ("gap", 1.5, "mean seconds between faults in a storm"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
             ("pace", 1.0, "mean seconds between a client's questions"), ("partitions", 20, "of each table"),
             ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
@@ -139,6 +139,7 @@ def main():
             run.guarded(run.with_plants if options.plants else run.with_faults)
             ending.read_logs(cluster, run.record)
 
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     directory = options.judge or options.dir
     findings, counts = judge.judge(directory)
     if options.plants:
