@@ -11,7 +11,7 @@ import threading
 import traceback
 from pathlib import Path
 
-from . import askers, ending, judge, network, questions
+from . import askers, ending, judge, lost_log, network, questions
 from .changes import Changer
 from .cluster import Cluster
 from .data import MINUTE, SECOND
@@ -112,6 +112,7 @@ class Run:
         watcher.join()
         if options.timings:
             ending.two_copies(nemesis)
+            lost_log.check(nemesis)
 
     def with_plants(self):
         tables = {plant: Table(self.cluster, self.record, plant.__name__, 10 * SECOND, "skew") for plant in PLANTS}

@@ -27,7 +27,7 @@ def dashboard(table, rng, pace, stop):
         q, window, host = questions.draw(rng), sliding(rng), rng.choice(table.cluster.brokers)
         how = dict(summaries=rng.random() < .7, partial=rng.random() < .4)
         relative = rng.random() < .15 and dict(relative=True, window=[-rng.choice([30, 90, 200]) * SECOND, 0])
-        for _ in range(rng.randrange(8, 50)):
+        for _ in range(rng.choice([8, 15, 25, 40, 40, 200])):
             table.ask(q | (relative or dict(window=window())), host, **how)
             if stop.wait(rng.expovariate(1 / pace)):
                 break
