@@ -43,7 +43,7 @@ class Table:
 
     def produce(self, partition, rate, seed, stop):
         """Appends one batch at a time, each until it is acknowledged. A batch's number is the second in which it was made."""
-        rng, recent = np.random.default_rng(seed), collections.deque(maxlen=3 if self.kafka else 500)
+        rng, recent = np.random.default_rng(seed), collections.deque(maxlen=500)
         last = self.record.now()
         while not stop.wait(rng.uniform(.1, .7)):
             now = self.record.now()
@@ -57,7 +57,7 @@ class Table:
             self.unsaved[partition].append((first + n, number))
             recent.append((first, list(data.lines(rows))))
             self.append(partition, *recent[-1])
-            if rng.random() < .03:
+            if rng.random() < .03 and not self.kafka:
                 self.append(partition, *random.choice(recent))
 
     def append(self, partition, first, lines):
