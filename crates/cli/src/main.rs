@@ -1,5 +1,7 @@
 //! The `baton` binary: `node` assembles one role, `up` runs a cluster of those, and the rest are a broker's clients.
 
+#[cfg(target_os = "linux")]
+mod allocator;
 mod client;
 mod demo;
 mod load;
@@ -19,6 +21,7 @@ use clap::{ArgMatches, CommandFactory, FromArgMatches};
 use client::{Connection, Failure};
 use std::process::ExitCode;
 
+#[cfg(not(target_os = "linux"))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
