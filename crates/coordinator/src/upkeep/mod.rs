@@ -7,7 +7,7 @@ mod compact;
 mod home;
 mod summarise;
 
-use baton_catalog::{Part, Table, TableOp};
+use baton_catalog::{Origin, Part, Table, TableOp};
 use baton_types::{FileId, Interval, Intervals, Millis, PartFile, Version};
 use baton_wire::{Cut, Job, RunJob};
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,11 +75,12 @@ pub fn due(
 ) -> Vec<Task> {
     let view = View { table, version, now, policy };
     let mut families = BTreeMap::<Home, Vec<&Part>>::new();
-    let mut working = BTreeSet::new();
+    let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
     for part in table.timeline.descendants(None, window) {
         let home = part.parent.map_or_else(|| Home::of(part.file.spans.hull(), now), Home::Under);
         if busy.contains(&part.id()) {
             working.insert(home);
+            merging_seals.extend(is_seal(part).then_some(home));
         } else {
             families.entry(home).or_default().push(part);
         }
@@ -87,15 +88,22 @@ pub fn due(
     let mut tasks = Vec::new();
     for (home, parts) in families {
         let mut own = compact::due(&view, home, &parts);
-        // In a home that is no longer filling, let its files settle first, and summarise them together.
-        let settling = !home.is_open() && (!own.is_empty() || working.contains(&home));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
-        let rest: Vec<_> = parts.into_iter().filter(|part| !taken.contains(&part.id())).collect();
+        let (merged, rest): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| taken.contains(&part.id()));
+        // Let files settle first, and summarise them together: the more rows, the more a summary shrinks.
+        let settling = match home.is_open() {
+            true => merging_seals.contains(&home) || merged.into_iter().any(is_seal),
+            false => working.contains(&home) || !own.is_empty(),
+        };
         own.extend(summarise::due(&view, home, &rest, settling));
         tasks.extend(own);
     }
     tasks.sort_by_key(|task| std::cmp::Reverse(task.interval.to.min(now)));
     tasks
+}
+
+fn is_seal(part: &Part) -> bool {
+    matches!(part.origin, Origin::Stream { .. })
 }
 
 impl Task {

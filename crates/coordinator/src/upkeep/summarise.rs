@@ -1,6 +1,6 @@
 //! When summaries are built, merged and brought up to date, and what they are built from.
 
-use super::{Task, View, Work, home::Home, runs, tier};
+use super::{Task, View, Work, home::Home, is_seal, runs, tier};
 use baton_catalog::{Origin, Part, PlannedPart, Table};
 use baton_types::{
     FileId, Interval, Intervals, Level, Millis,
@@ -14,6 +14,8 @@ use std::sync::Arc;
 const FAN_IN: usize = 4;
 /// One summary is built from at most this many files' worth of raw rows.
 const FILES_A_JOB: u64 = 16;
+/// Where merges never pause, this many files' worth of rows are summarised regardless.
+const MOST_FILES_WAITING: u64 = 4;
 /// A seal waits this long, or for a chunk, for enough others to be merged with before it is summarised.
 const LONGEST_WAIT: Millis = 3 * MINUTE;
 /// Summaries that are larger than this together stay as they are, under a parent with coarser levels only.
@@ -33,19 +35,18 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
     let mut tasks: Vec<_> = ready.map(|part| task("renew summary", &[part], true)).collect();
-    if settling || matches!(home, Home::Under(_)) || table.summary_ids.is_empty() {
+    if settling && !home.is_open() || matches!(home, Home::Under(_)) || table.summary_ids.is_empty() {
         return tasks;
     }
 
     // Seals come in waves. One that is summarised alone hardly shrinks, and can then be merged only with its siblings.
     let patience = LONGEST_WAIT.min(table.spec.chunk.0);
-    let is_new = |part: &Part| {
-        matches!(part.origin, Origin::Stream { .. }) && (now - part.file.spans.hull().to).abs() < patience
-    };
+    let is_new = |part: &Part| is_seal(part) && (now - part.file.spans.hull().to).abs() < patience;
     if policy.compaction {
         raw.retain(|part| !is_new(part) || part.rows() >= policy.file_rows / 2);
     }
-    if raw.iter().map(|part| part.rows()).sum::<u64>() >= policy.summary_rows {
+    let enough = if settling { MOST_FILES_WAITING * policy.file_rows } else { policy.summary_rows };
+    if raw.iter().map(|part| part.rows()).sum::<u64>() >= enough {
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         tasks.extend(runs(&raw, FILES_A_JOB * policy.file_rows).map(|run| task("summarise", run, false)));
     }
