@@ -77,7 +77,8 @@ impl Ingester {
         }
         let (spec, batches) = (slots[0].held.borrow().spec.clone(), gather.iter().map(|it| it.batch.clone()));
         let batches: Vec<_> = batches.collect();
-        let Ok(bundle) = self.env.background(move || write::bundle(&spec, &batches).map(Arc::new)).await else {
+        // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
+        let Ok(bundle) = self.env.compute(move || write::bundle(&spec, &batches).map(Arc::new)).await else {
             return;
         };
         for (label, member) in gather.iter().enumerate() {
