@@ -7,6 +7,7 @@
 
 mod advise;
 mod gather;
+mod openings;
 mod overload;
 mod peers;
 mod pinned;

@@ -10,6 +10,7 @@
 
 use crate::{
     gather::{Reader, Replies},
+    openings::Openings,
     way::Way,
 };
 use arrow_array::RecordBatch;
@@ -24,6 +25,7 @@ use baton_types::{
     time::{DAY, HOUR, MINUTE},
 };
 use foldhash::fast::FixedState;
+use futures::future::try_join;
 use quick_cache::{Weighter, sync::Cache};
 use std::{convert::Infallible, ops::RangeInclusive, sync::Arc};
 use tokio::sync::Mutex;
@@ -79,6 +81,7 @@ impl Weighter<Key, Entry> for ByBytes {
 pub(crate) struct Windows {
     cache: Cache<Key, Entry, ByBytes, FixedState>,
     largest: usize,
+    openings: Openings,
 }
 
 /// What must be read to bring a partial to a wanted interval and version.
@@ -176,7 +179,7 @@ impl Windows {
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByBytes, FixedState::with_seed(seed), Default::default());
-        Self { cache, largest: (bytes / LARGEST_SHARE) as usize }
+        Self { cache, largest: (bytes / LARGEST_SHARE) as usize, openings: Openings::default() }
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
@@ -206,8 +209,8 @@ impl Windows {
                 (false, true) => Some("all but the window's two edges"),
                 (_, false) => None,
             };
-            let (of_edge, of_body) =
-                futures::try_join!(reader.read(for_edge.plan, &window.way), reader.read(for_body.plan, &window.way))?;
+            let both = try_join(reader.read(for_edge.plan, &window.way), reader.read(for_body.plan, &window.way));
+            let (of_edge, of_body) = self.openings.pace(!for_body.adds, both).await?;
 
             // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
             let effort = window.partial_bytes() + of_edge.bytes() + of_body.bytes();

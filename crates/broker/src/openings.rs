@@ -1,0 +1,60 @@
+//! Lets refreshes pass first openings.
+//!
+//! A window that is not cached costs many times what a refresh does, and is allowed ten times the wait. When hundreds
+//! arrive at once, the nodes would serve all in turn. So they are let through a few at a time, which still keeps the
+//! cores busy. Both bounds below make sure that this only delays: it refuses nothing, and caps no rate.
+
+use std::time::Duration;
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+
+const AT_ONCE: usize = 16;
+/// A read that takes longer gives up its turn, and goes on.
+const LONGEST_TURN: Duration = Duration::from_millis(10);
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+
+pub(crate) struct Openings(Semaphore);
+
+impl Default for Openings {
+    fn default() -> Self {
+        Self(Semaphore::new(AT_ONCE))
+    }
+}
+
+impl Openings {
+    /// Runs `read`: at once, or in its turn if it is an opening.
+    pub async fn pace<T>(&self, is_opening: bool, read: impl Future<Output = T>) -> T {
+        let mut read = std::pin::pin!(read);
+        if is_opening {
+            let _turn = timeout(LONGEST_WAIT, self.0.acquire()).await;
+            tokio::select! {
+                biased;
+                done = &mut read => return done,
+                () = sleep(LONGEST_TURN) => {}
+            }
+        }
+        read.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+    use tokio::time::Instant;
+
+    #[tokio::test(start_paused = true)]
+    async fn openings_take_turns_for_a_bounded_time_and_refreshes_pass() {
+        let (openings, start) = (Openings::default(), Instant::now());
+        let slow = async || {
+            let began = start.elapsed();
+            sleep(Duration::from_secs(60)).await;
+            began
+        };
+        let began = join_all((0..=2_000).map(|nth| openings.pace(nth < 2_000, slow()))).await;
+        assert_eq!((began[AT_ONCE - 1], began[AT_ONCE]), (Duration::ZERO, LONGEST_TURN));
+        assert_eq!((began[1_999], began[2_000]), (LONGEST_WAIT, Duration::ZERO));
+    }
+}
