@@ -34,6 +34,7 @@ use tokio::{
 use {peers::Peers, pinned::Pinned, reuse::Windows};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
+pub use reuse::Tending;
 pub use trace::Stats;
 
 #[derive(Clone, Debug)]
@@ -49,6 +50,7 @@ pub struct Config {
     /// Further queries are refused as overload.
     pub max_queries: usize,
     pub sieves: SieveSizes,
+    pub tending: Tending,
 }
 
 impl Config {
@@ -61,6 +63,7 @@ impl Config {
             node_bytes: 512 << 20,
             max_queries: 4_096,
             sieves: SieveSizes::default(),
+            tending: Tending::default(),
         }
     }
 }
@@ -135,10 +138,10 @@ impl Broker {
         replica: Arc<Replica>,
         deep: Arc<dyn Store>,
     ) -> Arc<Self> {
-        Arc::new(Self {
+        let broker = Arc::new(Self {
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             peers: Peers::new(env.clone(), transport),
-            windows: Windows::new(config.cache_bytes, env.random()),
+            windows: Windows::new(config.cache_bytes, config.tending, env.random()),
             merging: gather::Memory::new(config.merge_bytes),
             node_bytes: config.node_bytes as usize,
             sieves: config.sieves,
@@ -149,7 +152,9 @@ impl Broker {
             env,
             replica,
             deep,
-        })
+        });
+        broker.env.start(reuse::keep_tending(broker.clone()));
+        broker
     }
 
     pub fn is_ready(&self) -> bool {

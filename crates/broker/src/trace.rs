@@ -53,6 +53,12 @@ impl Trace {
         }
     }
 
+    /// What has been read so far, in rows that were scanned in order.
+    pub fn effort(&self) -> u64 {
+        const INDEXED_ROW: u64 = 20;
+        self.read.raw + self.read.summarised + self.read.indexed * INDEXED_ROW
+    }
+
     pub fn read_as(&mut self, way: &Way) {
         self.sieve = way.scan.sieve.as_ref().map(|sieve| (sieve.open.len(), 1 << sieve.bits));
     }

@@ -1,7 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::world::{Dice, Weather, ms};
-use baton_broker::SieveSizes;
+use baton_broker::{SieveSizes, Tending};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -149,6 +149,7 @@ impl Scenario {
         let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
-        baton_broker::Config { cache_bytes, sieves, ..baton_broker::Config::new(node, coordinators) }
+        let tending = Tending { every: dice.duration(500, 5_000), rows_for_a_read: 5 };
+        baton_broker::Config { cache_bytes, sieves, tending, ..baton_broker::Config::new(node, coordinators) }
     }
 }

@@ -8,6 +8,8 @@
 //! by the events that have been saved since. The short edge is read again when `from` moves. A partial is named by the
 //! rows that it stands for (an interval, at some versions), never by files, so seals and compaction do not touch it.
 
+mod tend;
+
 use crate::{
     gather::{Reader, Replies},
     openings::Openings,
@@ -28,7 +30,11 @@ use foldhash::fast::FixedState;
 use futures::future::try_join;
 use quick_cache::{Weighter, sync::Cache};
 use std::{convert::Infallible, ops::RangeInclusive, sync::Arc};
+use tend::{Credit, Rota};
 use tokio::sync::Mutex;
+
+pub use tend::Tending;
+pub(crate) use tend::keep_tending;
 
 /// The longest edge, and the step by which scans are staggered so that their anchors do not all move at once.
 const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE, MINUTE), (MINUTE, 1_000)];
@@ -60,6 +66,7 @@ struct Window {
     edge: Option<Covered<Partial>>,
     body: Option<Covered<Partial>>,
     results: Vec<Covered<RecordBatch>>,
+    credit: Credit,
 }
 
 /// The lock makes equal requests in flight share their work: those that waited find the result.
@@ -82,6 +89,7 @@ pub(crate) struct Windows {
     cache: Cache<Key, Entry, ByBytes, FixedState>,
     largest: usize,
     openings: Openings,
+    rota: Rota,
 }
 
 /// What must be read to bring a partial to a wanted interval and version.
@@ -171,7 +179,7 @@ impl Window {
 }
 
 impl Windows {
-    pub fn new(bytes: u64, seed: u64) -> Self {
+    pub fn new(bytes: u64, tending: Tending, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
             .estimated_items_capacity((bytes / 8_192) as usize + 1)
@@ -179,7 +187,12 @@ impl Windows {
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByBytes, FixedState::with_seed(seed), Default::default());
-        Self { cache, largest: (bytes / LARGEST_SHARE) as usize, openings: Openings::default() }
+        Self {
+            cache,
+            largest: (bytes / LARGEST_SHARE) as usize,
+            openings: Openings::default(),
+            rota: Rota::new(tending),
+        }
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
@@ -187,7 +200,13 @@ impl Windows {
         let anchor = anchor(wanted, now, reader.affinity);
         let key = Key { table: reader.table.id, scan: reader.scan.clone(), anchor, summaries: reader.uses_summaries() };
         let new = || {
-            let window = Window { way: Way::first(reader.scan), edge: None, body: None, results: Vec::new() };
+            let window = Window {
+                way: Way::first(reader.scan),
+                edge: None,
+                body: None,
+                results: Vec::new(),
+                credit: Credit::default(),
+            };
             Ok::<_, Infallible>(Entry { window: Arc::new(Mutex::new(window)), bytes: ENTRY_OVERHEAD as u64 })
         };
         let Ok(entry) = self.cache.get_or_insert_with(&key, new);
@@ -209,10 +228,13 @@ impl Windows {
                 (false, true) => Some("all but the window's two edges"),
                 (_, false) => None,
             };
+            let before = reader.trace.lock().effort();
             let both = try_join(reader.read(for_edge.plan, &window.way), reader.read(for_body.plan, &window.way));
             let (of_edge, of_body) = self.openings.pace(!for_body.adds, both).await?;
 
             // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
+            let kept = if for_body.adds { window.credit.worth } else { 0 };
+            window.credit.worth = kept + reader.trace.lock().effort() - before;
             let effort = window.partial_bytes() + of_edge.bytes() + of_body.bytes();
             let (of_edge, of_body) = ((for_edge.adds, of_edge), (for_body.adds, of_body));
             let merge = move || {
@@ -243,6 +265,7 @@ impl Windows {
             }
         };
         let bytes = window.bytes() as u64;
+        self.rota.renew(&key, &entry.window, &mut window.credit);
         drop(window);
         if bytes > entry.bytes || bytes < entry.bytes / 2 {
             _ = self.cache.replace(key, Entry { bytes: bytes + bytes / 8, ..entry }, true);

@@ -1,0 +1,127 @@
+//! Keeps costly partials usable between their queries.
+//!
+//! The events that were saved since a partial was made can be told from older ones only while they are in the tail, which
+//! is for a minute or less. So before they leave it, those that fall into a costly body's interval are read into it: the
+//! last that were on their way, and late ones. Each time spends some of what the body cost, until it is asked for again.
+
+use super::{Key, Window, apply};
+use crate::{Broker, QueryOptions, gather::Reader};
+use baton_types::QueryId;
+use futures::{StreamExt, stream};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, timeout},
+};
+
+const MOST_TENDED: usize = 32_768;
+const AT_ONCE: usize = 4;
+/// A body that nobody has asked for is tended at most this many times.
+const MOST_TURNS: u64 = 60;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tending {
+    /// Less than the ingesters' seal lag.
+    pub every: Duration,
+    /// A body earns a read for each this many rows that it took, which is several times what such a read costs.
+    pub rows_for_a_read: u64,
+}
+
+impl Default for Tending {
+    fn default() -> Self {
+        Self { every: Duration::from_secs(20), rows_for_a_read: 3_000_000 }
+    }
+}
+
+/// What a window has to spend.
+#[derive(Default)]
+pub(super) struct Credit {
+    /// What its body would cost to make again, in rows.
+    pub worth: u64,
+    reads: u64,
+    turns: u64,
+    is_queued: bool,
+}
+
+struct Due {
+    at: Instant,
+    key: Key,
+    window: Weak<Mutex<Window>>,
+}
+
+pub(super) struct Rota {
+    tending: Tending,
+    /// In order of time.
+    queue: parking_lot::Mutex<VecDeque<Due>>,
+}
+
+impl Rota {
+    pub fn new(tending: Tending) -> Self {
+        Self { tending, queue: Default::default() }
+    }
+
+    /// After a query has used the window.
+    pub fn renew(&self, key: &Key, window: &Arc<Mutex<Window>>, credit: &mut Credit) {
+        (credit.reads, credit.turns) = (credit.worth / self.tending.rows_for_a_read, MOST_TURNS);
+        if credit.reads > 0 && !credit.is_queued {
+            credit.is_queued = self.enqueue(key.clone(), window);
+        }
+    }
+
+    fn enqueue(&self, key: Key, window: &Arc<Mutex<Window>>) -> bool {
+        let (mut queue, window) = (self.queue.lock(), Arc::downgrade(window));
+        let has_room = queue.len() < MOST_TENDED;
+        queue.extend(has_room.then(|| Due { at: Instant::now() + self.tending.every, key, window }));
+        has_room
+    }
+}
+
+pub(crate) async fn keep_tending(broker: Arc<Broker>) {
+    let rota = &broker.windows.rota;
+    loop {
+        sleep(rota.tending.every / 100).await;
+        let due: Vec<_> = {
+            let (mut queue, now) = (rota.queue.lock(), Instant::now());
+            std::iter::from_fn(|| queue.pop_front_if(|due| due.at <= now)).collect()
+        };
+        stream::iter(due).for_each_concurrent(AT_ONCE, |due| take_turn(&broker, due)).await;
+    }
+}
+
+async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
+    let (Some(shared), rota) = (window.upgrade(), &broker.windows.rota) else { return };
+    // A query that has it is doing the same.
+    let Ok(mut window) = shared.clone().try_lock_owned() else {
+        if !rota.enqueue(key, &shared) {
+            shared.lock().await.credit.is_queued = false;
+        }
+        return;
+    };
+    window.credit.is_queued = false;
+    let catalog = broker.newest();
+    let (Some(table), Some(body)) = (catalog.tables.get(&key.table), &window.body) else { return };
+    let options = QueryOptions { summaries: key.summaries, ..QueryOptions::new(QueryId(broker.env.random())) };
+    let reader = Reader::new(broker, &catalog, table, &key.scan, options);
+    let (Some(plan), interval, version) = (body.behind(&reader), body.interval, catalog.version) else { return };
+    let reads = u64::from(!plan.is_empty());
+    // A query may be waiting for the lock, so a read that is slow is given up.
+    let Ok(Ok(replies)) = timeout(rota.tending.every / 100, reader.read(plan, &window.way)).await else {
+        window.credit.turns /= 2;
+        window.credit.is_queued = window.credit.turns > 0 && rota.enqueue(key.clone(), &shared);
+        return;
+    };
+    metrics::counter!("baton_broker_tended_total").increment(reads);
+    let effort = if replies.is_empty() { 0 } else { window.partial_bytes() + replies.bytes() };
+    let merge = move || {
+        let scan = window.way.scan.clone();
+        _ = apply(&mut window.body, (true, replies), interval, version, &scan);
+        window
+    };
+    let credit = &mut reader.work(effort, merge).await.credit;
+    (credit.reads, credit.turns) = (credit.reads.saturating_sub(reads), credit.turns.saturating_sub(1));
+    credit.is_queued = credit.reads > 0 && credit.turns > 0 && rota.enqueue(key.clone(), &shared);
+}
