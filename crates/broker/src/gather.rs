@@ -29,7 +29,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -142,7 +142,7 @@ impl<'a> Reader<'a> {
         let errands = self.errands(plan);
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
-        let round = Round { reader: self, way, rows };
+        let round = Round { reader: self, way, rows, nodes: AtomicUsize::new(0) };
         let Gathered { replies, lost } = self.broker.overdue.admit(rows > LIGHT_ROWS, round.gather(errands)).await?;
         if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
     }
@@ -185,6 +185,7 @@ struct Round<'r, 'a> {
     way: &'r Way,
     /// Of all its errands.
     rows: u64,
+    nodes: AtomicUsize,
 }
 
 impl<'a> Round<'_, 'a> {
@@ -197,6 +198,7 @@ impl<'a> Round<'_, 'a> {
             let servers = Mutex::new(servers);
             let (routed, stranded) =
                 route(errands, self.reader.affinity, disfavour, || servers.lock().by_ref().collect());
+            self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
             let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
             let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
@@ -305,7 +307,7 @@ impl<'a> Round<'_, 'a> {
             pieces,
             read_through: target.read_through,
             memory_bytes: self.reader.node_bytes as u64,
-            trial: self.way.trial(&self.reader.broker.sieves, share),
+            trial: self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share),
         };
         peers.earn_hedge(rows(errands));
         let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));

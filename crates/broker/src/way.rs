@@ -42,8 +42,8 @@ impl Way {
         self.failures = 0;
     }
 
-    /// For a node that reads this `share` of the rows.
-    pub fn trial(&self, sizes: &Sizes, share: f64) -> Option<Trial> {
-        self.on_trial.then(|| sizes.trial(&self.scan, share.min(1.0)))?
+    /// For one of `nodes`, which reads this `share` of the rows.
+    pub fn trial(&self, sizes: &Sizes, nodes: usize, share: f64) -> Option<Trial> {
+        self.on_trial.then(|| sizes.trial(&self.scan, nodes, share.min(1.0)))?
     }
 }

@@ -85,19 +85,21 @@ pub struct Sizes {
 
 impl Default for Sizes {
     fn default() -> Self {
-        Self { sampled_rows_per_winner: 3_000, buckets_per_winner: 256, few_groups: 1_024 }
+        Self { sampled_rows_per_winner: 3_000, buckets_per_winner: 256, few_groups: 2_048 }
     }
 }
 
 impl Sizes {
-    /// For a node that reads this `share` of the rows. `None` if the scan cannot be sifted.
-    pub fn trial(&self, scan: &Scan, share: f64) -> Option<Trial> {
+    /// For one of `nodes`, which reads this `share` of the rows. `None` if the scan cannot be sifted.
+    pub fn trial(&self, scan: &Scan, nodes: usize, share: f64) -> Option<Trial> {
         // Fewer winners stand out no more than about this many do.
         const FEWEST_WINNERS: u64 = 16;
         let winners = (Ranking::of(scan)?.limit as u64).max(FEWEST_WINNERS);
         let bits = winners.checked_mul(self.buckets_per_winner)?.checked_next_power_of_two()?.ilog2();
-        let sample_rows = (winners.saturating_mul(self.sampled_rows_per_winner) as f64 * share) as u64 + 1;
-        let most_groups = self.few_groups.max(sample_rows / 16);
+        let sampled = winners.saturating_mul(self.sampled_rows_per_winner);
+        let sample_rows = (sampled as f64 * share) as u64 + 1;
+        // The same for all, since one node's sample makes all read their rows again.
+        let most_groups = self.few_groups.max(sampled / 6 / nodes.max(1) as u64);
         (bits <= Sieve::MAX_BITS.into()).then_some(Trial { most_groups, sample_rows, bits: bits as u8 })
     }
 }

@@ -105,14 +105,29 @@ pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     }
 }
 
+/// With how many groups a folder on trial gives up, as too large.
+#[derive(Clone, Copy)]
+pub(crate) struct Patience {
+    pub groups: u64,
+    /// After this many rows it takes far more groups, since the work so far would be lost.
+    pub early_rows: u64,
+}
+
+impl Patience {
+    pub const ENDLESS: Self = Self { groups: u64::MAX, early_rows: 0 };
+
+    fn is_over(self, groups: usize, rows: u64) -> bool {
+        groups as u64 / if rows <= self.early_rows { 1 } else { 16 } > self.groups
+    }
+}
+
 pub(crate) struct Folder<'a> {
     scan: &'a Scan,
     partial: Partial,
     pub stats: Stats,
     /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
     pub bar: i64,
-    /// With more it fails as too large.
-    pub most_groups: usize,
+    pub patience: Patience,
     sifter: Option<Sifter<'a>>,
     /// For each key, or for none.
     numberings: Vec<Option<Numbering<'a>>>,
@@ -139,7 +154,7 @@ impl<'a> Folder<'a> {
             partial: Partial::empty(scan),
             stats: Stats::default(),
             bar: i64::MAX,
-            most_groups: usize::MAX,
+            patience: Patience::ENDLESS,
             sifter,
             numberings,
             batch,
@@ -221,7 +236,7 @@ impl<'a> Folder<'a> {
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, scratch)?;
-                if groups.keys.len() > self.most_groups {
+                if self.patience.is_over(groups.keys.len(), self.stats.selected) {
                     return Err(crate::ScanError::TooLarge("the scan has too many groups for its trial".into()));
                 }
             }

@@ -319,7 +319,7 @@ impl Pairs {
     fn choose_index(&mut self, [lefts, rights]: [usize; 2]) {
         let needed_shift = rights.next_power_of_two().trailing_zeros();
         let size = lefts << needed_shift;
-        let for_rows = (self.rows.min(self.pairs.len() * 8) * Self::CELLS_PER_ROW).min(Self::MAX_CELLS_FOR_ROWS);
+        let for_rows = (self.rows.min(self.pairs.len() * 2) * Self::CELLS_PER_ROW).min(Self::MAX_CELLS_FOR_ROWS);
         let affordable = Self::FREE_CELLS + for_rows.max(self.pairs.len() * Self::CELLS_PER_PAIR).min(1 << 30);
         match &mut self.index {
             PairIndex::Grid { cells, shift } if *shift == needed_shift && size <= 2 * affordable => {

@@ -5,7 +5,7 @@ use super::{Limits, Memory, conclude, queue::Slice};
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Reading, leading_column, spell, tables::CodeTables, vocabulary::Vocabulary},
+    fold::{Folder, Patience, Reading, leading_column, spell, tables::CodeTables, vocabulary::Vocabulary},
     select::STEP,
 };
 use baton_segment::Section;
@@ -69,6 +69,7 @@ pub(super) struct Plan {
     /// For each key, or for none.
     pub vocabularies: Vec<Option<Arc<Vocabulary>>>,
     pub hashes: Arc<CodeTables<u32>>,
+    pub patience: Patience,
     pub limits: Limits,
     pub lanes: usize,
 }
@@ -134,7 +135,7 @@ impl Job {
         let Some(mut seat) = self.join() else { return };
         while !seat.left {
             let mut folder = Folder::new(&self.plan.scan, &self.plan.hashes).numbered(&self.plan.vocabularies);
-            folder.most_groups = self.plan.limits.most_groups();
+            folder.patience = self.plan.patience;
             if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.end())) {
                 return self.end(Err(error));
             }

@@ -9,7 +9,7 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Folder, Reading, leading_column,
+        Folder, Patience, Reading, leading_column,
         tables::CodeTables,
         vocabulary::{Vocabularies, Vocabulary},
     },
@@ -54,8 +54,13 @@ impl Limits {
         Self { memory_bytes, trial: None }
     }
 
-    fn most_groups(&self) -> usize {
-        self.trial.map_or(usize::MAX, |trial| trial.most_groups as usize)
+    /// For a folder that will meet about so many rows.
+    fn patience(&self, rows: usize) -> Patience {
+        let of = |Trial { most_groups: groups, .. }| Patience {
+            groups,
+            early_rows: groups.saturating_mul(4).max(rows as u64 / 4),
+        };
+        self.trial.map_or(Patience::ENDLESS, of)
     }
 
     fn check(&self, bytes: usize) -> Result<()> {
@@ -158,7 +163,17 @@ impl Pool {
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS;
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
-        let plan = Plan { scan, inputs, first, done, vocabularies, hashes, limits, lanes };
+        let plan = Plan {
+            scan,
+            inputs,
+            first,
+            done,
+            vocabularies,
+            hashes,
+            patience: limits.patience(estimate.selected / lanes),
+            limits,
+            lanes,
+        };
         let (job, outcome) = Job::new(plan, stats, threads.memory.clone());
         threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         outcome.await.unwrap_or_else(|_| Err(ScanError::Internal("the scan was lost".into())))
@@ -185,7 +200,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     check(scan)?;
     let hashes = CodeTables::default();
     let (mut folder, backwards) = (Folder::new(scan, &hashes), goes_backwards(scan));
-    folder.most_groups = limits.most_groups();
+    folder.patience = limits.patience(0);
     for mut claim in Claim::all(inputs, 0, backwards) {
         let input = claim.input;
         let mut reading = Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?;

@@ -29,7 +29,7 @@ struct Tally {
 /// Through arbitrary sieves, through two at once, and through those that a trial leads to.
 fn try_sieves(draw: &mut Draw, pool: &Pool, scan: &Scan, inputs: &[Input], tally: &Tally) {
     let (Some(trial), Ok(whole)) =
-        (SIZES.trial(scan, 1.0), run_apart(draw, scan, inputs).and_then(|it| it.finish(scan)))
+        (SIZES.trial(scan, 9, 1.0), run_apart(draw, scan, inputs).and_then(|it| it.finish(scan)))
     else {
         return;
     };
