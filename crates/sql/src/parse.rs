@@ -9,7 +9,7 @@ use baton_types::{ColumnType, QueryError};
 use datafusion::{
     error::Result,
     sql::sqlparser::{
-        ast::{Expr, Query},
+        ast::{Expr, Query, SetExpr, TableFactor, TableWithJoins},
         dialect::Dialect,
         keywords::Keyword,
         parser::{Parser, ParserError},
@@ -116,6 +116,13 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     }
     bounds::check_tree(&query)?;
     Ok(Parsed { mode, query, parameters, lifted })
+}
+
+/// Whether it is one `SELECT` from one table, in which all that is computed is needed for the result.
+pub fn is_plain(query: &Query) -> bool {
+    let SetExpr::Select(select) = &*query.body else { return false };
+    let [TableWithJoins { relation: TableFactor::Table { .. }, joins }] = &select.from[..] else { return false };
+    query.with.is_none() && joins.is_empty() && select.having.is_none() && select.distinct.is_none()
 }
 
 pub fn only_queries() -> datafusion::error::DataFusionError {

@@ -17,11 +17,14 @@ use baton_types::{ColumnType, Millis, Snapshot, TableSpec, scan::Filter};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, Field, Schema, SchemaRef},
-    common::{DFSchema, tree_node::TreeNodeRecursion},
+    common::{
+        DFSchema,
+        tree_node::{TransformedResult, TreeNodeRecursion},
+    },
     error::Result,
     execution::{SessionState, SessionStateBuilder},
     logical_expr::{EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, Projection, cast},
-    optimizer::{Analyzer, Optimizer, OptimizerContext},
+    optimizer::{Analyzer, Optimizer, OptimizerContext, OptimizerRule, simplify_expressions::SimplifyExpressions},
     prelude::SessionConfig,
     sql::{
         planner::{PlannerContext, SqlToRel},
@@ -72,11 +75,14 @@ pub struct Planner {
     library: Library,
     analyzer: Analyzer,
     optimizer: Optimizer,
+    simplifier: SimplifyExpressions,
 }
 
 /// A query whose names are resolved, but not yet its types.
 struct Resolved {
     mode: Mode,
+    /// See [`parse::is_plain`].
+    is_plain: bool,
     logical: LogicalPlan,
     tables: Vec<Arc<TableSpec>>,
 }
@@ -96,7 +102,13 @@ impl Planner {
         optimizer.rules.retain(|rule| RULES.contains(&rule.name()));
         assert_eq!(optimizer.rules.len(), RULES.len(), "DataFusion has renamed a rule");
         let state = SessionStateBuilder::new().with_config(config).build();
-        Self { state, library: Library::new(), analyzer: Analyzer::new(), optimizer }
+        Self {
+            state,
+            library: Library::new(),
+            analyzer: Analyzer::new(),
+            optimizer,
+            simplifier: SimplifyExpressions::new(),
+        }
     }
 
     /// Plans a client's text, with every value in view.
@@ -137,8 +149,7 @@ impl Planner {
             SqlToRel::new(&self.names(None, None)).sql_to_expr(condition, &schema, &mut PlannerContext::new())?;
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
         let plan = self.analyze(LogicalPlanBuilder::from(rows).filter(condition)?.build()?, None)?;
-        let simplify = self.optimizer.rules.iter().filter(|rule| rule.name() == "simplify_expressions").cloned();
-        let pushed = match self.optimize(&Optimizer::with_rules(simplify.collect()), plan)? {
+        let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
         };
@@ -164,11 +175,12 @@ impl Planner {
         let kinds = given.chain(parsed.lifted.into_iter().chain([ColumnType::Timestamp]).map(Some));
         let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
         rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;
+        let is_plain = parse::is_plain(&parsed.query);
         let names = self.names(query.zone, Some(snapshot));
         let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
         let logical =
             SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
-        Ok(Resolved { mode: parsed.mode, logical, tables: names.used.take() })
+        Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
     }
 
     fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
@@ -176,22 +188,43 @@ impl Planner {
         exact::expressions(self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?, zone)
     }
 
-    fn optimize(&self, optimizer: &Optimizer, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let context = OptimizerContext::new_with_config_options(self.state.config_options().clone());
-        optimizer.optimize(plan, &context, |_, _| {})
+    fn context(&self) -> OptimizerContext {
+        OptimizerContext::new_with_config_options(self.state.config_options().clone())
+    }
+
+    fn simplify(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let context = self.context();
+        plan.transform_up_with_subqueries(|node| self.simplifier.rewrite(node, &context)).data()
+    }
+
+    /// The plan of a plain query, if it is one scan and a projection. Then the other rules have nothing to add, and
+    /// running them would be a third of all planning.
+    fn push_whole(&self, plan: LogicalPlan) -> Option<(LogicalPlan, Direct)> {
+        let (plan, _) = pushdown::push_down(self.simplify(plan).ok()?, false).ok()?;
+        let mut has_subquery = false;
+        bounds::for_each_term(&plan, |term| has_subquery |= matches!(term, Expr::ScalarSubquery(_))).ok()?;
+        Direct::of(&plan).filter(|_| !has_subquery).map(|direct| (plan, direct))
     }
 
     fn finish(
         &self,
-        Resolved { mode, logical, tables }: Resolved,
+        Resolved { mode, is_plain, logical, tables }: Resolved,
         zone: Option<Tz>,
         may_regroup: bool,
     ) -> Result<Plan> {
         let logical = self.analyze(logical, zone)?;
         let schema = result_schema(logical.schema());
-        let logical = self.optimize(&self.optimizer, with_types(logical, &schema)?)?;
-        let (logical, regroups) = pushdown::push_down(logical, may_regroup)?;
-        let logical = exact::operators(logical)?;
+        let logical = with_types(logical, &schema)?;
+        let (logical, direct, regroups) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
+            Some((logical, direct)) => (logical, Some(direct), false),
+            None => {
+                let logical = self.optimizer.optimize(logical, &self.context(), |_, _| {})?;
+                let (logical, regroups) = pushdown::push_down(logical, may_regroup)?;
+                let logical = exact::operators(logical)?;
+                let direct = Direct::of(&logical);
+                (logical, direct, regroups)
+            }
+        };
         let mut sources = Vec::new();
         logical.apply_with_subqueries(|node| {
             if let LogicalPlan::TableScan(scan) = node {
@@ -199,7 +232,7 @@ impl Planner {
             }
             Ok(TreeNodeRecursion::Continue)
         })?;
-        let (direct, row_bytes) = (Direct::of(&logical), bounds::row_bytes(&logical)?);
+        let row_bytes = bounds::row_bytes(&logical)?;
         Ok(Plan { mode, schema, direct, row_bytes, logical, sources, regroups, tables })
     }
 }
