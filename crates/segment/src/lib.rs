@@ -17,7 +17,7 @@ mod write;
 
 pub use format::{BLOCK, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
-pub use pack::{prefetch, vectorized};
+pub use pack::{prefetch, translate, vectorized};
 pub use read::{Block, Column, Dictionary, Index, Listing, Section, Segment, ZONE};
 pub use rows::{Field, LABEL, MAX_RECORD_BYTES, Rows};
 pub use write::{Split, SummaryWriter, bucket_rows};

@@ -7,7 +7,7 @@ use crate::{
     codec::{Malformed, Reader, Writer},
     vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, prefetch, vectorized};
+use baton_segment::{BLOCK, prefetch, translate, vectorized};
 use baton_types::ColumnType;
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
@@ -29,6 +29,14 @@ pub(crate) fn look_up(table: &[u32], places: &[u32], ids: &mut [u32]) -> bool {
             let table = &table[..=last as usize];
             if first == last {
                 ids.fill(table[last as usize]);
+                return table[last as usize] != UNKNOWN;
+            } else if last - first < 16 {
+                let mut near = [0; 16];
+                (first..=last).for_each(|place| near[place as usize % 16] = table[place as usize]);
+                translate(&near, places, ids);
+                if !near.contains(&UNKNOWN) {
+                    return true;
+                }
             } else {
                 // SAFETY: no place is beyond `last`. Without a check for each, this becomes vector gathers.
                 let entry = |place: u32| unsafe { *table.get_unchecked(place as usize) };

@@ -25,7 +25,7 @@ const PER_BUCKET: f64 = 4.0;
 /// Where the keys could make more groups than there are rows, this many are taken to share one.
 const ROWS_PER_GROUP: f64 = 8.0;
 /// A lane gets at least this much work and, if lanes are costly, still at most about the second.
-const LANE_WORK: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(150)];
+const LANE_WORK: [Duration; 2] = [Duration::from_micros(300), Duration::from_millis(150)];
 
 /// Sections up to this size are checked so quickly, when first read, that any thread may do it.
 const SMALL_SECTION_ROWS: usize = 1 << 16;

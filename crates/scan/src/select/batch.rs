@@ -22,6 +22,8 @@ static EVERY_ROW: [u16; BLOCK] = {
 
 /// Values are loaded at most this many blocks ahead, and their entries in the directory as many again.
 const AHEAD: usize = 16;
+/// With fewer rows for each block, a batch is read row by row.
+const THIN: usize = 8;
 
 /// Some rows of one block.
 #[derive(Clone, Copy)]
@@ -56,8 +58,10 @@ pub(crate) struct Batch {
     len: usize,
     /// The runs that are to be loaded while it is read. Earlier batches have loaded those before.
     loading: Range<usize>,
-    /// The serial of the column that was last tested, and its keys. The filters of several aggregates often share it.
-    tested: RefCell<(Option<u64>, Vec<i64>)>,
+    /// Its rows' numbers in the section, if it is [`THIN`].
+    spread: Vec<u32>,
+    /// A column's serial, and its keys. The filters of several aggregates often share it.
+    cached: RefCell<(Option<u64>, Vec<i64>)>,
 }
 
 impl Batch {
@@ -133,8 +137,24 @@ impl Batch {
         self.current = start..end;
         let horizon = self.runs.len().min(end + (end - start + 1).min(AHEAD));
         self.loading = self.loading.end..horizon.max(self.loading.end);
-        self.tested.get_mut().0 = None;
+        self.cached.get_mut().0 = None;
+        self.spread.clear();
+        if self.len < THIN * (end - start) {
+            self.number_rows();
+            self.loading.end = self.loading.start.max(end);
+        }
         self.len > 0
+    }
+
+    fn number_rows(&mut self) {
+        let runs = &self.runs[self.current.clone()];
+        self.spread.resize(self.len, 0);
+        runs.iter().for_each(|run| self.spread[(run.start - runs[0].start) as usize] = run.block * BLOCK as u32);
+        let mut first_of_block = 0;
+        for (number, &row) in self.spread.iter_mut().zip(&self.rows[runs[0].start as usize..]) {
+            first_of_block = first_of_block.max(*number);
+            *number = first_of_block + u32::from(row);
+        }
     }
 
     /// Goes through all batches, and selects only the positions that `keeps` gives for each.
@@ -189,8 +209,11 @@ impl Batch {
             #[inline(always)]
             || {
                 let (mut loading, mut first) = (if is_cached(column) { 0..0 } else { self.loading.clone() }, 0);
-                if loading.contains(&0) {
-                    self.runs.iter().take(AHEAD).for_each(|run| column.prefetch_entry(run.block as usize));
+                if loading.contains(&self.current.start) {
+                    self.runs[loading.start..]
+                        .iter()
+                        .take(AHEAD)
+                        .for_each(|run| column.prefetch_entry(run.block as usize));
                 }
                 for i in self.current.clone() {
                     while loading.start <= i + AHEAD
@@ -218,10 +241,17 @@ impl Batch {
     }
 
     /// Reads only the blocks whose bounds say that they `matter`; the rows of the others get their block's least key.
-    /// If none matters it returns false, and what `to` holds means nothing.
+    /// If none matters it may return false, and then what `to` holds means nothing.
     #[inline]
     pub fn keys_where(&self, column: &Column, matter: impl Fn((i64, i64)) -> bool, to: &mut Vec<i64>) -> bool {
         to.resize(self.len, 0);
+        if !self.spread.is_empty() {
+            vectorized(
+                #[inline(always)]
+                || column.gather_spread(&self.spread, matter, to),
+            );
+            return true;
+        }
         let mut any = false;
         self.read(
             column,
@@ -244,6 +274,12 @@ impl Batch {
     /// Each row's key less `base`, which must fit.
     pub fn codes(&self, column: &Column, base: i64, to: &mut Vec<u32>) {
         to.resize(self.len, 0);
+        if !self.spread.is_empty() {
+            return to
+                .iter_mut()
+                .zip(&*self.cached_keys(column))
+                .for_each(|(to, key)| *to = key.wrapping_sub(base) as u32);
+        }
         self.read(
             column,
             |_| true,
@@ -260,6 +296,13 @@ impl Batch {
         let ((positions, keys), mut count) = (room, 0);
         positions.resize(self.len + BLOCK, 0);
         keys.resize(self.len + BLOCK, 0);
+        if !self.spread.is_empty() {
+            for (&key, position) in self.cached_keys(column).iter().zip(0..) {
+                (positions[count], keys[count]) = (position, key);
+                count += usize::from(key != 0);
+            }
+            return (&positions[..count], &keys[..count]);
+        }
         self.read(
             column,
             |_| true,
@@ -282,42 +325,38 @@ impl Batch {
 
     /// The positions whose key is in `keys`.
     pub fn between(&self, column: &Column, keys: &RangeInclusive<i64>) -> Mask {
-        if self.current.len() > 1 || self.len < BLOCK {
-            let (low, high) = (*keys.start(), *keys.end());
-            return self.matching(column, |key| (low <= key) & (key <= high));
+        if self.current.len() == 1 && self.len == BLOCK {
+            let mut found = Mask::NONE;
+            self.read(
+                column,
+                |_| true,
+                #[inline(always)]
+                |block, _, _| found = block.between(keys),
+            );
+            return found;
         }
-        let mut found = Mask::NONE;
-        self.read(
-            column,
-            |_| true,
-            #[inline(always)]
-            |block, _, _| found = block.between(keys),
-        );
-        found
-    }
-
-    /// The positions that are not null and whose key passes a test that is cheap.
-    #[inline(always)]
-    pub fn matching(&self, column: &Column, passes: impl Fn(i64) -> bool) -> Mask {
-        let (keys, mut found) = self.tested(column);
+        let (all, mut found, low, high) = (self.cached_keys(column), self.valid(column), *keys.start(), *keys.end());
         vectorized(
             #[inline(always)]
-            || found &= &Mask::of(&keys, passes),
+            || found &= &Mask::of(&all, |key| (low <= key) & (key <= high)),
         );
         found
     }
 
-    /// Each row's key, and the positions that are not null.
-    pub fn tested(&self, column: &Column) -> (Ref<'_, [i64]>, Mask) {
-        if self.tested.borrow().0 != Some(column.serial()) {
-            let (serial, keys) = &mut *self.tested.borrow_mut();
+    pub fn cached_keys(&self, column: &Column) -> Ref<'_, [i64]> {
+        if self.cached.borrow().0 != Some(column.serial()) {
+            let (serial, keys) = &mut *self.cached.borrow_mut();
             *serial = Some(column.serial());
             self.keys(column, keys);
         }
+        Ref::map(self.cached.borrow(), |it| it.1.as_slice())
+    }
+
+    /// The positions that are not null.
+    pub fn valid(&self, column: &Column) -> Mask {
         let mut nulls = Vector::default();
         self.mark_nulls(column, &mut nulls);
-        let valid = Mask::first(self.len).without(&Mask::of(&nulls.nulls, |null| null));
-        (Ref::map(self.tested.borrow(), |it| it.1.as_slice()), valid)
+        Mask::first(self.len).without(&Mask::of(&nulls.nulls, |null| null))
     }
 
     pub fn mark_nulls(&self, column: &Column, to: &mut Vector) {

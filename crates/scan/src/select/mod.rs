@@ -190,9 +190,12 @@ impl<'a> Selector<'a> {
     /// Those of `blocks` that the bounds do not rule out.
     pub fn candidates(&self, blocks: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
         let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
-        let zones = zones.filter(|&zone| self.test.may_hold(&|column| column.zone_bounds(zone)));
-        let near = zones.flat_map(move |zone| blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE));
-        near.filter(|&block| self.test.may_hold(&|column| column.block_bounds(block)))
+        zones.filter(|&zone| self.test.may_hold(1, &|column, _| column.zone_bounds(zone)) != 0).flat_map(move |zone| {
+            let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
+            let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
+            let left = self.test.may_hold(all, &|column, i| column.block_bounds(first + i));
+            near.filter(move |block| left >> (block - first) & 1 == 1)
+        })
     }
 
     /// Replaces the rows that `batch` goes through with those selected in `blocks`.

@@ -179,26 +179,27 @@ impl<'a> Test<'a> {
         }
     }
 
-    /// False only if it holds for no row of a stretch, given the least and greatest key there of each column.
+    /// Of up to 32 stretches, each a bit of `among`, leaves out some in which it holds for no row. It is given the least
+    /// and greatest key that a column has in each.
     #[inline]
-    pub fn may_hold(&self, bounds: &impl Fn(&Column) -> (i64, i64)) -> bool {
+    pub fn may_hold(&self, among: u32, bounds: &impl Fn(&Column, usize) -> (i64, i64)) -> u32 {
         match self {
-            Self::Always(holds) => *holds,
-            Self::All(parts) => parts.iter().all(|part| part.may_hold(bounds)),
-            Self::Any(parts) => parts.iter().any(|part| part.may_hold(bounds)),
-            Self::Between(column, keys) => {
-                let (min, max) = bounds(column);
+            Self::Always(false) => 0,
+            Self::All(parts) => parts.iter().fold(among, |left, part| part.may_hold(left, bounds)),
+            Self::Any(parts) => parts.iter().fold(0, |found, part| found | part.may_hold(among & !found, bounds)),
+            Self::Between(column, keys) => those(among, |i| {
+                let (min, max) = bounds(column, i);
                 min.max(*keys.start()) <= max.min(*keys.end())
-            }
-            Self::AnyOf(column, keys, _) => !within(keys, bounds(column)).is_empty(),
+            }),
+            Self::AnyOf(column, keys, _) => those(among, |i| !within(keys, bounds(column, i)).is_empty()),
             Self::Not(inner) => match &**inner {
-                Self::Between(column, keys) if !column.has_nulls() => {
-                    let (min, max) = bounds(column);
+                Self::Between(column, keys) if !column.has_nulls() => those(among, |i| {
+                    let (min, max) = bounds(column, i);
                     min < *keys.start() || *keys.end() < max
-                }
-                _ => true,
+                }),
+                _ => among,
             },
-            Self::Like(..) | Self::Computed(_) => true,
+            Self::Always(true) | Self::Like(..) | Self::Computed(_) => among,
         }
     }
 
@@ -286,6 +287,17 @@ impl<'a> Test<'a> {
     }
 }
 
+/// The bits of `among` that pass.
+#[inline(always)]
+fn those(mut among: u32, passes: impl Fn(usize) -> bool) -> u32 {
+    let mut passed = 0;
+    while among != 0 {
+        passed |= u32::from(passes(among.trailing_zeros() as usize)) << among.trailing_zeros();
+        among &= among - 1;
+    }
+    passed
+}
+
 fn subtract(picked: &mut [Picked], other: &[Picked]) {
     picked.iter_mut().zip(other).for_each(|(mine, theirs)| mine.rows = mine.rows.without(&theirs.rows));
 }
@@ -338,8 +350,8 @@ fn keep_keys(column: &Column, block: usize, rows: &mut Mask, mut passes: impl Fn
 
 /// Likewise, of a batch's positions.
 fn keep_in(batch: &Batch, column: &Column, positions: &mut Mask, mut passes: impl FnMut(i64) -> bool) {
-    let (keys, valid) = batch.tested(column);
-    *positions &= &valid;
+    let keys = batch.cached_keys(column);
+    *positions &= &batch.valid(column);
     keep(positions, |_, position| passes(keys[position]));
 }
 

@@ -32,6 +32,14 @@ pub fn run<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
 
+/// For values that start at these bits: the four bytes of each, and its first bit in those.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn locate(bit: __m256i) -> (__m256i, __m256i) {
+    let bytes = _mm256_mullo_epi32(_mm256_srli_epi32::<3>(bit), _mm256_set1_epi32(0x0101_0101));
+    (_mm256_add_epi32(bytes, _mm256_set1_epi32(0x0302_0100)), _mm256_and_si256(bit, _mm256_set1_epi32(7)))
+}
+
 /// Visits [`NARROW`] values in numbered vectors of eight. Lanes past the last value hold anything.
 #[inline]
 #[target_feature(enable = "avx2")]
@@ -39,10 +47,8 @@ fn vectors(packed: Packed<'_>, mut visit: impl FnMut(usize, __m256i)) {
     let width = i32::from(packed.width);
     // The upper four values are shuffled from a load of their own, which starts `width / 2` bytes on.
     let [a, b, c, d, e, f, g, h] = [0, 1, 2, 3, 4, 5, 6, 7].map(|i| i * width - i / 4 * (width / 2 * 8));
-    let bit = _mm256_setr_epi32(a, b, c, d, e, f, g, h);
-    let bytes = _mm256_mullo_epi32(_mm256_srli_epi32::<3>(bit), _mm256_set1_epi32(0x0101_0101));
-    let bytes = _mm256_add_epi32(bytes, _mm256_set1_epi32(0x0302_0100));
-    let (shift, ones) = (_mm256_and_si256(bit, _mm256_set1_epi32(7)), _mm256_set1_epi32(packed.ones() as i32));
+    let (bytes, shift) = locate(_mm256_setr_epi32(a, b, c, d, e, f, g, h));
+    let ones = _mm256_set1_epi32(packed.ones() as i32);
     for i in 0..packed.count.min(BLOCK).div_ceil(8) {
         // SAFETY: the loads end within 48 bytes of a value's start, and `SLACK` bytes follow the values.
         let raw = unsafe {
@@ -129,18 +135,44 @@ pub fn between(packed: Packed<'_>, low: u32, range: u32) -> Mask {
     if (1..=8).contains(&packed.width) {
         between_tiny(packed, low as u16, range as u16, &mut bytes);
     } else {
-        let (low, range) = (_mm256_set1_epi32(low as i32), _mm256_set1_epi32(range as i32));
-        vectors(packed, |i, values| {
-            let above = _mm256_sub_epi32(values, low);
-            let within = _mm256_cmpeq_epi32(_mm256_min_epu32(above, range), above);
-            bytes[i] = _mm256_movemask_ps(_mm256_castsi256_ps(within)) as u8;
-        });
+        between_narrow(packed, low, range, &mut bytes);
+        for i in packed.count / 32 * 32..packed.count {
+            bytes[i / 8] |= u8::from((packed.get(i) as u32).wrapping_sub(low) <= range) << (i % 8);
+        }
     }
     let mut mask = Mask::read(&bytes);
     if packed.count < BLOCK {
         mask &= &Mask::first(packed.count);
     }
     mask
+}
+
+/// As [`between_tiny`], in lanes of 32 bits. A vector has four values, and the four that come 16 later. It leaves
+/// out those after the last full 32.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn between_narrow(packed: Packed<'_>, low: u32, range: u32, to: &mut [u8; BLOCK / 8]) {
+    let (width, spare) = (usize::from(packed.width), 32 - u32::from(packed.width));
+    // Every second load starts in the middle of a byte, if the width is odd.
+    let [even, odd] = [0, 4 * width as i32 % 8].map(|first| {
+        let bit = _mm256_mullo_epi32(_mm256_setr_epi32(0, 1, 2, 3, 0, 1, 2, 3), _mm256_set1_epi32(width as i32));
+        let (bytes, shift) = locate(_mm256_add_epi32(bit, _mm256_set1_epi32(first)));
+        (bytes, _mm256_sub_epi32(_mm256_set1_epi32(spare as i32), shift))
+    });
+    let [low, most] = [u64::from(low) << spare, u64::from(range) << spare | ((1 << spare) - 1)]
+        .map(|it| _mm256_set1_epi32(it as i32 ^ i32::MIN));
+    for (i, to) in to.as_chunks_mut().0.iter_mut().take(packed.count / 32).enumerate() {
+        let outside = |first: usize, (bytes, shift)| {
+            // SAFETY: the loads of 16 bytes start among the values, and `SLACK` bytes follow them.
+            let raw = unsafe {
+                let low = packed.bytes.as_ptr().add(4 * i * width + first * width / 8);
+                _mm256_loadu2_m128i(low.add(2 * width).cast(), low.cast())
+            };
+            _mm256_cmpgt_epi32(_mm256_sub_epi32(_mm256_sllv_epi32(_mm256_shuffle_epi8(raw, bytes), shift), low), most)
+        };
+        let eight = |first| _mm256_packs_epi32(outside(first, even), outside(first + 4, odd));
+        *to = (!_mm256_movemask_epi8(_mm256_packs_epi16(eight(0), eight(8)))).to_le_bytes();
+    }
 }
 
 /// Compares 32 values at a time, each at the top of 16 bits. The bits below it cannot change the outcome.
@@ -169,10 +201,17 @@ fn between_tiny(packed: Packed<'_>, low: u16, range: u16, to: &mut [u8; BLOCK / 
     }
 }
 
-#[target_feature(enable = "avx2,popcnt")]
+#[target_feature(enable = "avx2,bmi1,popcnt")]
 pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
     let mut count = 0;
-    for (word, first) in mask.0.into_iter().zip((0..).step_by(64)).filter(|it| it.0 != 0) {
+    for (mut word, first) in mask.0.into_iter().zip((0..).step_by(64)) {
+        if let ones @ ..=4 = word.count_ones() as usize {
+            for to in &mut to[count..count + 4] {
+                (*to, word) = (first as u16 + word.trailing_zeros() as u16, word & word.wrapping_sub(1));
+            }
+            count += ones;
+            continue;
+        }
         let mut first = _mm_set1_epi16(first);
         for byte in word.to_le_bytes() {
             // SAFETY: an entry has 16 bytes. Each earlier step has added at most 8 to `count`, and this one stores 8 rows.
@@ -185,6 +224,24 @@ pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
         }
     }
     count
+}
+
+/// Needs as many places as `to` is long.
+#[target_feature(enable = "avx2")]
+pub fn translate(table: &[u32; 16], places: &[u32], to: &mut [u32]) {
+    // SAFETY: both types are 64 plain bytes.
+    let [low, high] = unsafe { transmute::<[u32; 16], [__m256; 2]>(*table) };
+    let (places, to) = (places.as_chunks(), to.as_chunks_mut());
+    for (&places, to) in places.0.iter().zip(to.0) {
+        // SAFETY: all three types are 32 plain bytes.
+        unsafe {
+            let places = transmute::<[u32; 8], __m256i>(places);
+            let [low, high] = [low, high].map(|half| _mm256_permutevar8x32_ps(half, places));
+            let is_high = _mm256_castsi256_ps(_mm256_slli_epi32::<28>(places));
+            *to = transmute::<__m256, [u32; 8]>(_mm256_blendv_ps(low, high, is_high));
+        }
+    }
+    to.1.iter_mut().zip(places.1).for_each(|(to, &place)| *to = table[place as usize % 16]);
 }
 
 #[target_feature(enable = "bmi2,popcnt")]

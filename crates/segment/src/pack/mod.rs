@@ -163,6 +163,14 @@ pub fn expand<T: Lane>(simd: Simd, values: &[T; BLOCK], mask: &Mask, other: T, t
     rows[..count].iter().zip(values).for_each(|(&row, &value)| to[usize::from(row) % BLOCK] = value);
 }
 
+/// Writes the entry of a tiny table at each place, modulo its length.
+pub fn translate(table: &[u32; 16], places: &[u32], to: &mut [u32]) {
+    let (simd, to) = (Simd::best(), &mut to[..places.len()]);
+    on!(simd, Avx512 => avx2::translate(table, places, to));
+    on!(simd, Avx2 => avx2::translate(table, places, to));
+    to.iter_mut().zip(places).for_each(|(to, &place)| *to = table[place as usize % 16]);
+}
+
 /// The rows of `mask` whose rank among its rows is in `ranks`.
 pub fn deposit(simd: Simd, ranks: &Mask, mask: &Mask) -> Mask {
     on!(simd, Avx512 => avx2::deposit(ranks, mask));

@@ -3,12 +3,13 @@
 use super::{Block, Dictionary, Index, fetch};
 use crate::{
     Result, check, double,
-    format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind, MASK_BYTES},
+    format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind, MASK_BYTES, word},
     prefetch,
 };
 use baton_types::Value;
 use bytes::Bytes;
 use std::{
+    hint::select_unpredictable,
     ops::{Bound, RangeInclusive},
     sync::{
         Arc, OnceLock, Weak,
@@ -187,19 +188,71 @@ impl Column {
         let byte = |row: &u16| at + usize::from(*row) * width / 8;
         let (from, to) = match (flags, rows) {
             (0, _) if width == 0 => return,
-            (0, [row]) => return prefetch(&self.bytes, byte(row)),
             (0, [first, .., last]) if rows.len() * LINE < byte(last) - byte(first) => {
-                return rows.iter().for_each(|row| prefetch(&self.bytes, byte(row)));
+                return rows.iter().for_each(|row| self.prefetch_word(byte(row)));
             }
-            (0, [first, .., last]) => (byte(first), byte(last)),
-            // So few rows are unlikely to be among those packed.
-            (BlockEntry::SPARSE, [_] | [_, _]) => (at, at + masks),
+            (0, [row]) => return self.prefetch_word(byte(row)),
+            (0, [first, .., last]) => (byte(first), byte(last) + 7),
             _ => (at, at + masks + usize::from(packed) * width / 8),
         };
         for line in 0..(to - from) / LINE + 1 {
             prefetch(&self.bytes, from + line * LINE);
         }
         prefetch(&self.bytes, to);
+    }
+
+    /// A value is read as eight bytes, which may lie in two lines.
+    #[inline(always)]
+    fn prefetch_word(&self, byte: usize) {
+        prefetch(&self.bytes, byte);
+        prefetch(&self.bytes, byte + 7);
+    }
+
+    /// Writes the keys of up to [`BLOCK`] rows that are thinly spread, as [`Block::gather`] would. It does not
+    /// branch on their blocks, and starts every load before it needs one. Where a block's bounds say that it does not
+    /// `matter`, it takes the least key instead.
+    #[inline(always)]
+    pub fn gather_spread(&self, rows: &[u32], matter: impl Fn((i64, i64)) -> bool, to: &mut [i64]) {
+        const AHEAD: usize = 32;
+        const SPARSE: u64 = 0x80;
+        let (to, bytes) = (&mut to[..rows.len()], &self.bytes[..]);
+        if let Some(key) = self.constant {
+            return to.fill(key);
+        }
+        // Each value's first bit, then in a byte its width. In a sparse block, those of its bit in the mask.
+        let places = &mut [0u64; BLOCK][..rows.len()];
+        rows.iter().take(AHEAD).for_each(|&row| self.prefetch_entry(row as usize / BLOCK));
+        for (i, (place, to)) in places.iter_mut().zip(&mut *to).enumerate() {
+            self.prefetch_entry(rows[(i + AHEAD).min(rows.len() - 1)] as usize / BLOCK);
+            let BlockEntry { min, max, at, width, flags, .. } =
+                BlockEntry::read(&bytes.as_chunks().0[rows[i] as usize / BLOCK]);
+            let sparse = flags & BlockEntry::SPARSE != 0;
+            let width = if sparse { 1 } else { u64::from(width) };
+            let start = u64::from(at) + u64::from(flags & BlockEntry::NULLS) * MASK_BYTES as u64;
+            let bit = 8 * start + u64::from(rows[i]) % BLOCK as u64 * width;
+            *place = select_unpredictable(
+                (min < max) & matter((min, max)),
+                bit << 8 | width | (u64::from(sparse) * SPARSE),
+                0,
+            );
+            *to = min;
+            self.prefetch_word((*place >> 11) as usize);
+        }
+        let mut packed = 0;
+        for (i, to) in to.iter_mut().enumerate() {
+            let (place, is_sparse) = (places[i], places[i] & SPARSE != 0);
+            let ones = u64::MAX.unbounded_shr(64 - (place % SPARSE) as u32);
+            let value = word(bytes, (place >> 11) as usize) >> (place >> 8 & 7) & ones;
+            *to = to.wrapping_add(select_unpredictable(is_sparse, 0, value as i64));
+            // The places that have been read make room for the positions of the rows that sparse blocks have packed.
+            places[packed] = i as u64;
+            packed += usize::from(is_sparse & (value == 1));
+        }
+        let packed = places[..packed].iter().map(|&i| (i as usize, rows[i as usize] as usize));
+        packed.clone().for_each(|(_, row)| self.prefetch(row / BLOCK, &[]));
+        for (i, row) in packed {
+            self.block(row / BLOCK).gather(&[(row % BLOCK) as u16], &mut to[i..]);
+        }
     }
 
     /// The least and greatest key of a block.

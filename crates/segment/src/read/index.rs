@@ -139,19 +139,29 @@ impl Listing<'_> {
 
     /// Appends, in order, those that are among `rows`.
     pub fn rows(&mut self, rows: Range<usize>, to: &mut Vec<u32>) {
-        vectorized(
+        let (wanted, before) = (rows.start..rows.end.min(self.section_rows), to.len());
+        let ascends = vectorized(
             #[inline(always)]
-            || self.decode(rows.start..rows.end.min(self.section_rows), to),
+            || {
+                self.decode(wanted.clone(), to);
+                to[before..].windows(2).fold(true, |ascends, pair| ascends & (pair[0] < pair[1]))
+            },
         );
+        // Only a hostile file's rows do not, and even those must not be given out of order.
+        let found = if ascends { &to[before..] } else { &[] };
+        let [from, end] = [wanted.start, wanted.end].map(|edge| found.partition_point(|&row| (row as usize) < edge));
+        to.truncate(before + end);
+        to.drain(before..before + from.min(end));
     }
 
+    /// Appends the rows that are `wanted`, and a few around them.
     #[inline(always)]
-    fn decode(&mut self, mut wanted: Range<usize>, to: &mut Vec<u32>) {
+    fn decode(&mut self, wanted: Range<usize>, to: &mut Vec<u32>) {
         let Self { lists, start, list, .. } = *self;
         let bits = |at: usize, count: usize| word(lists, (start + at) / 8) >> ((start + at) % 8) & ((1 << count) - 1);
         let (first, last) = (wanted.start >> list.low_bits, wanted.end >> list.low_bits);
         let mut at = if self.resume.high() < first { self.resume } else { Place::default() };
-        let mut found = [0; 64];
+        let mut found = [0; WINDOW];
         while at.bit < list.bits - list.highs() && at.ones < list.count && at.high() <= last {
             if at.high() < last {
                 self.resume = at;
@@ -159,17 +169,13 @@ impl Listing<'_> {
             let mut ones = bits(list.highs() + at.bit, WINDOW);
             let next = Place { bit: at.bit + WINDOW, ones: at.ones + ones.count_ones() as usize };
             if next.high() >= first {
-                let mut count = 0;
-                for i in at.ones..next.ones.min(list.count) {
+                let found = &mut found[..next.ones.min(list.count) - at.ones];
+                for (row, i) in found.iter_mut().zip(at.ones..) {
                     let high = at.bit + ones.trailing_zeros() as usize - i;
-                    let row = high << list.low_bits | bits(i * list.low_bits, list.low_bits) as usize;
-                    found[count % 64] = row as u32;
-                    // Rows ascend even if the file is hostile.
-                    count += usize::from((wanted.start <= row) & (row < wanted.end));
-                    wanted.start = wanted.start.max(row + 1);
+                    *row = (high << list.low_bits | bits(i * list.low_bits, list.low_bits) as usize) as u32;
                     ones &= ones - 1;
                 }
-                to.extend_from_slice(&found[..count]);
+                to.extend_from_slice(found);
             }
             at = next;
         }
