@@ -9,6 +9,10 @@ use baton_types::{
 use datafusion::logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when};
 
 pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
+    // A key that is named twice has only one column, and the optimiser has to take the other out first.
+    if aggregate.group_expr.len() + aggregate.aggr_expr.len() != aggregate.schema.fields().len() {
+        return None;
+    }
     let schema = aggregate.input.schema();
     let (table, mut outputs, mut columns) = (Translator(&access.table), Outputs::default(), Vec::new());
     for key in &aggregate.group_expr {
