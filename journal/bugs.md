@@ -22,6 +22,21 @@ See [pushdown.md](pushdown.md#what-went-wrong).
 - **A sum in two steps reported an overflow that the total did not have.** Found by running every case with and without pushdown.
 - **Chained `WITH` queries ran the broker out of memory while being planned.** Found by the hostile queries.
 
+### Found by asking DuckDB too
+
+Our generated tests compare a query with and without pushdown, so they cannot see a fault in DataFusion's own planning. We asked DuckDB and a
+cluster some 1,700 generated queries, and 360 written ones aimed at nulls, subqueries, joins and windows. No scan was wrong, but these were, without a word.
+The remedies are in `sql/src/pitfalls.rs`, and the tests in `sql/tests/sql/cases`.
+
+- **A condition above a total emptied it instead of removing it**, if it named no column. `SELECT 'all', COUNT(*) ... UNION ALL ...`, filtered by
+  another label, had a false row `all, 0`; so had `WHERE 1 = 0` through the plan cache. Conditions now stay above totals.
+- **`EXCEPT ALL` and `INTERSECT ALL` did not count copies.** Refused.
+- **An outer join with `USING` gave one side's column, though that was null**; under `*`, that of the side whose name sorts first. Refused.
+- **`TABLESAMPLE` was passed over, `2 ^ 3` was 1, and `x / 1_000` was `x / 1`** with an alias. Refused, as is `DISTINCT ON`, which panicked.
+- **`STDDEV` over a moving frame could be NaN** where it is 0.
+- Left as they are: moving sums of doubles keep old rounding errors ([docs/sql.md](../docs/sql.md)); `LAG` casts its default to its column's type; and
+  a *computed* -0.0 differs from 0.0 in a window's keys, and in a `COUNT(DISTINCT)` at the broker.
+
 ## Commands and routes
 
 - **A node that was forgotten just after it stopped joined again**, no longer draining, because its last heartbeat still

@@ -18,6 +18,7 @@ mod explain;
 mod functions;
 mod information;
 mod parse;
+mod pitfalls;
 mod plan;
 mod pushdown;
 mod rewrite;

@@ -3,7 +3,7 @@
 use crate::{
     bounds,
     error::{carry, invalid, unsupported},
-    shape,
+    pitfalls, shape,
 };
 use baton_types::{ColumnType, QueryError};
 use datafusion::{
@@ -73,6 +73,13 @@ impl Dialect for Baton {
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     bounds::check_text(text)?;
     let mut tokens = Tokenizer::new(&Baton, text).tokenize_with_location().map_err(ParserError::from)?;
+    // `x / 1_000` would be `x / 1`, named `_000`.
+    for pair in tokens.windows(2) {
+        if matches!((&pair[0].token, &pair[1].token), (Token::Number(..), Token::Word(word)) if word.value.starts_with('_'))
+        {
+            return Err(carry(QueryError::Syntax(format!("write the number{} without _", pair[0].span.start))));
+        }
+    }
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     bounds::check_tokens(&tokens)?;
     Ok(tokens)
@@ -87,6 +94,7 @@ pub fn expression(text: &str) -> Result<Expr> {
     let expression = parser.parse_expr()?;
     parser.expect_token(&Token::EOF)?;
     bounds::check_tree(&expression)?;
+    pitfalls::refuse(&expression)?;
     Ok(expression)
 }
 
@@ -115,6 +123,7 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
         parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;
     }
     bounds::check_tree(&query)?;
+    pitfalls::refuse(&query)?;
     Ok(Parsed { mode, query, parameters, lifted })
 }
 

@@ -8,6 +8,7 @@ use crate::{
     execute::Direct,
     functions::Library,
     parse::{self, Mode},
+    pitfalls,
     pushdown::{self, Translator},
     rewrite::{self, Now},
     shape::{Argument, Shape},
@@ -101,6 +102,9 @@ impl Planner {
         let mut optimizer = Optimizer::new();
         optimizer.rules.retain(|rule| RULES.contains(&rule.name()));
         assert_eq!(optimizer.rules.len(), RULES.len(), "DataFusion has renamed a rule");
+        for rule in optimizer.rules.iter_mut().filter(|rule| rule.name() == "push_down_filter") {
+            *rule = Arc::new(pitfalls::PushDownFilterToTotals);
+        }
         let state = SessionStateBuilder::new().with_config(config).build();
         Self {
             state,

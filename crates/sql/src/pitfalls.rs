@@ -1,0 +1,108 @@
+//! Queries to which DataFusion would give a wrong answer without a word. We refuse them, or keep it from going wrong.
+
+use crate::error::{flow, unsupported};
+use datafusion::{
+    common::tree_node::Transformed,
+    error::{DataFusionError, Result},
+    logical_expr::{Expr, LogicalPlan},
+    optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule, push_down_filter::PushDownFilter},
+    sql::sqlparser::ast::{
+        self, BinaryOperator, Distinct, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
+        SetQuantifier, TableFactor, TableWithJoins, Visit, Visitor,
+    },
+};
+use std::ops::ControlFlow;
+
+/// Refuses the syntax that it would take for something else, or pass over.
+pub fn refuse(tree: &impl Visit) -> Result<()> {
+    tree.visit(&mut Refuser).break_value().map_or(Ok(()), Err)
+}
+
+struct Refuser;
+
+fn refuse_if(found: bool, message: &str) -> ControlFlow<DataFusionError> {
+    flow(if found { Err(unsupported(message)) } else { Ok(()) })
+}
+
+impl Visitor for Refuser {
+    type Break = DataFusionError;
+
+    /// It would keep or drop all copies of a row, where SQL counts them.
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Self::Break> {
+        let mut open = vec![&*query.body];
+        while let Some(body) = open.pop() {
+            if let SetExpr::SetOperation { left, op, set_quantifier, right } = body {
+                let counts = *op != SetOperator::Union && *set_quantifier == SetQuantifier::All;
+                refuse_if(counts, "EXCEPT ALL and INTERSECT ALL are not supported; leave out ALL, or join counts")?;
+                open.extend([&**left, right]);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        let on = matches!(select.distinct, Some(Distinct::On(_)));
+        refuse_if(on, "DISTINCT ON is not supported; use LATEST_BY, or ROW_NUMBER() with QUALIFY")?;
+        let star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
+        refuse_if(
+            select.from.iter().any(|from| merges_columns_wrongly(from, star)),
+            "this outer join cannot have USING or NATURAL; write ON, and COALESCE the two sides' columns",
+        )
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Self::Break> {
+        let sampled =
+            matches!(table, TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. });
+        refuse_if(sampled, "TABLESAMPLE is not supported")
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Self::Break> {
+        let caret = matches!(expr, ast::Expr::BinaryOp { op: BinaryOperator::BitwiseXor, .. });
+        refuse_if(caret, "^ means different things in different SQLs; use POWER or BITWISE_XOR")
+    }
+}
+
+/// A merged column would be the left side's when it is named, and either side's in a `*`, though that side may be null.
+fn merges_columns_wrongly(from: &TableWithJoins, star: bool) -> bool {
+    use JoinOperator::*;
+    let merges = |constraint| matches!(constraint, &JoinConstraint::Using(_) | JoinConstraint::Natural);
+    let inside = |table: &TableFactor| match table {
+        TableFactor::NestedJoin { table_with_joins, .. } => merges_columns_wrongly(table_with_joins, star),
+        _ => false,
+    };
+    inside(&from.relation)
+        || from.joins.iter().any(|join| match &join.join_operator {
+            _ if inside(&join.relation) => true,
+            Left(constraint) | LeftOuter(constraint) => star && merges(constraint),
+            Right(constraint) | RightOuter(constraint) | FullOuter(constraint) => merges(constraint),
+            _ => false,
+        })
+}
+
+/// DataFusion's rule, kept from moving a condition below a total. A total has its row even over no rows, so a condition
+/// that names no column, such as one on a constant label, would empty it where it should remove it.
+#[derive(Debug)]
+pub struct PushDownFilterToTotals;
+
+impl OptimizerRule for PushDownFilterToTotals {
+    fn name(&self) -> &str {
+        "push_down_filter"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::TopDown)
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let mut below = &plan;
+        while let LogicalPlan::Filter(filter) = below {
+            below = &filter.input;
+        }
+        match below {
+            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)]) => {
+                Ok(Transformed::no(plan))
+            }
+            _ => PushDownFilter::new().rewrite(plan, config),
+        }
+    }
+}
