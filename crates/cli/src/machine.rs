@@ -17,14 +17,19 @@ pub fn memory() -> Size {
     Size(limits.iter().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).fold(physical, usize::min))
 }
 
-/// Clients' connections and mapped files need more than the usual 1,024.
+/// Clients' connections and mapped files need more than the usual 1,024. Call it before any thread is started.
 pub fn allow_many_files() {
+    /// Each time that Linux doubles the table of a process with threads, they all wait, for tens of milliseconds. A
+    /// burst of new connections would meet several doublings, so the table is grown now.
+    const EXPECTED: libc::rlim_t = 16_384;
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: `limit` outlives both calls.
+    // SAFETY: `limit` outlives both calls, and only the copy that was just made is closed.
     unsafe {
         if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
             limit.rlim_cur = limit.rlim_max.min(1 << 20);
             libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+            let highest = (limit.rlim_cur.min(EXPECTED) - 1) as libc::c_int;
+            libc::close(libc::fcntl(libc::STDERR_FILENO, libc::F_DUPFD_CLOEXEC, highest));
         }
     }
 }
