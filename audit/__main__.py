@@ -21,7 +21,7 @@ from .record import Record
 from .table import Table
 
 # A run that has none of one of these has not tested what it claims to.
-EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "group-bys in several passes", "answers from a cache, without summaries", "answers from summaries, without a cache",
+EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "brokers: split_scans_total", "answers from a cache, without summaries", "answers from summaries, without a cache",
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["partial answers", "changes: rollback", "appends held to 15 s"]
@@ -93,7 +93,7 @@ class Run:
         tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew"),
                   Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka)]
         nemesis = Nemesis(self.cluster, self.record, tables, self.fork(), self.spawn)
-        watcher = self.spawn(ending.watch_jobs, nemesis, over)
+        watcher = self.spawn(ending.watch, nemesis, over)
         changers = [Changer(table, self.fork()) for table in tables]
         for changer in changers:
             changer.history(options.history)

@@ -7,14 +7,14 @@ import numpy as np
 NULL = -2**31
 LOADED = 1000  # `src` is an event's partition, or from here on the number of its load.
 STRINGS = ["country", "skew", "flat"]
-LONGS = ["src", "seq", "batch", "uid", "v", "w"]  # `seq` is the offset that an event must get.
+LONGS = ["src", "seq", "batch", "uid", "v", "w", "z"]  # `seq` is the offset that an event must get.
 ROW = np.dtype([("__time", "i8"), *[(c, "i4") for c in STRINGS + LONGS], ("d", "i4"), ("bad", "?")])
 SECOND, MINUTE, HOUR, DAY = 1000, 60_000, 3_600_000, 86_400_000
 BAD_LINES = ['{"__time": 12', '{"v": 1}', '{"__time": 5, "v": "seven"}', "[]"]
 
 
 def table_file(name, chunk, source, sort_by):
-    sums = ["COUNT(*)", "SUM(v)", "SUM(w)"]
+    sums = ["COUNT(*)", "SUM(v)", "SUM(w)", "SUM(z)"]
     types = {"__time": "timestamp", **dict.fromkeys(STRINGS, "string"), **dict.fromkeys(LONGS, "long"), "d": "double"}
     return dict(name=name, chunk=f"{chunk // SECOND}s", source=source, replicas=2, sort_by=[sort_by], indexes=["country"],
                 columns=[dict(name=column, type=kind) for column, kind in types.items()],
@@ -43,16 +43,18 @@ def generate(rng, times, src, first_seq=0, batch=0):
 
     # `flat` is uniform but for two kinds of keys. A decoy is frequent in one partition for a moment, and so leads on one
     # node. A sleeper is rarer wherever one looks, but is everywhere, and so wins in all.
-    kind = rng.choice(3, n, p=[.84, .13, .03])
+    # Sleepers come and go at three paces, so that windows of any width have some.
+    kind = rng.choice(5, n, p=[.849, .13, .016, .004, .001])
     decoy = ((times // (20 * SECOND) * 64 + src % 64) * 4 + rng.integers(0, 4, n)) * 7919
-    sleeper = (times // (10 * MINUTE) * 30 + rng.integers(0, 30, n)) * 104_729
-    rows["flat"] = np.choose(kind, [rng.integers(0, 60_000, n), decoy, sleeper]) % 60_000
+    sleepers = [(times // pace * 15 + rng.integers(0, 15, n)) * 104_729 for pace in (MINUTE, 5 * MINUTE, 30 * MINUTE)]
+    rows["flat"] = np.choose(kind, [rng.integers(0, 60_000, n), decoy, *sleepers]) % 60_000
+    rows["z"] = rng.integers(-100, 101, n) + np.where(kind, 60, -5)
     # A few keys have huge sums on one node that another's cancel.
     swing = rng.random(n) < .01
-    rows["flat"][swing] = rng.integers(0, 40, swing.sum()) * 1499
+    rows["flat"][swing] = (times[swing] // MINUTE * 40 + rng.integers(0, 40, swing.sum())) * 1499 % 60_000
     rows["v"][swing] = np.where((times[swing] // (10 * SECOND) + src) % 2, 1_000_000, -1_000_000)
 
-    for column, share in dict(country=.03, skew=.02, flat=.0005, uid=.0001, v=.1, w=.02, d=.1).items():
+    for column, share in dict(country=.03, skew=.02, flat=.0005, uid=.0001, v=.1, w=.02, z=.3, d=.1).items():
         rows[column][rng.random(n) < share] = NULL
     return rows
 

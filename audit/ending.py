@@ -58,19 +58,21 @@ def two_copies(nemesis):
             away.rmdir()
 
 
-def watch_jobs(nemesis, stop):
-    """Counts the compaction and summary jobs that were seen to finish, and the scans that a broker split for lack of memory."""
-    jobs, splits, small = set(), collections.Counter(), nemesis.cluster.of("broker")[-1]
-    while True:
+def watch(nemesis, stop):
+    """Counts the compaction and summary jobs that were seen to finish, and adds up the brokers' own counters."""
+    jobs, counters, last = set(), {}, False
+    while not last:
         last = stop.wait(1)
         status = nemesis.status()
         jobs |= {(job["kind"], job["node"], job["started"]) for job in status and status["jobs"] or [] if job["ended"] and not job["error"]}
-        process, (_, metrics) = small.process, web.call(small.host, "/metrics", timeout=10)
-        if found := re.search(r"^baton_broker_split_scans_total (\d+)", metrics["message"], re.M):
-            splits[process] = int(found[1])
-        if last:
-            counts = collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs)
-            return nemesis.record.add("count", counts={**counts, "group-bys in several passes": sum(splits.values())})
+        for broker in nemesis.cluster.of("broker"):
+            process, (_, metrics) = broker.process, web.call(broker.host, "/metrics", timeout=30 if last else 1)
+            for name, value in re.findall(r"^baton_broker_(\w+_total\S*) (\d+)", metrics["message"], re.M):
+                counters[process, name] = int(value)
+    counts = collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs)
+    for (_, name), value in counters.items():
+        counts[f"brokers: {name}"] += value
+    nemesis.record.add("count", counts=counts)
 
 
 def read_logs(cluster, record):

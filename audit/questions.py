@@ -12,7 +12,8 @@ import datetime
 
 from .data import DAY, HOUR, MINUTE, SECOND, STRINGS, text
 
-COUNT, SUM_V, SUM_W = ["COUNT", None, None], ["SUM", "v", None], ["SUM", "w", None]
+COUNT = ["COUNT", None, None]
+SUM_V, SUM_W, SUM_Z = (["SUM", column, None] for column in "vwz")
 ALL_TIME = [0, 4_000_000_000_000]
 PERIODS = {10 * SECOND: "PT10S", MINUTE: "PT1M", HOUR: "PT1H", DAY: "P1D"}
 
@@ -37,7 +38,7 @@ def top(rng, simple):
                       ["country", "uid"], [MINUTE, "flat"]] * (not simple))
     rare = [["SUM", "d", None], ["MAX", "v", None], ["MIN", "v", None], ["COUNT", "v", None], ["AVG", "v", None],
             ["DISTINCT", "country", None], ["DISTINCT", "uid", None], ["SUM", "v", ["w", "=", 1]], ["COUNT", None, ["v", "<", 0]]]
-    by = rng.choice([COUNT, COUNT, SUM_V, SUM_V, SUM_W] + [rng.choice(rare)] * 2 * (not simple))
+    by = rng.choice([COUNT, COUNT, SUM_V, SUM_W, SUM_Z, SUM_Z] + [rng.choice(rare)] * 2 * (not simple))
     others = [agg for agg in rng.sample([COUNT, SUM_V, SUM_W] + [rng.choice(rare)] * (not simple), rng.randrange(3)) if agg != by]
     order, offset, having = [[len(keys), simple or rng.random() < .8]], 0, None
     if not simple:
