@@ -47,6 +47,7 @@ def parse_options():
     for name, default, meaning in [
             ("seed", random.randrange(10**6), "of the data, questions and faults; timing differs all the same"),
             ("seconds", 1800, "of faults"), ("gap", 1.5, "mean seconds between faults in a storm"),
+            ("change-gap", 3.0, "mean seconds between changes to a table's history; caches live longer with more"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
             ("pace", 1.0, "mean seconds between a client's questions"), ("partitions", 20, "of each table"),
             ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
@@ -98,7 +99,7 @@ class Run:
         for changer in changers:
             changer.history(options.history)
         for table, changer in zip(tables, changers):
-            threads += self.feed(table, options.rate) + [self.spawn(changer.run, 3, self.stop)]
+            threads += self.feed(table, options.rate) + [self.spawn(changer.run, options.change_gap, self.stop)]
             for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.foreigner] * 5 + [askers.pulse]:
                 threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
         try:
