@@ -29,7 +29,8 @@ def sweep(table):
     top = questions.question("top", ["flat"], [questions.SUM_V, questions.COUNT], order=[[1, True]], limit=10)
     distinct = questions.question("distinct", ["country"], [["DISTINCT", "uid", None]])
     for host in table.cluster.brokers:
-        table.ask(top | dict(keys=["flat", "uid"], order=[[2, True]]), host)
+        for keys in ["flat", "uid"], ["skew", "flat"]:  # Too large for one pass in little memory.
+            table.ask(top | dict(keys=keys, order=[[2, False]]), host, cache=False)
         for q in questions.census(), top, distinct:
             table.insist(q, host=host, cache=False)
             for step in range(4):
