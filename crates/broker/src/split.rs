@@ -30,7 +30,7 @@ impl split::Source for Rows<'_> {
         reduce: impl FnOnce(Partial) -> Result<T, QueryError> + Send + 'static,
     ) -> Result<T, QueryError> {
         let reader = self.whole.for_part(&scan, memory_bytes);
-        let (replies, scan) = (reader.read(reader.plan(self.intervals), &Way::whole(&scan)).await?, scan.clone());
+        let (replies, scan) = (reader.read(reader.plan(self.intervals), &Way::as_it_is(&scan)).await?, scan.clone());
         self.whole.trace.lock().add_part(&reader.trace.lock());
         self.work(move || reduce(replies.merge_into(None, &scan)?)).await
     }

@@ -21,8 +21,8 @@ impl Way {
         Self { scan: scan.clone(), on_trial: true, failures: 0 }
     }
 
-    /// Always gives a result.
-    pub fn whole(scan: &Arc<Scan>) -> Self {
+    /// Through the scan's own sieve, if it has one, and no other.
+    pub fn as_it_is(scan: &Arc<Scan>) -> Self {
         Self { on_trial: false, ..Self::first(scan) }
     }
 

@@ -98,7 +98,7 @@ async fn main() {
         ];
         for (name, function, expected) in cases {
             let keys = Vec::from_iter((name != "distinct").then(|| column(key)));
-            let order = vec![Order { column: keys.len(), descending: true, nulls_first: true }];
+            let order = vec![Order { column: keys.len(), descending: true, nulls_first: false }];
             let (rows, aggregates) = (keys.len() * 99 + 1, vec![Aggregate { function, filter: Filter::TRUE }]);
             let top = Some(Top { order, limit: Some(100) });
             let scan =

@@ -29,8 +29,9 @@ use baton_types::{
 const MARGIN: f32 = 3.0;
 /// A sample's winners must beat the closed buckets by this factor, or a sieve is not tried.
 const LEAST_MARGIN: f32 = 1.4;
-/// At most one bucket in this many is opened.
+/// At most one bucket in this many is opened, and at most so many for each winner.
 const RAREST_OPEN: usize = 16;
+const OPEN_PER_WINNER: usize = 64;
 /// A sample is this many stretches of time, spread over the rows.
 const STRETCHES: usize = 4;
 
@@ -130,7 +131,7 @@ pub fn conclude(partial: &Partial, scan: &Scan) -> Result<Verdict, QueryError> {
 
 /// Opens the buckets that may hold a winner, unless those are too many. The last winner has at least `known`.
 fn choose(totals: &[f32], limit: usize, known: f32, least_margin: f32) -> Option<Sieve> {
-    let most = (totals.len() / RAREST_OPEN).max(2 * limit);
+    let most = (totals.len() / RAREST_OPEN).min(limit.saturating_mul(OPEN_PER_WINNER)).max(limit.saturating_mul(2));
     let mut ranked: Vec<_> = totals.iter().map(|total| std::cmp::Reverse(total.to_bits())).collect();
     let mut ranks = [totals.len() / 2, most, limit - 1];
     if most > totals.len() / 2 {

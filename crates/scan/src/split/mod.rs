@@ -3,15 +3,17 @@
 //! Such a scan is answered by several smaller ones, each for some of the groups or values. They are ordinary scans, so nodes keep
 //! nothing between them, and each is retried and hedged like any other. See journal/top-n.md.
 
-mod bounds;
 mod cuts;
 mod shares;
 
-use crate::Partial;
+use crate::{
+    Partial,
+    sieve::{self, Ranking, Verdict},
+};
 use arrow_array::RecordBatch;
 use baton_types::{
     QueryError,
-    scan::{Expr, Output, Scan},
+    scan::{Expr, Output, Scan, Sieve},
 };
 use std::sync::Arc;
 
@@ -38,11 +40,28 @@ pub fn applies(scan: &Scan) -> bool {
 
 /// The result of a scan that this [`applies`] to, within `memory_bytes` on each node, or why it is too large even so.
 pub async fn answer(source: &impl Source, scan: &Scan, memory_bytes: usize) -> Result<RecordBatch, QueryError> {
-    match bounds::answer(source, scan, memory_bytes).await {
+    match sift(source, scan, memory_bytes).await {
         Ok(Some(result)) => Ok(result),
         Ok(None) | Err(QueryError::TooLarge(_)) => shares::answer(source, scan, memory_bytes).await,
         Err(error) => Err(error),
     }
+}
+
+/// Through the finest sieve that fits, chosen from all the rows. `None` if the winners do not stand out even then.
+async fn sift(source: &impl Source, scan: &Scan, memory_bytes: usize) -> Result<Option<RecordBatch>, QueryError> {
+    /// Leaves room for several lanes.
+    const BYTES_PER_BUCKET: usize = 256;
+    let bits = ((memory_bytes / BYTES_PER_BUCKET).max(2).ilog2() as u8).min(Sieve::MAX_BITS);
+    let mut next = Ranking::of(scan).map(|_| Sieve { bits, open: Vec::new() });
+    for _ in 0..2 {
+        let Some(sieve) = next else { break };
+        let scan = Arc::new(Scan { sieve: Some(sieve), ..scan.clone() });
+        next = match source.read(scan.clone(), memory_bytes, move |partial| sieve::conclude(&partial, &scan)).await? {
+            Verdict::Exact(result) => return Ok(Some(result)),
+            Verdict::Again(sieve) => sieve,
+        };
+    }
+    Ok(None)
 }
 
 fn limit(scan: &Scan) -> Option<u64> {
