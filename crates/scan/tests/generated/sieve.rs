@@ -6,12 +6,17 @@ use crate::{
     split::{assert_same_winners, sharpen},
     summarise,
 };
+use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use baton_scan::{
     Input, Limits, Partial, Pool,
     sieve::{Sizes, Verdict, conclude},
     summary,
 };
-use baton_types::scan::{Output, Scan, Sieve};
+use baton_segment::{Rows, Split};
+use baton_types::{
+    Level, Measure, Summary, TIME,
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Sieve, Top},
+};
 use futures::executor::block_on;
 use std::sync::{
     Arc,
@@ -100,4 +105,43 @@ fn sifted_scans_agree_with_whole_ones() {
     for Tally { proved, unproved } in [of_rows, of_summaries] {
         assert!(proved.into_inner() > 100 && unproved.into_inner() > 100);
     }
+}
+
+/// A few groups that cancel out in their bucket, or all but tie, through every sieve of four buckets.
+#[test]
+fn ceilings_hold_for_sums_that_cancel_and_for_close_calls() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let (spec, zeros) = (draw.table(), draw.pick(&[0, 3_000]));
+        let amounts = [100_000, 100_001, 100_002, -100_000, -100_001, 5];
+        let amounts: Vec<i64> = (0..6).map(|_| draw.pick(&amounts)).chain(vec![0; zeros]).collect();
+        let names = (0..amounts.len()).map(|row| format!("{seed} {}", row % 6));
+        let columns: [(_, ArrayRef); 4] = [
+            (TIME, Arc::new(Int64Array::from(vec![0; amounts.len()]))),
+            ("name", Arc::new(StringArray::from_iter_values(names))),
+            ("ratio", Arc::new(Float64Array::from_iter_values(amounts.iter().map(|&it| it as f64)))),
+            ("small", Arc::new(Int64Array::from(amounts))),
+        ];
+        let mut rows = Rows::new(&spec);
+        rows.push_batch(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
+        let raw = Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0);
+        for summed in ["small", "ratio"] {
+            let column = |name| Expr::Column(spec.column(name).unwrap().clone());
+            let aggregates = vec![Aggregate { function: Function::Sum(column(summed)), filter: Filter::TRUE }];
+            let top = Top { order: vec![Order { column: 1, descending: true, nulls_first: false }], limit: Some(1) };
+            let output = Output::Groups { keys: vec![column("name")], aggregates };
+            let scan = Scan { filter: Filter::TRUE, output, top: Some(top), sieve: None };
+            let definition = Summary { by: vec!["name".into()], aggregates: vec![Measure::Sum(summed.into())] };
+            for input in [summarise(&spec, &definition, Level::Day, raw.clone()), raw.clone()] {
+                let inputs = &[input];
+                let whole = run_apart(&mut draw, &scan, inputs).unwrap().finish(&scan).unwrap();
+                for open in 0..16 {
+                    let open = (0..4).filter(|bucket| open >> bucket & 1 == 1).collect();
+                    let sifted = Scan { sieve: Some(Sieve { bits: 2, open }), ..scan.clone() };
+                    let verdict = conclude(&run_apart(&mut draw, &sifted, inputs).unwrap(), &sifted).unwrap();
+                    assert!(!matches!(verdict, Verdict::Exact(result) if result != whole), "seed {seed}: {sifted:?}");
+                }
+            }
+        }
+    });
 }
