@@ -4,7 +4,7 @@
 //! is for a minute or less. So before they leave it, those that fall into a costly body's interval are read into it: the
 //! last that were on their way, and late ones. Each time spends some of what the body cost, until it is asked for again.
 
-use super::{Key, Window, apply};
+use super::{Key, Update, Window};
 use crate::{Broker, QueryOptions, gather::Reader};
 use baton_types::QueryId;
 use futures::{StreamExt, stream};
@@ -106,19 +106,18 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
     let (Some(table), Some(body)) = (catalog.tables.get(&key.table), &window.body) else { return };
     let options = QueryOptions { summaries: key.summaries, ..QueryOptions::new(QueryId(broker.env.random())) };
     let reader = Reader::new(broker, &catalog, table, &key.scan, options);
-    let (Some(plan), interval, version) = (body.behind(&reader), body.interval, catalog.version) else { return };
-    let reads = u64::from(!plan.is_empty());
+    let Some(update) = Update::extending(body, body.interval, &reader) else { return };
     // A query may be waiting for the lock, so a read that is slow is given up.
-    let Ok(Ok(replies)) = timeout(rota.tending.every / 100, reader.read(plan, &window.way)).await else {
+    let Ok(Ok(update)) = timeout(rota.tending.every / 100, update.read(&reader, &window.way)).await else {
         window.credit.turns /= 2;
         window.credit.is_queued = window.credit.turns > 0 && rota.enqueue(key.clone(), &shared);
         return;
     };
+    let reads = u64::from(update.bytes() > 0);
     metrics::counter!("baton_broker_tended_total").increment(reads);
-    let effort = if replies.is_empty() { 0 } else { window.partial_bytes() + replies.bytes() };
+    let effort = reads as usize * (window.partial_bytes() + update.bytes());
     let merge = move || {
-        let scan = window.way.scan.clone();
-        _ = apply(&mut window.body, (true, replies), interval, version, &scan);
+        window.extend_body(update);
         window
     };
     let credit = &mut reader.work(effort, merge).await.credit;

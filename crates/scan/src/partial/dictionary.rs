@@ -363,6 +363,10 @@ impl Pairs {
         ids
     }
 
+    pub fn lean(&self) -> Self {
+        Self { pairs: self.pairs.clone(), ..Self::default() }
+    }
+
     pub fn write(&self, to: &mut Writer) {
         (0..2).for_each(|half| to.words(self.pairs.iter().map(|pair| pair[half].into())));
     }

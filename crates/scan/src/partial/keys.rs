@@ -70,6 +70,11 @@ impl Keys {
         self.columns.iter().map(Dictionary::heap_bytes).chain(self.pairs.iter().map(Pairs::heap_bytes)).sum()
     }
 
+    pub fn lean(&self) -> Self {
+        let columns = self.columns.iter().map(|column| Dictionary::of(column.values().clone())).collect();
+        Self { columns, pairs: self.pairs.iter().map(Pairs::lean).collect() }
+    }
+
     pub fn write(&self, to: &mut Writer) {
         self.columns.iter().for_each(|column| column.values().write(to));
         self.pairs.iter().for_each(|pairs| pairs.write(to));

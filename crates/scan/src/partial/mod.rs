@@ -113,6 +113,13 @@ impl Partial {
         self.merge(scan, &other);
     }
 
+    /// A copy without indexes or spare room. The next merge builds them again.
+    pub fn lean(&self) -> Self {
+        let Body::Groups(Groups { keys, rows, states, ceilings }) = &self.0 else { return self.clone() };
+        let (rows, states, ceilings) = (rows.clone(), states.clone(), ceilings.clone());
+        Self(Body::Groups(Groups { keys: keys.lean(), rows, states, ceilings }))
+    }
+
     /// For the wire, not for files. Ends with a checksum.
     pub fn encode(&self) -> Bytes {
         let mut to = Writer(Vec::with_capacity(256 + self.len() * 16));

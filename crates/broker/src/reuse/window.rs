@@ -1,0 +1,178 @@
+//! What is cached for one scan and anchor, and how it is brought to another interval and version.
+
+use super::tend::Credit;
+use crate::{
+    gather::{Reader, Replies},
+    way::Way,
+};
+use arrow_array::RecordBatch;
+use baton_catalog::Plan;
+use baton_scan::{
+    Partial,
+    sieve::{self, Verdict},
+};
+use baton_types::{Interval, Intervals, QueryError, Version, scan::Scan};
+use std::{borrow::Cow, ops::RangeInclusive, sync::Arc};
+
+/// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
+const RESULTS_KEPT: usize = 2;
+/// Partials up to this size are kept as they are. Larger ones are mostly analysts', which may never be asked for again.
+const SMALL_BYTES: usize = 64 << 10;
+/// A large body is kept from its first query only if each of its bytes saves reading so many rows.
+const ROWS_PER_BYTE: u64 = 32;
+
+/// Something that stands for the rows in `interval`, which are the same at all of `versions`.
+pub(super) struct Covered<T> {
+    pub interval: Interval,
+    versions: RangeInclusive<Version>,
+    value: T,
+}
+
+impl<T> Covered<T> {
+    /// The rows in its interval that the pinned version has beyond it. `None` if it cannot be brought to that version.
+    fn behind<'a>(&self, reader: &Reader<'a>) -> Option<Plan<'a>> {
+        let tails = match reader.catalog.version {
+            pinned if self.versions.contains(&pinned) => Vec::new(),
+            pinned if pinned < *self.versions.start() => return None,
+            _ => reader.table.plan_appended(*self.versions.end(), &self.interval.into())?,
+        };
+        Some(Plan { parts: Vec::new(), tails })
+    }
+}
+
+/// What must be read, or has been, to bring a partial to an interval and a version.
+pub(super) struct Update<T> {
+    rows: T,
+    /// Whether the rows add to the cached partial, or replace it.
+    pub adds: bool,
+    interval: Interval,
+    version: Version,
+}
+
+impl<'a> Update<Plan<'a>> {
+    pub fn of(cached: &Option<Covered<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
+        let anew =
+            || Self { rows: reader.plan(&interval.into()), adds: false, interval, version: reader.catalog.version };
+        cached.as_ref().and_then(|cached| Self::extending(cached, interval, reader)).unwrap_or_else(anew)
+    }
+
+    pub fn extending(cached: &Covered<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
+        let appended = interval.covers(cached.interval).then(|| cached.behind(reader))??;
+        let gained = Intervals::from(interval).subtract(&cached.interval.into());
+        let mut rows = if gained.is_empty() { Plan::default() } else { reader.plan(&gained) };
+        rows.add_appended(appended.tails);
+        Some(Self { rows, adds: true, interval, version: reader.catalog.version })
+    }
+
+    pub async fn read(self, reader: &Reader<'a>, way: &Way) -> Result<Update<Replies>, QueryError> {
+        let Self { rows, adds, interval, version } = self;
+        Ok(Update { rows: reader.read(rows, way).await?, adds, interval, version })
+    }
+}
+
+impl Update<Replies> {
+    pub fn bytes(&self) -> usize {
+        self.rows.bytes()
+    }
+
+    /// Takes the cached partial, so that after an error none is left half merged.
+    fn apply(self, cached: Option<Covered<Partial>>, scan: &Scan) -> Result<Covered<Partial>, QueryError> {
+        let (cached, Self { rows, interval, version, .. }) = (cached.filter(|_| self.adds), self);
+        let versions = match &cached {
+            Some(same) if same.interval == interval && rows.is_empty() => {
+                *same.versions.start()..=version.max(*same.versions.end())
+            }
+            _ => version..=version,
+        };
+        Ok(Covered { interval, versions, value: rows.merge_into(cached.map(|it| it.value), scan)? })
+    }
+}
+
+pub(super) struct Window {
+    /// How both partials were read.
+    pub way: Way,
+    pub edge: Option<Covered<Partial>>,
+    pub body: Option<Covered<Partial>>,
+    results: Vec<Covered<RecordBatch>>,
+    pub credit: Credit,
+}
+
+impl Window {
+    pub const OVERHEAD: usize = 1_024;
+
+    pub fn new(scan: &Arc<Scan>) -> Self {
+        Self { way: Way::first(scan), edge: None, body: None, results: Vec::new(), credit: Credit::default() }
+    }
+
+    pub fn partial_bytes(&self) -> usize {
+        [&self.edge, &self.body].into_iter().flatten().map(|covered| covered.value.heap_bytes()).sum()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
+        let sieve = self.way.scan.sieve.as_ref().map_or(0, |sieve| size_of_val(&sieve.open[..]));
+        Self::OVERHEAD + self.partial_bytes() + results + sieve
+    }
+
+    /// A result that still holds.
+    pub fn result(&mut self, wanted: Interval, reader: &Reader) -> Option<RecordBatch> {
+        let mut alike = self.results.iter_mut().filter(|result| result.interval == wanted);
+        let result = alike.find(|result| result.behind(reader).is_some_and(|plan| plan.is_empty()))?;
+        result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
+        Some(result.value.clone())
+    }
+
+    /// The result, or `None` if all must be read again in the way that it has then. Keeps nothing above `largest`.
+    pub fn advance(
+        &mut self,
+        edge: Update<Replies>,
+        body: Update<Replies>,
+        largest: usize,
+    ) -> Result<Option<RecordBatch>, QueryError> {
+        let (scan, interval, version) =
+            (self.way.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
+        let (edge, mut body) = (edge.apply(self.edge.take(), &scan)?, body.apply(self.body.take(), &scan)?);
+        let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), self.results.is_empty());
+        let is_dear = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
+        let verdict = if bytes > largest || bytes > SMALL_BYTES && is_first && !is_dear {
+            self.credit.worth = 0;
+            body.value.absorb(&scan, edge.value);
+            sieve::conclude(&body.value, &scan)?
+        } else if bytes > SMALL_BYTES {
+            // The copy is the one that stays, and has neither indexes nor room to grow.
+            let lean = |it: &Covered<Partial>| Covered { value: it.value.lean(), versions: it.versions.clone(), ..*it };
+            (self.edge, self.body) = ((!is_first).then(|| lean(&edge)), Some(lean(&body)));
+            body.value.absorb(&scan, edge.value);
+            sieve::conclude(&body.value, &scan)?
+        } else {
+            let (edge, mut whole) = (&self.edge.insert(edge).value, Cow::Borrowed(&self.body.insert(body).value));
+            if !edge.is_empty() {
+                whole.to_mut().merge(&scan, edge);
+            }
+            sieve::conclude(&whole, &scan)?
+        };
+        let rows = match verdict {
+            Verdict::Exact(rows) => rows,
+            Verdict::Again(sieve) => {
+                (self.way, self.edge, self.body) = (self.way.next(sieve), None, None);
+                return Ok(None);
+            }
+        };
+        self.way.succeeded();
+        if rows.get_array_memory_size() <= largest {
+            self.results.retain(|result| result.interval != interval);
+            self.results.insert(0, Covered { interval, versions: version..=version, value: rows.clone() });
+            self.results.truncate(RESULTS_KEPT);
+        }
+        Ok(Some(rows))
+    }
+
+    /// Adds to the body alone, or loses it.
+    pub fn extend_body(&mut self, update: Update<Replies>) {
+        let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.way.scan));
+        self.body = body.ok().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
+            true => Covered { value: body.value.lean(), ..body },
+            false => body,
+        });
+    }
+}
