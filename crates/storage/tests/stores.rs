@@ -14,6 +14,10 @@ async fn common_promises(store: &dyn Store) {
         assert_eq!(store.create(path, "other".into()).await, Err(StoreError::Exists(path.into())));
         assert!(store.get(path).await.unwrap() == bytes);
     }
+    assert_eq!(store.get_range("a/2", 250..253).await.unwrap(), [250, 0, 1][..]);
+    assert_eq!(store.get_range("ab/4", 0..9).await.unwrap(), "y");
+    assert_eq!(store.get_range("ab/4", 5..9).await.unwrap(), "");
+    assert_eq!(store.get_range("none", 0..1).await, Err(StoreError::NotFound("none".into())));
     assert_eq!(store.list("a").await.unwrap(), ["a/1", "a/2"]);
     assert!(store.list("none").await.unwrap().is_empty());
 

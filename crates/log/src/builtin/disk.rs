@@ -21,7 +21,7 @@ use std::{
 };
 
 const FOLDER: &str = "log";
-/// The files last written or read stay in memory up to this size, as each is wanted by the readers of many partitions.
+/// The files last written stay in memory up to this size, as each is wanted by the readers of many partitions.
 const CACHE_BYTES: usize = 64 << 20;
 
 pub struct Disk {
@@ -109,19 +109,18 @@ impl Disk {
 
     /// `None` if the batch is damaged or its file is gone.
     pub async fn read(&self, Stored { batch, file, at }: Stored) -> Result<Option<Bytes>, StoreError> {
-        let within = |whole: &Bytes| {
-            let bytes = whole.get(at..at + batch.bytes as usize)?;
-            (format::checksum(bytes) == batch.checksum).then(|| whole.slice_ref(bytes))
-        };
+        let range = at..at + batch.bytes as usize;
+        let is_sound = |bytes: &Bytes| bytes.len() == batch.bytes as usize && format::checksum(bytes) == batch.checksum;
         let cached = self.cache.lock().files.get(&file).cloned();
-        if let Some(bytes) = cached.as_ref().and_then(within) {
+        if let Some(bytes) = cached.and_then(|whole| Some(whole.slice_ref(whole.get(range.clone())?))).filter(is_sound)
+        {
             return Ok(Some(bytes));
         }
-        let whole = match self.store.get(&group_path(file)).await {
-            Err(StoreError::NotFound(_)) => return Ok(None),
-            whole => whole?,
-        };
-        Ok(within(&whole).inspect(|_| self.cache.lock().keep(file, whole)))
+        // Only the batch. Readers that have fallen behind drift apart, and each would read every partition's events.
+        match self.store.get_range(&group_path(file), range).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            bytes => Ok(Some(bytes?).filter(is_sound)),
+        }
     }
 
     pub async fn snapshot(&self) -> Result<(), StoreError> {

@@ -10,7 +10,8 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     hash::{DefaultHasher, Hash, Hasher},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
+    ops::Range,
     os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Component, Path, PathBuf},
     sync::Arc,
@@ -102,6 +103,11 @@ impl Store for DirStore {
         self.reading(move |dir| dir.get(&path).map_err(|error| dir.error("read", &path, error))).await
     }
 
+    async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
+        let path = inside(path)?;
+        self.reading(move |dir| dir.get_range(&path, range).map_err(|error| dir.error("read", &path, error))).await
+    }
+
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
         let folder = inside(folder)?;
         self.reading(move |dir| dir.list(&folder).map_err(|error| dir.error("list", &folder, error))).await
@@ -177,6 +183,13 @@ impl Dir {
             return Ok(fs::read(path)?.into());
         }
         Ok(Bytes::from_owner(mapped::Mapping::of(&File::open(path)?)?))
+    }
+
+    fn get_range(&self, path: &str, range: Range<usize>) -> io::Result<Bytes> {
+        let (mut file, mut bytes) = (File::open(self.root.join(path))?, Vec::with_capacity(range.len()));
+        file.seek(SeekFrom::Start(range.start as u64))?;
+        file.take(range.len() as u64).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
     }
 
     pub(crate) fn list(&self, folder: &str) -> io::Result<Vec<String>> {

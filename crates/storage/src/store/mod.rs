@@ -8,6 +8,7 @@ pub mod s3;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use std::ops::Range;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoreError {
@@ -27,6 +28,12 @@ pub trait Store: Send + Sync + 'static {
     async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
 
     async fn get(&self, path: &str) -> Result<Bytes, StoreError>;
+
+    /// As much of `range` as the file has.
+    async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
+        let whole = self.get(path).await?;
+        Ok(whole.slice(range.start.min(whole.len())..range.end.min(whole.len())))
+    }
 
     /// The paths of the files directly in `folder`, sorted.
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
