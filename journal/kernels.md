@@ -92,3 +92,18 @@ random order, over raw rows and summaries. They passed at the first run, which p
 six bugs. Five were caught: a carry's sign, nulls first under a limit, stored nulls, ties with the threshold, and (by
 `tests/pool.rs`) a lane that leaves without giving its blocks back. One was not: reusing a time zone's bucket for earlier times
 than it was asked for, which matters only around a change of the clocks.
+
+## The order of the sort key, and the length of a bucket
+
+Analysts' cost is mostly cache lines: a value with 1% of the rows touches every third line of each column that is read, unless it is sorted
+together. We tried three layouts of 100 million rows of `adx`, with 100 queries weighted as the analysts ask them. One run each, on a busy machine.
+
+| Sorted by | Within | CPU a query | Bytes a row |
+|---|---|---|---|
+| country, ad size, advertiser | a day | 47 ms | 22.8 |
+| **ad size, country, advertiser** | a day | 36 ms | 22.8 |
+| ad size, country, advertiser, publisher | eight days | 34 ms | 22.5 |
+
+The column with fewer values belongs first: 20 sizes cut a country into 20 runs, while 200 countries cut a size into 200. Longer buckets gain
+less than the noise, and make every ragged edge dearer, so they stay. We also suspected small pages on a RAM disk; on a disk with huge ones
+the same queries were no cheaper for each row.

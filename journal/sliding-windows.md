@@ -59,3 +59,24 @@ with several brokers each has its own, and a dashboard that moves between them w
 With 40 partitions a refresh reads every checkpoint since the last one, twice if late events touch the edge too: 3 ms of the ingesters'
 CPU at 600,000 events/s with 1% late. Merging each second's checkpoints across a node's partitions would divide that by up to twenty.
 A window whose end moves backwards, as when two viewers' clocks differ by seconds, is computed again from the summaries.
+
+## Costly partials must outlive a handoff
+
+A cached partial is brought up to date by the offsets saved since, and those can be told from older rows only in the tail. So an entry that
+nobody asked for during a minute was void, even with no late events: a window that ends now always misses the last second's events. Dashboards
+never noticed. Analysts did, whose dearest filters (the busiest country, the largest advertiser) recur every minute or few.
+
+| Option | |
+|---|---|
+| End the body some seconds before now | Free, but with 1% late events every body is touched all the time. |
+| Keep each row's arrival in compacted files | About a byte a row, for ever, for a few minutes' use. |
+| A cache for each file on the servers | Measured above for dashboards; at high density compaction voids it every few minutes. |
+| **Tend the entry** (`reuse/tend.rs`) | Chosen, on paper. Every 20 s the broker reads into a costly body the events that have come for *its own interval*: once the stragglers, then only late ones, and nothing at all if there are none. |
+
+A body earns one such read for each 3 million rows that it took, so a query that never recurs wastes a fraction of its own cost. Its gain was
+not measured apart from the sieve's. With both, 450 million rows in every window and 1,500 mixed queries/s took 10.5 of 16 cores.
+
+**Then the cache was too small.** At 8,000 mixed queries/s a broker with 8 GiB for it filled them within 90 s, and analysts' p99 was 129 ms
+against 261 with the default 1.5 GiB. Most of an entry was hash indexes and room to grow, and most entries were never asked for again. Large
+partials are now kept without either, and from their first query only if they were dear for their size: 91 ms with the default. These are single
+runs on a busy machine.
