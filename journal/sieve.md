@@ -18,7 +18,7 @@ The first three were worked out on paper and not built.
 2. **The leading values of the first key, then the rest.** No help with one key.
 3. **Candidates from a sample of groups, and each node's largest other group as the bound.** The sample is the expensive kind of scan,
    and a sum of 120 maxima is mostly noise.
-4. **Buckets, twice over all rows** (`split/bounds.rs`, until e0f0334 and a little after). Exact and simple, but two full passes with a
+4. **Buckets, twice over all rows** (`split/bounds.rs`, removed in c85dd8a). Exact and simple, but two full passes with a
    million buckets, so it was used only after running out of memory.
 5. **A sieve.** Chosen. It is 4 with the first pass cut down to a sample, and the proof moved into the second.
 

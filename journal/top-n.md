@@ -12,7 +12,8 @@ rounds with thresholds over partials that nodes hold, and a shuffle between node
 
 - **Bounds** (rounds with a threshold). Total a million buckets of groups, by hash. No group exceeds its bucket. Make only the
   groups of the best 4,096 buckets; if the last winner beats all other buckets, the answer is exact. It serves descending
-  counts and sums, and only if the winners stand out from what a bucket collects by chance.
+  counts and sums, and only if the winners stand out from what a bucket collects by chance. Since c85dd8a this is a
+  [sieve](sieve.md) of that many buckets, which took 4.4 and 9.8 s for the first row below, on a less busy machine.
 - **Shares by hash** (a partitioned merge, in time rather than across nodes). Count the groups with a sketch, then read one range
   of their hashes after another, four at once, and keep each range's winners. For COUNT(DISTINCT) the values are divided
   instead, and the counts add up. It serves any order and any aggregate.
