@@ -106,6 +106,8 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 - **A lost file of a tail blocked its partition's handoffs for ever.** `baton table give-up` is the way out; see [damage.md](damage.md#giving-up).
 - **Eight lost files kept an ingester from fetching any older one**, since it tried the newest eight again and again. Lost files now come last.
   The test of `give-up` loses ten in a row.
+- **After a restore, a new table got the events of one that the restore had undone.** It was given the same id, under which the built-in log still had them.
+  Found by rehearsing docs/catalog.md; `commands/up.rs` now does. Ids after the first leap by 32 random bits.
 - **Nothing was deleted if no leader lasted for the grace period**, as the timers belonged to a term; see [garbage.md](garbage.md).
 - **A job was abandoned after 1.5 s of its server's silence**, however long it had run. It now waits for as long as it has worked, or until
   the server counts as lost. Both are tested in `coordinator/tests/cluster`.

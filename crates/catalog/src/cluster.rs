@@ -32,7 +32,7 @@ pub struct Catalog {
     #[serde(deserialize_with = "crate::codec::map")]
     pub(crate) requests: OrdMap<(Version, u64), Version>,
     pub(crate) nodes_ever: u32,
-    pub(crate) tables_ever: u32,
+    pub(crate) last_table: TableId,
 }
 
 impl Catalog {

@@ -197,7 +197,7 @@ impl Catalog {
     pub fn apply(&self, commit: Commit) -> Result<Self, Refusal> {
         require!(commit.version == self.version.next(), Invalid, "it is meant for position {}", commit.version);
         let mut next = Self { version: commit.version, at: commit.at, ..self.clone() };
-        commit.ops.into_iter().try_for_each(|op| next.perform(op, &mut Vec::new()))?;
+        commit.ops.into_iter().try_for_each(|op| next.perform(op, commit.nonce, &mut Vec::new()))?;
         Ok(next)
     }
 
@@ -212,7 +212,7 @@ impl Catalog {
     }
 
     /// May leave `self` half changed when it refuses.
-    fn perform(&mut self, op: Op, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
+    fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
         match op {
             Op::Lead { address } => (self.epoch, self.leader) = (Epoch(self.epoch.0.saturating_add(1)), Some(address)),
@@ -251,9 +251,11 @@ impl Catalog {
                     Invalid,
                     "table {name} exists; change it with `baton table update`"
                 );
-                require!(self.tables_ever < u32::MAX, Invalid, "there have been too many tables");
-                self.tables_ever += 1;
-                let id = TableId(self.tables_ever);
+                // A restore forgets the latest tables, but the built-in log has their events, by id. So ids leap.
+                let leap = if self.last_table == TableId::default() { 1 } else { 1 + (nonce >> 32) };
+                let id = self.last_table.0.checked_add(leap).map(TableId);
+                let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
+                self.last_table = id;
                 self.tables.insert(id, Arc::new(Table::new(id, spec)));
             }
             Op::DropTable(id) => {
@@ -293,7 +295,7 @@ impl Draft {
     pub fn add(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<(), Refusal> {
         let (mut next, mut retired) = (self.next.clone(), Vec::new());
         let ops: Vec<_> = ops.into_iter().collect();
-        ops.iter().try_for_each(|op| next.perform(op.clone(), &mut retired))?;
+        ops.iter().try_for_each(|op| next.perform(op.clone(), self.commit.nonce, &mut retired))?;
         self.next = next;
         self.commit.ops.extend(ops);
         self.retired.extend(retired);

@@ -27,7 +27,7 @@ number! {
     /// One partition of a table's log.
     Partition(u32);
     /// A table. Never reused, even if its name is.
-    TableId(u32);
+    TableId(u64);
     /// A node that the catalog has registered. Never reused.
     NodeId(u32);
     /// A load of files, from its beginning to its commit. Drawn at random.

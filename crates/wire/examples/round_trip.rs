@@ -33,8 +33,12 @@ async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_byte
         && start < until
     {
         let records = Bytes::from_static(&FILLER[..REQUEST_BYTES]);
-        let request =
-            Request::from(AppendLog { table: TableId(reply_bytes), partition: Partition(0), once: None, records });
+        let request = Request::from(AppendLog {
+            table: TableId(reply_bytes.into()),
+            partition: Partition(0),
+            once: None,
+            records,
+        });
         transport.exchange(&address, postcard::to_stdvec(&request).unwrap().into()).await.unwrap();
         times.push(start.elapsed());
     }

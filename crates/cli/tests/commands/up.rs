@@ -116,3 +116,33 @@ fn the_demo_has_history_and_a_live_stream() {
     demo.signal(libc::SIGINT);
     demo.run_to_end();
 }
+
+#[test]
+fn a_restore_counts_events_once_and_gives_no_new_table_those_of_a_forgotten_one() {
+    let mut cluster = cluster(&[]);
+    let (deep, backup) = (cluster.dir().join("deep"), cluster.dir().join("backup"));
+    let produce = |cluster: &Cluster, table: &str, numbers| {
+        let lines = events(numbers);
+        assert_eq!(cluster.post(&format!("/v1/tables/{table}/events?partition=0"), &lines).0, 200);
+    };
+    let create = |cluster: &Cluster, name| assert_eq!(cluster.post("/v1/tables", &table(name).to_string()).0, 200);
+    produce(&cluster, "t", 0..100);
+    wait_for_count(|| cluster.command(), 100);
+    cluster.stop();
+    assert!(Command::new("cp").arg("-r").args([&deep, &backup]).status().unwrap().success());
+    cluster.restart();
+    produce(&cluster, "t", 100..150);
+    create(&cluster, "forgotten");
+    produce(&cluster, "forgotten", 0..7);
+    wait_for_count(|| cluster.command(), 150);
+    cluster.stop();
+    std::fs::remove_dir_all(&deep).unwrap();
+    std::fs::rename(&backup, &deep).unwrap();
+    cluster.restart();
+
+    wait_for_count(|| cluster.command(), 150);
+    create(&cluster, "fresh");
+    produce(&cluster, "fresh", 50..51);
+    let ask = || rows(cluster.command(), "SELECT n FROM fresh");
+    assert_eq!(wait_for("its event", || Some(ask()).filter(|rows| *rows != json!([]))), json!([[50]]));
+}

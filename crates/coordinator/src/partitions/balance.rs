@@ -200,7 +200,7 @@ mod tests {
     fn newcomers_get_an_even_share_and_lead_only_what_they_have_followed() {
         for (tables, partitions, zones) in [(1, 40, 3), (1, 4, 1), (10, 1, 2), (3, 7, 2), (2, 40, 1)] {
             let slot = |n: u32| {
-                let (table, partition) = (TableId(n / partitions), Partition(n % partitions));
+                let (table, partition) = (TableId((n / partitions).into()), Partition(n % partitions));
                 Slot { table, partition, leader: None, follower: None, warm: false, stalled: false }
             };
             let mut slots: Vec<_> = (0..tables * partitions).map(slot).collect();
