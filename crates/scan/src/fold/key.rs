@@ -10,7 +10,7 @@ use crate::{
     },
     vector::{Cell, Vector},
 };
-use baton_segment::{Column, Section, vectorized};
+use baton_segment::{BLOCK, Column, Mask, Section, vectorized};
 use baton_types::{
     Grain, Interval, Level, Millis,
     scan::Expr,
@@ -165,9 +165,14 @@ impl<'a> Key<'a> {
         if look_up(&self.ids, wanted, ids) {
             return Ok(());
         }
-        fresh.resize(wanted.len(), 0);
-        let mut found = 0;
-        for &slot in wanted.iter() {
+        let unknown = vectorized(
+            #[inline(always)]
+            || Mask::of(ids, |id| id == UNKNOWN),
+        );
+        let (room, mut found) = (&mut [0; BLOCK], 0);
+        let unknown = unknown.list(room).iter().map(|&row| usize::from(row));
+        fresh.resize(unknown.len(), 0);
+        for slot in unknown.clone().map(|row| wanted[row]) {
             // Without a branch, which would often be mispredicted.
             let id = &mut self.ids[slot as usize];
             fresh[found] = slot;
@@ -176,7 +181,7 @@ impl<'a> Key<'a> {
         }
         find(&fresh[..found], fresh_ids);
         fresh.iter().zip(fresh_ids).for_each(|(&slot, id)| self.ids[slot as usize] = *id);
-        look_up(&self.ids, wanted, ids);
+        unknown.for_each(|row| ids[row] = self.ids[wanted[row] as usize]);
         Ok(())
     }
 }
