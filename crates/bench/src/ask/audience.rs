@@ -40,6 +40,9 @@ pub struct AudienceArgs {
     /// Give every query this span, rather than a mix from an hour to a year
     #[arg(long)]
     span: Option<Span>,
+    /// Give every advertiser's and publisher's dashboard the tenant of this rank; 1 is the largest
+    #[arg(long, value_name = "RANK")]
+    tenant: Option<u32>,
     /// Give each process that asks its own
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -139,11 +142,12 @@ impl Audience {
     fn newcomer(&mut self) -> Option<Viewer> {
         let weight = |(class, weight): &(Class, u32)| if self.args.classes.contains(class) { *weight } else { 0 };
         let class = DASHBOARD_WEIGHTS.choose_weighted(&mut self.random, weight).ok()?.0;
-        let tenant = match class {
-            Class::Advertiser => Some(self.is(Field::Advertiser)),
-            Class::Publisher => Some(self.is(Field::Publisher)),
+        let field = match class {
+            Class::Advertiser => Some(Field::Advertiser),
+            Class::Publisher => Some(Field::Publisher),
             _ => None,
         };
+        let tenant = field.map(|field| self.args.tenant.map_or_else(|| self.is(field), |rank| Test::Is(field, rank)));
         Some(Viewer { class, tenant, span: self.span(DASHBOARD_SPAN_WEIGHTS), opened: [false; PANELS] })
     }
 
