@@ -138,3 +138,8 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
   tail and never start again; that is from reading the code, and is the likely cause. A pass now has a fixed end. No answer was wrong.
 - **A bit flipped in a file's 64 bytes of padding was never noticed**, so never repaired. It changes no answer. Seed 923999. Opening a file now
   checks them.
+
+## Found while making planning cheaper
+
+- **`GROUP BY l, 2`, naming one key twice, shifted the scan's columns by one** once plain queries skipped most optimiser rules (b3ac6c5, fixed in
+  aad503d, which landed with it). Seed 578 of the generated SQL, where it was a type error; with columns of one type it could have been a wrong answer.

@@ -14,7 +14,7 @@ are rougher. Trust the ratios more than the times.
 1. **Bind** the filter to a file once: values become ranges of that file's keys, and conditions that its bounds decide vanish.
 2. **Select** 64 blocks at a time, one column after another, on packed keys into bit masks. Zones of 32 blocks and blocks are
    skipped by their bounds; an index replaces a condition that keeps less than a sixteenth of the rows.
-3. **Gather** the other columns only for selected rows, across blocks, until a batch has 768 rows.
+3. **Gather** the other columns only for selected rows, across blocks, in batches of up to 1,024 rows.
 4. **Number** each key value with a small id, pair the ids of several keys, and add to plain arrays by group.
 
 A `Partial` is those dictionaries and arrays. It is the only aggregation state there is: per thread, on the wire and in the
@@ -66,7 +66,7 @@ can change a total (not zero; above the lowest maximum), gained another 20% to 2
 **Selective scans.** We guessed that they wait for memory and that loading ahead would gain 3 times. It gained 1.5. One core
 here reads a cache line in 5 ns in order and in 7 ns out of order; at 0.9% selected that is 180 ns a block for four columns,
 and we take about 450. The rest is a fixed cost for each block and column. Asking for huge pages changed nothing, since the
-page cache had mapped them already.
+page cache had mapped them already. [selective-scans.md](selective-scans.md) takes that fixed cost apart.
 
 **Against the ceiling.** Summing into 200 groups runs at about 0.55 billion rows/s, and into 500,000 at 0.11. Loops over plain
 arrays on an idle core reach 1.5 and 0.42. We also count rows, unpack two columns and translate codes. That is a miss, of

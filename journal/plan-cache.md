@@ -47,6 +47,23 @@ differ; with a lifted tenant it builds an equal one, which is in the 2 µs, so a
 **Left on the table:** the last two rows. Physical planning is most of that, and DataFusion's physical plans hold state
 and cannot be reused. `HAVING` and a sort on a computed column could join the direct path.
 
+## Planning afresh
+
+An analyst's new shape, and any query with the cache off, is still planned. Of that, the optimiser was 43%, resolving types 28%, and parsing and
+resolving names 20%. The optimiser runs 16 rules until nothing changes, to push filters and limits down a plan that we then flatten anyway.
+
+So a plain query (one `SELECT` from one table, without `HAVING` or `DISTINCT`) is simplified once and offered to the same pushdown. If that gives
+one scan and a projection, it is the plan; otherwise all the rules run as before. Subqueries in `FROM` are left out because the rules drop their
+unused columns, which might fail. There is still one parser, one analyser and one translation.
+
+We hoped for 40%. The broker's CPU for a tenant's year from summaries went from 1.47 to 1.27 ms, and its latency from 2.0 to 1.6 ms (the least
+of five, on a busy machine, with faster scans too). Planning is now half of that CPU, with no hot spot: DataFusion names and types each
+expression several times. Most of the rest is system calls and waking threads; reading the catalog's head is 2%.
+Planning on the caller's thread would save two wake-ups, but its stack is too small for the deepest query allowed. Not built.
+
+The generated queries at once found what the skipped rules had hidden: a key that is grouped by twice has one column, and the pushdown gave it
+two. It now declines such a plan until the rules have run. 8,000 further seeds found nothing.
+
 ## How we know it is right
 
 `tests/sql/generated.rs` asks each random form three times with other literals, cached and not, so that the later two run
