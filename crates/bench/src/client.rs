@@ -123,14 +123,13 @@ impl Client {
     }
 
     /// Passes over brokers that refuse the connection, as a load balancer would. Nothing is ever sent twice.
-    async fn send(&self, mut session: Option<u32>, request: impl Fn(&str) -> RequestBuilder) -> Result<Bytes, Failure> {
+    async fn send(&self, session: Option<u32>, request: impl Fn(&str) -> RequestBuilder) -> Result<Bytes, Failure> {
         let lost = |error: reqwest::Error| Failure::Other(format!("{:#}", anyhow::Error::new(error)));
-        let mut others = self.urls.len() - 1;
+        let first = session.map_or_else(|| self.turn.fetch_add(1, Ordering::Relaxed), |session| session as usize);
+        let mut passed = 0;
         let response = loop {
-            let url = session.map_or_else(|| self.url(), |session| &self.urls[session as usize % self.urls.len()]);
-            session = session.map(|session| session.wrapping_add(1));
-            match request(url).send().await {
-                Err(error) if error.is_connect() && others > 0 => others -= 1,
+            match request(&self.urls[(first + passed) % self.urls.len()]).send().await {
+                Err(error) if error.is_connect() && passed + 1 < self.urls.len() => passed += 1,
                 sent => break sent.map_err(lost)?,
             }
         };
