@@ -45,7 +45,7 @@ pub struct Config {
     pub cache_bytes: u64,
     /// For the partials that all running queries are merging. One query may have half of it.
     pub merge_bytes: u64,
-    /// For one query's partials on each node. The process holds several times this meanwhile (journal/top-n.md).
+    /// For one query's partials on each node. The process holds up to three times this meanwhile (journal/top-n.md).
     pub node_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
@@ -60,7 +60,7 @@ impl Config {
             coordinators,
             cache_bytes: 1536 << 20,
             merge_bytes: 2 << 30,
-            node_bytes: 512 << 20,
+            node_bytes: 256 << 20,
             max_queries: 4_096,
             sieves: SieveSizes::default(),
             tending: Tending::default(),

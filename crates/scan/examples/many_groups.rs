@@ -24,7 +24,7 @@ use std::{
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const FILES: i64 = 25;
-const NODE_BYTES: usize = 512 << 20;
+const NODE_BYTES: usize = 256 << 20;
 const TABLE: &str = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"},
     {"name": "id", "type": "long"}, {"name": "name", "type": "string"}, {"name": "weight", "type": "long"}]}"#;
 
