@@ -5,7 +5,7 @@
 
 use crate::{FileId, Millis, Version};
 use futures::{FutureExt, future::BoxFuture};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 pub trait Env: Send + Sync + 'static {
     /// The wall clock. It may be skewed or jump, so it never carries correctness.
@@ -87,5 +87,31 @@ pub fn lower_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
         // SAFETY: takes a plain integer. On Linux it affects the calling thread alone.
         unsafe { libc::nice(niceness) };
+    }
+}
+
+/// What the calling thread has used so far. All zeros but on Linux.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ThreadUsage {
+    pub cpu: Duration,
+    /// The times that it has waited for a page from disk.
+    pub major_faults: u64,
+}
+
+impl ThreadUsage {
+    pub fn now() -> Self {
+        // SAFETY: all zeros is a valid `rusage`, which outlives the call.
+        let usage = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            #[cfg(target_os = "linux")]
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage
+        };
+        let time = |it: libc::timeval| Duration::new(it.tv_sec as u64, it.tv_usec as u32 * 1_000);
+        Self { cpu: time(usage.ru_utime) + time(usage.ru_stime), major_faults: usage.ru_majflt as u64 }
+    }
+
+    pub fn since(self, earlier: Self) -> Self {
+        Self { cpu: self.cpu.saturating_sub(earlier.cpu), major_faults: self.major_faults - earlier.major_faults }
     }
 }

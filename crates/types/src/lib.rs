@@ -10,7 +10,7 @@ mod table;
 pub mod time;
 mod value;
 
-pub use env::{Env, EnvExt, SystemEnv, lower_priority};
+pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
 pub use ids::{Epoch, FileId, LoadId, NodeId, Offset, Offsets, Partition, QueryId, SummaryId, TableId, Version};
 pub use part::{Content, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};

@@ -1,7 +1,11 @@
 //! One scan on the pool's threads. Its lanes claim stretches of blocks, each folds them into a partial of its own, and
 //! as they run out of work they merge in pairs, so that merging is parallel too.
 
-use super::{Limits, Memory, conclude, queue::Slice};
+use super::{
+    Limits, Memory, conclude,
+    disk::{Disk, LONG, Turn},
+    queue::Slice,
+};
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
@@ -15,6 +19,7 @@ use std::{
     collections::VecDeque,
     ops::Range,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 use tokio::sync::oneshot;
 
@@ -77,6 +82,7 @@ pub(super) struct Plan {
 pub(super) struct Job {
     plan: Plan,
     memory: Arc<Memory>,
+    disk: Arc<Disk>,
     shared: Mutex<Shared>,
 }
 
@@ -95,6 +101,9 @@ struct Shared {
     bytes: usize,
     /// Once memory is short, lanes leave but none joins.
     crowded: bool,
+    /// By all lanes together.
+    served: Duration,
+    turn: Option<Turn>,
     /// Taken when the scan ends.
     reply: Option<oneshot::Sender<Outcome>>,
 }
@@ -113,7 +122,13 @@ struct Seat<'a> {
 }
 
 impl Job {
-    pub fn new(plan: Plan, stats: Stats, memory: Arc<Memory>) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
+    pub fn new(
+        plan: Plan,
+        stats: Stats,
+        memory: Arc<Memory>,
+        disk: Arc<Disk>,
+        turn: Option<Turn>,
+    ) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
         let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
         let shared = Shared {
@@ -126,9 +141,11 @@ impl Job {
             bar: i64::MAX,
             bytes: 0,
             crowded: false,
+            served: Duration::ZERO,
+            turn,
             reply: Some(reply),
         };
-        (Arc::new(Self { plan, memory, shared: Mutex::new(shared) }), outcome)
+        (Arc::new(Self { plan, memory, disk, shared: Mutex::new(shared) }), outcome)
     }
 
     pub async fn lane(self: Arc<Self>) {
@@ -167,6 +184,15 @@ impl Job {
         Some(claim)
     }
 
+    fn charge(&self, slice: Duration) -> Result<()> {
+        let mut shared = self.shared.lock();
+        shared.served += slice;
+        if shared.served > LONG && shared.turn.is_none() {
+            shared.turn = Some(self.disk.turn()?);
+        }
+        Ok(())
+    }
+
     fn end(&self, outcome: Outcome) {
         if let Some(reply) = self.shared.lock().reply.take() {
             let _ = reply.send(outcome);
@@ -194,7 +220,8 @@ impl<'a> Seat<'a> {
             };
             while let Some(blocks) = claim.step(&reading, backwards) {
                 folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
-                if slice.is_over() {
+                if let Some(lasted) = slice.over() {
+                    self.job.charge(lasted)?;
                     if !self.report(folder, &claim)? {
                         return Ok(());
                     }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod cost;
+mod disk;
 mod job;
 mod queue;
 
@@ -19,6 +20,7 @@ use crate::{
 use admission::Backlog;
 use baton_types::scan::{Expr, Output, Scan, Sieve, Trial};
 use cost::Tariff;
+use disk::Disk;
 use job::{Claim, Job, Plan, goes_backwards};
 use queue::Queue;
 use std::{
@@ -28,6 +30,7 @@ use std::{
     },
     time::Duration,
 };
+use tokio::sync::oneshot;
 
 /// A scan runs on its caller for about this long at most: a few times what handing it to a thread and back costs.
 const ON_CALLER: Duration = Duration::from_micros(250);
@@ -98,6 +101,7 @@ struct Threads {
     count: usize,
     queue: Queue,
     backlog: Backlog,
+    disk: Arc<Disk>,
     memory: Arc<Memory>,
     vocabularies: Vocabularies,
 }
@@ -108,8 +112,9 @@ impl Pool {
     /// double and lanes merge, they hold up to twice their share.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
         let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
-        let (queue, vocabularies) = (Queue::new(count), Vocabularies::new(memory_bytes / 2));
-        Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), memory, vocabularies })))
+        let disk = Arc::new(Disk::new(count));
+        let (queue, vocabularies) = (Queue::new(count, &disk), Vocabularies::new(memory_bytes / 2));
+        Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies })))
     }
 
     /// Runs every scan on its caller, with no thread and no clock: for the simulation and tests.
@@ -132,7 +137,9 @@ impl Pool {
             (Err(ScanError::TooLarge(_)), Some(trial)) => trial,
             (outcome, _) => return outcome,
         };
-        let selected = Tariff::new(&scan).estimate(&inputs).unwrap_or_default().selected;
+        let (whole, all) = (scan.clone(), inputs.clone());
+        let selected =
+            self.briefly(move || Ok(Tariff::new(&whole).estimate(&all).unwrap_or_default().selected)).await?;
         let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
         let (positions, sample): (Vec<_>, Vec<_>) = sieve::sample(&inputs, share).into_iter().unzip();
@@ -145,21 +152,37 @@ impl Pool {
         Ok((partial, stats))
     }
 
+    /// Runs a little work on the caller, unless the disk is slow: that thread answers other requests too.
+    async fn briefly<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let Some(threads) = self.0.as_ref().filter(|it| it.disk.is_slow()) else { return work() };
+        let (done, outcome) = oneshot::channel();
+        threads.queue.submit(ON_CALLER, std::iter::once(Box::pin(async move { _ = done.send(work()) }) as _));
+        outcome.await.unwrap_or_else(|_| Err(lost()))
+    }
+
     async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, mut limits: Limits) -> Result<(Partial, Stats)> {
         let Some(threads) = &self.0 else { return run_here(&scan, &inputs, limits) };
         check(&scan)?;
         limits.memory_bytes = limits.memory_bytes.min(threads.memory.budget);
-        let (tariff, hashes) = (Tariff::new(&scan), threads.vocabularies.hashes());
-        let (first, done) = start(Folder::new(&scan, &hashes), &scan, &inputs, tariff)?;
+        let (hashes, disk) = (threads.vocabularies.hashes(), threads.disk.clone());
+        let begin = {
+            let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
+            move || {
+                let tariff = Tariff::new(&scan);
+                let (first, done) = start(Folder::new(&scan, &hashes), &scan, &inputs, tariff)?;
+                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default()))
+            }
+        };
+        let (first, done, estimate) = self.briefly(begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
-        let estimate = tariff.estimate(&inputs[first..]).unwrap_or_default();
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
         // With so few rows, two more passes would cost more than the groups.
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
         let _admitted = threads.backlog.admit(cost, threads.count)?;
+        let turn = (cost > disk::LONG).then(|| disk.turn()).transpose()?;
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS;
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
@@ -174,10 +197,14 @@ impl Pool {
             limits,
             lanes,
         };
-        let (job, outcome) = Job::new(plan, stats, threads.memory.clone());
+        let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, turn);
         threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
-        outcome.await.unwrap_or_else(|_| Err(ScanError::Internal("the scan was lost".into())))
+        outcome.await.unwrap_or_else(|_| Err(lost()))
     }
+}
+
+fn lost() -> ScanError {
+    ScanError::Internal("the scan was lost".into())
 }
 
 impl Threads {

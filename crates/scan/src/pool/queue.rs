@@ -4,7 +4,8 @@
 //! expensive work that arrived shortly before it, and nothing waits for ever. Expensive work has threads of its own,
 //! at a lower priority, so that it also yields to the other processes on the machine.
 
-use baton_types::lower_priority;
+use super::disk::{Disk, LONG};
+use baton_types::{ThreadUsage, lower_priority};
 use parking_lot::{Condvar, Mutex};
 use std::{
     collections::BTreeMap,
@@ -23,6 +24,8 @@ pub(super) const CHEAP: Duration = Duration::from_millis(8);
 const PATIENCE: u32 = 4;
 /// Below seals and jobs too. Those are few, and if they starve, every query has more raw rows to read.
 const EXPENSIVE_NICENESS: i32 = 12;
+/// How often a thread that the disk has no room for looks again.
+const BENCHED: Duration = Duration::from_millis(20);
 
 /// Waits for nothing: it is pending only because it has used up a [`Slice`]. It is dropped if it panics.
 pub(super) type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
@@ -34,8 +37,9 @@ impl Slice {
         Self(Instant::now())
     }
 
-    pub fn is_over(&self) -> bool {
-        self.0.elapsed() >= SLICE
+    /// How long it has lasted, once that is enough.
+    pub fn over(&self) -> Option<Duration> {
+        Some(self.0.elapsed()).filter(|lasted| *lasted >= SLICE)
     }
 
     /// Goes back into the queue, and starts the next slice when its turn comes.
@@ -74,13 +78,13 @@ struct Tier {
 }
 
 /// The cheap tier, then the expensive one.
-#[derive(Default)]
-struct Tiers([Tier; 2]);
+struct Tiers([Tier; 2], Arc<Disk>);
 
 impl Tiers {
     /// Returns the tier that it went to.
     fn push(&self, task: Task, patience: u32) -> usize {
-        let tier = usize::from(task.cost() > CHEAP);
+        // A slow disk leaves few expensive threads, and makes a dashboard's few pages take longer than `CHEAP`.
+        let tier = usize::from(task.cost() > LONG || task.cost() > CHEAP && !self.1.is_slow());
         let mut waiting = self.0[tier].waiting.lock();
         waiting.turns += 1;
         let key = (task.arrived + task.cost() * patience, waiting.turns);
@@ -99,16 +103,24 @@ impl Tiers {
         None
     }
 
-    fn serve(&self, tier: usize) {
+    fn serve(&self, tier: usize, nth: usize) {
+        let (disk, mut used) = (&self.1, ThreadUsage::now());
         while let Some(mut task) = self.pop(tier) {
             let start = Instant::now();
             let slice = AssertUnwindSafe(|| task.work.as_mut().poll(&mut Context::from_waker(Waker::noop())));
-            if catch_unwind(slice).is_ok_and(|poll| poll.is_pending()) {
-                task.served += start.elapsed();
+            let is_pending = catch_unwind(slice).is_ok_and(|poll| poll.is_pending());
+            let (end, before) = (Instant::now(), std::mem::replace(&mut used, ThreadUsage::now()));
+            disk.note(used.since(before), end - start, end);
+            if is_pending {
+                task.served += end - start;
                 let next = self.push(task, PATIENCE);
                 if next != tier {
                     self.0[next].filled.notify_one();
                 }
+            }
+            while tier == 1 && disk.room(Instant::now()).is_some_and(|threads| nth >= threads) {
+                self.0[tier].filled.notify_one();
+                std::thread::sleep(BENCHED);
             }
         }
     }
@@ -118,16 +130,16 @@ impl Tiers {
 pub(super) struct Queue(Arc<Tiers>);
 
 impl Queue {
-    pub fn new(threads: usize) -> Self {
-        let tiers = Arc::new(Tiers::default());
+    pub fn new(threads: usize, disk: &Arc<Disk>) -> Self {
+        let tiers = Arc::new(Tiers(Default::default(), disk.clone()));
         for (tier, name) in ["scan-cheap", "scan-expensive"].into_iter().enumerate() {
-            for _ in 0..threads {
+            for nth in 0..threads {
                 let tiers = tiers.clone();
                 let serve = move || {
                     if tier == 1 {
                         lower_priority(EXPENSIVE_NICENESS);
                     }
-                    tiers.serve(tier);
+                    tiers.serve(tier, nth);
                 };
                 std::thread::Builder::new().name(name.into()).spawn(serve).expect("cannot start the scan threads");
             }

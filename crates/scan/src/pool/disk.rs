@@ -1,0 +1,117 @@
+//! Notices when scans wait for a disk that is at its limit, and then lets fewer expensive ones read at once.
+//!
+//! Files are mapped, so a read is a page fault, and the disk serves those in order of arrival, whatever a thread's
+//! priority. Only a short queue lets a dashboard's few pages pass. See journal/scheduling.md.
+
+use crate::ScanError;
+use baton_types::ThreadUsage;
+use parking_lot::Mutex;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+/// The disk is judged this often, if there were enough faults to go by.
+const PERIOD: Duration = Duration::from_millis(100);
+const FEWEST_FAULTS: u64 = 20;
+/// An SSD takes longer for a fault only if it has a queue.
+const SLOW_FAULT: Duration = Duration::from_micros(700);
+/// A verdict is forgotten after this long.
+const MEMORY: Duration = Duration::from_secs(5);
+/// Estimates know nothing of what is in memory, so a scan also counts as long once it has run for this long.
+pub(super) const LONG: Duration = Duration::from_millis(250);
+/// For each thread that the disk has room for. With more they would all be overdue, and short ones wait behind them.
+const LONG_SCANS: usize = 2;
+
+/// Held by a long scan.
+pub(super) type Turn = Arc<()>;
+
+pub(super) struct Disk {
+    turns: Turn,
+    threads: usize,
+    /// Whether there is a verdict. It spares the lock while data is in memory.
+    judged: AtomicBool,
+    state: Mutex<State>,
+}
+
+struct State {
+    since: Instant,
+    /// Of the slices since then that had faults.
+    used: ThreadUsage,
+    took: Duration,
+    verdict: Option<(Instant, usize)>,
+}
+
+impl Disk {
+    pub fn new(threads: usize) -> Self {
+        let state = State { since: Instant::now(), used: ThreadUsage::default(), took: Duration::ZERO, verdict: None };
+        Self { turns: Turn::default(), threads, judged: AtomicBool::new(false), state: Mutex::new(state) }
+    }
+
+    /// Halves the threads after a period of slow faults, and adds one after a period of quick ones.
+    pub fn note(&self, used: ThreadUsage, took: Duration, now: Instant) {
+        if used.major_faults == 0 {
+            return;
+        }
+        let (before, mut state) = (self.room(now), self.state.lock());
+        state.used =
+            ThreadUsage { cpu: state.used.cpu + used.cpu, major_faults: state.used.major_faults + used.major_faults };
+        state.took += took;
+        if now < state.since + PERIOD {
+            return;
+        }
+        let (ThreadUsage { cpu, major_faults }, took) =
+            (std::mem::take(&mut state.used), std::mem::take(&mut state.took));
+        state.since = now;
+        let is_slow = took.saturating_sub(cpu) > SLOW_FAULT * major_faults as u32;
+        if major_faults >= FEWEST_FAULTS && (is_slow || before.is_some()) {
+            let threads = before.unwrap_or(self.threads);
+            let threads = if is_slow { threads.div_ceil(2) } else { self.threads.min(threads + 1) };
+            state.verdict = Some((now, threads));
+            self.judged.store(true, Relaxed);
+        }
+    }
+
+    /// Reads no clock while data is in memory.
+    pub fn is_slow(&self) -> bool {
+        self.judged.load(Relaxed) && self.room(Instant::now()).is_some()
+    }
+
+    pub fn turn(&self) -> Result<Turn, ScanError> {
+        if self.room(Instant::now()).is_some_and(|threads| Arc::strong_count(&self.turns) > threads * LONG_SCANS) {
+            return Err(ScanError::Overloaded("a node reads its disk as fast as it can; try again".into()));
+        }
+        Ok(self.turns.clone())
+    }
+
+    /// For how many expensive threads. `None` unless the disk has been slow, and scans have gone on reading it since.
+    pub fn room(&self, now: Instant) -> Option<usize> {
+        let mut state = self.judged.load(Relaxed).then(|| self.state.lock())?;
+        state.verdict.take_if(|(at, _)| now > *at + MEMORY);
+        self.judged.store(state.verdict.is_some(), Relaxed);
+        state.verdict.map(|(_, threads)| threads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_faults_take_threads_away_and_quick_ones_or_none_bring_them_back() {
+        let (disk, mut now) = (Disk::new(8), Instant::now());
+        let mut after = |major_faults| {
+            now += 2 * PERIOD;
+            disk.note(ThreadUsage { cpu: PERIOD / 10, major_faults }, PERIOD, now);
+            disk.room(now)
+        };
+        assert_eq!([5, 1_000].map(&mut after), [None, None]);
+        assert_eq!([30, 30, 30, 30, 1_000].map(&mut after), [4, 2, 1, 1, 2].map(Some));
+        let turns: Vec<_> = std::iter::from_fn(|| disk.turn().ok()).collect();
+        assert_eq!(turns.len(), 2 * LONG_SCANS);
+        assert_eq!(disk.room(now + 2 * MEMORY), None);
+    }
+}
