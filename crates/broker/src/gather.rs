@@ -252,7 +252,11 @@ impl<'a> Round<'_, 'a> {
                 tokio::select! {
                     biased;
                     reply = &mut reply => match reply {
-                        Err(error) if !is_final(&error) => return second.await,
+                        Err(error) if !is_final(&error) => match (second.await, error) {
+                            // Nothing is missing that a node has merely refused.
+                            (Ok(some), CallError::Query(error)) if !some.lost.is_empty() => return Err(error),
+                            (second, _) => return second,
+                        },
                         reply => reply,
                     },
                     second = &mut second => match second {
@@ -263,7 +267,11 @@ impl<'a> Round<'_, 'a> {
                         // The first node is the only hope left.
                         second => tokio::select! {
                             biased;
-                            reply = &mut reply => if reply.is_ok() { reply } else { return second },
+                            reply = &mut reply => match reply {
+                                Ok(_) => reply,
+                                Err(CallError::Query(error)) => return Err(error),
+                                Err(_) => return second,
+                            },
                             () = peers.silence(&peer, HOPELESS_SILENCE) => return second,
                         },
                     },
