@@ -25,7 +25,7 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "brokers: split_scans_to
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["partial answers", "changes: rollback", "appends held to 15 s"]
-SHORT = dict(seconds=30, rate=400, history=100_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
+SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
 
 
 def parse_options():

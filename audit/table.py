@@ -111,7 +111,9 @@ class Table:
         return entry
 
     def insist(self, q, **how):
-        return wait("a question is answered", lambda: (entry := self.ask(q, **how))["status"] == 200 and entry)
+        """Until it is answered, or refused for good. The judge decides whether a refusal is allowed."""
+        final = (200,) if q["kind"] in ("census", "probe") else (200, 400)
+        return wait("a question is answered", lambda: (entry := self.ask(q, **how))["status"] in final and entry)
 
     def read_offsets(self):
         start = self.record.now()
