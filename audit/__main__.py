@@ -49,6 +49,7 @@ def parse_options():
             ("seconds", 1800, "of faults"), ("gap", 1.5, "mean seconds between faults in a storm"),
             ("change-gap", 3.0, "mean seconds between changes to a table's history; caches live longer with more"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
+            ("bulk", 0, "older rows for the first table; with 4,500,000 there are cached windows that brokers keep up to date"),
             ("pace", 1.0, "mean seconds between a client's questions"), ("partitions", 20, "of each table"),
             ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
         add(f"--{name}", type=type(default), default=default, help=meaning)
@@ -98,6 +99,9 @@ class Run:
         changers = [Changer(table, self.fork()) for table in tables]
         for changer in changers:
             changer.history(options.history)
+        if options.bulk:
+            changers[0].bulk(options.bulk)
+            threads += [self.spawn(askers.wall, tables[0], self.fork(), self.stop) for _ in range(16)]
         for table, changer in zip(tables, changers):
             threads += self.feed(table, options.rate) + [self.spawn(changer.run, options.change_gap, self.stop)]
             for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.foreigner] * 5 + [askers.pulse]:

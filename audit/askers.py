@@ -33,6 +33,17 @@ def dashboard(table, rng, pace, stop):
                 break
 
 
+def wall(table, rng, stop):
+    """A dashboard over the bulk, which is dear to compute, and which is often left for longer than rows stay in the tail."""
+    while not stop.is_set():
+        q, host, summaries = questions.draw(rng), rng.choice(table.cluster.brokers), rng.random() < .3
+        width = rng.choice([5 * DAY - HOUR, 5 * DAY - 5 * HOUR, 6 * DAY])
+        for _ in range(rng.randrange(5, 30)):
+            table.ask(q | dict(window=[(now := now_ms()) - width, now]), host, summaries=summaries, partial=rng.random() < .3)
+            if stop.wait(rng.choice([1, 3, 10, 25, 45]) * rng.uniform(.7, 1.3)):
+                break
+
+
 def analyst(table, rng, pace, stop):
     """Asks something new each time, with or without caches and summaries, and sometimes with too little patience."""
     while not stop.wait(rng.expovariate(1 / pace)):

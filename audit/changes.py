@@ -33,10 +33,16 @@ class Changer:
         wait("history is replaced", lambda: self.load([start, start + MINUTE], 2000, replace=True))
         wait("history is deleted", lambda: self.delete([start, start + HOUR], [["country", "=", 9]]))
 
+    def bulk(self, rows):
+        """From five days ago to three, where only the widest windows reach."""
+        start, step = now_ms() - 5 * DAY, 2 * DAY // 10
+        for i in range(10):
+            wait("the bulk is loaded", lambda: self.load([start + i * step, start + (i + 1) * step], rows // 10))
+
     def run(self, pace, stop):
         rng, chunk = self.rng, self.table.chunk
         while not stop.wait(rng.expovariate(1 / pace)):
-            start = now_ms() - rng.randrange(rng.choice([5 * SECOND, 30 * SECOND, 5 * MINUTE, 2 * HOUR]))
+            start = now_ms() - rng.randrange(rng.choice([5 * SECOND, 30 * SECOND, 5 * MINUTE, 2 * HOUR] * 3 + [5 * DAY]))
             ragged = [start, start + rng.randrange(SECOND, 40 * SECOND)]
             whole = [start - start % chunk, start - start % chunk + chunk * rng.randrange(1, 4)]
             kind = rng.choice(["load", "replace", "replace", "delete", "delete"])

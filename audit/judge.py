@@ -134,6 +134,7 @@ def count_answer(counts, e, rows, groups):
         "partial answers": e.get("complete") is False, "top-N over 10,000 groups or more": large,
         "top-N over 100,000 groups or more": large and groups >= 100_000, "top-N over many groups, from a cache": large and cached,
         "top-N over many groups, in small memory": large and e["small"], "COUNT(DISTINCT) in small memory": q["kind"] == "distinct" and e["small"],
+        "answers over 3 million rows, from a cache": cached and rows > 3_000_000,
         "answers from a cache, without summaries": cached, "answers from summaries, without a cache": summarised,
     }.items():
         counts[name] += happened
