@@ -17,8 +17,8 @@ def settle(nemesis):
     status = wait("the cluster has settled, with two copies of everything", settled)
     for table in nemesis.tables:
         rejected = next(t["rejected"] for t in status["tables"] if t["name"] == table.name)
-        if rejected != table.bad:
-            nemesis.record.broken("rejected", f"{table.name} was sent {table.bad} bad events, and counts {rejected}")
+        if rejected != sum(table.bad):
+            nemesis.record.broken("rejected", f"{table.name} was sent {sum(table.bad)} bad events, and counts {rejected}")
         if table.saved != table.sent:
             nemesis.record.broken("append-once", f"{table.name} was sent {table.sent}, and has saved {table.saved}")
 

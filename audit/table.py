@@ -31,7 +31,7 @@ class Table:
         self.sent = [0] * self.partitions
         self.saved = [0] * self.partitions  # As far as any answer has said.
         self.unsaved = [collections.deque([(0, 1)]) for _ in self.sent]  # Each batch's end and number, and the next one's.
-        self.bad = 0
+        self.bad = [0] * self.partitions
         self.kafka = on_kafka and cluster.of("kafka")[0].host
         source = dict(partitions=self.partitions)
         if on_kafka:
@@ -51,7 +51,7 @@ class Table:
             first, number = self.sent[partition], int(now) + 1
             rows = data.generate(rng, data.live_times(rng, now_ms(), n), partition, first, number)
             rows["bad"] = rng.random(n) < .0005
-            self.bad += int(rows["bad"].sum())
+            self.bad[partition] += int(rows["bad"].sum())
             self.record.rows(self.name, rows)
             self.sent[partition] += n
             self.unsaved[partition].append((first + n, number))
