@@ -137,12 +137,14 @@ impl Pool {
             (Err(ScanError::TooLarge(_)), Some(trial)) => trial,
             (outcome, _) => return outcome,
         };
-        let (whole, all) = (scan.clone(), inputs.clone());
-        let selected =
-            self.briefly(move || Ok(Tariff::new(&whole).estimate(&all).unwrap_or_default().selected)).await?;
-        let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
-        let (positions, sample): (Vec<_>, Vec<_>) = sieve::sample(&inputs, share).into_iter().unzip();
+        // It looks at every input's times, which may have to be checked first.
+        let draw = move || {
+            let selected = Tariff::new(&scan).estimate(&inputs).unwrap_or_default().selected;
+            let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
+            Ok((share, sieve::sample(&inputs, share).into_iter().unzip()))
+        };
+        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) = self.on_a_thread(draw).await?;
         let sampled = self.fold(closed, sample.into(), Limits { trial: None, ..limits }).await;
         let (mut partial, stats) = sampled.map_err(|error| match error {
             ScanError::Corrupt { input, .. } => error.at(positions[input]),
@@ -154,7 +156,11 @@ impl Pool {
 
     /// Runs a little work on the caller, unless the disk is slow: that thread answers other requests too.
     async fn briefly<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        let Some(threads) = self.0.as_ref().filter(|it| it.disk.is_slow()) else { return work() };
+        if self.0.as_ref().is_some_and(|it| it.disk.is_slow()) { self.on_a_thread(work).await } else { work() }
+    }
+
+    async fn on_a_thread<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let Some(threads) = &self.0 else { return work() };
         let (done, outcome) = oneshot::channel();
         threads.queue.submit(ON_CALLER, std::iter::once(Box::pin(async move { _ = done.send(work()) }) as _));
         outcome.await.unwrap_or_else(|_| Err(lost()))
