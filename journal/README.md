@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | **Getting events in** | |
 | [logs](logs.md) | Kafka, and the built-in log |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
+| [density](density.md) | What made 600,000 events/s on one machine dear: inputs, early summaries, the log; bursts of queries |
 | [segment-format](segment-format.md) | Our own format against Parquet |
 | **Keeping them** | |
 | [file-sequence](file-sequence.md) | The catalog's commits in files and in etcd, and trimming |

@@ -143,3 +143,8 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
 
 - **`GROUP BY l, 2`, naming one key twice, shifted the scan's columns by one** once plain queries skipped most optimiser rules (b3ac6c5, fixed in
   aad503d, which landed with it). Seed 578 of the generated SQL, where it was a type error; with columns of one type it could have been a wrong answer.
+
+## Found at 600,000 events/s
+
+- **Ingestion from the built-in log never caught up once it was behind.** Each reader read every partition's events to get its own. No answer was
+  wrong, but visibility grew without bound. Found by a mixed run at the full rate; see [density.md](density.md).

@@ -16,7 +16,7 @@ Within a home the smallest files are merged when there are ten that together are
 fill half a file. Summaries are built over 200,000 rows or more, and merged in fours. Above 256 MiB they are not merged
 but get a parent with coarser levels only, which keeps every file and every job bounded at any density.
 
-A summary job tries levels from coarse to fine, and keeps one only if it has five times fewer rows than a query would
+A summary job ([density.md](density.md) says when and how) keeps a level only if it has five times fewer rows than a query would
 read without it. So nobody declares levels: a thin table ends up with days and months, a dense one with minutes.
 
 Files are cut by time, which keeps a window's ragged edges in few files. Where eight full files lie within a day, they are cut anew

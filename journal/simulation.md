@@ -25,6 +25,7 @@ A seed is about 70 simulated seconds and 200 queries. It takes 0.25 to 0.4 core-
 | Rule 1: a taken position is assumed to hold our commit | 0 | The cluster does not settle |
 | Rule 2: a broker that cannot read the head uses its newest version | 4 | Promise 6 |
 | Rule 3: an ingester answers for whole batches | 5 | Promise 1 |
+| Rule 3: an ingester answers for whole bundles | 0 | Promise 1 |
 | Rule 4: dropped rows are answered for as none | 2 | Promise 2 (wrong rows, in a replaced interval) |
 | Rule 5: rows that have not arrived are answered for as none | 1 | Promise 1 |
 | Rule 6: compaction commits though an input has gone | 13 | Promise 1 |

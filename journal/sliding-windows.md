@@ -56,8 +56,7 @@ with several brokers each has its own, and a dashboard that moves between them w
 
 ## What is still slow
 
-With 40 partitions a refresh reads every checkpoint since the last one, twice if late events touch the edge too: 3 ms of the ingesters'
-CPU at 600,000 events/s with 1% late. Merging each second's checkpoints across a node's partitions would divide that by up to twenty.
+With 40 partitions a refresh read every checkpoint since the last one, for 3 ms of the ingesters' CPU. [density.md](density.md) says what became of that.
 A window whose end moves backwards, as when two viewers' clocks differ by seconds, is computed again from the summaries.
 
 ## Costly partials must outlive a handoff
