@@ -26,7 +26,8 @@ See [pushdown.md](pushdown.md#what-went-wrong).
 
 Our generated tests compare a query with and without pushdown, so they cannot see a fault in DataFusion's own planning. We asked DuckDB and a
 cluster some 1,700 generated queries, and 360 written ones aimed at nulls, subqueries, joins and windows. No scan was wrong, but these were, without a word.
-The remedies are in `sql/src/pitfalls.rs`, and the tests in `sql/tests/sql/cases`.
+The remedies are in `sql/src/pitfalls.rs`, and the tests in `sql/tests/sql/cases`. After them, 8,000 more generated queries, over summaries, tails, deletions and
+time zones, gave no difference. The comparing scripts were throwaways, and are not in the repository.
 
 - **A condition above a total emptied it instead of removing it**, if it named no column. `SELECT 'all', COUNT(*) ... UNION ALL ...`, filtered by
   another label, had a false row `all, 0`; so had `WHERE 1 = 0` through the plan cache. Conditions now stay above totals.
@@ -129,6 +130,12 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
   bound on an ordinary stack. The fuzzer missed it: a test with 1,000 overflowed in an unoptimised build, and we tried more on a cluster.
 - **Chained `WITH` queries pushed down an expression 1,330 levels deep**, far past the bound of 200 on each. Found by hand, when
   checking that SQL keeps within the decoder's new bound.
+
+## Found by the second independent check
+
+- **A server's scan panicked when its mapped file was overwritten under it**, once in about 90 such faults. A code had left its block's bounds, which
+  are checked only at a column's first use, and a table's bounds check caught it. No client noticed: whatever a scan gives is thrown away
+  if a file has changed meanwhile (`server/src/answer.rs`). Not changed, but documented; see [damage.md](damage.md) for what checking every scan would cost.
 
 ## Found by repeating the independent check
 
