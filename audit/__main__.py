@@ -42,6 +42,7 @@ def parse_options():
     add("--s3", action="store_true", help="keep deep storage in an S3 server")
     add("--kafka", action="store_true", help="feed the second table from Kafka")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
+    add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it")
     add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
     add("--no-timings", dest="timings", action="store_false", help="for a machine that is busy with other things")
     for name, default, meaning in [

@@ -19,6 +19,8 @@ class Nemesis:
                     broker=common + [faults.terminate], log=common[1:6], etcd=common, s3=common[1:6], kafka=common[1:6])
         self.menu = [(fault, role) for role, choices in menu.items() if cluster.of(role) for fault in choices]
         self.menu += [(fault, "deep") for fault in (faults.damage_deep, faults.damage_every_copy, faults.damage_catalog)] * 2
+        self.menu = [(fault, role) for fault, role in self.menu if cluster.options.only in (None, fault.__name__)]
+        self.lengths = [.1, .5] if cluster.options.only else [.1, .5, 1.5, 3, 5, 8]
         self.deck = []
 
     def begin(self, fault, nodes, seconds):
@@ -58,7 +60,7 @@ class Nemesis:
             nodes = rng.sample(nodes, min(len(nodes), rng.choice([1, 1, 1, 1, 1, 2, 9])))
             if fault is faults.kill and rng.random() < .03:
                 nodes = [node for node in self.cluster.nodes if node.name not in self.busy]
-            if thread := self.begin(fault, nodes, rng.choice([.1, .5, 1.5, 3, 5, 8])):
+            if thread := self.begin(fault, nodes, rng.choice(self.lengths)):
                 running.append(thread)
                 time.sleep(rng.expovariate(1 / self.cluster.options.gap))
             time.sleep(.02)
