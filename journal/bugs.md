@@ -155,3 +155,9 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
 
 - **Ingestion from the built-in log never caught up once it was behind.** Each reader read every partition's events to get its own. No answer was
   wrong, but visibility grew without bound. Found by a mixed run at the full rate; see [density.md](density.md).
+
+## A split top-N refused because its own sample was too large
+
+Found by a review of the audit, which had been changed to excuse every `too_large` from its small broker and so hid it. To choose where
+shares begin, a split scan samples 16,000 groups within a quarter of `--node-memory`. At a few MiB that sample did not fit, and its
+refusal became the query's. It now falls back on shares by hash. No answer was wrong.

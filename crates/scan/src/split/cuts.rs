@@ -64,12 +64,16 @@ impl Cuts {
                     values.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(0).max(len - values.len());
                 if len > 0 && commonest * RAREST_COMMON <= len {
                     let starts = (0..STEPS).map(|step| values[step * values.len() / STEPS].clone()).collect();
-                    return Ok(Self { by, starts });
+                    return Ok(Some(Self { by, starts }));
                 }
             }
-            Ok(by_hash)
+            Ok(None)
         };
-        source.read(scan, memory, choose).await
+        match source.read(scan, memory, choose).await {
+            // In little memory even the sample may not fit.
+            Err(QueryError::TooLarge(_)) => Ok(by_hash),
+            by_value => Ok(by_value?.unwrap_or(by_hash)),
+        }
     }
 
     /// Holds for the rows in these ranges.

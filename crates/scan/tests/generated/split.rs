@@ -86,7 +86,9 @@ fn split_scans_agree_with_whole_ones() {
             let refusal = draw.pick(&[QueryError::TooLarge, QueryError::Overloaded])(String::new());
             let source = Files { inputs: &inputs, reads: AtomicUsize::new(0), refusal: (3 + draw.below(6), refusal) };
             let parts = match block_on(split::answer(&source, &scan, draw.pick(&[1 << 17, 1 << 19]))) {
-                Err(QueryError::TooLarge(_) | QueryError::Overloaded(_)) => continue,
+                // A part that is too large is no reason to give up.
+                Err(QueryError::TooLarge(why)) if why.contains("has about") => continue,
+                Err(QueryError::Overloaded(_)) => continue,
                 parts => parts.unwrap_or_else(|error| panic!("{error}; seed {seed}: {scan:?}")),
             };
             assert_same_winners(&scan, &whole, &parts);
