@@ -21,10 +21,10 @@ from .record import Record
 from .table import Table
 
 # A run that has none of one of these has not tested what it claims to.
-EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "brokers: split_scans_total", "answers from a cache, without summaries", "answers from summaries, without a cache",
+EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in several passes", "answers from a cache, without summaries", "answers from summaries, without a cache",
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
-LONG_EVIDENCE = ["partial answers", "changes: rollback", "appends held to 15 s"]
+LONG_EVIDENCE = ["COUNT(DISTINCT) answered in several passes", "partial answers", "changes: rollback", "appends held to 15 s"]
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
 
 

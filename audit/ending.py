@@ -24,13 +24,13 @@ def settle(nemesis):
 
 
 def sweep(table):
-    """Asks every broker, with and without caches and summaries."""
+    """Every broker must answer these, with and without caches and summaries."""
     now = now_ms()
     top = questions.question("top", ["flat"], [questions.SUM_V, questions.COUNT], order=[[1, True]], limit=10)
     distinct = questions.question("distinct", ["country"], [["DISTINCT", "uid", None]])
     for host in table.cluster.brokers:
-        for keys in ["flat", "uid"], ["skew", "flat"]:  # Too large for one pass in little memory.
-            table.insist(top | dict(keys=keys, order=[[2, False]]), host=host, cache=False)
+        for keys in ["flat", "uid"], ["skew", "flat"]:  # Too large for one pass in little memory. The judge weighs a refusal.
+            table.insist(top | dict(keys=keys, order=[[2, False]]), (200, 400), host=host, cache=False)
         for q in questions.census(), top, distinct:
             table.insist(q, host=host, cache=False)
             for step in range(4):

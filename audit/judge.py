@@ -6,6 +6,7 @@ import itertools
 import json
 import multiprocessing
 import os
+import re
 
 import numpy as np
 
@@ -52,8 +53,11 @@ def check_order(entries, versions, offsets):
 
 
 def too_large(e):
-    """A refusal with a reason, from the broker that was given little memory. The design allows that."""
-    return e.get("small") and e.get("error", {}).get("code") in ("too_large", "pg_54000")
+    """Whether the broker with little memory refused this, and may: it cannot be split, or is said to have too many groups."""
+    if not e.get("small") or e.get("error", {}).get("code") not in ("too_large", "pg_54000"):
+        return False
+    q = e["question"]
+    return bool(q["having"] or q["kind"] == "top" and not q["limit"] or re.search(r"\d.* groups", e["error"]["message"]))
 
 
 def check_errors(entries):
@@ -129,7 +133,10 @@ def count_answer(counts, e, rows, groups):
     large = q["kind"] == "top" and groups >= 10_000
     spared = read is not None and bool(q["keys"]) and read < rows * .8
     cached, summarised = spared and not e["summaries"] and e["cache"], spared and e["summaries"] and not e["cache"]
+    passes = e["small"] and not q["where"] and rows >= 100_000 and (read or 0) >= 6 * rows  # Each pass reads all rows.
     for name, happened in {
+        "top-N answered in several passes": passes and q["kind"] == "top",
+        "COUNT(DISTINCT) answered in several passes": passes and q["kind"] == "distinct",
         "right answers": True, f"right answers by {e['via']}": True, f"right answers of kind {q['kind']}": True,
         "partial answers": e.get("complete") is False, "top-N over 10,000 groups or more": large,
         "top-N over 100,000 groups or more": large and groups >= 100_000, "top-N over many groups, from a cache": large and cached,
@@ -179,6 +186,7 @@ def judge(directory):
             counts[f"changes {e['outcome']}"] += 1
         elif e["kind"] == "answer" and "error" in e:
             counts[f"errors: {e['error'].get('code')}"] += 1
+            counts["refusals for the number of groups"] += too_large(e) and bool(e["question"]["limit"]) and not e["question"]["having"]
         elif e["kind"] == "count":
             counts.update(e["counts"])
     return findings, counts

@@ -110,9 +110,7 @@ class Table:
             self.saved = list(map(max, self.saved, entry["offsets"]))
         return entry
 
-    def insist(self, q, **how):
-        """Until it is answered, or refused for good. The judge decides whether a refusal is allowed."""
-        final = (200,) if q["kind"] in ("census", "probe") else (200, 400)
+    def insist(self, q, final=(200,), **how):
         return wait("a question is answered", lambda: (entry := self.ask(q, **how))["status"] in final and entry)
 
     def read_offsets(self):
