@@ -35,7 +35,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [console](console.md) | The console |
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |
-| [simulation](simulation.md), [independent-check](independent-check.md), [separate-machines](separate-machines.md) | Three ways of trying to break the promises |
+| [simulation](simulation.md), [independent-check](independent-check.md), [audit](audit.md), [separate-machines](separate-machines.md) | Four ways of trying to break the promises |
 | [bugs](bugs.md) | What they found |
 
 ## The six trade-offs that were built both ways
@@ -44,7 +44,7 @@ One file for each key decision: the problem, the options with their numbers, and
 |---|---|---|---|
 | 1 | [Our own format, or Parquet](segment-format.md) | Our own | d957a4a |
 | 2 | [Partials cached on brokers, data nodes or both](sliding-windows.md) | Brokers | f486e38 |
-| 3 | [Exact top-N by rounds with thresholds, or by a partitioned merge](top-n.md) | See there | 1ace595 |
+| 3 | [Exact top-N by rounds with thresholds, or by a partitioned merge](top-n.md) | A [sieve](sieve.md), then shares by value | 1ace595 |
 | 4 | [Placing each part, or groups](placement.md) | Each part | 4583c45 |
 | 5 | [Which replica, and when to hedge](scale-out.md) | Affinity, with hedges | 287cfa4 |
 | 6 | [The checkpoint interval](tail.md) | 1 s | A setting |

@@ -6,7 +6,7 @@ AVX-512, which the machines that we are compared on lack.
 
 All figures are CPU times in ms, with `BATON_SIMD=avx2`, on one thread of a Xeon VM **at a load of 20 to 90 on 32 threads**, over the 43 raw
 files of `adx` (sorted by country, ad size and advertiser) on a RAM disk, so with 4 KiB pages. The builds ran at the same time, and each figure is
-the least of a few runs; they still vary by a quarter. The harness was a throwaway; `examples/shapes.rs` times the same shapes on its own data.
+the least of a few runs; they still vary by a quarter. The harness was a throwaway; `scan/examples/shapes` times the same shapes on its own data.
 Nothing here was timed on a processor that really lacks AVX-512.
 
 | Before → after (bdc1e1b) | Rows | Five totals | By country | By device and os | MIN, MAX by os |

@@ -3,7 +3,7 @@
 A node's partial takes 50 to 130 bytes for each group, so 100 million groups need ten times the 1 GiB that a query may have.
 Keeping each node's or each file's best is wrong when the winners win no file. Until this change such queries were refused.
 
-A query is first run whole, within 512 MiB of partials on each node (`--node-memory`). If that is too
+A query is first run whole, within `--node-memory` of partials on each node (512 MiB for the first figures below; now 256). If that is too
 large, the broker answers it by several ordinary scans at the same pinned version (`crates/scan/src/split`). Nodes keep nothing
 between them, so retries, hedges and missing intervals work as ever. That ruled out the two textbook forms as they stand:
 rounds with thresholds over partials that nodes hold, and a shuffle between nodes, both need all the groups in memory or on disk.
