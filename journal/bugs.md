@@ -74,6 +74,8 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
   of its own, without looking at deep storage, and then lost that copy to an earlier release, most likely one whose deletion it had given up
   waiting for on a hung disk. The other holders were drained. Answers named the loss. Seed 2021339, one in 100,000. Such a hold now checks and
   restores deep storage too, and a deletion keeps its file's lock until the disk answers.
+- **A table's first seal could not be written again from a topic that starts above offset 0.** The seal spans the offsets that were skipped at the
+  start, and the repair gave up when the log did not have those. Answers named the loss. Seed 710060070, one in 100,000. The repair now reads on past a gap.
 - In the simulation itself: **seed 1077585 destroyed the last good copy of a seal** whose handoff was under way. Answers named the loss.
   A file of a tail is now spared if a fault has taken a server's copy of it.
 

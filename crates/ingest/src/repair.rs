@@ -3,6 +3,7 @@
 
 use crate::{Ingester, held::Kind, slot::Slot, write};
 use baton_catalog::{Stretch, Tail};
+use baton_log::LogError;
 use baton_segment::Segment;
 use baton_types::{FileRef, Offset, Offsets};
 use std::{sync::Arc, time::Duration};
@@ -74,8 +75,16 @@ impl Ingester {
         let (mut cursor, mut records, partition) = (self.cursor(slot, tail, offsets.start), Vec::new(), slot.partition);
         let reread = timeout(REREAD_PATIENCE, async {
             while cursor.position < offsets.end {
-                let fetched = cursor.fetch().await.map_err(|error| error.to_string())?;
-                records.extend(fetched.into_iter().filter(|(offset, _)| *offset < offsets.end));
+                match cursor.fetch().await {
+                    Ok(fetched) => records.extend(fetched.into_iter().filter(|(offset, _)| *offset < offsets.end)),
+                    // A seal may span a skip, as the first on an old topic does. If more is gone, the checksum tells.
+                    Err(LogError::Lost { resume, .. })
+                        if (cursor.position.0 + 1..offsets.end.0).contains(&tail.our_offset(resume).0) =>
+                    {
+                        cursor = self.cursor(slot, tail, tail.our_offset(resume));
+                    }
+                    Err(error) => return Err(error.to_string()),
+                }
             }
             Ok::<_, String>(())
         });
