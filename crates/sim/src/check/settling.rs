@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep};
 const SETTLES: &str = "the cluster settles after the faults stop";
 const TWO_COPIES: &str = "promise 4: no single node has the only copy";
 const PATIENCE: Duration = ms(300_000);
+/// As long as a query waits for a follower.
+const FOLLOWING: Duration = ms(100);
 
 pub async fn settle(cluster: &Cluster) -> Result<(), Violation> {
     let give_up = Instant::now() + PATIENCE;
@@ -78,6 +80,12 @@ pub async fn lose_a_node(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     victim.process().kill();
     // A follower that is short of memory leaves a tail to deep storage.
     if role != Role::Ingester || cluster.scenario.gentle {
+        // A checkpoint that was committed this very moment is still on its way to the follower, from deep storage.
+        let newest = cluster.table().tails.iter().filter_map(|tail| Some(tail.stretches.last()?.at)).max();
+        let age = newest.map_or(FOLLOWING, |at| ms((cluster.world.now() - at).max(0) as u64));
+        if role == Role::Ingester && age < FOLLOWING {
+            sleep(FOLLOWING - age).await;
+        }
         cluster.deep.state.lock().unreadable = Some(FileId::FOLDER);
     }
     let options = QueryOptions { cache: false, ..QueryOptions::new(QueryId(0)) };
