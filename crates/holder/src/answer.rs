@@ -89,9 +89,12 @@ impl AsRef<[u8]> for Unsent {
 }
 
 /// Damage is this node's own trouble, so another may do better. The rest is the query's.
+///
+/// Only for a scan whose inputs are known not to have changed.
 pub fn refusal(error: ScanError) -> CallError {
     match error {
         ScanError::Corrupt { .. } => CallError::Failed(error.to_string()),
+        ScanError::Panicked(message) => panic!("a scan {message}"),
         other => CallError::Query(other.into()),
     }
 }

@@ -15,7 +15,10 @@ pub enum ScanError {
     /// Ask another node, or again later.
     #[error("{0}")]
     Overloaded(String),
-    /// A bug: the scan is ill-typed, does not fit its inputs, or panicked.
+    /// A bug, which nobody has reported yet, unless an input changed under the scan. See [`baton_types::panics`].
+    #[error("{0}")]
+    Panicked(String),
+    /// A bug: the scan is ill-typed, or does not fit its inputs.
     #[error("{0}")]
     Internal(String),
 }
@@ -42,7 +45,9 @@ impl From<ScanError> for QueryError {
             ScanError::Invalid(message) => Self::Invalid(message),
             ScanError::TooLarge(message) => Self::TooLarge(message),
             ScanError::Overloaded(message) => Self::Overloaded(message),
-            ScanError::Corrupt { reason: message, .. } | ScanError::Internal(message) => Self::Internal(message),
+            ScanError::Corrupt { reason: message, .. }
+            | ScanError::Panicked(message)
+            | ScanError::Internal(message) => Self::Internal(message),
         }
     }
 }

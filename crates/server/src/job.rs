@@ -10,12 +10,18 @@ use baton_catalog::FilePiece;
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split, SummaryWriter};
 use baton_types::{
-    Column, EnvExt, FileRef, Hidden, Interval, Intervals, Level, Millis, PartFile, TableSpec, Value, Version,
+    Column, Env, EnvExt, FileRef, Hidden, Interval, Intervals, Level, Millis, PartFile, TableSpec, Value, Version,
+    panics::contain,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut, Job, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use std::{collections::BTreeMap, fmt::Display, ops::Bound, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    ops::Bound,
+    sync::{Arc, OnceLock},
+};
 
 /// Scattered rows are split over this many buckets at most. Those from further back stay together.
 const MOST_EDGES: usize = 36;
@@ -26,11 +32,24 @@ fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
 }
 
-struct Opened(BTreeMap<FileRef, Source>);
+struct Opened {
+    files: BTreeMap<FileRef, Source>,
+    /// How reading them panicked, if it did.
+    panic: OnceLock<String>,
+}
 
 impl Opened {
     fn inputs(&self, pieces: &[FilePiece]) -> Vec<Input> {
-        pieces.iter().map(|piece| self.0[&piece.file].input(piece)).collect()
+        pieces.iter().map(|piece| self.files[&piece.file].input(piece)).collect()
+    }
+
+    /// Runs work that reads them, in the background.
+    async fn read<T: Send + 'static>(
+        &self,
+        env: &dyn Env,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, CallError> {
+        env.background(|| contain(work)).await.map_err(|message| failed(self.panic.get_or_init(|| message)))
     }
 }
 
@@ -43,7 +62,7 @@ impl Server {
         let opened = self.open_for_job(pieces).await?;
         let outputs = match &job {
             &Job::Compact { ref inputs, file_rows, cut } => {
-                self.compact(read_at, spec, opened.inputs(inputs), file_rows, cut).await
+                self.compact(read_at, spec, &opened, inputs, file_rows, cut).await
             }
             Job::Summarise { sections, spans } => {
                 let summarised = self.summarise(spec, sections, spans.clone(), &opened);
@@ -51,11 +70,14 @@ impl Server {
             }
         };
         // A file that changed under the job can have caused any result, and any error.
-        for (file, source) in &opened.0 {
+        for (file, source) in &opened.files {
             if !self.is_intact(source) || outputs.is_err() && self.is_damaged(source).await {
                 self.shelf.suspect(*file);
                 return Err(failed(format!("its copy of {} is damaged", file.id)));
             }
+        }
+        if let Some(message) = opened.panic.get() {
+            panic!("a job {message}");
         }
         outputs
     }
@@ -65,22 +87,23 @@ impl Server {
         &self,
         read_at: Version,
         spec: Arc<TableSpec>,
-        inputs: Vec<Input>,
+        opened: &Opened,
+        pieces: &[FilePiece],
         file_rows: u64,
         cut: Cut,
     ) -> Result<Vec<PartFile>, CallError> {
         let key = spec.sort_by.first().and_then(|name| spec.column(name)).filter(|_| cut == Cut::Key).cloned();
-        let sampled = inputs.clone();
+        let (inputs, sampled) = (opened.inputs(pieces), opened.inputs(pieces));
         let shards =
-            self.env.background(move || key.map_or(Ok(vec![Filter::TRUE]), |key| shards(key, &sampled, file_rows)));
+            opened.read(&*self.env, move || key.map_or(Ok(vec![Filter::TRUE]), |key| shards(key, &sampled, file_rows)));
         let mut files = Vec::new();
-        for shard in shards.await.map_err(failed)? {
+        for shard in shards.await?.map_err(failed)? {
             let (spec, mut inputs, now) = (spec.clone(), inputs.clone(), self.env.now());
             if !shard.is_true() {
                 let others = Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(shard)) };
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
-            let segments = self.env.background(move || rewrite(&spec, &inputs, file_rows, cut, now)).await?;
+            let segments = opened.read(&*self.env, move || rewrite(&spec, &inputs, file_rows, cut, now)).await??;
             files.extend(self.store(read_at, segments).await?);
         }
         Ok(files)
@@ -117,7 +140,7 @@ impl Server {
             }
             opened.insert(file, source);
         }
-        Ok(Opened(opened))
+        Ok(Opened { files: opened, panic: OnceLock::new() })
     }
 
     /// A step for each summary, so that a cancelled job ends soon.
@@ -135,7 +158,7 @@ impl Server {
             let (spec, spans, candidates) = (spec.clone(), spans.clone(), sources.iter().map(candidate).collect());
             let turn = self.summarisers.clone().acquire_owned().await;
             let build = move || (summarise::sections(&spec, &definition, candidates, &spans), turn).0;
-            self.env.background(build).await.map_err(failed)
+            opened.read(&*self.env, build).await?.map_err(failed)
         };
         let threads = sources.iter().map(|it| it.rows).max().unwrap_or(0).div_ceil(ROWS_A_THREAD).max(1);
         let steps = sources.chunk_by(|a, b| a.summary == b.summary).enumerate();

@@ -3,6 +3,7 @@
 mod env;
 mod error;
 mod ids;
+pub mod panics;
 mod part;
 pub mod scan;
 mod snapshot;

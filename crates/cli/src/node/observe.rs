@@ -17,6 +17,9 @@ pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
         LogFormat::Json => log.json().flatten_event(true).with_span_list(false).init(),
     }
     std::panic::set_hook(Box::new(|panic| {
+        if baton_types::panics::hold(panic) {
+            return;
+        }
         metrics::counter!("baton_panics_total").increment(1);
         tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
     }));

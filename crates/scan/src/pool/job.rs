@@ -13,12 +13,15 @@ use crate::{
     select::STEP,
 };
 use baton_segment::Section;
-use baton_types::scan::Scan;
+use baton_types::{panics::contain, scan::Scan};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::VecDeque,
+    future::poll_fn,
     ops::Range,
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll},
     time::Duration,
 };
 use tokio::sync::oneshot;
@@ -114,7 +117,7 @@ impl Shared {
     }
 }
 
-/// A lane's place among those seated. If it is dropped without leaving, as by a panic, the scan fails.
+/// A lane's place among those seated. If it is dropped without leaving, the scan never completes: it has failed.
 struct Seat<'a> {
     job: &'a Job,
     bytes: usize,
@@ -149,6 +152,16 @@ impl Job {
     }
 
     pub async fn lane(self: Arc<Self>) {
+        let mut work = pin!(self.work());
+        let contained = |context: &mut Context| {
+            contain(|| work.as_mut().poll(context)).map_or_else(|it| Poll::Ready(Err(it)), |it| it.map(Ok))
+        };
+        if let Err(message) = poll_fn(contained).await {
+            self.end(Err(ScanError::Panicked(message)));
+        }
+    }
+
+    async fn work(&self) {
         let Some(mut seat) = self.join() else { return };
         while !seat.left {
             let mut folder = Folder::new(&self.plan.scan, &self.plan.hashes).numbered(&self.plan.vocabularies);
@@ -313,7 +326,6 @@ impl Drop for Seat<'_> {
     fn drop(&mut self) {
         if !self.left {
             self.hold(&mut self.job.shared.lock(), 0);
-            self.job.end(Err(ScanError::Internal("a scan thread panicked".into())));
         }
     }
 }

@@ -156,13 +156,13 @@ impl Pool {
 
     /// Runs a little work on the caller, unless the disk is slow: that thread answers other requests too.
     async fn briefly<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        if self.0.as_ref().is_some_and(|it| it.disk.is_slow()) { self.on_a_thread(work).await } else { work() }
+        if self.0.as_ref().is_some_and(|it| it.disk.is_slow()) { self.on_a_thread(work).await } else { contained(work) }
     }
 
     async fn on_a_thread<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let Some(threads) = &self.0 else { return work() };
         let (done, outcome) = oneshot::channel();
-        threads.queue.submit(ON_CALLER, std::iter::once(Box::pin(async move { _ = done.send(work()) }) as _));
+        threads.queue.submit(ON_CALLER, std::iter::once(Box::pin(async move { _ = done.send(contained(work)) }) as _));
         outcome.await.unwrap_or_else(|_| Err(lost()))
     }
 
@@ -207,6 +207,10 @@ impl Pool {
         threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         outcome.await.unwrap_or_else(|_| Err(lost()))
     }
+}
+
+fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    baton_types::panics::contain(work).map_err(ScanError::Panicked)?
 }
 
 fn lost() -> ScanError {
