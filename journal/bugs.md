@@ -137,13 +137,11 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
 
 ## Found by the second independent check
 
-- **A server's scan panicked when its mapped file was overwritten under it**, once in about 90 such faults. A code had left its block's bounds, which
+- **A server's scan panicked when its mapped file was overwritten under it**, four times in all. A code or a dictionary's offset had left its bounds, which
   are checked only at a column's first use, and a table's bounds check caught it. No client noticed: whatever a scan gives is thrown away
   if a file has changed meanwhile (`server/src/answer.rs`). But damage was logged and counted as a bug, which fires an alert and fails the audit.
   **The bounds check still fails**; see [damage.md](damage.md) for what checking every scan would cost. What changed is who judges it: the panic is handed to
   the server (`types/src/panics.rs`), which calls it damage if one of that scan's own files has changed, and otherwise raises it again.
-- **Open: a server's scan can panic when its mapped file is overwritten under it.** It was seen four times, and the audit fails on it. Codes and a dictionary's offsets
-  are checked only at a column's first use, and a later bounds check caught them. No client noticed: whatever a scan gives is thrown away
 
 ## Found by repeating the independent check
 
