@@ -74,6 +74,10 @@ async fn carry_out(term: Arc<Term>, step: Move) {
 
 /// What is spared here, or not deleted because the call fails, the next inventory finds again.
 async fn release(term: Arc<Term>, server: NodeId, mut files: Vec<FileId>) {
+    // A restarted server has forgotten the newest epoch, and a deposed leader would have it delete all newer files.
+    if !term.replica.head().await.is_ok_and(|head| head.epoch == term.epoch) {
+        return;
+    }
     term.jobs.lock().spare_inputs(server, &mut files);
     _ = term.call(server, Release { epoch: term.epoch, files }, PATIENCE).await;
 }
