@@ -76,6 +76,10 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
   restores deep storage too, and a deletion keeps its file's lock until the disk answers.
 - **A table's first seal could not be written again from a topic that starts above offset 0.** The seal spans the offsets that were skipped at the
   start, and the repair gave up when the log did not have those. Answers named the loss. Seed 710060070, one in 100,000. The repair now reads on past a gap.
+- **A deposed coordinator had restarted servers delete their copies of newer files.** It could not read the catalog for 27 s, and both holders restarted
+  meanwhile and so forgot the newest epoch. Two of those files were damaged in deep storage too, so rows were lost; answers named the loss. Seed 710099547,
+  one in 100,000. That the servers obeyed its release is inferred from what they lacked afterwards. A leader now confirms its term against the head before
+  it releases anything. A release that is delayed across a server's restart is still obeyed.
 - In the simulation itself: **seed 710026727 killed a partition's leader, and made deep storage unreadable, 1 ms after a checkpoint's commit.** The follower
   could not have fetched it, and the query rightly named the missing time. The kill is still immediate, but deep storage now lasts until the newest checkpoint is 100 ms old.
 - In the simulation itself: **seed 1077585 destroyed the last good copy of a seal** whose handoff was under way. Answers named the loss.
