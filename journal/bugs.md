@@ -146,6 +146,7 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
   if a file has changed meanwhile (`server/src/answer.rs`). But damage was logged and counted as a bug, which fires an alert and fails the audit.
   **The bounds check still fails**; see [damage.md](damage.md) for what checking every scan would cost. What changed is who judges it: the panic is handed to
   the server (`types/src/panics.rs`), which calls it damage if one of that scan's own files has changed, and otherwise raises it again.
+  A review found that one whose query had already ended was then lost without a trace, so each is also a warning and has a counter of its own.
 
 ## Found by repeating the independent check
 

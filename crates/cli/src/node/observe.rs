@@ -18,6 +18,10 @@ pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
     }
     std::panic::set_hook(Box::new(|panic| {
         if baton_types::panics::hold(panic) {
+            // Its query may have ended already, and then nobody will judge it.
+            metrics::counter!("baton_failed_checks_total").increment(1);
+            let (at, what) = (panic.location().map(ToString::to_string), panic.payload_as_str());
+            tracing::warn!(at, what, "reading a file failed a check: the file has changed, or else this is a bug");
             return;
         }
         metrics::counter!("baton_panics_total").increment(1);
