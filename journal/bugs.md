@@ -172,3 +172,17 @@ The catalog had trusted whatever had a good checksum; its tests are in `catalog/
 Found by a review of the audit, which had been changed to excuse every `too_large` from its small broker and so hid it. To choose where
 shares begin, a split scan samples 16,000 groups within a quarter of `--node-memory`. At a few MiB that sample did not fit, and its
 refusal became the query's. It now falls back on shares by hash. No answer was wrong.
+
+## Found with nodes that are ill but answer pings
+
+The first two are from reading the broker while writing the test kit's proxy; `end_to_end/illness.rs` now has the first.
+
+- **A node that answered pings but not scans held a query until its deadline**, if it was the last holder or the request was large. Neither was ever hedged.
+- **A node that refused a light scan as overload failed the query**, though the other holder had room.
+- **A refusal was reported as missing data** when a hedge had meanwhile found no other source. This came with the first fix. Found on one server with
+  more data than memory, where 19 queries got 503 instead of 429.
+
+## Open: a node that cannot reach deep storage is still given work that needs it
+
+Found by the [run on 183 machines](scale-out.md#faults), where a zone stayed cut off from one store after a partition. A paused ingester's partition went to a
+follower there, and 467 queries failed, nearly all at their deadline. No answer was wrong.

@@ -91,7 +91,18 @@ with other work at a load average of 100 to 175, so the times are upper bounds a
 
 A handoff's 50 ms is the wait for the next commit. The broker's memory was not the catalog: each of 512 uploads at once was
 checked on a thread of its own, and each thread kept a heap of huge pages. In the second run small files are checked in place.
-That still misses the limit by 2%; idle threads have since been made to end sooner, which has not been measured here.
+That still missed the limit by 2%.
+
+A third run had an idle machine of 8 cores, idle threads that end sooner, and large blocks [mapped on their own](top-n.md). It met every limit:
+
+| | |
+|---|---|
+| A broker is ready; a coordinator is | 0.7 s, 570 MiB; 0.9 s, 629 MiB |
+| The peak of the broker that took the uploads; of the coordinator | 590 MiB; 726 MiB |
+| Handoff with 1,000 segments; with 900,000; during a repair | 51; 51; 51 ms |
+| Idle for 15 s | no commit, no move, 4% of a core |
+| A killed server's 15,010 segments have two copies again, after a grace of 10 s | 13.1 s; 1,415 queries meanwhile, all right, the slowest 28 ms |
+| An uncached query of 50,000 segments, three times | 1.1, 0.14, 0.08 s |
 
 ## What went wrong
 
@@ -105,3 +116,7 @@ That still misses the limit by 2%; idle threads have since been made to end soon
   zone had pulled up. When the cluster cannot be evened out, each zone now is.
 - **The broker let in four uploads at a time**, each waiting for a commit: at most 80 files a second, three hours for this
   test. It now bounds their bytes.
+- **Balancing churned on servers with few, large files**: over 9 GB in 14 minutes, for a table of 12 to 20 GB. With a dozen files a disk is seldom within 7%
+  of the mean, and each compaction takes a few away. It now starts only when a server is also six typical files from the mean, since new files mend
+  less than that by themselves. In `tests/storms`, a stream that is compacted on 6 to 120 such servers moves nothing. The price is that small disks may
+  differ by more than 10%.

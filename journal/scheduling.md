@@ -49,7 +49,7 @@ This is the weak spot: millions of groups do not get much faster with more cores
 - Lanes report their memory after every slice. Over the query's limit or the pool's, they leave one by one and merge, since
   they mostly hold the same groups. Only the last fails: as too large if it alone is over the query's limit, as overloaded if
   others hold the pool. A scan under 4 MiB is never refused for memory. No group is dropped, and nothing spills to disk.
-- The limits are not hard. An array doubles before it is counted, and a finished partial is its caller's to account for.
+- The limits are not hard: an array doubles before it is counted. [top-n.md](top-n.md) has what a process really holds.
 - Dropping the future closes a channel, which lanes see after their slice. A merge of two lanes is not sliced.
 
 ## Analysts must yield to upkeep, not the other way round
@@ -58,3 +58,24 @@ At first expensive scans ran above seals and jobs, on the reasoning that nobody 
 75 analyst queries a second the cores filled up, a merge of 4 million rows took 9.7 s, 73 seals lay unsummarised, and so every
 query had more raw rows to read, which filled the cores further. Seals and jobs are bounded by their slots, so they now run above
 expensive scans, which are the one kind of work that can be refused.
+
+## When the disk is the limit
+
+With four times as much data as memory, 15 analysts' queries a second kept a disk of 500 MiB/s full, and a quarter of the dashboards' queries were refused
+([the setting](../docs/performance-beyond-adx.md#cold-data)). Priorities do nothing here, since page faults are served in order. Scans were admitted by a
+cost in CPU that was a small part of their time. And the brief work on the caller waited for the disk on the threads that answer pings.
+
+Now each slice notes its major faults. While they wait over 0.7 ms each, the expensive threads are halved, and one comes back after each 100 ms without that
+(`pool/disk.rs`). Meanwhile nothing is read on the caller. Three forms, one run each but for the last:
+
+| While the disk is slow | Dashboards' p99 | Their failures, of about 40,000 |
+|---|---|---|
+| Nothing changes | failing | 6,752 |
+| Estimates are scaled by the share of time spent waiting | failing for half a minute | over 1,000 |
+| Two scans of over 100 ms for each thread; further ones are refused | 333 ms | 99 |
+| **The same at 250 ms, and shorter ones stay on the cheap threads** | 84 and 121 ms | 61, and 34 of 27,000 |
+
+Scaling failed because the scans that read most are not those that cost most: a rare value's rows, found by an index, each take a fault of their own.
+Only the time that a scan has really taken tells them apart. In the third form, all that took over 8 ms queued for the one expensive thread.
+
+It is not solved. A dashboard that needs over 250 ms of cold pages is refused like an analyst, and analysts' pages still push dashboards' out of the cache.

@@ -50,27 +50,47 @@ Dictionaries are sorted, so a range of values is one comparison of packed codes.
 Our first figures for ranges of values (13 and 20 s for the maximum) were flattered by those rising ids, which let the bounds of
 blocks skip nearly everything. The example now scatters them.
 
-## On real processes: right, but over the memory limit
+## On real processes: within 1 GiB a node
 
-The same data with long keys and rising ids, loaded into `baton up` (two servers of 32 threads, one copy), through SQL. Single runs at a load
-of about 70. Memory is a server's peak anonymous RSS, sampled every 50 ms, with what the allocator kept from the query before.
+The same data, loaded into `baton up` (two servers, one copy) on an otherwise idle machine of 8 cores, and asked through SQL, once each and in this order.
+Memory is the larger server's peak anonymous RSS, sampled every 5 ms, with all that it kept from the queries before.
 
-| Query | `--node-memory 512MiB` (default) | 192MiB |
+| Query | Long key | String key |
 |---|---|---|
-| Top 100 by a sum | 18 s, 2.3 GiB | 13 s, 0.9 GiB |
-| Top 100 by a count | 37 s, 1.9 GiB | 10 s, 1.2 GiB |
-| COUNT(DISTINCT) | 25 s, 2.2 GiB | 18 s, 1.4 GiB |
+| Top 100 by a sum | 0.7 s, 530 MiB | 1.4 s, 728 MiB |
+| Top 100 by a count | 2.6 s, 520 MiB | 4.7 s, 870 MiB |
+| COUNT(DISTINCT) | 3.8 s, 648 MiB | 6.1 s, 882 MiB |
 
-The row counts, the first and last winners and the distinct count were right. **The aim of 1 GiB a node is missed.** We had
-guessed that a process would hold twice what its partials count; it holds four to seven times. We have not told apart the likely
-causes: lanes that all double at once, merges that hold both sides and their result, and freed tables that the allocator keeps.
-A lower default would send ordinary scans of five million groups down the slow path too, so it is not the remedy.
+The row counts, the first and last winners and the distinct counts were right. The broker peaked at 336 MiB.
 
-Of fifty such queries at once, 2 were answered and 48 refused as overload. No node died; one server peaked at 8 GiB with 4 GiB for scans.
+At first a server peaked at 1.9 to 2.3 GiB, with 512 MiB of partials allowed. We had guessed that a process would hold twice what its partials count.
+These are the steps since, for the three queries with a long key, with 16 threads a server on a busy machine:
+
+| | A server's peak, MiB |
+|---|---|
+| Before | 1,230 to 2,120, in two runs |
+| The last lane no longer fills the limit again beside what the others left, and lanes start to merge at half the limit, since they all double at once | 1,100 to 1,480 |
+| Blocks of 4 MiB and more are mappings of their own (`cli/src/allocator.rs`) | 890 to 1,070 |
+| 256 MiB of partials instead of 512 | 620 and 640; the top 100 by a count was not asked |
+
+- **The allocator was the largest cause.** It still held 500 to 1,000 MiB between queries. A table that doubles leaves behind pieces that are each
+  too small for its next step. Telling mimalloc to return memory at once gave 730 to 1,300 MiB, but took up to twice the CPU in page faults.
+  A mapping grows without a copy, and any freed one can be resized for the next use, so 128 MiB of spares are enough. Loading and jobs took a tenth to a third
+  less CPU with it (30 million rows, two runs each, on a busy machine).
+- We had refused to lower the limit, because ordinary large scans would then be split. Since the [sieve](sieve.md), few need that much.
+  Halving it cost the three queries up to a quarter more CPU.
+- The limit is still not a hard one. A table is counted after it has doubled, so `--node-memory` means up to three times as much.
+
+**Fifty at once**, beside 1,500 dashboard queries/s on the same 8 cores: 3 were answered and 47 refused as overload. A server peaked at 1.2 GiB (8 GiB
+at first). Half of `--scan-memory` is now kept for doubling, and a finished partial counts until its reply has been sent.
+
+**Clients that stop reading.** 200 each asked for a million rows and read nothing. Nothing had bounded what they hold together. Now that is 1 GiB
+(`api/src/unsent.rs`): 37 got their answer and 163 got 429, and the broker peaked at 2.4 GiB. Such clients keep other large results out for up to a minute.
+Through both, no node died, no dashboard query failed, and their p99 in the worst 10 s was 20 ms.
 
 ## Limits
 
-- More than 256 shares (about 200 million groups with a string key, 450 million with a long), or more than a million rows of
+- More than 256 shares (by default about 130 million groups with a string key, 230 million with a long), or more than a million rows of
   result, are refused with the estimated number of groups. Nothing spills to disk.
 - A broker runs two split scans at once and refuses more as overload. Their results are not cached.
 - With shares every group still crosses the network to one broker.

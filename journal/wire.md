@@ -25,6 +25,15 @@ so we kept ours, at about 600 lines. tonic stays for etcd.
 Large replies are no better than tonic's, and at 2.4 ms a MiB far from the speed of a copy; the figure includes encoding the
 reply into a fresh buffer. The p99 beside them is also worse than 64 KiB frames should allow. We have not looked into either.
 
+## Large replies are pulled
+
+Frames let a small reply pass a large one on its connection, but not in the network. When sixty nodes each sent megabytes to one broker, even a request
+on a connection of its own waited 50 to 70 ms ([scale-out.md](scale-out.md)). So a second connection for large replies would not have helped, and was not built.
+
+A reply over 128 KiB is now only offered, and its caller pulls it, with at most 4 MiB in flight from all peers together (`tcp/bulk.rs`). That costs it
+a round trip, and one more for each MiB. A piece that takes over 50 ms stops counting, so a node that has stopped holds up no other. Until it is pulled, a reply
+counts in its node's scan memory. We did not measure this change apart from the others.
+
 ## Telling a cut network from a slow node
 
 A heartbeat with a short timeout would close the connection to a node that is only busy, and cancel its compaction jobs.
