@@ -78,7 +78,9 @@ def watch(nemesis, stop):
 
 def read_logs(cluster, record):
     for node in cluster.of("log", "coordinator", "ingester", "server", "broker"):
-        if panic := re.search(r".*panicked.*\n?.*", node.log.read_text(errors="replace")):
+        log = node.log.read_text(errors="replace")
+        record.add("count", counts={"scans that met a file changing under them": log.count("reading a file failed a check")})
+        if panic := re.search(r".*panicked.*\n?.*", log):
             record.broken("stays-up", f"{node.name}: {panic[0]}")
         _, reply = web.call(node.host, "/metrics")
         (cluster.dir / "logs" / f"{node.name}.metrics").write_text(reply.get("message", ""))

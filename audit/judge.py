@@ -16,6 +16,7 @@ from .model import NEVER, Model, differs, millis, parse
 
 ANSWERS, MODELS = [], {}  # Shared with the processes that judge answers.
 EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline"}
+CLAIM = r"about (\d+) groups and (\d+) distinct"
 PG_FAULTS = ("pg_08", "pg_53", "pg_57", "pg_58")  # Connections, resources, cancellation and the system.
 
 
@@ -53,11 +54,22 @@ def check_order(entries, versions, offsets):
 
 
 def too_large(e):
-    """Whether the broker with little memory refused this, and may: it cannot be split, or is said to have too many groups."""
+    """Whether the broker with little memory refused this, and may: it cannot be split, or is said to have too many groups.
+    `check_refusal` holds that claim against the model."""
     if not e.get("small") or e.get("error", {}).get("code") not in ("too_large", "pg_54000"):
         return False
     q = e["question"]
-    return bool(q["having"] or q["kind"] == "top" and not q["limit"] or re.search(r"\d.* groups", e["error"]["message"]))
+    return bool(q["having"] or q["kind"] == "top" and not q["limit"] or re.search(CLAIM, e["error"]["message"]))
+
+
+def check_refusal(e, model, version, offsets):
+    """A query that can be split is refused only if it really has a million groups and distinct values, and about as many as is said."""
+    q = e["question"]
+    window = [t + int(e["wall"] * 1000) for t in q["window"]] if q["relative"] else q["window"]
+    groups = model.answer(q, model.select(window, q["where"], model.states(version, version)[0], offsets, []))
+    size = len(groups[0]) + sum(column.sum() for column, agg in zip(groups[len(q["keys"]):], q["aggs"]) if agg[0] == "DISTINCT")
+    if size < max(1_000_000, sum(map(int, re.search(CLAIM, e["error"]["message"]).groups())) / 2):
+        yield "honest-errors", e, f"it has {size:.0f}, but: {e['error']['message']}"
 
 
 def check_errors(entries):
@@ -165,6 +177,9 @@ def judge(directory):
         MODELS[table] = Model(directory / f"{table}.rows", [e for e in entries if e["kind"] == "change"], seen)
         counts["rows"] += len(MODELS[table].born)
         for e in entries:
+            if too_large(e) and re.search(CLAIM, e["error"]["message"]) and not e["question"]["having"]:
+                counts["refusals for the number of groups"] += 1
+                findings += check_refusal(e, MODELS[table], versions.before(e), offsets.before(e))
             if "rows" in e:
                 e["versions_between"] = [e["version"]] * 2 if "version" in e else [int(versions.before(e)), int(versions.after(e))]
                 e["offsets_between"] = None if "offsets" in e else [offsets.before(e).tolist(), offsets.after(e).tolist()]
@@ -186,7 +201,6 @@ def judge(directory):
             counts[f"changes {e['outcome']}"] += 1
         elif e["kind"] == "answer" and "error" in e:
             counts[f"errors: {e['error'].get('code')}"] += 1
-            counts["refusals for the number of groups"] += too_large(e) and bool(e["question"]["limit"]) and not e["question"]["having"]
         elif e["kind"] == "count":
             counts.update(e["counts"])
     return findings, counts
