@@ -92,7 +92,8 @@ def check_service(entries, periods, counts):
         answers = [e for e in inside if e["kind"] == "answer" and e["timeout"] >= 8000]
         counts[f"answers while {period['state']}"] += len(answers)
         for e in answers:
-            if not e.get("complete", e["status"] == 200) and e["status"] != 429 and not too_large(e):
+            overloaded = e.get("error", {}).get("code") in ("overloaded", "pg_53000")
+            if not e.get("complete", e["status"] == 200) and not overloaded and not too_large(e):
                 yield "no-failed-query", e, f"while {period['state']}: {e.get('error') or e['missing']}"
         if period["state"] == "healthy":
             answers = sorted((e for e in answers if "offsets" in e), key=lambda e: e["start"])
