@@ -12,18 +12,51 @@
 - **Clients without `as_of`** (Druid's, PostgreSQL's) ask only what can still be decided: counts by partition, or about events known to be saved.
 - **A run must show that it met what it tests:** merges, summaries, cache hits, split queries. Otherwise it fails.
 
-## What it found on the way
+## The runs
 
-No wrong answer, and two defects.
+Each is `audit/run` with these flags. Those on 659cd62 had an 8-core machine each and `--pace 0.6`. **No answer was wrong in any run.**
+"Large" counts top-N over 10,000 groups or more, and "refused" the queries refused for their number of groups.
+
+| Commit | Flags | Faults | Answers | Large | Partial | Refused | Verdict |
+|---|---|---|---|---|---|---|---|
+| 659cd62 | `--seed 101 --etcd --s3 --kafka` | 787 | 162,551 | 46,672 | 1,024 | 0 | passed |
+| 659cd62 | `--seed 102 --servers 4 --change-gap 15 --rate 1500 --set seal-lag=30s --set merge-after=5s` | 861 | 166,559 | 53,919 | 1,617 | 2 | **failed** (3) |
+| 659cd62 | `--seed 103 --etcd --kafka --partitions 40 --ingesters 2 --set cache-memory=48MiB` | 799 | 163,502 | 48,373 | 1,030 | 0 | **failed** (3) |
+| 659cd62 | `--seed 104 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20` | 814 | 171,362 | 55,406 | 1,406 | 0 | passed |
+| 659cd62 | `--seed 105 --seconds 600 --only damage_disk --gap 0.5 --bulk 2000000 --small-memory 16MiB --no-timings` | 967 | 71,168 | 21,599 | 0 | 0 | **failed** (2) |
+| 6f35075 | `--seed 205 --seconds 300 --only damage_disk --gap 0.5 --bulk 3000000 --no-timings` | 447 | 20,945 | 5,789 | 0 | 34 | passed |
+
+The first four lasted 30 minutes each. Together they saw 6,839 merges, 705 replacements, 626 deletions and 267 rollbacks, 11,250 large
+top-N answered from a cache, and 4,002 answered in several passes. `--plants` found its loss, duplicate, mix of versions, stale answer,
+missed winner and silent gap on both commits.
+
+Of 100,000 fresh simulation seeds on 659cd62 (`--first 710000000`), three failed: 710026727, 710060070 and 710099547, the last by losing
+data under three faults at once. The audit met none of these. 6f35075 has fixes for them.
+
+## What it found
 
 1. **Queries that could be split were refused as too large** under a small `--node-memory`, because the split's own sample was too large.
-   The audit's first run failed on such refusals, and it was then changed to excuse them all. That was a mistake, which a review caught:
-   it now excuses only what cannot be split, or what is refused with its number of groups.
-2. **A server panics if a mapped file is overwritten under a scan.** The process lives, the piece is declined, and no client saw an error
-   of it. It is documented in [failures.md](../docs/failures.md) and not fixed. The audit still fails on it.
+   Fixed in 659cd62. The audit's first run failed on such refusals, and it was then changed to excuse them all. That was a mistake, which
+   a review caught. It now excuses only what cannot be split, and what the model confirms to have a million groups. That confirmation came
+   after the runs on 659cd62, whose two refusals were taken at their word; the 34 on 6f35075 were confirmed.
+2. **A server panicked if a mapped file was overwritten under a scan**: 11 times in 955 such faults. The process lived, and no client saw
+   an error of it. Since 6f35075 that is a warning if the scan's own file has changed. The run with seed 205 had 25 of these, and no panic.
+   Any panic still fails the audit.
+3. **A broker with little memory refuses a large group-by while it runs others**, even in a healthy cluster. The audit has always allowed that
+   as a 429, but did not know it by PostgreSQL's 53000, and two runs failed on one such query each. It now allows both. Those records
+   were not judged again.
 
-In one run four large top-N queries passed their 20 s deadline while a coordinator was down. The machine's load average was about 100
-on 32 cores, and the median answer took 1 to 4 s.
+The two runs with `--bulk` on 659cd62 were given 16 and 32 MiB instead of 8. That followed no failed run, but was done to avoid one: in a
+trial just before, an earlier build refused a `COUNT(DISTINCT)` over 6 million rows at 8 MiB. The run with seed 205 has 8 MiB and 4.7 million rows.
+
+In an early run four large top-N queries passed their 20 s deadline while a coordinator was down. The machine's load average was about 100
+on 32 cores, and the median answer took 1 to 4 s. It did not happen on machines of their own.
 
 The audit itself was wrong twice more. It sent old batches to Kafka again and waited for ever when Kafka refused them, and its threads
 lost an increment of their count of bad events.
+
+## What it does not check
+
+Loss of power, clocks that jump, full disks, expiry, changes to a table's definition, overlapping replacements, Kafka's transactions and
+lost data, backup and restore, TLS and users, SQL beyond filtered group-bys, and latency. It puts damaged files in deep storage back
+itself, so it cannot see whether Baton would have, nor a loss that needs the original to stay damaged.
