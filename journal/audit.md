@@ -25,13 +25,16 @@ Each is `audit/run` with these flags. Those on 659cd62 had an 8-core machine eac
 | 659cd62 | `--seed 104 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20` | 814 | 171,362 | 55,406 | 1,406 | 0 | passed |
 | 659cd62 | `--seed 105 --seconds 600 --only damage_disk --gap 0.5 --bulk 2000000 --small-memory 16MiB --no-timings` | 967 | 71,168 | 21,599 | 0 | 0 | **failed** (2) |
 | 6f35075 | `--seed 205 --seconds 300 --only damage_disk --gap 0.5 --bulk 3000000 --no-timings` | 447 | 20,945 | 5,789 | 0 | 34 | passed |
+| 6f35075 | Seed 105 again, with the same flags and on a like machine | 1,020 | 71,543 | 21,529 | 0 | 0 | passed |
+| 6f35075 | `--seed 206 --seconds 600 --etcd --s3 --kafka` | 248 | 36,724 | 10,087 | 317 | 0 | passed |
 
 The first four lasted 30 minutes each. Together they saw 6,839 merges, 705 replacements, 626 deletions and 267 rollbacks, 11,250 large
 top-N answered from a cache, and 4,002 answered in several passes. `--plants` found its loss, duplicate, mix of versions, stale answer,
 missed winner and silent gap on both commits.
 
 Of 100,000 fresh simulation seeds on 659cd62 (`--first 710000000`), three failed: 710026727, 710060070 and 710099547, the last by losing
-data under three faults at once. The audit met none of these. 6f35075 has fixes for them.
+data under three faults at once. The audit met none of these. 6f35075 has fixes for them. Of 100,000 more on that
+commit (`--first 720000000`), one failed: 720036233, in which data was reported missing without an excuse.
 
 ## What it found
 
@@ -40,8 +43,8 @@ data under three faults at once. The audit met none of these. 6f35075 has fixes 
    a review caught. It now excuses only what cannot be split, and what the model confirms to have a million groups. That confirmation came
    after the runs on 659cd62, whose two refusals were taken at their word; the 34 on 6f35075 were confirmed.
 2. **A server panicked if a mapped file was overwritten under a scan**: 11 times in 955 such faults. The process lived, and no client saw
-   an error of it. Since 6f35075 that is a warning if the scan's own file has changed. The run with seed 205 had 25 of these, and no panic.
-   Any panic still fails the audit.
+   an error of it. Since 6f35075 that is a warning if the scan's own file has changed. Seeds 205, 105 and 206 had 25, 5 and 0 of these,
+   and no panic. Any panic still fails the audit.
 3. **A broker with little memory refuses a large group-by while it runs others**, even in a healthy cluster. The audit has always allowed that
    as a 429, but did not know it by PostgreSQL's 53000, and two runs failed on one such query each. It now allows both. Those records
    were not judged again.
