@@ -79,6 +79,8 @@ These are the steps since, for the three queries with a long key, with 16 thread
   less CPU with it (30 million rows, two runs each, on a busy machine).
 - We had refused to lower the limit, because ordinary large scans would then be split. Since the [sieve](sieve.md), few need that much.
   Halving it cost the three queries up to a quarter more CPU.
+- **The lower limit has a price.** A query that cannot be split, such as one with `HAVING`, is now refused at half as many groups. A long [audit](audit.md) failed
+  on four such queries over 4.5 million rows; we did not try whether 512 MiB would have held them. Raise `--node-memory` for those.
 - The limit is still not a hard one. A table is counted after it has doubled, so `--node-memory` means up to three times as much.
 
 **Fifty at once**, beside 1,500 dashboard queries/s on the same 8 cores: 3 were answered and 47 refused as overload. A server peaked at 1.2 GiB (8 GiB
