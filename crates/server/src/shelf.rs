@@ -7,6 +7,7 @@ use baton_holder::{Deep, FetchError, Wanted};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef};
+use bytes::Bytes;
 use foldhash::fast::FixedState;
 use futures::TryFutureExt;
 use metrics::{counter, gauge};
@@ -217,6 +218,15 @@ impl Shelf {
                 written => written,
             };
             written.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
+        } else {
+            // Its write may have failed, or its writer died, before the folder was synced. Creating it again syncs that.
+            match self.disk.create(&id.path(), Bytes::new()).await {
+                Err(StoreError::Exists(_)) => {}
+                other => {
+                    self.in_doubt.lock().insert(id, wanted);
+                    return Err(other.err().map_or_else(|| "its copy has just gone".into(), |error| error.to_string()));
+                }
+            }
         }
         self.in_doubt.lock().remove(&id);
         files.lock().insert(id);

@@ -135,6 +135,7 @@ impl Cluster {
                 let other = std::mem::replace(&mut old_disk, disk.files.clone());
                 if world.dice.chance(0.6) {
                     world.count("disks swapped for empty or old ones");
+                    tracing::info!(machine.name, "FAULT: its disk is swapped");
                     disk.swap(if world.dice.chance(0.5) { other } else { Files::new() });
                 }
             }
