@@ -87,7 +87,8 @@ fn patience(file: FileRef) -> Duration {
 }
 
 pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(), CallError> {
-    let held = term.call(server, Hold { epoch: term.epoch, files: vec![file] }, patience(file)).await;
+    let held =
+        term.call(server, Hold { turn: term.next_turn(), epoch: term.epoch, files: vec![file] }, patience(file)).await;
     if let Err(error) = &held {
         tracing::debug!(%server, file = %file.id, %error, "a server could not load a file");
         metrics::counter!("baton_failed_holds_total").increment(1);

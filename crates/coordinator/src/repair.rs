@@ -25,15 +25,15 @@ pub(crate) async fn run(term: Arc<Term>) {
     let mut audits = BTreeMap::<(NodeId, u64), DropGuard>::new();
     loop {
         let (servers, now) = (term.members(Role::Server), Instant::now());
-        let (moves, releases, behind) = {
+        let (moves, releases, turn, behind) = {
             let mut placement = term.placement();
             placement.set_servers(&servers);
             let current = |server: &&Member| server.standing == Standing::Up && placement.is_complete(server.id);
             term.caught_up.lock().extend(servers.iter().filter(current).map(|it| (it.id, it.incarnation)));
-            (placement.moves(now), placement.releases(now), placement.is_behind())
+            (placement.moves(now), placement.releases(now), term.next_turn(), placement.is_behind())
         };
         moves.into_iter().for_each(|step| term.spawn(carry_out(term.clone(), step)));
-        releases.into_iter().for_each(|(server, files)| term.spawn(release(term.clone(), server, files)));
+        releases.into_iter().for_each(|(server, files)| term.spawn(release(term.clone(), server, files, turn)));
 
         // One audit for each spell that a server is up.
         let mut last = std::mem::take(&mut audits);
@@ -73,13 +73,13 @@ async fn carry_out(term: Arc<Term>, step: Move) {
 }
 
 /// What is spared here, or not deleted because the call fails, the next inventory finds again.
-async fn release(term: Arc<Term>, server: NodeId, mut files: Vec<FileId>) {
+async fn release(term: Arc<Term>, server: NodeId, mut files: Vec<FileId>, turn: u64) {
     // A restarted server has forgotten the newest epoch, and a deposed leader would have it delete all newer files.
     if !term.replica.head().await.is_ok_and(|head| head.epoch == term.epoch) {
         return;
     }
     term.jobs.lock().spare_inputs(server, &mut files);
-    _ = term.call(server, Release { epoch: term.epoch, files }, PATIENCE).await;
+    _ = term.call(server, Release { turn, epoch: term.epoch, files }, PATIENCE).await;
 }
 
 async fn audit(term: Arc<Term>, server: NodeId, incarnation: u64) {

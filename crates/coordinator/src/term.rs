@@ -43,6 +43,7 @@ pub(crate) struct Term {
     pub committer: Committer,
     /// The work of replaying the commits since the last snapshot, in parts touched.
     pub unsnapshotted: AtomicU64,
+    turns: AtomicU64,
     /// Indexing a large catalog takes a moment, for which checkpoints do not wait.
     placement: SetOnce<Mutex<Placement>>,
     /// The incarnations that have caught up.
@@ -64,6 +65,11 @@ impl Deref for Term {
 }
 
 impl Term {
+    /// For a hold, after its server is reserved. For releases, under the same lock as they are decided.
+    pub fn next_turn(&self) -> u64 {
+        self.turns.fetch_add(1, std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// `catalog` is the version of the claim, which took `claiming` to commit.
     pub fn begin(context: Arc<Context>, catalog: Arc<Catalog>, claiming: Duration) -> Arc<Self> {
         let (committer, changes) = Committer::new(claiming);
@@ -73,6 +79,7 @@ impl Term {
             catalog: watch::Sender::new(catalog),
             committer,
             unsnapshotted: AtomicU64::new(0),
+            turns: AtomicU64::new(0),
             placement: SetOnce::new(),
             caught_up: Mutex::default(),
             watchers: Mutex::default(),

@@ -136,13 +136,13 @@ impl Handler for Server {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
-            Request::Hold(Hold { epoch, files }) => {
+            Request::Hold(Hold { turn, epoch, files }) => {
                 self.obey(epoch)?;
-                answer::<Hold>(for_all(files, |file| self.shelf.hold(Wanted::Exactly(file))).await?)
+                answer::<Hold>(for_all(files, |file| self.shelf.hold(Wanted::Exactly(file), (epoch, turn))).await?)
             }
-            Request::Release(Release { epoch, files }) => {
+            Request::Release(Release { turn, epoch, files }) => {
                 self.obey(epoch)?;
-                answer::<Release>(for_all(files, |id| self.shelf.release(id)).await?)
+                answer::<Release>(for_all(files, |id| self.shelf.release(id, (epoch, turn))).await?)
             }
             Request::Inventory(Inventory { epoch }) => {
                 self.obey(epoch)?;

@@ -17,7 +17,7 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -33,6 +33,7 @@ const LIST_PAUSE: Duration = Duration::from_millis(500);
 const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
 /// Each of them has its whole file in memory.
 const FETCHES_AT_ONCE: usize = 8;
+const HOLDS_REMEMBERED: usize = 4_096;
 const LOCKS: usize = 256;
 const SPILLED: &str = "spilled";
 
@@ -56,8 +57,13 @@ pub struct Shelf {
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
     fetches: Semaphore,
+    /// The last few, so that a release which they have overtaken does not undo them.
+    holds: Mutex<VecDeque<(FileId, Turn)>>,
     problem: Mutex<Option<(Instant, String)>>,
 }
+
+/// The order in which holds and releases were decided.
+type Turn = (baton_types::Epoch, u64);
 
 impl Shelf {
     pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: Deep, open_files: usize) -> Arc<Self> {
@@ -68,6 +74,7 @@ impl Shelf {
             deep,
             files: SetOnce::new(),
             in_doubt: Mutex::default(),
+            holds: Mutex::default(),
             open: Cache::with(open_files, open_files as u64, UnitWeighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
             fetches: Semaphore::new(FETCHES_AT_ONCE),
@@ -182,7 +189,14 @@ impl Shelf {
     }
 
     /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
-    pub async fn hold(self: &Arc<Self>, wanted: Wanted) -> Result<(), String> {
+    pub async fn hold(self: &Arc<Self>, wanted: Wanted, turn: Turn) -> Result<(), String> {
+        {
+            let mut holds = self.holds.lock();
+            holds.push_back((wanted.id(), turn));
+            if holds.len() > HOLDS_REMEMBERED {
+                holds.pop_front();
+            }
+        }
         let this = self.clone();
         let fetched = self.to_the_end(async move { this.install(wanted).await }).await?;
         if fetched { Ok(()) } else { self.mend(wanted).await.map(drop) }
@@ -233,11 +247,14 @@ impl Shelf {
         Ok(lack.is_some())
     }
 
-    pub async fn release(self: &Arc<Self>, id: FileId) -> Result<(), String> {
+    pub async fn release(self: &Arc<Self>, id: FileId, turn: Turn) -> Result<(), String> {
         let this = self.clone();
         self.to_the_end(async move {
             this.files.wait().await;
             let _alone = this.lock(id).lock().await;
+            if this.holds.lock().iter().any(|(held, later)| *held == id && *later > turn) {
+                return Ok(());
+            }
             // First, so that a scan which sees the file go does not fetch it again.
             this.forget(id);
             this.in_doubt.lock().insert(id, Wanted::Named(id));

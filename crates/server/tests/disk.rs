@@ -81,7 +81,7 @@ impl Rig {
 
     async fn held(&self, salt: i64) -> FileRef {
         let file = self.publish(salt).await;
-        self.call(Hold { epoch: Epoch(1), files: vec![file] }).await.unwrap();
+        self.call(Hold { turn: 5, epoch: Epoch(1), files: vec![file] }).await.unwrap();
         file
     }
 
@@ -146,7 +146,7 @@ async fn damage_to_a_mapped_file_gives_no_wrong_answer_and_is_mended() {
         if restarts {
             rig.restart(NEVER);
             if rig.call(Inventory { epoch: Epoch(1) }).await.unwrap().is_empty() {
-                rig.call(Hold { epoch: Epoch(1), files: vec![file] }).await.unwrap();
+                rig.call(Hold { turn: 5, epoch: Epoch(1), files: vec![file] }).await.unwrap();
             }
         }
         assert_eq!(rig.sum(&[file], true).await, Some(total(1)));
@@ -173,10 +173,20 @@ async fn a_replaced_coordinator_releases_nothing() {
     let rig = Rig::new();
     let file = rig.held(1).await;
     rig.call(Inventory { epoch: Epoch(2) }).await.unwrap();
-    let late = rig.call(Release { epoch: Epoch(1), files: vec![file.id] }).await;
+    let late = rig.call(Release { turn: 9, epoch: Epoch(1), files: vec![file.id] }).await;
     assert!(matches!(late, Err(CallError::Refused(Refusal::Stale(_)))) && rig.path(file).exists());
-    rig.call(Release { epoch: Epoch(2), files: vec![file.id] }).await.unwrap();
+    rig.call(Release { turn: 9, epoch: Epoch(2), files: vec![file.id] }).await.unwrap();
     assert!(!rig.path(file).exists() && rig.sum(&[file], false).await.is_none());
+}
+
+#[tokio::test]
+async fn a_release_that_a_hold_has_overtaken_deletes_nothing() {
+    let rig = Rig::new();
+    let file = rig.held(0).await;
+    for (turn, stays) in [(4, true), (6, false)] {
+        rig.call(Release { turn, epoch: Epoch(1), files: vec![file.id] }).await.unwrap();
+        assert_eq!(rig.path(file).exists(), stays);
+    }
 }
 
 #[tokio::test]
@@ -192,7 +202,7 @@ async fn deep_storage_is_restored_from_a_good_copy_and_never_from_another() {
     assert!(is_whole(&rig, asked, 1).await);
 
     rig.deep.delete(&asked.id.path()).await.unwrap();
-    rig.call(Hold { epoch: Epoch(1), files: vec![asked] }).await.unwrap();
+    rig.call(Hold { turn: 5, epoch: Epoch(1), files: vec![asked] }).await.unwrap();
     assert!(is_whole(&rig, asked, 1).await, "other holders may be released after a hold");
 
     rig.deep.delete(&scrubbed.id.path()).await.unwrap();

@@ -286,6 +286,8 @@ pub struct RowsRead {
 /// Copies files from deep storage to the server's disk. Answered when all are there and verified.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hold {
+    /// Rises within an epoch, over holds and releases together, in the order in which they were decided.
+    pub turn: u64,
     pub epoch: Epoch,
     pub files: Vec<FileRef>,
 }
@@ -293,6 +295,8 @@ pub struct Hold {
 /// Deletes the server's copies, unless it has heard from a later epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Release {
+    /// It spares the files of later holds that have overtaken it.
+    pub turn: u64,
     pub epoch: Epoch,
     pub files: Vec<FileId>,
 }
