@@ -83,7 +83,7 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 - **A release undid a hold that had overtaken it.** A server confirmed a seal, deleted it on an older order, and was committed as its only holder. The original had
   been destroyed meanwhile, so rows were lost; answers named the loss. Seed 720036233, one in 100,000. Holds and releases now carry the turn in which they were decided.
   Our first explanation, a copy that was never synced, made the seed pass too, but only by changing its run: tracing the file's writes showed the deletion. That hole was real
-  all the same, and is closed. **Still open:** in the same run another server released a spare copy that was by then the last good one.
+  all the same, and is closed. **Still open:** a server remembers only its last 4,096 holds, and none across a restart; and in the same run another server released a spare copy that was by then the last good one.
 - In the simulation itself: **seed 710026727 killed a partition's leader, and made deep storage unreadable, 1 ms after a checkpoint's commit.** The follower
   could not have fetched it, and the query rightly named the missing time. The kill is still immediate, but deep storage now lasts until the newest checkpoint is 100 ms old.
 - In the simulation itself: **seed 1077585 destroyed the last good copy of a seal** whose handoff was under way. Answers named the loss.

@@ -237,6 +237,7 @@ impl Shelf {
             match self.disk.create(&id.path(), Bytes::new()).await {
                 Err(StoreError::Exists(_)) => {}
                 other => {
+                    self.forget(id);
                     self.in_doubt.lock().insert(id, wanted);
                     return Err(other.err().map_or_else(|| "its copy has just gone".into(), |error| error.to_string()));
                 }
