@@ -36,6 +36,13 @@ Of 100,000 fresh simulation seeds on 659cd62 (`--first 710000000`), three failed
 data under three faults at once. The audit met none of these. 6f35075 has fixes for them. Of 100,000 more on that
 commit (`--first 720000000`), one failed: 720036233, in which data was reported missing without an excuse.
 
+The four set-ups ran again on 6f35075 for 20 minutes each, with seeds 201 to 204 and 525, 542, 564 and 562 faults. No answer was wrong. The first and third passed.
+The second failed on two more refusals of kind 3 below, under the old rule. **The fourth failed, and is not fixed**: four queries with `HAVING`, which cannot be split, were refused
+as too large, probably because `--node-memory` is now 256 MiB and was 512.
+
+On 8c68295, after the fix for seed 720036233, `--seed 201 --seconds 600 --etcd --s3 --kafka` passed with 285 faults. **Of 20,000 more seeds (`--first 730000000`) two fail, and are
+not explained**: in 730000319 and 730007723 one partition was still over 40 s behind, 15 s after 200 s of faults had ended. Their answers were right for their offsets. The second fails on 6f35075 too.
+
 ## What it found
 
 1. **Queries that could be split were refused as too large** under a small `--node-memory`, because the split's own sample was too large.
