@@ -41,7 +41,9 @@ The second failed on two more refusals of kind 3 below, under the old rule. **Th
 as too large, probably because `--node-memory` is now 256 MiB and was 512.
 
 On 8c68295, after the fix for seed 720036233, `--seed 201 --seconds 600 --etcd --s3 --kafka` passed with 285 faults. **Of 20,000 more seeds (`--first 730000000`) two fail, and are
-not explained**: in 730000319 and 730007723 one partition was still over 40 s behind, 15 s after 200 s of faults had ended. Their answers were right for their offsets. The second fails on 6f35075 too.
+not fixed**: in 730000319 and 730007723 one partition was still over 40 s behind, 15 s after 200 s of faults had ended. Their answers were right for their offsets. The second fails on 6f35075 too.
+Both logs show the partition catching up, but in spurts with pauses of about 2.5 s between them. We suspect an ingester that is out of memory, and keeps rows that
+it has handed off for their usual delay before it reads on.
 
 ## What it found
 
