@@ -13,6 +13,22 @@ const OPENS_AT_ONCE: usize = 32;
 /// A piece, and its position in the request.
 type Asked<'a> = (usize, &'a FilePiece);
 
+#[derive(Debug, PartialEq)]
+enum Verdict<T> {
+    Sound(T),
+    /// These inputs, in ascending order, are to be declined, and the others scanned again.
+    Spoilt(Vec<usize>),
+}
+
+/// An input that `changed` under the scan can have caused any result, any error and any panic.
+fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdict<T>, CallError> {
+    match scanned {
+        _ if !changed.is_empty() => Ok(Verdict::Spoilt(changed)),
+        Err(ScanError::Corrupt { input, .. }) => Ok(Verdict::Spoilt(vec![input])),
+        scanned => scanned.map(Verdict::Sound).map_err(refusal),
+    }
+}
+
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let (mut answer, mut asked) = (Answer::new(&request), Vec::with_capacity(request.pieces.len()));
@@ -54,16 +70,15 @@ impl Server {
         while !open.is_empty() {
             let inputs = open.iter().map(|((_, piece), source)| source.input(piece)).collect();
             let scanned = answer.scan(&self.pool, inputs).await;
-            // A file that changed under the scan can have caused any result, and any error.
-            let mut spoilt: Vec<_> = open.extract_if(.., |(_, source)| !self.is_intact(source)).collect();
-            if let (true, Err(ScanError::Corrupt { input, .. })) = (spoilt.is_empty(), &scanned) {
-                spoilt.push(open.remove(*input));
-            }
-            if spoilt.is_empty() {
-                answer.add(&*self.env, scanned.map_err(refusal)?).await;
-                break;
-            }
-            for (asked @ (_, piece), _) in spoilt {
+            let changed = (0..open.len()).filter(|&input| !self.is_intact(&open[input].1)).collect();
+            let spoilt = match judge(scanned, changed)? {
+                Verdict::Sound(scanned) => {
+                    answer.add(&*self.env, scanned).await;
+                    break;
+                }
+                Verdict::Spoilt(inputs) => inputs,
+            };
+            for (asked @ (_, piece), _) in spoilt.into_iter().rev().map(|input| open.remove(input)) {
                 self.shelf.suspect(piece.file);
                 left.push((asked, format!("its copy of {} is damaged or gone", piece.file.id)));
             }
@@ -94,5 +109,27 @@ impl Server {
             }
         }
         (open, failed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn panicked() -> Result<(), ScanError> {
+        Err(ScanError::Panicked("panicked at a bounds check".into()))
+    }
+
+    #[test]
+    fn a_changed_file_is_declined_whether_its_scan_panicked_or_not() {
+        for scanned in [panicked(), Ok(())] {
+            assert_eq!(judge(scanned, vec![1]), Ok(Verdict::Spoilt(vec![1])));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a scan panicked at a bounds check")]
+    fn a_panic_on_intact_files_is_raised_again() {
+        _ = judge(panicked(), Vec::new());
     }
 }
