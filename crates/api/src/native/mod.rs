@@ -66,11 +66,14 @@ fn read<T: serde::de::DeserializeOwned>(value: Json) -> Result<T> {
     })
 }
 
-/// Clients write out the fields that they leave unset, as null or as an empty list.
+/// Clients write out the fields that they leave unset, as null or as an empty list. But no `intervals` are no time.
 fn drop_unset(value: &mut Json) {
     match value {
         Json::Object(fields) => {
-            fields.retain(|_, value| !value.is_null() && value.as_array().is_none_or(|list| !list.is_empty()));
+            fields.retain(|name, value| match value {
+                Json::Array(list) => !list.is_empty() || name == "intervals",
+                other => !other.is_null(),
+            });
             fields.values_mut().for_each(drop_unset);
         }
         Json::Array(items) => items.iter_mut().for_each(drop_unset),

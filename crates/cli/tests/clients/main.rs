@@ -1,6 +1,7 @@
 //! Other people's clients, unmodified, against a cluster of real processes. The checks are in their own languages.
 
 use baton_testkit::{Cluster, free_port, install};
+use serde_json::json;
 use std::{ffi::OsStr, process::Command};
 
 const BATON: &str = env!("CARGO_BIN_EXE_baton");
@@ -23,6 +24,20 @@ fn start() -> (Cluster, String) {
 #[test]
 fn answers_are_those_that_druid_gave() {
     run(Command::new("python3").args(["druid/compare.py", "check", start().0.url()]));
+}
+
+#[test]
+fn a_native_query_with_no_intervals_matches_nothing() {
+    let (cluster, _) = start();
+    for intervals in [json!([]), json!({"type": "intervals", "intervals": []})] {
+        for kind in ["scan", "groupBy", "timeBoundary", "segmentMetadata"] {
+            let mut query = json!({"queryType": kind, "dataSource": "visits", "intervals": intervals});
+            if kind == "groupBy" {
+                query["dimensions"] = json!(["country"]);
+            }
+            assert_eq!(cluster.post("/druid/v2", &query.to_string()), (200, json!([])), "{query}");
+        }
+    }
 }
 
 #[test]
