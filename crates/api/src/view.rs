@@ -19,6 +19,7 @@ use std::{
     borrow::Cow,
     sync::{Arc, LazyLock},
 };
+use tokio::sync::mpsc::Sender;
 
 pub struct View {
     pub pinned: Arc<dyn Snapshot>,
@@ -55,6 +56,10 @@ impl Snapshot for View {
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         self.pinned.scan(&*self.restrict(scan)?).await
+    }
+
+    async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
+        self.pinned.scan_in_shares(&*self.restrict(scan)?, to).await
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

@@ -29,7 +29,7 @@ use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use {peers::Peers, pinned::Pinned, reuse::Windows};
 
@@ -126,7 +126,7 @@ pub struct Broker {
     sieves: SieveSizes,
     running: Semaphore,
     overdue: overload::Overdue,
-    splitting: Semaphore,
+    splitting: split::Turns,
     recent: advise::Recent,
 }
 
@@ -146,7 +146,7 @@ impl Broker {
             node_bytes: config.node_bytes as usize,
             sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
-            splitting: Semaphore::new(split::AT_ONCE),
+            splitting: split::Turns::new(),
             overdue: overload::Overdue::default(),
             recent: advise::Recent::default(),
             env,
@@ -190,12 +190,13 @@ impl Broker {
     {
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
+        let deadline = Instant::now() + options.timeout.min(QueryOptions::LONGEST);
         let run = async {
             let (catalog, now) = (self.head().await?, self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
             for round in 1.. {
                 let without = missing.iter().map(|missing| missing.interval).collect();
-                let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without));
+                let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, deadline, without));
                 match query(pinned.clone()).await {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
@@ -210,7 +211,7 @@ impl Broker {
             }
             unreachable!("the last round returns")
         };
-        timeout(options.timeout.min(QueryOptions::LONGEST), run).await.unwrap_or(Err(QueryError::Deadline))
+        timeout_at(deadline, run).await.unwrap_or(Err(QueryError::Deadline))
     }
 
     /// Has the leader commit a client's change, at most once. After `Unreachable` the outcome is unknown.

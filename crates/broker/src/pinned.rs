@@ -8,12 +8,14 @@ use baton_catalog::{Catalog, Table};
 use baton_types::{Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use tokio::{sync::mpsc::Sender, time::Instant};
 
 pub(crate) struct Pinned {
     broker: Arc<Broker>,
     catalog: Arc<Catalog>,
     now: Millis,
     options: QueryOptions,
+    deadline: Instant,
     /// The time that a partial answer leaves out, of every table.
     without: Intervals,
     named: Mutex<Vec<TableId>>,
@@ -26,9 +28,10 @@ impl Pinned {
         catalog: Arc<Catalog>,
         now: Millis,
         options: QueryOptions,
+        deadline: Instant,
         without: Intervals,
     ) -> Self {
-        Self { broker, catalog, now, options, without, named: Mutex::default(), finished: Mutex::default() }
+        Self { broker, catalog, now, options, deadline, without, named: Mutex::default(), finished: Mutex::default() }
     }
 
     /// The tables that the query named, and what it read.
@@ -78,12 +81,20 @@ impl Snapshot for Pinned {
             Err(QueryError::TooLarge(_)) if baton_scan::split::applies(&scan.scan) => {
                 // A new reader holds none of the memory that this one reserved.
                 reader = self.reader(scan)?.0;
-                Box::pin(split::answer(&reader, &intervals)).await?
+                Box::pin(async { split::Rows::in_turn(&reader, &intervals, self.deadline).await?.answer().await })
+                    .await?
             }
             rows => rows?,
         };
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
         Ok(rows)
+    }
+
+    async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
+        let (reader, intervals) = self.reader(scan)?;
+        split::Rows::in_turn(&reader, &intervals, self.deadline).await?.stream(to).await?;
+        self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
+        Ok(())
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

@@ -3,7 +3,9 @@
 use crate::{
     Description, Limits, Options, Parameter, Rows,
     catalog::{Origin, Source},
-    error, execute, explain,
+    error,
+    execute::{self, Input},
+    explain,
     parse::Mode,
     plan::{Plan, Planner},
     shape::{self, Argument, Lift, Shape},
@@ -11,12 +13,13 @@ use crate::{
 };
 use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, Value, scan::Filter};
 use datafusion::arrow::array::RecordBatch;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, future::try_join, stream};
 use quick_cache::{Weighter, sync::Cache};
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
+use tokio::sync::mpsc;
 
 const PLAN_CACHE_BYTES: u64 = 64 << 20;
 /// How many of one query's scans run at a time.
@@ -162,7 +165,7 @@ impl Engine {
 
     async fn execute(&self, Bound { plan, scans }: &Bound, snapshot: &dyn Snapshot) -> Result<Rows, QueryError> {
         let schema = plan.schema.clone();
-        let mut inputs = Vec::new();
+        let (mut inputs, mut in_shares) = (Vec::new(), None);
         if let Some(direct) = &plan.direct {
             let rows = read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
             if direct.is_quick(&rows, plan.row_bytes, self.memory) {
@@ -170,19 +173,34 @@ impl Engine {
                 let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
                 return Ok(Rows { schema, batches: vec![batch] });
             }
-            inputs.push(rows);
+            inputs.push(Input::Whole(rows));
         } else {
             let reads: Vec<_> =
                 plan.sources.iter().zip(scans).map(|(source, scan)| read(source, scan.as_ref(), snapshot)).collect();
             let (mut reads, mut room) = (stream::iter(reads).buffered(CONCURRENT_SCANS), self.memory);
-            while let Some(rows) = reads.try_next().await? {
-                room = room.checked_sub(execute::bytes(&rows)).ok_or_else(error::out_of_memory)?;
-                inputs.push(rows);
+            while let Some(rows) = reads.next().await {
+                let input = match (rows, &scans[inputs.len()]) {
+                    (Ok(rows), _) => {
+                        room = room.checked_sub(execute::bytes(&rows)).ok_or_else(error::out_of_memory)?;
+                        Input::Whole(rows)
+                    }
+                    // Only one, and after all the others: two could each have a turn that the other waits for.
+                    (Err(QueryError::TooLarge(_)), Some(scan)) if scan.scan.is_divisible() && in_shares.is_none() => {
+                        let (to, arriving) = mpsc::channel(1);
+                        in_shares = Some((scan, to));
+                        Input::Shares(arriving)
+                    }
+                    (Err(error), _) => return Err(error),
+                };
+                inputs.push(input);
             }
         }
         let (planner, plan, memory) = (self.planner.clone(), plan.clone(), self.memory);
-        let batches =
-            self.workers.execute(async move { execute::operators(&planner, &plan, inputs, memory).await }).await?;
+        let compute = self.workers.execute(async move { execute::operators(&planner, &plan, inputs, memory).await });
+        let batches = match in_shares {
+            Some((scan, to)) => try_join(snapshot.scan_in_shares(scan, to), compute).await?.1,
+            None => compute.await?,
+        };
         Ok(Rows { schema, batches })
     }
 }

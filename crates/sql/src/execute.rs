@@ -3,6 +3,7 @@
 use crate::{
     catalog::Source,
     plan::{Plan, Planner},
+    shares,
 };
 use datafusion::{
     arrow::{
@@ -10,7 +11,7 @@ use datafusion::{
         datatypes::SchemaRef,
     },
     common::tree_node::{Transformed, TransformedResult, TreeNode},
-    datasource::{MemTable, provider_as_source},
+    datasource::{MemTable, TableProvider, provider_as_source},
     error::Result,
     execution::{
         TaskContext,
@@ -25,9 +26,19 @@ use datafusion::{
 };
 use futures::TryStreamExt;
 use std::sync::Arc;
+use tokio::sync::mpsc::Receiver;
 
 /// Above this many rows, computing columns is work for another thread.
 const MAX_DIRECT_ROWS: usize = 4_096;
+/// Batches are sized before any share has been seen: for rows so wide that this many fill a query's memory.
+const WIDEST_ROWS_IN_MEMORY: usize = 4_096;
+
+/// The rows of one of a plan's sources.
+pub enum Input {
+    Whole(RecordBatch),
+    /// See [`shares`].
+    Shares(Receiver<RecordBatch>),
+}
 
 /// The whole of a plan that only picks or computes columns from one source's rows.
 pub struct Direct {
@@ -86,33 +97,36 @@ pub fn bytes(rows: &RecordBatch) -> usize {
 }
 
 /// The bytes of each column's longest string, together.
-fn widest_row(rows: &RecordBatch) -> usize {
+pub fn widest_row(rows: &RecordBatch) -> usize {
     let strings = rows.columns().iter().filter_map(|column| column.as_string_opt::<i32>());
     strings.filter_map(|column| column.offsets().lengths().max()).sum()
 }
 
 /// Runs the plan on DataFusion, in at most `memory` bytes and with no disk. `inputs` go with `plan.sources`.
-pub async fn operators(
-    planner: &Planner,
-    plan: &Plan,
-    inputs: Vec<RecordBatch>,
-    memory: usize,
-) -> Result<Vec<RecordBatch>> {
+pub async fn operators(planner: &Planner, plan: &Plan, inputs: Vec<Input>, memory: usize) -> Result<Vec<RecordBatch>> {
     let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(memory));
     let held = MemoryConsumer::new("rows").register(&pool);
-    held.try_grow(inputs.iter().map(bytes).sum())?;
+    let (mut tables, mut widest) = (Vec::<Arc<dyn TableProvider>>::new(), plan.row_bytes);
+    for (Source { schema, .. }, input) in plan.sources.iter().map(Arc::as_ref).zip(inputs) {
+        tables.push(match input {
+            Input::Whole(rows) => {
+                held.try_grow(bytes(&rows))?;
+                widest += widest_row(&rows);
+                let rows = batch(schema, rows.columns().to_vec(), rows.num_rows())?;
+                Arc::new(MemTable::try_new(schema.clone(), vec![vec![rows]])?)
+            }
+            Input::Shares(arriving) => {
+                widest += memory / WIDEST_ROWS_IN_MEMORY;
+                Arc::new(shares::table(schema, arriving, memory / WIDEST_ROWS_IN_MEMORY)?)
+            }
+        });
+    }
 
     let fill = |node: LogicalPlan| {
         let LogicalPlan::TableScan(mut scan) = node else { return Ok(Transformed::no(node)) };
-        let source = Source::of(&scan);
-        let input = plan
-            .sources
-            .iter()
-            .zip(&inputs)
-            .find(|(it, _)| source.as_ref().is_some_and(|source| Arc::ptr_eq(it, source)));
-        if let Some((source, rows)) = input {
-            let rows = batch(&source.schema, rows.columns().to_vec(), rows.num_rows())?;
-            scan.source = provider_as_source(Arc::new(MemTable::try_new(source.schema.clone(), vec![vec![rows]])?));
+        let place = Source::of(&scan).and_then(|source| plan.sources.iter().position(|it| Arc::ptr_eq(it, &source)));
+        if let Some(place) = place {
+            scan.source = provider_as_source(tables[place].clone());
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     };
@@ -130,7 +144,6 @@ pub async fn operators(
 
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;
-    let widest = plan.row_bytes + inputs.iter().map(widest_row).sum::<usize>();
     let batch_rows = (memory / 4 / widest.max(1)).clamp(1, planner.state.config().batch_size());
     let config = planner.state.config().clone().with_batch_size(batch_rows);
     let context = TaskContext::from(&planner.state).with_session_config(config).with_runtime(runtime);

@@ -23,6 +23,7 @@ mod plan;
 mod pushdown;
 mod rewrite;
 mod shape;
+mod shares;
 mod template;
 mod values;
 mod workers;

@@ -253,6 +253,11 @@ impl Function {
 }
 
 impl Scan {
+    /// Whether its result is that of some of the keys followed by that of the others.
+    pub fn is_divisible(&self) -> bool {
+        self.top.is_none() && matches!(&self.output, Output::Groups { keys, .. } if !keys.is_empty())
+    }
+
     /// The types of the result's columns.
     pub fn kinds(&self) -> Vec<ColumnType> {
         match &self.output {

@@ -4,6 +4,7 @@ use crate::{Intervals, Millis, QueryError, TableSpec, scan::Scan};
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
 use std::sync::Arc;
+use tokio::sync::mpsc::Sender;
 
 /// A scan over some of a table's time. The scan itself is the same however a window slides, so it can key caches.
 #[derive(Clone, Debug, PartialEq)]
@@ -26,6 +27,13 @@ pub trait Snapshot: Send + Sync {
 
     /// The scan's whole, final result, with the columns that [`Scan::schema`] names.
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError>;
+
+    /// The result of a scan that [`Scan::is_divisible`], and is too large for [`Self::scan`], a share of its groups at a time.
+    /// `Ok` means that every group was sent once and whole, unless the receiver went first. After an error, what was
+    /// sent is no answer.
+    async fn scan_in_shares(&self, _: &TableScan, _: Sender<RecordBatch>) -> Result<(), QueryError> {
+        Err(QueryError::TooLarge("the query has too many groups".into()))
+    }
 
     /// Lines that say how the scan would be answered or, if this snapshot has run it, how it was.
     fn explain(&self, scan: &TableScan) -> Vec<String>;

@@ -69,6 +69,29 @@ fn generated_queries_agree_with_sqlite_on_a_large_segment() {
 }
 
 #[test]
+fn more_groups_than_fit_in_memory_agree_with_sqlite() {
+    let mut site = Site::start(json!({}), &["--node-memory", "1MiB"]);
+    let [loaded, streamed] = [40_000, 2_000].map(|count| site.dice.rows(count, |dice| NEW_YEAR + dice.below(MINUTE)));
+    site.load(&loaded);
+    site.append(0, &streamed);
+    site.catch_up();
+    for sql in [
+        "SELECT id / 2, COUNT(*), MAX(name) FROM t GROUP BY 1 HAVING SUM(small) > 12 ORDER BY 1",
+        "SELECT id, name, SUM(small) FROM t GROUP BY 1, 2 HAVING NOT MIN(small) < 0 ORDER BY 3 DESC, 1 LIMIT 9 OFFSET 3",
+        "SELECT id / 2 FROM t GROUP BY 1 HAVING COUNT(DISTINCT tenant) = 1 ORDER BY COUNT(small) - COUNT(name), 1 LIMIT 50",
+        "SELECT n, COUNT(*) FROM (SELECT id, COUNT(small) AS n FROM t GROUP BY 1) GROUP BY 1 ORDER BY 1",
+    ] {
+        for mode in [Mode::ALL[0], Mode::ALL[3]] {
+            site.trickle(20);
+            let rows_read = site.compare(sql, mode).unwrap();
+            assert!(rows_read > 100_000, "{sql} read {rows_read} rows, so it took no more than one pass");
+        }
+    }
+    let (status, answer) = site.ask("SELECT id, COUNT(*) FROM t GROUP BY 1", Mode::ALL[0]);
+    assert_eq!((status, &answer["code"]), (400, &json!("too_large")), "{answer}");
+}
+
+#[test]
 fn sliding_windows_agree_with_sqlite() {
     let mut site = stocked_site();
     let dashboard = |_| {

@@ -6,6 +6,8 @@
 mod cuts;
 mod shares;
 
+pub use shares::stream;
+
 use crate::{
     Partial,
     sieve::{self, Ranking, Verdict},
@@ -32,7 +34,7 @@ pub trait Source: Sync {
     fn work<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> impl Future<Output = T> + Send;
 }
 
-/// Whether [`answer`] may help. It cannot make a result smaller.
+/// Whether [`answer`] may help. It cannot make a result smaller: for that there is [`stream`].
 pub fn applies(scan: &Scan) -> bool {
     let Output::Groups { keys, aggregates } = &scan.output else { return false };
     !keys.is_empty() && limit(scan).is_some() || aggregates.iter().any(|it| shares::set_of(it).is_some())

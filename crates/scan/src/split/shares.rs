@@ -1,4 +1,4 @@
-//! Any top-N, and any COUNT(DISTINCT), one share of the groups or values after another.
+//! Any group-by, top-N or COUNT(DISTINCT), one share of the groups or values after another.
 //!
 //! Split by keys, each group is whole in one share, so the winners of all are among the shares' winners. Split by the
 //! counted values, each value is in one share, so the shares' counts add up.
@@ -17,12 +17,14 @@ use baton_types::{
     ColumnType, QueryError, Value,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{ops::Range, sync::Arc};
+use tokio::sync::mpsc::Sender;
 
 /// Each reads all the rows again, so with more the query would not end in time.
 const MAX_SHARES: usize = 256;
+const FOR_FEWER_SHARES: &str = "filter, group by less, or use APPROX_COUNT_DISTINCT";
 /// They divide the memory. Unlike lanes they have no groups in common, so nothing is merged twice.
 const AT_ONCE: usize = 4;
 /// Guesses, with room for tables that have just doubled. A share that is too large all the same is halved.
@@ -38,6 +40,12 @@ pub(super) fn set_of(aggregate: &Aggregate) -> Option<&Expr> {
 
 struct Plan {
     scan: Scan,
+    /// See [`census`].
+    counts: Vec<usize>,
+    /// A first guess.
+    shares: usize,
+    /// For each share, on each node.
+    memory: usize,
     by_keys: bool,
     /// For the keys, or else for each aggregate that has a set.
     cuts: Vec<Cuts>,
@@ -108,28 +116,30 @@ async fn census(source: &impl Source, scan: &Scan, memory: usize) -> Result<Vec<
     Ok(counts.columns().iter().map(|it| it.as_primitive::<Int64Type>().value(0) as usize).collect())
 }
 
-pub(super) async fn answer(source: &impl Source, scan: &Scan, memory: usize) -> Result<RecordBatch, QueryError> {
+fn too_large(counts: &[usize], remedy: &str) -> QueryError {
+    let (groups, values) = (counts[0], counts[1..].iter().sum::<usize>());
+    QueryError::TooLarge(format!("the query has about {groups} groups and {values} distinct values; {remedy}"))
+}
+
+/// Unless it `has_total`, nothing is kept from one share to the next, so each must have whole groups.
+async fn plan(source: &impl Source, scan: &Scan, memory: usize, has_total: bool) -> Result<Plan, QueryError> {
     let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("rows are not split") };
     let (counts, memory) = (census(source, scan, memory).await?, memory / AT_ONCE);
     let bytes_of = |key: &Expr| BYTES_PER_KEY * if key.kind() == ColumnType::String { 2 } else { 1 };
     let group_bytes = counts[0] * (keys.iter().map(bytes_of).sum::<usize>() + aggregates.len() * BYTES_PER_AGGREGATE);
     let sets = aggregates.iter().filter_map(set_of).zip(&counts[1..]);
     let set_bytes: usize = sets.map(|(value, count)| count * (BYTES_PER_KEY + bytes_of(value))).sum();
-    let too_large = |remedy: &str| {
-        let (groups, values) = (counts[0], counts[1..].iter().sum::<usize>());
-        QueryError::TooLarge(format!("the query has about {groups} groups and {values} distinct values; {remedy}"))
-    };
-    let by_keys = set_bytes == 0 && !keys.is_empty() || group_bytes > memory / 2 || counts[0] as u64 > MAX_KEPT;
-    if by_keys && limit(scan).unwrap_or(u64::MAX).min(counts[0] as u64) > MAX_KEPT {
-        return Err(too_large("add a LIMIT, filter, or group by less"));
+    let by_keys =
+        !has_total || set_bytes == 0 && !keys.is_empty() || group_bytes > memory / 2 || counts[0] as u64 > MAX_KEPT;
+    if has_total && by_keys && limit(scan).unwrap_or(u64::MAX).min(counts[0] as u64) > MAX_KEPT {
+        return Err(too_large(&counts, "add a LIMIT, filter, or group by less"));
     }
     let shares =
         if by_keys { (group_bytes + set_bytes) / memory.max(1) } else { set_bytes / (memory - group_bytes).max(1) };
-
-    let remedy = "filter, group by less, or use APPROX_COUNT_DISTINCT";
     if shares >= MAX_SHARES {
-        return Err(too_large(remedy));
+        return Err(too_large(&counts, FOR_FEWER_SHARES));
     }
+
     let mut cuts = Vec::new();
     if by_keys {
         cuts.push(Cuts::sample(source, (scan.filter.clone(), keys.clone(), 0), counts[0], memory).await?);
@@ -141,32 +151,60 @@ pub(super) async fn answer(source: &impl Source, scan: &Scan, memory: usize) -> 
         let parts = keys.iter().chain([value]).cloned().collect();
         cuts.push(Cuts::sample(source, (filter, parts, keys.len()), count, memory).await?);
     }
-    let plan = Arc::new(Plan { scan: scan.clone(), by_keys, cuts, total: Mutex::default() });
-    if !read_all(source, &plan, shares + 1, memory).await? {
-        return Err(too_large(remedy));
-    }
+    Ok(Plan { scan: scan.clone(), counts, shares: shares + 1, memory, by_keys, cuts, total: Mutex::default() })
+}
+
+pub(super) async fn answer(source: &impl Source, scan: &Scan, memory: usize) -> Result<RecordBatch, QueryError> {
+    let plan = Arc::new(plan(source, scan, memory, true).await?);
+    let add = |share: Scan| {
+        let (plan, share) = (plan.clone(), Arc::new(share));
+        source.read(share.clone(), plan.memory, move |partial| plan.add(&share, partial))
+    };
+    read_all(&plan, add).await?;
     let (total, scan) = (plan.total.lock().take().expect("there is at least one share"), plan.total_scan());
     source.work(move || total.finish(&scan)).await
 }
 
-/// Adds every share to the plan's total. Returns false if that would take more than [`MAX_SHARES`].
-async fn read_all(source: &impl Source, plan: &Arc<Plan>, shares: usize, memory: usize) -> Result<bool, QueryError> {
-    let read = |steps: Range<usize>| {
-        let (plan, share) = (plan.clone(), Arc::new(plan.share(&steps)));
-        async move { (steps, source.read(share.clone(), memory, move |partial| plan.add(&share, partial)).await) }
+/// Sends the result of a scan that [`Scan::is_divisible`] a share at a time, within `memory` on each node, until all is
+/// sent or the receiver has gone. A share that waits to be received keeps the next from being read.
+pub async fn stream(
+    source: &impl Source,
+    scan: &Scan,
+    memory: usize,
+    to: &Sender<RecordBatch>,
+) -> Result<(), QueryError> {
+    let all = async {
+        let plan = &plan(source, scan, memory, false).await?;
+        let send = |share| async move {
+            _ = to.send(finish(source, share, plan.memory).await?).await;
+            Ok(())
+        };
+        read_all(plan, send).await
     };
-    // Invariant: every step is in `left`, in a share that is running, or in the total.
+    tokio::select! {
+        biased;
+        () = to.closed() => Ok(()),
+        outcome = all => outcome,
+    }
+}
+
+/// Has `read` succeed for shares that together have each step once. When it fails it must have had no effect.
+async fn read_all<F>(plan: &Plan, read: impl Fn(Scan) -> F) -> Result<(), QueryError>
+where
+    F: Future<Output = Result<(), QueryError>>,
+{
+    // Invariant: every step is in `left`, in a share that is running, or in one that has been read.
     let (mut left, mut running) = (Vec::from_iter(Some(0..STEPS)), FuturesUnordered::new());
-    let (mut width, mut at_once) = (STEPS / shares, AT_ONCE);
+    let (mut width, mut at_once) = (STEPS / plan.shares, AT_ONCE);
     while width >= STEPS / MAX_SHARES {
         while running.len() < at_once
             && let Some(Range { start, end }) = left.pop()
         {
             let middle = end.min(start + width);
             left.extend(Some(middle..end).filter(|rest| !rest.is_empty()));
-            running.push(read(start..middle));
+            running.push(read(plan.share(&(start..middle))).map(move |outcome| (start..middle, outcome)));
         }
-        let Some((steps, outcome)) = running.next().await else { return Ok(true) };
+        let Some((steps, outcome)) = running.next().await else { return Ok(()) };
         match outcome {
             Ok(()) => continue,
             Err(QueryError::TooLarge(_)) => width = width.min(steps.len() / 2),
@@ -176,5 +214,5 @@ async fn read_all(source: &impl Source, plan: &Arc<Plan>, shares: usize, memory:
         }
         left.push(steps);
     }
-    Ok(false)
+    Err(too_large(&plan.counts, FOR_FEWER_SHARES))
 }

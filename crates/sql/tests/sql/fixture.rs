@@ -3,7 +3,7 @@
 //! `sys.plain` has the same rows, but nothing is pushed into a system table: there DataFusion does all the work.
 
 use async_trait::async_trait;
-use baton_scan::{Input, run_here};
+use baton_scan::{Input, Partial, run_here, split};
 use baton_segment::{Segment, Split};
 use baton_sql::{Engine, Limits, Options, Parameter, Rows};
 use baton_types::{
@@ -17,6 +17,7 @@ use datafusion::{
 };
 use parking_lot::Mutex;
 use std::sync::{Arc, LazyLock};
+use tokio::sync::mpsc::Sender;
 
 pub const SPEC: &str = r#"{"name": "events", "sort_by": ["domain"], "columns": [
     {"name": "__time", "type": "timestamp"}, {"name": "domain", "type": "string"}, {"name": "Country", "type": "string"},
@@ -31,7 +32,41 @@ pub struct Fixture {
     /// Every scan that was asked for.
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
+    pub shares: Mutex<Shares>,
     segments: Vec<Segment>,
+}
+
+#[derive(Default)]
+pub struct Shares {
+    /// So many of the next scans that can be divided are too large to be read whole.
+    pub too_large: usize,
+    /// The reads that were made for such scans. Two of each scan's come before its shares.
+    pub reads: usize,
+    /// Which of those fails, and how.
+    pub failure: Option<(usize, QueryError)>,
+}
+
+struct Window<'a>(&'a Fixture, &'a Intervals);
+
+impl split::Source for Window<'_> {
+    async fn read<T: Send + 'static>(
+        &self,
+        scan: Arc<Scan>,
+        _: usize,
+        reduce: impl FnOnce(Partial) -> Result<T, QueryError> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        tokio::task::yield_now().await;
+        let Shares { reads, failure, .. } = &mut *self.0.shares.lock();
+        *reads += 1;
+        match failure.take_if(|(at, _)| at == reads) {
+            Some((_, error)) => Err(error),
+            None => reduce(self.0.partial(&scan, self.1)?),
+        }
+    }
+
+    async fn work<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        work()
+    }
 }
 
 impl Fixture {
@@ -48,6 +83,7 @@ impl Fixture {
             now: Mutex::new(time::parse("2026-11-01T07:00").unwrap()),
             scans: Mutex::default(),
             failure: Mutex::default(),
+            shares: Mutex::default(),
         })
     }
 
@@ -65,9 +101,13 @@ impl Fixture {
     }
 
     fn read(&self, scan: &Scan, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
+        self.partial(scan, intervals)?.finish(scan)
+    }
+
+    fn partial(&self, scan: &Scan, intervals: &Intervals) -> Result<Partial, QueryError> {
         let input = |segment: &Segment| Input { intervals: intervals.clone(), ..Input::whole(segment.clone(), 0) };
         let inputs: Vec<_> = self.segments.iter().map(input).collect();
-        run_here(scan, &inputs, Default::default())?.0.finish(scan)
+        Ok(run_here(scan, &inputs, Default::default())?.0)
     }
 }
 
@@ -87,7 +127,18 @@ impl Snapshot for Fixture {
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         self.scans.lock().push(scan.clone());
+        let too_large = &mut self.shares.lock().too_large;
+        if scan.scan.is_divisible() && *too_large > 0 {
+            *too_large -= 1;
+            return Err(QueryError::TooLarge("as the test says".into()));
+        }
         self.failure.lock().clone().map_or_else(|| self.read(&scan.scan, &scan.intervals), Err)
+    }
+
+    /// In so little memory that there are several shares, however few the groups.
+    async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
+        let memory = 100 * self.read(&scan.scan, &scan.intervals)?.num_rows() + 2_000;
+        split::stream(&Window(self, &scan.intervals), &scan.scan, memory, &to).await
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

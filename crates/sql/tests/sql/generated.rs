@@ -1,9 +1,10 @@
-//! Random queries must give the same rows pushed down as not, and the same from a cached plan as from a fresh one.
+//! Random queries must give the same rows pushed down as not, from a cached plan as from a fresh one, and
+//! with their groups read in shares as at once.
 //!
 //! Each query's form is asked several times with other literals, so that later ones run on the plan of the first.
 //! `SEEDS=0..100000 cargo test -p baton-sql generated` runs more, and a failure names its seed.
 
-use crate::fixture::{Fixture, lines};
+use crate::fixture::{Fixture, Shares, lines};
 use baton_sql::{Options, parse_zone};
 use baton_types::{
     QueryError,
@@ -21,6 +22,9 @@ const GRAMMAR: &[(&str, &str)] = &[
         SELECT {aggregate} AS x, {key} AS k, {key} AS l FROM events WHERE {where} GROUP BY l, 2
         SELECT {key} AS k, {exact} AS x FROM events WHERE {where} GROUP BY 1 ORDER BY x {order}, k {order} {limit}
         SELECT {key} AS k, {exact} AS x FROM events WHERE {where} GROUP BY 1 HAVING {exact} > {n} ORDER BY 1 {limit}
+        SELECT {key} AS k, {key} AS l, {aggregate} AS x FROM events WHERE {where} GROUP BY 1, 2 HAVING {having}
+        SELECT __time, {key} FROM events GROUP BY 1, 2 HAVING {having} ORDER BY {exact} % 3 {order}, 1, 2 {limit}
+        SELECT x, COUNT(*) FROM (SELECT __time, {exact} AS x FROM events WHERE {where} GROUP BY 1) GROUP BY 1
         SELECT {key} AS k, {value} AS v FROM events WHERE {where} ORDER BY 2 {order}, 1 {order} {limit}
         SELECT domain, {key} FROM events WHERE {where} ORDER BY __time {order}, 1, 2 {limit}
         SELECT {value} AS v FROM events WHERE {where}
@@ -37,6 +41,11 @@ const GRAMMAR: &[(&str, &str)] = &[
         SELECT {string}, 1 FROM events WHERE {where} UNION SELECT Country, {exact} FROM events WHERE {where} GROUP BY 1
         SELECT a.k, x, y FROM (SELECT {string} k, {exact} x FROM events WHERE {where} GROUP BY 1) a LEFT JOIN \
             (SELECT {string} k, {exact} y FROM events WHERE {where} GROUP BY 1) b ON a.k = b.k",
+    ),
+    (
+        "having",
+        "COUNT(*) > 1\n{exact} {op} {n}\n{exact} {op} {exact}\nMAX({value}) IS {not} NULL\nNOT ({having})
+        ({having} OR {having})\n({having} AND {having})\n({having}) IS NOT TRUE\nMIN({string}) {op} {s}",
     ),
     ("order", "ASC\nDESC\nASC NULLS LAST\nDESC NULLS FIRST"),
     ("limit", "LIMIT 3\n \nLIMIT 1\nLIMIT 0\nLIMIT 4 OFFSET 2\nOFFSET 3\nLIMIT 1000"),
@@ -165,7 +174,7 @@ pub fn seeds(count: u64) -> std::ops::Range<u64> {
 async fn queries_agree_with_and_without_pushdown_and_cache() {
     let mut random = StdRng::seed_from_u64(0);
     let fixture = Fixture::new(&(0..200).map(|_| event(&mut random)).collect::<Vec<_>>());
-    let mut failures = Vec::new();
+    let (mut failures, mut divided) = (Vec::new(), 0);
     for seed in seeds(700) {
         let mut random = StdRng::seed_from_u64(!seed);
         for round in 0..3 {
@@ -183,11 +192,17 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
             };
             let plain = answer(&sql.replace("FROM events", "FROM sys.plain"), false).await;
             let (fresh, cached) = (answer(&sql, false).await, answer(&sql, true).await);
-            if plain.is_err() || plain != fresh || plain != cached {
+            *fixture.shares.lock() = Shares { too_large: 1, ..Shares::default() };
+            let in_shares = answer(&sql, true).await;
+            let reads = std::mem::take(&mut *fixture.shares.lock()).reads;
+            divided += usize::from(reads > 3);
+            // Where the groups themselves are the result, shares would not help.
+            let is_refused = reads == 0 && matches!(in_shares, Err(QueryError::TooLarge(_)));
+            if plain.is_err() || plain != fresh || plain != cached || plain != in_shares && !is_refused {
                 let shown = |it| format!("{it:?}").chars().take(400).collect::<String>();
-                let (plain, fresh, cached) = (shown(plain), shown(fresh), shown(cached));
+                let [plain, fresh, cached, in_shares] = [plain, fresh, cached, in_shares].map(shown);
                 failures.push(format!(
-                    "seed {seed} in {time_zone:?}: {sql}\nplain  {plain}\nfresh  {fresh}\ncached {cached}"
+                    "seed {seed} in {time_zone:?}: {sql}\nplain  {plain}\nfresh  {fresh}\ncached {cached}\nshares {in_shares}"
                 ));
                 break;
             }
@@ -195,4 +210,5 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
         fixture.scans.lock().clear();
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures[..failures.len().min(12)].join("\n\n"));
+    assert!(divided * 4 >= seeds(700).count(), "only {divided} queries were read in several shares");
 }

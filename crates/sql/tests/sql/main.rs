@@ -6,3 +6,4 @@ mod engine;
 mod fixture;
 mod generated;
 mod hostile;
+mod shares;
