@@ -3,7 +3,7 @@
 use crate::{
     catalog::Source,
     plan::{Plan, Planner},
-    shares,
+    shares, windows,
 };
 use datafusion::{
     arrow::{
@@ -140,7 +140,7 @@ pub async fn operators(planner: &Planner, plan: &Plan, inputs: Vec<Input>, memor
             Transformed::no(node)
         })
     };
-    let physical = physical.transform_up(yielding).data()?;
+    let physical = physical.transform_up(yielding)?.data.transform_up(|node| windows::bound(node, memory))?.data;
 
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let runtime = RuntimeEnvBuilder::new().with_memory_pool(pool).with_disk_manager_builder(no_disk).build_arc()?;

@@ -26,6 +26,7 @@ mod shape;
 mod shares;
 mod template;
 mod values;
+mod windows;
 mod workers;
 
 pub use engine::Engine;

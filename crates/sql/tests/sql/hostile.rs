@@ -82,6 +82,7 @@ async fn what_would_explode_is_refused() {
         format!("SELECT REPEAT('x', 1000000) FROM {wide}"),
         format!("SELECT * FROM {wide}"),
         format!("SELECT t0.cost FROM {wide} ORDER BY t1.cost"),
+        format!("SELECT MAX(x) FROM (SELECT t0.cost - SUM(t1.cost) OVER () AS x FROM {wide})"),
         format!("SELECT STRING_AGG(t0.domain, REPEAT('x', 1000)) FROM {wide}"),
     ] {
         let result = Fixture::sample().run(&sql, &[], Options::default()).await.map(drop);

@@ -50,8 +50,12 @@ async fn shares_end_when_no_more_rows_are_wanted() {
 }
 
 #[tokio::test]
-async fn a_large_result_or_a_second_large_scan_is_refused() {
-    for sql in ["SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = 1", &format!("{TWICE} UNION ALL {TWICE}")] {
+async fn keeping_too_much_or_a_second_large_scan_is_refused() {
+    for sql in [
+        "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = 1",
+        "SELECT big, SUM(COUNT(*)) OVER () FROM events GROUP BY 1 LIMIT 1",
+        &format!("{TWICE} UNION ALL {TWICE}"),
+    ] {
         let fixture = many_groups(Shares { too_large: 2, ..Shares::default() });
         assert!(matches!(ask(&fixture, sql).await, Err(QueryError::TooLarge(_))), "{sql}");
     }
