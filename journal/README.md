@@ -26,7 +26,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [advise](advise.md) | Choosing a sort key and summaries for an unseen schema |
-| [top-n](top-n.md) | Exact answers over very many groups |
+| [top-n](top-n.md), [having](having.md) | Exact answers over very many groups |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
 | [wire](wire.md) | Our own frames against gRPC |

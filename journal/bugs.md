@@ -190,3 +190,10 @@ The first two are from reading the broker while writing the test kit's proxy; `e
 
 Found by the [run on 183 machines](scale-out.md#faults), where a zone stayed cut off from one store after a partition. A paused ingester's partition went to a
 follower there, and 467 queries failed, nearly all at their deadline. No answer was wrong.
+
+## Found around `HAVING` over very many groups
+
+- **A group-by with `HAVING` was refused as too large**, however small its result. Found by the audit, seed 204; see [having.md](having.md).
+- **A window's input was not counted against `--query-memory`.** Above a cross join, `SUM(x) OVER ()` could take all of a broker's memory. Found by asking which
+  operators could keep a scan that arrives in shares, and trying each: this one took 2.7 GiB.
+- **A native query with `"intervals": []` read all time**, because empty lists were dropped as unset. That was a wrong answer: Druid matches nothing. Found by a review.

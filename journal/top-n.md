@@ -80,7 +80,7 @@ These are the steps since, for the three queries with a long key, with 16 thread
 - We had refused to lower the limit, because ordinary large scans would then be split. Since the [sieve](sieve.md), few need that much.
   Halving it cost the three queries up to a quarter more CPU.
 - **The lower limit has a price.** A query that cannot be split, such as one with `HAVING`, is now refused at half as many groups. A long [audit](audit.md) failed
-  on four such queries over 4.5 million rows; we did not try whether 512 MiB would have held them. Raise `--node-memory` for those.
+  on four such queries over 4.5 million rows; we did not try whether 512 MiB would have held them. Such queries have since been [split too](having.md).
 - The limit is still not a hard one. A table is counted after it has doubled, so `--node-memory` means up to three times as much.
 
 **Fifty at once**, beside 1,500 dashboard queries/s on the same 8 cores: 3 were answered and 47 refused as overload. A server peaked at 1.2 GiB (8 GiB
@@ -94,6 +94,6 @@ Through both, no node died, no dashboard query failed, and their p99 in the wors
 
 - More than 256 shares (by default about 130 million groups with a string key, 230 million with a long), or more than a million rows of
   result, are refused with the estimated number of groups. Nothing spills to disk.
-- A broker runs two split scans at once and refuses more as overload. Their results are not cached.
+- A broker runs two split scans at once, lets six [wait](having.md#waiting-for-a-turn), and refuses more as overload. Their results are not cached.
 - With shares every group still crosses the network to one broker.
 - At this size a query can exceed the default timeout of 30 s on a busy machine.
