@@ -249,8 +249,13 @@ class Faults:
         folder = self.cluster.deep / "segments"
         with contextmanager(self.kill_all)("server"):
             before = set(folder.glob("*.seg"))
+
+            def newest():
+                return sorted(filter(is_of_stream, set(folder.glob("*.seg")) - before))[-8:]
+
             time.sleep(2)
-            files = sorted(filter(is_of_stream, set(folder.glob("*.seg")) - before))[-8:]
+            if not (files := until(PATIENCE, newest) or []):
+                self.problem("repair", f"no file of a tail was written in {PATIENCE} s, so none could be damaged")
             time.sleep(1)
             with self.damaged_until_repair(files):
                 yield
