@@ -12,7 +12,7 @@ import traceback
 from pathlib import Path
 
 from . import askers, ending, judge, lost_log, network, questions
-from .changes import Changer
+from .changes import Changer, redefine
 from .cluster import Cluster
 from .data import MINUTE, SECOND
 from .nemesis import Nemesis
@@ -21,7 +21,8 @@ from .record import Record
 from .table import Table
 
 # A run that has none of one of these has not tested what it claims to.
-EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in several passes", "answers from a cache, without summaries", "answers from summaries, without a cache",
+EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in several passes", "HAVING answered in several passes",
+            "answers from a cache, without summaries", "answers from summaries, without a cache",
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["COUNT(DISTINCT) answered in several passes", "partial answers", "changes: rollback", "appends held to 15 s"]
@@ -41,6 +42,7 @@ def parse_options():
     add("--etcd", action="store_true", help="keep the catalog in three etcd members")
     add("--s3", action="store_true", help="keep deep storage in an S3 server")
     add("--kafka", action="store_true", help="feed the second table from Kafka")
+    add("--clocks", action="store_true", help="let the nodes' wall clocks jump during storms; needs a C compiler")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it")
     add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
@@ -49,6 +51,9 @@ def parse_options():
             ("seed", random.randrange(10**6), "of the data, questions and faults; timing differs all the same"),
             ("seconds", 1800, "of faults"), ("gap", 1.5, "mean seconds between faults in a storm"),
             ("change-gap", 3.0, "mean seconds between changes to a table's history; caches live longer with more"),
+            ("outages", 0, "times a round that nodes are cut off from deep storage alone, for 10 to 60 s; needs --s3"),
+            ("losses", 0, "times a round that deep storage loses files for good"),
+            ("redefine-gap", 0.0, "mean seconds between changes to a table's definition; 0 for none"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
             ("bulk", 0, "older rows for the first table; with 4,500,000 there are cached windows that brokers keep up to date"),
             ("pace", 1.0, "mean seconds between a client's questions"), ("partitions", 20, "of each table"),
@@ -56,7 +61,10 @@ def parse_options():
         add(f"--{name}", type=type(default), default=default, help=meaning)
     if {"--short", "--plants"} & set(sys.argv):
         parser.set_defaults(**SHORT)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.outages and not options.s3:
+        parser.error("--outages needs --s3")
+    return options
 
 
 class Run:
@@ -107,6 +115,8 @@ class Run:
             threads += self.feed(table, options.rate) + [self.spawn(changer.run, options.change_gap, self.stop)]
             for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.foreigner] * 5 + [askers.pulse]:
                 threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
+        if options.redefine_gap:
+            threads += [self.spawn(redefine, table, self.fork(), options.redefine_gap, self.stop) for table in tables]
         try:
             nemesis.run(options.seconds)
         finally:
@@ -136,6 +146,8 @@ def main():
     keep = options.dir or options.judge
     if not options.judge:
         network.enter()
+        if options.outages and network.INSIDE not in os.environ:
+            sys.exit("--outages needs network namespaces")
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
@@ -159,6 +171,8 @@ def main():
         counts = {}
     else:
         needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
+        needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
+        needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
         findings += [("the audit itself", dict(start=0), f"the run had no {name}") for name in needed if not counts[name]]
     judge.report(directory, findings, counts)
     if findings:

@@ -15,8 +15,8 @@ from .data import DAY, HOUR, LOADED, MINUTE, SECOND
 from .table import now_ms, wait
 
 # A change of unknown outcome that has not shown after this many seconds is taken never to happen. It is well above
-# the longest fault. If it did show later, the audit would fail, not pass.
-GIVE_UP = 30
+# the longest fault of a storm. If it did show later, the audit would fail, not pass.
+GIVE_UP, GIVE_UP_WITH_OUTAGES = 30, 90
 
 
 class Changer:
@@ -116,7 +116,8 @@ class Changer:
                               **(dict(version=version) if version else {}))
         if outcome == "refused":
             return None
-        deadline, not_yet = time.monotonic() + GIVE_UP, before
+        patience = GIVE_UP_WITH_OUTAGES if self.table.cluster.options.outages else GIVE_UP
+        deadline, not_yet = time.monotonic() + patience, before
         while True:
             last = time.monotonic() > deadline
             after, survivors = probe()
@@ -130,3 +131,20 @@ class Changer:
             "change", start, table=self.table.name, verb=verb, window=window, where=where, src=src, version=version,
             versions=[version, version] if version else [not_yet["version"] + 1, after["version"]],
             saved_before=before["offsets"], survivors=list(survivors.items()))
+
+
+def redefine(table, rng, pace, stop):
+    """Changes how the table is kept, which must change no answer. So the model need not know whether it happened."""
+    file = table.file
+    while not stop.wait(rng.expovariate(1 / pace)):
+        summaries = [dict(by=s["by"] + ["w"] * (rng.random() < .25),
+                          aggregates=rng.sample(s["aggregates"], len(s["aggregates"]) - rng.randrange(2)))
+                     for s in rng.sample(table.file["summaries"], rng.choice([2, 3, 4, 4]))]
+        choices = [dict(summaries=summaries), dict(summaries=table.file["summaries"]), dict(replicas=rng.choice([2, 2, 3])),
+                   dict(indexes=rng.sample(data.STRINGS, rng.randrange(3)))]
+        if not table.cluster.options.losses:  # After these, a lost checkpoint cannot be made again from the log.
+            choices += [dict(sort_by=rng.sample(data.STRINGS + ["uid"], rng.randrange(3))),
+                        dict(columns=file["columns"] + [dict(name=f"new{len(file['columns'])}", type=rng.choice(["long", "string"]))])]
+        file, start = file | rng.choice(choices), table.record.now()
+        status, reply = web.call(rng.choice(table.cluster.brokers), f"/v1/tables/{table.name}", file, method="PUT")
+        table.record.add("redefined", start, table=table.name, file=file, status=status, **reply if status == 200 else dict(error=reply))

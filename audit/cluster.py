@@ -7,6 +7,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from . import clocks
 from .network import Network
 
 PEER, HTTP, PG = 7100, 7101, 7102
@@ -66,9 +67,12 @@ class Cluster:
         shared += ["--coordinators", self.addresses("coordinator"), "--log", self.addresses("log")]
         shared += ["--etcd", self.addresses("etcd")] * options.etcd
         settings = {flag.split("=")[0]: flag for flag in SETTINGS + [f"--{s}" for s in options.set]}
-        for node in self.of("log", "coordinator", "ingester", "server", "broker"):
+        self.baton = self.of("log", "coordinator", "ingester", "server", "broker")
+        for node in self.baton:
             node.argv = [options.baton, "node", node.role, "--name", node.name, "--dir", node.dir, *shared,
                          "--listen", f"{node.host}:{PEER}", "--http", f"{node.host}:{HTTP}", *settings.values()]
+        if options.clocks:
+            clocks.install(self)
         for node in self.of("broker"):
             node.argv += ["--pg-port", PG]
         self.brokers = [node.host for node in self.of("broker")]

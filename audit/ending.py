@@ -4,7 +4,7 @@ import collections
 import re
 
 from . import faults, questions, web
-from .data import MINUTE, SECOND
+from .data import DAY, MINUTE, SECOND
 from .table import now_ms, wait
 
 
@@ -30,7 +30,8 @@ def sweep(table):
     distinct = questions.question("distinct", ["country"], [["DISTINCT", "uid", None]])
     for host in table.cluster.brokers:
         for keys in ["flat", "uid"], ["skew", "flat"]:  # Too large for one pass in little memory. The judge weighs a refusal.
-            table.insist(top | dict(keys=keys, order=[[2, False]]), (200, 400), host=host, cache=False)
+            for more in {}, dict(having=2), dict(having=2, order=[], limit=None, window=[now - 3 * DAY, now]):
+                table.insist(top | dict(keys=keys, order=[[2, False]]) | more, (200, 400), host=host, cache=False)
         for q in questions.census(), top, distinct:
             table.insist(q, host=host, cache=False)
             for step in range(4):
@@ -77,7 +78,7 @@ def watch(nemesis, stop):
 
 
 def read_logs(cluster, record):
-    for node in cluster.of("log", "coordinator", "ingester", "server", "broker"):
+    for node in cluster.baton:
         log = node.log.read_text(errors="replace")
         record.add("count", counts={"scans that met a file changing under them": log.count("reading a file failed a check")})
         if panic := re.search(r".*panicked.*\n?.*", log):

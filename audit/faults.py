@@ -82,6 +82,20 @@ def split(cluster, rng, nodes):
     return isolate(cluster, rng, [node for node in cluster.nodes if node in nodes or rng.random() < .35])
 
 
+def deep_is_silent(cluster, rng, nodes):
+    return cut(cluster, [pair for a in nodes for b in cluster.of("s3") for pair in ((a, b), (b, a))])
+
+
+def deep_is_unreachable(cluster, rng, nodes):
+    """New connections to it fail at once."""
+    route = f"unreachable {cluster.of('s3')[0].host}"
+    for node in nodes:
+        cluster.network.ip(node.host, f"route add {route}")
+    yield
+    for node in nodes:
+        cluster.network.ip(node.host, f"route del {route}")
+
+
 def spoil(rng, file):
     """Flips a bit, zeroes a stretch, cuts the file short or deletes it. It may be gone already."""
     with contextlib.suppress(FileNotFoundError), open(file, "r+b") as handle:
@@ -111,6 +125,11 @@ def damage_disk(cluster, rng, nodes):
     yield
 
 
+def put_back(file, content):
+    file.with_suffix(".restored").write_bytes(content)
+    file.with_suffix(".restored").rename(file)
+
+
 def spoil_for_a_while(rng, files):
     """Puts the files back afterwards, as from a backup: other faults may take the last good copy meanwhile."""
     backup = {}
@@ -120,8 +139,7 @@ def spoil_for_a_while(rng, files):
             spoil(rng, file)
     yield
     for file, content in backup.items():
-        file.with_suffix(".restored").write_bytes(content)
-        file.with_suffix(".restored").rename(file)
+        put_back(file, content)
 
 
 def damage_deep(cluster, rng, nodes):
@@ -174,10 +192,12 @@ def replace_member(cluster, rng, nodes):
 
 
 def drain(cluster, rng, nodes):
-    def ask(method):
-        status, _ = web.call(rng.choice(cluster.brokers), f"/v1/nodes/{nodes[0].name}/drain", b"", timeout=10, method=method)
+    def ask(method, node):
+        status, _ = web.call(rng.choice(cluster.brokers), f"/v1/nodes/{node.name}/drain", b"", timeout=10, method=method)
         return status == 200
 
-    ask("POST")
+    for node in nodes:
+        ask("POST", node)
     yield
-    wait("the drain is ended", lambda: ask("DELETE"))
+    for node in nodes:
+        wait("the drain is ended", lambda: ask("DELETE", node))

@@ -41,7 +41,7 @@ class Progress:
 def check_order(entries, versions, offsets):
     seen = {}
     for e in entries:
-        if e["kind"] in ("answer", "sent") and "version" in e and e["version"] < versions.before(e):
+        if e["kind"] in ("answer", "sent", "redefined") and "version" in e and e["version"] < versions.before(e):
             yield "never-backwards", e, f"version {e['version']} after {versions.before(e)}"
         if "offsets" in e and (e["offsets"] < offsets.before(e)).any():
             yield "never-backwards", e, f"offsets {e['offsets']} after {offsets.before(e).tolist()}"
@@ -54,17 +54,17 @@ def check_order(entries, versions, offsets):
 
 
 def too_large(e):
-    """Whether the broker with little memory refused this, and may: it cannot be split, or is said to have too many groups.
+    """Whether the broker with little memory refused this, and may: it returns all of its groups, or is said to have too many.
     `check_refusal` holds that claim against the model."""
     if not e.get("small") or e.get("error", {}).get("code") not in ("too_large", "pg_54000"):
         return False
     q = e["question"]
-    return bool(q["having"] or q["kind"] == "top" and not q["limit"] or re.search(CLAIM, e["error"]["message"]))
+    return bool(q["kind"] == "top" and not q["limit"] and not q["having"] or re.search(CLAIM, e["error"]["message"]))
 
 
 def check_refusal(e, model, version, offsets):
     """A query that can be split is refused only if it really has a million groups and distinct values, and about as many as is said."""
-    q = e["question"]
+    q = e["question"] | dict(having=None)
     window = [t + int(e["wall"] * 1000) for t in q["window"]] if q["relative"] else q["window"]
     groups = model.answer(q, model.select(window, q["where"], model.states(version, version)[0], offsets, []))
     size = len(groups[0]) + sum(column.sum() for column, agg in zip(groups[len(q["keys"]):], q["aggs"]) if agg[0] == "DISTINCT")
@@ -86,7 +86,7 @@ def check_errors(entries):
 
 
 def check_service(entries, periods, counts):
-    """While all is well, or one node is down that may be, queries do not fail. While all is well, events show within 15 s."""
+    """While all is well, or only nodes are ill that may be, queries do not fail. In some such periods, events show within 15 s."""
     for period in periods:
         inside = [e for e in entries if period["start"] <= e["start"] and e["end"] <= period["end"]]
         answers = [e for e in inside if e["kind"] == "answer" and e["timeout"] >= 8000]
@@ -95,14 +95,14 @@ def check_service(entries, periods, counts):
             overloaded = e.get("error", {}).get("code") in ("overloaded", "pg_53000")
             if not e.get("complete", e["status"] == 200) and not overloaded and not too_large(e):
                 yield "no-failed-query", e, f"while {period['state']}: {e.get('error') or e['missing']}"
-        if period["state"] == "healthy":
+        if period["state"] == "healthy" or period.get("fresh"):
             answers = sorted((e for e in answers if "offsets" in e), key=lambda e: e["start"])
             starts = [e["start"] for e in answers]
             for e in inside:
                 if e["kind"] == "append" and (i := bisect.bisect(starts, e["end"] + 15)) < len(starts):
-                    counts["appends held to 15 s"] += 1
-                    if answers[i]["offsets"][e["partition"]] < e["got"][1]:
-                        yield "fresh", e, "not visible after 15 s"
+                    counts["appends held to 15 s" + " in an outage" * ("fresh" in period)] += 1
+                    if late := list(itertools.takewhile(lambda a: a["offsets"][e["partition"]] < e["got"][1], answers[i:])):
+                        yield "fresh", e, f"while {period['state']}: not visible after {late[-1]['start'] - e['end']:.0f} s"
 
 
 def check_answer(index):
@@ -149,6 +149,7 @@ def count_answer(counts, e, rows, groups):
     passes = e["small"] and not q["where"] and rows >= 100_000 and (read or 0) >= 6 * rows  # Each pass reads all rows.
     for name, happened in {
         "top-N answered in several passes": passes and q["kind"] == "top",
+        "HAVING answered in several passes": passes and bool(q["having"]),
         "COUNT(DISTINCT) answered in several passes": passes and q["kind"] == "distinct",
         "right answers": True, f"right answers by {e['via']}": True, f"right answers of kind {q['kind']}": True,
         "partial answers": e.get("complete") is False, "top-N over 10,000 groups or more": large,
@@ -178,7 +179,7 @@ def judge(directory):
         MODELS[table] = Model(directory / f"{table}.rows", [e for e in entries if e["kind"] == "change"], seen)
         counts["rows"] += len(MODELS[table].born)
         for e in entries:
-            if too_large(e) and re.search(CLAIM, e["error"]["message"]) and not e["question"]["having"]:
+            if too_large(e) and re.search(CLAIM, e["error"]["message"]):
                 counts["refusals for the number of groups"] += 1
                 findings += check_refusal(e, MODELS[table], versions.before(e), offsets.before(e))
             if "rows" in e:
@@ -198,6 +199,8 @@ def judge(directory):
             counts.update(["faults", f"faults: {e['what']}", *{f"faults on: {name.split('-')[0]}" for name in e["nodes"]}])
         elif e["kind"] == "change":
             counts.update([f"changes: {e['verb']}"] + ["changes of unknown outcome that happened"] * (not e["version"]))
+        elif e["kind"] == "redefined":
+            counts["changes: definition"] += e["status"] == 200
         elif e["kind"] == "sent" and e["outcome"] != "done":
             counts[f"changes {e['outcome']}"] += 1
         elif e["kind"] == "answer" and "error" in e:

@@ -1,9 +1,10 @@
-"""When which fault happens. A round is a storm, recovery, some health, and single faults that users must not notice."""
+"""When which fault happens. A round is recovery, some health, faults that users must not notice, losses, and a storm."""
 
+import contextlib
 import threading
 import time
 
-from . import faults, questions, web
+from . import clocks, faults, losses, outages, questions, web
 from .table import wait
 
 NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
@@ -17,11 +18,17 @@ class Nemesis:
         menu = dict(server=common + [faults.terminate, faults.empty_disk, faults.old_disk, faults.damage_disk] * 2,
                     ingester=common * 2 + [faults.terminate, faults.empty_disk], coordinator=common + [faults.terminate],
                     broker=common + [faults.terminate], log=common[1:6], etcd=common, s3=common[1:6], kafka=common[1:6])
+        self.deep_cuts = [faults.deep_is_silent, faults.deep_is_unreachable] * bool(cluster.options.outages)
         self.menu = [(fault, role) for role, choices in menu.items() if cluster.of(role) for fault in choices]
         self.menu += [(fault, "deep") for fault in (faults.damage_deep, faults.damage_every_copy, faults.damage_catalog)] * 2
+        self.menu += [(fault, role) for role in ("ingester", "server") for fault in self.deep_cuts]
         self.menu = [(fault, role) for fault, role in self.menu if cluster.options.only in (None, fault.__name__)]
         self.lengths = [.1, .5] if cluster.options.only else [.1, .5, 1.5, 3, 5, 8]
-        self.deck = []
+
+    def deal(self, cards):
+        """All of them in a random order, again and again."""
+        while True:
+            yield from reversed(self.rng.sample(cards, len(cards)))
 
     def begin(self, fault, nodes, seconds):
         """Starts a fault, unless one of its nodes has one already. Deep storage counts as a node."""
@@ -51,16 +58,15 @@ class Nemesis:
                     self.record.broken("stays-up", f"{node.name} ended with {node.process.returncode}: {node.log.read_text()[-300:]}")
                 node.start()
 
-    def storm(self, seconds):
+    def storm(self, seconds, deck, lengths):
         rng, end, running = self.rng, time.monotonic() + seconds, []
         while time.monotonic() < end:
-            self.deck = self.deck or rng.sample(self.menu, len(self.menu))
-            fault, role = self.deck.pop()
+            fault, role = next(deck)
             nodes = self.cluster.of(role)
             nodes = rng.sample(nodes, min(len(nodes), rng.choice([1, 1, 1, 1, 1, 2, 9])))
             if fault is faults.kill and rng.random() < .03:
                 nodes = [node for node in self.cluster.nodes if node.name not in self.busy]
-            if thread := self.begin(fault, nodes, rng.choice(self.lengths)):
+            if thread := self.begin(fault, nodes, rng.choice(lengths)):
                 running.append(thread)
                 time.sleep(rng.expovariate(1 / self.cluster.options.gap))
             time.sleep(.02)
@@ -106,6 +112,7 @@ class Nemesis:
 
     def run(self, seconds):
         end, rounds = time.monotonic() + seconds, 0
+        deck, kinds_of_outage = self.deal(self.menu), self.deal(outages.KINDS)
         while time.monotonic() < end:
             self.recover()
             start = self.record.now()
@@ -114,9 +121,14 @@ class Nemesis:
             self.single()
             if self.cluster.options.timings:
                 self.single()
+            for _ in range(self.cluster.options.outages):
+                outages.outage(self, *next(kinds_of_outage))
+            for _ in range(self.cluster.options.losses):
+                losses.Loss(self).run()
             if self.cluster.of("etcd") and rounds % 4 == 1:
                 self.begin(faults.replace_member, [self.rng.choice(self.cluster.of("etcd"))], 1).join()
-            self.storm(min(45, max(end - time.monotonic(), 20)))
+            with clocks.jumping(self) if self.cluster.options.clocks else contextlib.nullcontext():
+                self.storm(min(45, max(end - time.monotonic(), 20)), deck, self.lengths)
             rounds += 1
             print(f"[{self.record.now():.0f} s] round {rounds} is over", flush=True)
         self.recover()

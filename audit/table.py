@@ -37,8 +37,8 @@ class Table:
         if on_kafka:
             (self.producer,) = wait("Kafka is up", lambda: kafka.register(self.kafka, name))
             source = dict(kafka=cluster.addresses("kafka"), topic=name)
-        file = data.table_file(name, chunk, source, sort_by)
-        wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", file)[0] in (200, 201, 409))
+        self.file = data.table_file(name, chunk, source, sort_by)
+        wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", self.file)[0] in (200, 201, 409))
         record.add("table", table=name, partitions=self.partitions)
 
     def produce(self, partition, rate, seed, stop):

@@ -67,8 +67,32 @@ on 32 cores, and the median answer took 1 to 4 s. It did not happen on machines 
 The audit itself was wrong twice more. It sent old batches to Kafka again and waited for ever when Kafka refused them, and its threads
 lost an increment of their count of bad events.
 
+## Faults of deep storage, definitions and clocks
+
+These came later, each behind a flag, so that the set-ups above are still the same. The one change to those is that `HAVING` no longer
+excuses a refusal, since 2709eeb splits it, and that the last questions of each run have some.
+
+- **Outages** pick the ingesters that lead the most partitions. The first version picked any, and met one that its last fault had left with none.
+- **Losses are an episode of their own**, not a card in a storm. No fault harms a disk while a file is lost, so a last copy that goes was
+  deleted by Baton, and nothing needs excusing but a deletion that was under way at the loss.
+- **Clocks** are moved by 20 lines of C. libfaketime worked, but each killed node left two files in `/dev/shm`, named by a process id that
+  the next run has too.
+
+These runs had `--rate 400 --history 200000`, or thereabouts, and a few cores of a shared machine. No answer was wrong in any.
+
+| Commit | Flags | Verdict |
+|---|---|---|
+| f59cf1b | `--seed 301 --seconds 1 --etcd --s3 --outages 9 --pace 2` | passed, with events up to 12.8 s late |
+| f59cf1b | The same with `--seed 304 --ingesters 9 --servers 6` | **failed** `fresh` |
+| f59cf1b | `--seed 302 --seconds 1 --losses 8 --servers 4 --redefine-gap 10 --partitions 10 --pace 4 --no-timings` | **failed** `last-copy` |
+
+4. **Partitions stayed on an ingester that could not reach deep storage.** Of one among nine, all but one moved after about 7 s, and that one's
+   events waited for 27 to 47 s. With three of the nine cut off, five partitions or more stayed. With three ingesters in all it never showed.
+5. **Servers deleted the last good copy**, in 2 losses of 8: 18 segments. One server had been restarted and drained. The other woke from a pause
+   to find its segments given to others.
+
 ## What it does not check
 
-Loss of power, clocks that jump, full disks, expiry, changes to a table's definition, overlapping replacements, Kafka's transactions and
-lost data, backup and restore, TLS and users, SQL beyond filtered group-bys, and latency. It puts damaged files in deep storage back
-itself, so it cannot see whether Baton would have, nor a loss that needs the original to stay damaged.
+Loss of power, full disks, expiry, dropped tables, overlapping replacements, Kafka's transactions and lost data, backup and restore, TLS and
+users, SQL beyond filtered group-bys, and latency. In storms it still puts damaged files in deep storage back itself, so it does not see a
+loss that needs disks to fail while a file is lost.
