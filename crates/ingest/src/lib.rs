@@ -65,7 +65,7 @@ pub struct Config {
     pub seal_threads: usize,
     /// How old small bundles are before they are merged with each other.
     pub merge_after: Duration,
-    /// How long rows outlive their handoff, for queries that were planned before it.
+    /// How long rows outlive their handoff, for queries that were planned before it, unless memory is full.
     pub linger: Duration,
     /// How long the built-in log keeps events after their handoff.
     pub release_after: Duration,

@@ -1,6 +1,7 @@
 //! Counts the bytes that the policies bound.
 
 use crate::{Ingester, policy::Usage};
+use baton_types::Millis;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// Bytes that count as unsaved until this is dropped.
@@ -29,6 +30,18 @@ impl Drop for Charge<'_> {
 impl Ingester {
     pub(crate) fn charge(&self) -> Charge<'_> {
         Charge { total: &self.unsaved_bytes, bytes: 0 }
+    }
+
+    /// Whether more may be read. Rows that have been handed off linger only while that holds up no new ones: a query that
+    /// still wants them reads their files.
+    pub(crate) fn make_room(&self) -> bool {
+        if self.usage().may_read() {
+            return true;
+        }
+        for slot in self.slots.read().values() {
+            slot.held.send_if_modified(|held| held.drop_handed_off(Millis::MAX));
+        }
+        self.usage().may_read()
     }
 
     /// Do not call it while borrowing a slot's `held`.

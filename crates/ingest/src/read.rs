@@ -100,7 +100,7 @@ impl Ingester {
                 }
                 tick = self.next_tick();
             }
-            if !self.usage().may_read() {
+            if !self.make_room() {
                 if has_some {
                     break;
                 }

@@ -186,7 +186,8 @@ async fn events_from_a_thousand_old_chunks_make_one_more_file() {
 async fn without_handoffs_it_slows_within_its_memory_and_then_catches_up() {
     const MEMORY: u64 = 1 << 20;
     const EVENTS: i64 = 400_000;
-    let rig = Rig::start(|config| config.memory_bytes = MEMORY as usize).await;
+    // It must not wait for handed-off rows to have lingered.
+    let rig = Rig::start(|config| (config.memory_bytes, config.linger) = (MEMORY as usize, 10 * PATIENCE)).await;
     for first in (0..EVENTS).step_by(1_000) {
         rig.append((first..first + 1_000).map(|i| i * i * 7_919 % (1 << 40))).await;
     }
