@@ -1,10 +1,10 @@
 //! The catalog as a whole: who leads, which nodes and tables there are, and which files are in use.
 
 use crate::{Table, User};
-use baton_types::{Epoch, FileRef, Millis, NodeId, TableId, Version};
+use baton_types::{Epoch, FileId, FileRef, Millis, NodeId, TableId, Version};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 /// One version of the catalog. A clone shares its structure, so pinning a version is cheap.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -48,6 +48,16 @@ impl Catalog {
     /// for all later versions too.
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
         self.tables.values().flat_map(|table| table.files())
+    }
+
+    /// Those of [`Self::files`] that have these ids, without a walk through every timeline.
+    pub fn files_among(&self, ids: &BTreeSet<FileId>) -> Vec<FileRef> {
+        let mut found = Vec::new();
+        for table in self.tables.values() {
+            found.extend(ids.iter().filter_map(|id| table.timeline.get(*id)).map(|part| part.file.file));
+            found.extend(table.files_to_come().filter(|file| ids.contains(&file.id)));
+        }
+        found
     }
 }
 

@@ -104,9 +104,14 @@ impl Table {
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
+        self.timeline.iter().map(|part| part.file.file).chain(self.files_to_come())
+    }
+
+    /// Those that are not in the timeline yet.
+    pub(crate) fn files_to_come(&self) -> impl Iterator<Item = FileRef> + '_ {
         let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
-        self.timeline.iter().map(|part| &part.file).chain(tails).chain(staged).map(|file| file.file)
+        tails.chain(staged).map(|file| file.file)
     }
 
     pub(crate) fn perform(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {

@@ -33,7 +33,7 @@ impl Copies {
         let mut copies = Self { term: Arc::downgrade(term), key, bytes: file.file.bytes, asked, holders };
         let wanted = term.catalog().tables.get(&table).map_or(1, |table| table.spec.replicas.into());
         let (mut loading, mut hopeful) = (FuturesUnordered::new(), Holders::new());
-        let mut deadline = started + patience(file.file);
+        let mut deadline = started + patience(file.file.bytes);
         let mut failure = CallError::Failed("no server is up".into());
         loop {
             while hopeful.len() < wanted
@@ -82,13 +82,14 @@ impl Drop for Copies {
 }
 
 /// Allows for a server that reads only a megabyte a second.
-fn patience(file: FileRef) -> Duration {
-    Duration::from_secs(20 + (file.bytes >> 20))
+pub(crate) fn patience(bytes: u64) -> Duration {
+    Duration::from_secs(20 + (bytes >> 20))
 }
 
 pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(), CallError> {
-    let held =
-        term.call(server, Hold { turn: term.next_turn(), epoch: term.epoch, files: vec![file] }, patience(file)).await;
+    let held = term
+        .call(server, Hold { turn: term.next_turn(), epoch: term.epoch, files: vec![file] }, patience(file.bytes))
+        .await;
     if let Err(error) = &held {
         tracing::debug!(%server, file = %file.id, %error, "a server could not load a file");
         metrics::counter!("baton_failed_holds_total").increment(1);

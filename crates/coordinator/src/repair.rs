@@ -1,7 +1,7 @@
 //! Carries out what [`crate::placement`] asks for: moves, releases, and comparing the servers' disks with the catalog.
 
 use crate::{
-    copies::hold,
+    copies::{hold, patience},
     members::{Member, Standing},
     placement::Move,
     term::{TICK, Term},
@@ -9,7 +9,11 @@ use crate::{
 use baton_catalog::{Role, TableOp};
 use baton_types::{FileId, NodeId};
 use baton_wire::{CallError, Inventory, Release};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -25,7 +29,7 @@ pub(crate) async fn run(term: Arc<Term>) {
     let mut audits = BTreeMap::<(NodeId, u64), DropGuard>::new();
     loop {
         let (servers, now) = (term.members(Role::Server), Instant::now());
-        let (moves, releases, turn, behind) = {
+        let (moves, mut releases, turn, behind) = {
             let mut placement = term.placement();
             placement.set_servers(&servers);
             let current = |server: &&Member| server.standing == Standing::Up && placement.is_complete(server.id);
@@ -33,7 +37,11 @@ pub(crate) async fn run(term: Arc<Term>) {
             (placement.moves(now), placement.releases(now), term.next_turn(), placement.is_behind())
         };
         moves.into_iter().for_each(|step| term.spawn(carry_out(term.clone(), step)));
-        releases.into_iter().for_each(|(server, files)| term.spawn(release(term.clone(), server, files, turn)));
+        for server in &servers {
+            if let Some(files) = releases.remove(&server.id) {
+                term.spawn(release(term.clone(), server.id, server.incarnation, files, turn));
+            }
+        }
 
         // One audit for each spell that a server is up.
         let mut last = std::mem::take(&mut audits);
@@ -73,13 +81,16 @@ async fn carry_out(term: Arc<Term>, step: Move) {
 }
 
 /// What is spared here, or not deleted because the call fails, the next inventory finds again.
-async fn release(term: Arc<Term>, server: NodeId, mut files: Vec<FileId>, turn: u64) {
+async fn release(term: Arc<Term>, server: NodeId, incarnation: u64, mut files: Vec<FileId>, turn: u64) {
     // A restarted server has forgotten the newest epoch, and a deposed leader would have it delete all newer files.
-    if !term.replica.head().await.is_ok_and(|head| head.epoch == term.epoch) {
-        return;
-    }
+    let Some(head) = term.replica.head().await.ok().filter(|head| head.epoch == term.epoch) else { return };
     term.jobs.lock().spare_inputs(server, &mut files);
-    _ = term.call(server, Release { turn, epoch: term.epoch, files }, PATIENCE).await;
+    let mut garbage = BTreeSet::from_iter(files);
+    let spare = head.files_among(&garbage);
+    spare.iter().for_each(|file| _ = garbage.remove(&file.id));
+    let patience = patience(spare.iter().map(|file| file.bytes).sum());
+    let release = Release { turn, epoch: term.epoch, incarnation, garbage: Vec::from_iter(garbage), spare };
+    _ = term.call(server, release, patience).await;
 }
 
 async fn audit(term: Arc<Term>, server: NodeId, incarnation: u64) {

@@ -1,7 +1,8 @@
 //! The server: it keeps copies of files on its own disk, answers for them, and runs jobs.
 //!
 //! It has no catalog. It holds what the coordinator tells it to, and reads what a broker names.
-//! Its disk is only a cache: whatever is wrong there is thrown away and fetched again.
+//! Its disk is only a cache: whatever is wrong there is thrown away and fetched again. But deep storage can lose a file
+//! too, so a good copy of one that is in use is never deleted without a look at the original.
 
 mod answer;
 mod job;
@@ -140,9 +141,15 @@ impl Handler for Server {
                 self.obey(epoch)?;
                 answer::<Hold>(for_all(files, |file| self.shelf.hold(Wanted::Exactly(file), (epoch, turn))).await?)
             }
-            Request::Release(Release { turn, epoch, files }) => {
+            Request::Release(Release { turn, epoch, incarnation, garbage, spare }) => {
                 self.obey(epoch)?;
-                answer::<Release>(for_all(files, |id| self.shelf.release(id, (epoch, turn))).await?)
+                if incarnation != self.leader.incarnation {
+                    return Err(Refusal::Stale("the server has started again since".into()).into());
+                }
+                let files =
+                    garbage.into_iter().map(|id| (id, None)).chain(spare.into_iter().map(|it| (it.id, Some(it))));
+                let release = |(id, in_use)| self.shelf.release(id, in_use, (epoch, turn));
+                answer::<Release>(for_all(files.collect(), release).await?)
             }
             Request::Inventory(Inventory { epoch }) => {
                 self.obey(epoch)?;

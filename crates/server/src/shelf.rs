@@ -17,7 +17,7 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::Bound,
     sync::Arc,
     time::Duration,
@@ -33,7 +33,8 @@ const LIST_PAUSE: Duration = Duration::from_millis(500);
 const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
 /// Each of them has its whole file in memory.
 const FETCHES_AT_ONCE: usize = 8;
-const HOLDS_REMEMBERED: usize = 4_096;
+/// Of originals, before their spare copies go. A server that is back after long has many, and handoffs must not wait for them.
+const CHECKS_AT_ONCE: usize = 4;
 const LOCKS: usize = 256;
 const SPILLED: &str = "spilled";
 
@@ -57,8 +58,10 @@ pub struct Shelf {
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
     fetches: Semaphore,
-    /// The last few, so that a release which they have overtaken does not undo them.
-    holds: Mutex<VecDeque<(FileId, Turn)>>,
+    checks: Semaphore,
+    /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
+    /// Written under the file's lock, and forgotten with the file.
+    holds: Mutex<BTreeMap<FileId, Turn>>,
     problem: Mutex<Option<(Instant, String)>>,
 }
 
@@ -78,6 +81,7 @@ impl Shelf {
             open: Cache::with(open_files, open_files as u64, UnitWeighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
             fetches: Semaphore::new(FETCHES_AT_ONCE),
+            checks: Semaphore::new(CHECKS_AT_ONCE),
             problem: Mutex::default(),
         });
         shelf.env.start(shelf.clone().list());
@@ -178,7 +182,7 @@ impl Shelf {
     pub fn suspect(self: &Arc<Self>, file: FileRef) {
         if self.forget(file.id) {
             let this = self.clone();
-            self.env.start(async move { _ = this.install(Wanted::Exactly(file)).await });
+            self.env.start(async move { _ = this.install(Wanted::Exactly(file), None).await });
         }
     }
 
@@ -190,15 +194,8 @@ impl Shelf {
 
     /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
     pub async fn hold(self: &Arc<Self>, wanted: Wanted, turn: Turn) -> Result<(), String> {
-        {
-            let mut holds = self.holds.lock();
-            holds.push_back((wanted.id(), turn));
-            if holds.len() > HOLDS_REMEMBERED {
-                holds.pop_front();
-            }
-        }
         let this = self.clone();
-        let fetched = self.to_the_end(async move { this.install(wanted).await }).await?;
+        let fetched = self.to_the_end(async move { this.install(wanted, Some(turn)).await }).await?;
         if fetched { Ok(()) } else { self.mend(wanted).await.map(drop) }
     }
 
@@ -213,7 +210,7 @@ impl Shelf {
     }
 
     /// Returns whether it had to fetch the file.
-    async fn install(&self, wanted: Wanted) -> Result<bool, String> {
+    async fn install(&self, wanted: Wanted, hold: Option<Turn>) -> Result<bool, String> {
         let (id, files) = (wanted.id(), self.files.wait().await);
         let _alone = self.lock(id).lock().await;
         let lack = wanted.read(&*self.env, &*self.disk).await.err();
@@ -245,16 +242,28 @@ impl Shelf {
         }
         self.in_doubt.lock().remove(&id);
         files.lock().insert(id);
+        if let Some(turn) = hold {
+            self.holds.lock().entry(id).and_modify(|latest| *latest = turn.max(*latest)).or_insert(turn);
+        }
         Ok(lack.is_some())
     }
 
-    pub async fn release(self: &Arc<Self>, id: FileId, turn: Turn) -> Result<(), String> {
+    /// If the file is still `in_use`, this may be its last good copy.
+    pub async fn release(self: &Arc<Self>, id: FileId, in_use: Option<FileRef>, turn: Turn) -> Result<(), String> {
         let this = self.clone();
         self.to_the_end(async move {
             this.files.wait().await;
+            let _turn = if in_use.is_some() { Some(this.checks.acquire().await) } else { None };
             let _alone = this.lock(id).lock().await;
-            if this.holds.lock().iter().any(|(held, later)| *held == id && *later > turn) {
+            if this.holds.lock().get(&id).is_some_and(|held| *held > turn) {
                 return Ok(());
+            }
+            if let Some(wanted) = in_use.map(Wanted::Exactly) {
+                match wanted.read(&*this.env, &*this.disk).await {
+                    Ok(ours) => this.back_up(id, ours, this.deep.fetch(wanted).await).await?,
+                    Err(FetchError::Damaged(_)) => {}
+                    Err(FetchError::Unavailable(why)) => return Err(why),
+                }
             }
             // First, so that a scan which sees the file go does not fetch it again.
             this.forget(id);
@@ -268,6 +277,7 @@ impl Shelf {
         // Without a deadline: a deletion that was given up on could take a copy that has been acknowledged since.
         self.disk.delete(&id.path()).await.map_err(|error| error.to_string()).inspect_err(|why| self.complain(why))?;
         self.in_doubt.lock().remove(&id);
+        self.holds.lock().remove(&id);
         Ok(())
     }
 
@@ -301,19 +311,24 @@ impl Shelf {
             return Err(format!("it does not hold {id}"));
         }
         let size = ours.as_ref().or(theirs.as_ref()).map_or(0, |segment| segment.bytes().len() as u64);
-        match (ours, theirs) {
-            (Err(_), _) => self.install(wanted).await.map(drop),
-            (Ok(ours), Err(FetchError::Damaged(_))) => {
-                // The mapping could change under the write, so what is written is a verified copy of it.
-                let copied = self.env.background(move || {
-                    let copy = Segment::open(ours.bytes().to_vec().into(), &ours.file_ref(id))?;
-                    copy.verify().map(|()| copy)
-                });
-                let good = copied.await.map_err(|error| error.to_string())?;
-                self.deep.restore(id, &good).await.map_err(|error| error.to_string())
-            }
-            (Ok(_), theirs) => theirs.map(drop).map_err(|error| error.to_string()),
+        match ours {
+            Ok(ours) => self.back_up(id, ours, theirs).await,
+            Err(_) => self.install(wanted, None).await.map(drop),
         }
         .map(|()| size)
+    }
+
+    /// `Ok` only if deep storage has a good copy afterwards.
+    async fn back_up(&self, id: FileId, ours: Segment, theirs: Result<Segment, FetchError>) -> Result<(), String> {
+        if !matches!(theirs, Err(FetchError::Damaged(_))) {
+            return theirs.map(drop).map_err(|error| error.to_string());
+        }
+        // The mapping could change under the write, so what is written is a verified copy of it.
+        let copied = self.env.background(move || {
+            let copy = Segment::open(ours.bytes().to_vec().into(), &ours.file_ref(id))?;
+            copy.verify().map(|()| copy)
+        });
+        let good = copied.await.map_err(|error| error.to_string())?;
+        self.deep.restore(id, &good).await.map_err(|error| error.to_string())
     }
 }

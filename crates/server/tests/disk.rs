@@ -11,10 +11,13 @@ use baton_types::{
     Column, ColumnType, EnvExt, Epoch, FileId, FileRef, Intervals, Offset, QueryId, SystemEnv, TableSpec, Version,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
-use baton_wire::{Call, CallError, Handler, Hold, Inventory, Mend, Piece, Release, RunScan, Transport, TransportExt};
+use baton_wire::{
+    Call, CallError, Handler, Hold, Inventory, Mend, Piece, Release, Request, RunScan, Transport, TransportExt,
+};
 use bytes::Bytes;
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
+use tokio::sync::SetOnce;
 
 const ROWS: i64 = 5_000;
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -23,6 +26,20 @@ const NEVER: Duration = Duration::from_secs(3_600);
 type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
 
 struct Direct(Option<Arc<dyn Handler>>);
+
+/// A coordinator that only notes the server's incarnation.
+#[derive(Default)]
+struct Listener(SetOnce<u64>);
+
+#[async_trait]
+impl Handler for Listener {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        if let Request::Heartbeat(beat) = request {
+            _ = self.0.set(beat.incarnation);
+        }
+        Err(CallError::NotLeader)
+    }
+}
 
 #[async_trait]
 impl Transport for Direct {
@@ -35,6 +52,7 @@ struct Rig {
     dir: TempDir,
     deep: Arc<MemoryStore>,
     server: Direct,
+    coordinator: Arc<Listener>,
 }
 
 fn value(row: i64, salt: i64) -> i64 {
@@ -56,16 +74,19 @@ fn total(salt: i64) -> i64 {
 
 impl Rig {
     fn new() -> Self {
-        let mut rig = Self { dir: TempDir::new().unwrap(), deep: Arc::default(), server: Direct(None) };
+        let (dir, (deep, coordinator)) = (TempDir::new().unwrap(), Default::default());
+        let mut rig = Self { dir, deep, server: Direct(None), coordinator };
         rig.restart(NEVER);
         rig
     }
 
     fn restart(&mut self, scrub_pause: Duration) {
         let node = Node { name: "s".into(), role: Role::Server, address: "s".into(), zone: String::new() };
-        let config = Config { scrub_pause, read_through_bytes: 64 << 10, ..Config::new(node, Vec::new()) };
+        let config = Config { scrub_pause, read_through_bytes: 64 << 10, ..Config::new(node, vec!["c".into()]) };
         let (disk, pool) = (Arc::new(DirStore::mapped(self.dir.path()).unwrap()), Arc::new(Pool::inline()));
-        let server = Server::start(Arc::new(SystemEnv), config, Arc::new(Direct(None)), self.deep.clone(), disk, pool);
+        self.coordinator = Arc::default();
+        let transport = Arc::new(Direct(Some(self.coordinator.clone())));
+        let server = Server::start(Arc::new(SystemEnv), config, transport, self.deep.clone(), disk, pool);
         self.server = Direct(Some(server));
     }
 
@@ -83,6 +104,12 @@ impl Rig {
         let file = self.publish(salt).await;
         self.call(Hold { turn: 5, epoch: Epoch(1), files: vec![file] }).await.unwrap();
         file
+    }
+
+    /// Of a file that is still in use.
+    async fn release(&self, file: FileRef, epoch: u64, turn: u64) -> Release {
+        let incarnation = *self.coordinator.0.wait().await;
+        Release { turn, epoch: Epoch(epoch), incarnation, garbage: Vec::new(), spare: vec![file] }
     }
 
     fn path(&self, file: FileRef) -> PathBuf {
@@ -173,9 +200,9 @@ async fn a_replaced_coordinator_releases_nothing() {
     let rig = Rig::new();
     let file = rig.held(1).await;
     rig.call(Inventory { epoch: Epoch(2) }).await.unwrap();
-    let late = rig.call(Release { turn: 9, epoch: Epoch(1), files: vec![file.id] }).await;
+    let late = rig.call(rig.release(file, 1, 9).await).await;
     assert!(matches!(late, Err(CallError::Refused(Refusal::Stale(_)))) && rig.path(file).exists());
-    rig.call(Release { turn: 9, epoch: Epoch(2), files: vec![file.id] }).await.unwrap();
+    rig.call(rig.release(file, 2, 9).await).await.unwrap();
     assert!(!rig.path(file).exists() && rig.sum(&[file], false).await.is_none());
 }
 
@@ -184,9 +211,32 @@ async fn a_release_that_a_hold_has_overtaken_deletes_nothing() {
     let rig = Rig::new();
     let file = rig.held(0).await;
     for (turn, stays) in [(4, true), (6, false)] {
-        rig.call(Release { turn, epoch: Epoch(1), files: vec![file.id] }).await.unwrap();
+        rig.call(rig.release(file, 1, turn).await).await.unwrap();
         assert_eq!(rig.path(file).exists(), stays);
     }
+}
+
+#[tokio::test]
+async fn a_release_from_before_a_restart_deletes_nothing() {
+    let mut rig = Rig::new();
+    let file = rig.held(0).await;
+    let overtaken = rig.release(file, 1, 4).await;
+    rig.restart(NEVER);
+    assert!(rig.call(overtaken).await.is_err() && rig.path(file).exists());
+}
+
+#[tokio::test]
+async fn the_last_good_copy_goes_back_to_deep_storage_before_it_is_released() {
+    let rig = Rig::new();
+    let (lost, damaged, garbage) = (rig.held(1).await, rig.held(2).await, rig.held(3).await);
+    rig.deep.delete(&lost.id.path()).await.unwrap();
+    rig.deep.restore(&damaged.id.path(), "rubbish".into()).await.unwrap();
+    rig.deep.delete(&garbage.id.path()).await.unwrap();
+    let release = Release { garbage: vec![garbage.id], spare: vec![lost, damaged], ..rig.release(lost, 1, 9).await };
+    rig.call(release).await.unwrap();
+    assert!([lost, damaged, garbage].iter().all(|file| !rig.path(*file).exists()));
+    assert_eq!(rig.sum(&[lost, damaged], true).await, Some(total(1) + total(2)));
+    assert!(rig.deep.get(&garbage.id.path()).await.is_err());
 }
 
 #[tokio::test]

@@ -18,6 +18,8 @@ const UNLED_AFTER: Duration = Duration::from_millis(1_100);
 
 pub struct Leader {
     transport: Arc<dyn Transport>,
+    /// This node's, as its heartbeats give it.
+    pub incarnation: u64,
     /// The address of the coordinator with the highest epoch that has welcomed this node, and its last welcome.
     found: watch::Sender<Option<(String, Welcome)>>,
     welcomed: Mutex<Instant>,
@@ -32,8 +34,9 @@ impl Leader {
         node: Node,
         report: impl Fn() -> Report + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let leader = Arc::new(Self { transport, found: watch::Sender::default(), welcomed: Instant::now().into() });
-        let (this, incarnation, clock) = (leader.clone(), env.random(), env.clone());
+        let (incarnation, found) = (env.random(), watch::Sender::default());
+        let leader = Arc::new(Self { transport, incarnation, found, welcomed: Instant::now().into() });
+        let (this, clock) = (leader.clone(), env.clone());
         env.start(async move {
             let heartbeat = || {
                 let unled = this.welcomed.lock().elapsed() > UNLED_AFTER;

@@ -298,7 +298,12 @@ pub struct Release {
     /// It spares the files of later holds that have overtaken it.
     pub turn: u64,
     pub epoch: Epoch,
-    pub files: Vec<FileId>,
+    /// The server's when this was decided. A later one has forgotten those holds, and refuses.
+    pub incarnation: u64,
+    /// Files that the catalog does not refer to.
+    pub garbage: Vec<FileId>,
+    /// Files that it does. A good copy of one is deleted only once deep storage is seen to have one too.
+    pub spare: Vec<FileRef>,
 }
 
 /// The files on the server's disk, less those that it has found damaged.

@@ -134,8 +134,8 @@ impl Handler for Server {
                 }
                 answer::<Hold>(())
             }
-            Request::Release(Release { files, .. }) => {
-                self.disk.files.lock().retain(|file| !files.contains(file));
+            Request::Release(Release { garbage, spare, .. }) => {
+                self.disk.files.lock().retain(|id| !garbage.contains(id) && spare.iter().all(|file| file.id != *id));
                 answer::<Release>(())
             }
             Request::Inventory(_) => answer::<Inventory>(self.disk.files.lock().iter().copied().collect()),
