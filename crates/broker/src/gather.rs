@@ -40,6 +40,9 @@ const HEDGE_AFTER: Duration = Duration::from_millis(60);
 const SLOWEST_ROWS_PER_MS: u64 = 100_000;
 /// Where the second try would read files through from deep storage, the first gets this many times as long.
 const LAST_HOLDER_PATIENCE: u32 = 3;
+/// A read-through that is slower than this, plus the time for its rows and bytes, may be from a server that is cut off.
+const READ_THROUGH_PATIENCE: Duration = Duration::from_millis(400);
+const SLOWEST_BYTES_PER_MS: u64 = 20_000;
 /// Larger requests are hedged only once no other node works on the scan, and like read-throughs are repeated only after
 /// a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
 const LIGHT_ROWS: u64 = 30_000_000;
@@ -193,17 +196,20 @@ impl<'a> Round<'_, 'a> {
         async move {
             let (peers, now) = (&self.reader.broker.peers, Instant::now());
             let disfavour = |node| Some(peers.disfavour(&peers.get(self.reader.catalog, node)?, now));
-            let servers =
-                self.reader.catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server).map(|(id, _)| *id);
-            let servers = Mutex::new(servers);
-            let (routed, stranded) =
-                route(errands, self.reader.affinity, disfavour, || servers.lock().by_ref().collect());
+            let (routed, stranded) = route(errands, self.reader.affinity, disfavour, || self.servers().collect());
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
             let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
             let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
         }
         .boxed()
+    }
+
+    /// Each with whether it is a poor reader of deep storage.
+    fn servers(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let (catalog, peers) = (self.reader.catalog, &self.reader.broker.peers);
+        let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
+        servers.filter_map(|(id, _)| Some((*id, peers.get(catalog, *id)?.is_poor_reader())))
     }
 
     /// A tail's rows are also in its files, and a summary's in its children. A raw file's are nowhere else.
@@ -243,7 +249,7 @@ impl<'a> Round<'_, 'a> {
         let early = tokio::select! {
             biased;
             reply = &mut reply => Some(reply),
-            () = self.doubt(&peer, target.node, &errands) => None,
+            () = self.doubt(&peer, target, &errands) => None,
         };
         let reply = match early {
             Some(reply) => reply,
@@ -261,7 +267,7 @@ impl<'a> Round<'_, 'a> {
                     },
                     second = &mut second => match second {
                         Ok(whole) if whole.lost.is_empty() => {
-                            peer.overtaken();
+                            if target.read_through { peer.read_poorly() } else { peer.overtaken() }
                             return Ok(whole);
                         }
                         // The first node is the only hope left.
@@ -293,6 +299,9 @@ impl<'a> Round<'_, 'a> {
             return Ok(mine);
         }
         self.reader.trace.lock().second_tries += 1;
+        if target.read_through {
+            peer.read_poorly();
+        }
         let retry = |(index, why): (u32, String)| {
             errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
@@ -336,18 +345,29 @@ impl<'a> Round<'_, 'a> {
     }
 
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
-    async fn doubt(&self, peer: &Arc<Peer>, node: NodeId, errands: &[Errand<'a>]) {
+    async fn doubt(&self, peer: &Arc<Peer>, target: Target, errands: &[Errand<'a>]) {
         let (peers, rows) = (&self.reader.broker.peers, rows(errands));
         let patience = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_PATIENCE };
-        let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == node);
+        let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
         let slow = async {
             sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * patience).await;
             while !(is_due() && peers.spend_hedge(rows)) {
                 sleep(HEDGE_AFTER).await;
             }
         };
+        // It needs no budget. If deep storage is slow for all, there is soon no better reader left, and that ends it.
+        let cut_off = async {
+            let bytes: u64 = errands.iter().map(Errand::file_bytes).sum();
+            let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
+            sleep(READ_THROUGH_PATIENCE + work).await;
+            peer.read_poorly();
+            while self.servers().all(|(_, poor)| poor) {
+                sleep(READ_THROUGH_PATIENCE).await;
+            }
+        };
         tokio::select! {
             biased;
+            () = cut_off, if target.read_through => {}
             () = peers.silence(peer, if is_easily_repeated(errands) { SILENCE } else { LONG_SILENCE }) => {}
             () = slow => {}
         }

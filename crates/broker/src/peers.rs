@@ -22,6 +22,8 @@ const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
 const SHUN: Duration = Duration::from_millis(250);
 const LONGEST_SHUN: Duration = Duration::from_secs(16);
+/// A server that has failed to read a file through, or been slow to, is the last to be asked to for this long.
+const POOR_READER: Duration = Duration::from_secs(30);
 /// One hedge is earned by this many requests of about its size, so hedges add at most 4%, and large requests cannot
 /// use up those that dashboards need.
 const HEDGE_PRICE: u32 = 25;
@@ -49,6 +51,7 @@ struct Health {
     failed: bool,
     next_ping: Option<Instant>,
     shunned: Option<(Instant, Duration)>,
+    read_poorly_at: Option<Instant>,
 }
 
 impl Peers {
@@ -140,6 +143,14 @@ impl Peer {
 
     pub fn failed(&self) {
         self.health.lock().failed = true;
+    }
+
+    pub fn read_poorly(&self) {
+        self.health.lock().read_poorly_at = Some(Instant::now());
+    }
+
+    pub fn is_poor_reader(&self) -> bool {
+        self.health.lock().read_poorly_at.is_some_and(|at| at.elapsed() < POOR_READER)
     }
 
     pub fn overtaken(&self) {

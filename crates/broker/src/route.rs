@@ -10,8 +10,8 @@ use std::{
     sync::Arc,
 };
 
-/// How many servers are asked to read a file through before it counts as missing.
-const READ_THROUGHS: u8 = 2;
+/// How many servers are asked to read a file through before it counts as missing. A whole zone may be unable to.
+const READ_THROUGHS: u8 = 8;
 /// A node is given this many rows of a scan before its pieces go to their other holders. Below that, fewer and larger
 /// partials cost less than more parallelism gains.
 const ROWS_BEFORE_SPREADING: u64 = 400_000_000;
@@ -93,6 +93,14 @@ impl<'a> Errand<'a> {
         }
     }
 
+    /// What a read-through of it fetches.
+    pub fn file_bytes(&self) -> u64 {
+        match &self.piece {
+            Piece::File(piece) => piece.file.bytes,
+            Piece::Tail(_) => 0,
+        }
+    }
+
     pub fn has_other_holder(&self) -> bool {
         self.holders.len() > 1
     }
@@ -111,12 +119,12 @@ impl<'a> Errand<'a> {
 
 /// Divides errands among nodes. `disfavour` is `None` for a node that does not exist, and 2 or more for one that seems
 /// gone. The same `affinity` prefers the same nodes, which keeps a dashboard's requests few and their data warm.
-/// Also returns the errands for which nobody is left.
+/// `servers` says of each whether it has lately failed to read through. Also returns the errands for which nobody is left.
 pub(crate) fn route<'a>(
     errands: Vec<Errand<'a>>,
     affinity: u64,
     mut disfavour: impl FnMut(NodeId) -> Option<u8>,
-    servers: impl Fn() -> Vec<NodeId>,
+    servers: impl Fn() -> Vec<(NodeId, bool)>,
 ) -> (BTreeMap<Target, Vec<Errand<'a>>>, Vec<Errand<'a>>) {
     let (mut routed, mut stranded) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let mut nodes: BTreeMap<NodeId, (Option<u8>, u64)> = BTreeMap::new();
@@ -132,8 +140,10 @@ pub(crate) fn route<'a>(
             let Piece::File(piece) = &errand.piece else { return None };
             // Every broker sends a file to the same server, which then fetches it once.
             let left =
-                servers.iter().filter(|node| errand.read_throughs < READ_THROUGHS && !errand.hopeless.contains(node));
-            let ranked = left.filter_map(|&node| Some((state(node).0?, mix((piece.file.id, node)), node)));
+                servers.iter().filter(|it| errand.read_throughs < READ_THROUGHS && !errand.hopeless.contains(&it.0));
+            let ranked = left.filter_map(|&(node, failed)| {
+                Some((state(node).0? + 2 * u8::from(failed), mix((piece.file.id, node)), node))
+            });
             ranked.min().map(|(.., node)| Target { node, read_through: true })
         });
         match target {

@@ -6,7 +6,7 @@
 use crate::election::Poll;
 use baton_catalog::{Catalog, Node, Role};
 use baton_types::{Millis, NodeId};
-use baton_wire::Heartbeat;
+use baton_wire::{Heartbeat, Reach};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -42,6 +42,7 @@ pub struct Member {
     pub steady: bool,
     pub incarnation: u64,
     pub threads: u32,
+    pub deep_storage: Reach,
 }
 
 impl Member {
@@ -114,7 +115,9 @@ impl Members {
         };
         let steady = standing == Standing::Up && (flaps == 0 || self.clock - since >= grace / 8);
         let (incarnation, threads) = heard.map_or((0, 0), |it| (it.beat.incarnation, it.beat.report.threads));
-        Some(Member { id, node, standing, draining: catalog.draining.contains(&id), steady, incarnation, threads })
+        let deep_storage = heard.map_or(Reach::Fine, |it| it.beat.report.deep_storage);
+        let draining = catalog.draining.contains(&id);
+        Some(Member { id, node, standing, draining, steady, incarnation, threads, deep_storage })
     }
 
     /// In the order of their ids.

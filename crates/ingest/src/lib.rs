@@ -15,6 +15,7 @@ mod held;
 mod lead;
 mod memory;
 mod policy;
+mod probe;
 mod read;
 mod repair;
 mod save;
@@ -29,9 +30,11 @@ use baton_log::Log;
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Partition, TableId, Version};
-use baton_wire::{Assignments, CallError, Handler, Leader, Ping, Report, Request, Transport, WatchTails, answer};
+use baton_wire::{
+    Assignments, CallError, Handler, Leader, Ping, Reach, Report, Request, Transport, WatchTails, answer,
+};
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use slot::Slot;
 use std::{
     collections::BTreeMap,
@@ -107,6 +110,8 @@ pub struct Ingester {
     /// Of events that have been read and are not yet in a tail.
     unsaved_bytes: AtomicUsize,
     encoders: Arc<Semaphore>,
+    /// Deep storage has left a probe unanswered since then.
+    probing_since: Mutex<Option<Instant>>,
     started: Instant,
 }
 
@@ -124,7 +129,7 @@ impl Ingester {
             let report = move || this.upgrade().map(|this| this.report()).unwrap_or_default();
             Self {
                 leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
-                deep: Deep::new(env.clone(), deep),
+                deep: Deep::new(env.clone(), deep.clone()),
                 encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
                 env,
                 config,
@@ -133,11 +138,13 @@ impl Ingester {
                 slots: RwLock::default(),
                 version: AtomicU64::default(),
                 unsaved_bytes: AtomicUsize::default(),
+                probing_since: Mutex::default(),
                 started: Instant::now(),
             }
         });
         ingester.env.start(ingester.clone().watch_tails());
         ingester.env.start(ingester.clone().bundle());
+        ingester.env.start(ingester.clone().probe(deep));
         ingester
     }
 
@@ -150,9 +157,12 @@ impl Ingester {
         let slots = self.slots.read().clone();
         let usage = self.usage();
         metrics::gauge!("baton_ingest_memory_bytes").set((usage.led + usage.followed) as f64);
+        let deep_storage = self.reach();
+        let cut_off = || (deep_storage == Reach::CutOff).then(|| "it cannot reach deep storage".into());
         Report {
             partitions: slots.values().map(|slot| slot.report()).collect(),
-            problem: slots.values().find_map(|slot| slot.problem()),
+            problem: slots.values().find_map(|slot| slot.problem()).or_else(cut_off),
+            deep_storage,
             ..Report::default()
         }
     }

@@ -18,9 +18,13 @@ use tokio::time::sleep;
 pub async fn inflict(cluster: &Arc<Cluster>) {
     let (world, scenario) = (&cluster.world, &cluster.scenario);
     *world.weather.lock() = scenario.weather;
+    if scenario.zone_cut {
+        world.start(cluster.clone().cut_off_a_zone());
+    }
     loop {
         if scenario.gentle {
-            let spared = [Role::Log, Role::Broker];
+            // The server that can still reach deep storage may be the only one.
+            let spared = [Role::Log, Role::Broker, if scenario.zone_cut { Role::Server } else { Role::Log }];
             let victim = world.dice.any(cluster.machines.iter().filter(|it| !spared.contains(&it.role)));
             let victim = victim.expect("there are servers").process();
             world.count("single faults");
@@ -46,6 +50,19 @@ pub fn is_intact(volume: &Volume, file: &FileRef) -> bool {
 }
 
 impl Cluster {
+    /// From deep storage alone, until the faults stop.
+    async fn cut_off_a_zone(self: Arc<Self>) {
+        let (world, dice) = (&self.world, &self.world.dice);
+        let any = |role| (dice.any(self.with_role(role)).expect("every role has a node").name, DEEP);
+        let links = [any(Role::Ingester), any(Role::Server)];
+        world.endure(dice.duration(1, 10_000)).await;
+        world.count("zones cut off from deep storage");
+        tracing::info!(?links, "FAULT");
+        world.cuts.lock().extend(&links);
+        world.calm.cancelled().await;
+        world.cuts.lock().retain(|link| !links.contains(link));
+    }
+
     async fn suffer(self: Arc<Self>, fault: Fault) {
         let (world, dice) = (&self.world, &self.world.dice);
         let (machine, length) = (dice.pick(&self.machines), dice.duration(200, 30_000));

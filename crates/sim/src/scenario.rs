@@ -45,6 +45,8 @@ pub enum Change {
 pub struct Scenario {
     /// One node at a time is killed or paused, and nothing else goes wrong. Then no query may fail.
     pub gentle: bool,
+    /// Gentle too, but an ingester and a server are cut off from deep storage meanwhile. Events may show later.
+    pub zone_cut: bool,
     pub storm: Duration,
     pub weather: Weather,
     pub faults: Vec<Fault>,
@@ -73,6 +75,8 @@ impl Scenario {
     pub fn draw(dice: &Dice) -> Self {
         use {Change::*, Fault::*};
         let (gentle, kafka) = (dice.chance(0.12), dice.chance(0.4));
+        let zone_cut = !gentle && dice.chance(0.05);
+        let gentle = gentle || zone_cut;
         let rate = |most: f64| if gentle || dice.chance(0.4) { 0.0 } else { most / dice.spread(1, 16) as f64 };
         let (lost, repeated, slow, late, failed, struck) =
             (rate(0.05), rate(0.05), rate(0.1), rate(0.01), rate(0.05), rate(0.02));
@@ -83,6 +87,7 @@ impl Scenario {
         let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain, OtherTable, RivalCompaction];
         Self {
             gentle,
+            zone_cut,
             storm: if dice.chance(0.04) { ms(200_000) } else { dice.duration(20_000, 45_000) },
             weather: Weather { lost, repeated, slow, late, failed, stalled, struck },
             faults: if gentle { Vec::new() } else { faults },

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_000;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 17] = [
+const MUST_HAPPEN: [&str; 18] = [
     "answers that used a cache",
     "answers that used a sieve",
     "answers that used a summary",
@@ -22,6 +22,7 @@ const MUST_HAPPEN: [&str; 17] = [
     "readers overtaken by a trim",
     "unknown outcomes",
     "unsynced changes lost",
+    "zones cut off from deep storage",
 ];
 
 #[test]

@@ -86,10 +86,22 @@ pub struct Heartbeat {
 pub struct Report {
     /// From ingesters, for the partitions that they lead or follow.
     pub partitions: Vec<PartitionReport>,
+    /// From ingesters.
+    pub deep_storage: Reach,
     /// From servers: the cores that they plan to use.
     pub threads: u32,
     /// Something that an operator should know, such as a failing disk.
     pub problem: Option<String>,
+}
+
+/// How a node's requests to deep storage fare.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reach {
+    #[default]
+    Fine,
+    /// It is no better a home for a partition than a node that is cut off, but keeps those that it has.
+    Doubtful,
+    CutOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,9 +1,12 @@
 //! Which ingester leads and which follows each partition. Pure, and it starts from the present assignment.
 //!
 //! A live leader gives way only to a follower that is level with it, so balancing and draining never stall a partition.
+//! One that is cut off from deep storage loses only the partitions that suffer from that, and only to one that is known
+//! not to be. So when the trouble is everybody's, all keep the tails that they hold, and go on answering for them.
 
 use crate::members::{Member, Standing};
 use baton_types::{NodeId, Partition, TableId};
+use baton_wire::Reach;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -14,7 +17,7 @@ pub struct Slot {
     pub follower: Option<NodeId>,
     /// The follower holds the tail.
     pub warm: bool,
-    /// The leader sends heartbeats, but has been unable to save for a while.
+    /// The leader sends heartbeats, but has been unable to save, or to fetch its tail, for a while.
     pub stalled: bool,
 }
 
@@ -75,6 +78,10 @@ pub fn changes(slots: &[Slot], ingesters: &[Member]) -> Vec<Slot> {
     next.into_iter().zip(slots).filter(|(next, was)| next != *was).map(|(next, _)| next).collect()
 }
 
+fn is_cut_off(ingester: &Member) -> bool {
+    ingester.deep_storage == Reach::CutOff
+}
+
 impl Balance<'_> {
     fn count(&mut self, slot: &Slot, count: i64) {
         self.leads.add(slot.leader, slot.table, count);
@@ -101,6 +108,10 @@ impl Balance<'_> {
         self.ingesters.values().copied().filter(move |it| it.is_available() && Some(it.id) != except)
     }
 
+    fn sound(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
+        self.available(except).filter(|it| it.deep_storage == Reach::Fine)
+    }
+
     /// What is wrong with `node` as the slot's follower, worst first.
     fn as_follower(&self, slot: Slot, node: &Member) -> (bool, (i64, i64)) {
         let zone = self.present(slot.leader).map(|leader| &leader.node.zone);
@@ -111,18 +122,26 @@ impl Balance<'_> {
         let (leader, follower) = (self.present(slot.leader), self.present(slot.follower));
         let heir = match leader {
             Some(leader) if leader.draining => follower.filter(|it| it.is_available() && slot.warm),
-            Some(_) if slot.stalled => follower.filter(|it| it.is_available() && it.steady && slot.warm),
+            Some(leader) if slot.stalled => {
+                let is_better = |it: &Member| it.steady || is_cut_off(leader) && it.deep_storage == Reach::Fine;
+                follower.filter(|it| it.is_available() && is_better(it) && slot.warm)
+            }
             Some(_) => None,
-            None => follower.or_else(|| self.available(None).min_by_key(|it| self.leads.of(it.id, slot.table))),
+            None => follower
+                .filter(|it| !is_cut_off(it) || self.sound(None).next().is_none())
+                .or_else(|| self.available(None).min_by_key(|it| (it.deep_storage, self.leads.of(it.id, slot.table)))),
         };
         Some(Slot { leader: Some(heir?.id), follower: None, warm: false, ..slot })
     }
 
     fn replace_follower(&self, slot: Slot) -> Option<Slot> {
-        if self.present(slot.follower).is_some_and(|it| !it.draining) || self.present(slot.leader).is_none() {
+        let fails = |it: &Member| is_cut_off(it) && (!slot.warm || slot.stalled);
+        let stays = |it: &Member| !it.draining && (!fails(it) || self.sound(slot.leader).next().is_none());
+        if self.present(slot.follower).is_some_and(stays) || self.present(slot.leader).is_none() {
             return None;
         }
-        let follower = self.available(slot.leader).min_by_key(|it| self.as_follower(slot, it)).map(|it| it.id);
+        let follower = self.available(slot.leader).min_by_key(|it| (it.deep_storage, self.as_follower(slot, it)));
+        let follower = follower.map(|it| it.id);
         (follower != slot.follower).then_some(Slot { follower, warm: false, ..slot })
     }
 
@@ -172,6 +191,7 @@ mod tests {
                 steady: true,
                 incarnation: 0,
                 threads: 1,
+                deep_storage: Reach::Fine,
             }
         };
         (0..count).map(member).collect()
@@ -194,6 +214,27 @@ mod tests {
             }
         }
         panic!("it does not come to rest");
+    }
+
+    #[test]
+    fn a_partition_leaves_those_that_are_cut_off_from_deep_storage_only_for_one_that_is_not() {
+        use Reach::*;
+        // Ingester 0 leads and 1 follows. All have stalled lately.
+        let next = |reaches: [Reach; 3], warm, stalled, leader_is_away: bool| {
+            let mut ingesters = ingesters(3, 1);
+            ingesters.iter_mut().zip(reaches).for_each(|(it, reach)| (it.deep_storage, it.steady) = (reach, false));
+            ingesters[0].standing = if leader_is_away { Standing::Away } else { Standing::Up };
+            let (leader, follower) = (Some(NodeId(0)), Some(NodeId(1)));
+            let slot = Slot { table: TableId(1), partition: Partition(0), leader, follower, warm, stalled };
+            changes(&[slot], &ingesters).pop().map(|it| [it.leader, it.follower].map(|node| node.unwrap().0))
+        };
+        assert_eq!(next([CutOff, Fine, Fine], true, true, false), Some([1, 2]));
+        assert_eq!(next([CutOff, CutOff, Fine], true, true, false), Some([0, 2]));
+        assert_eq!(next([Fine, CutOff, Fine], false, false, false), Some([0, 2]));
+        assert_eq!(next([Fine, CutOff, Fine], true, false, true), Some([2, 1]));
+        assert_eq!(next([Fine, CutOff, CutOff], true, false, true), Some([1, 2]));
+        assert_eq!(next([CutOff, CutOff, Fine], true, false, false), None, "nothing suffers");
+        assert_eq!(next([CutOff, CutOff, Doubtful], true, true, false), None, "it may be everybody's trouble");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use balance::Slot;
 use baton_catalog::{Catalog, Op, Role, TableOp};
 use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
-use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, Ingestion, WatchTails};
+use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, Ingestion, Reach, WatchTails};
 use futures::future::join_all;
 use stalls::Stalls;
 use std::{
@@ -48,7 +48,9 @@ pub(crate) async fn assign(term: Arc<Term>) {
         }
         let now = Instant::now();
         stalls.observe(&catalog, &troubled, now);
-        ingesters.iter_mut().for_each(|it| it.steady &= !stalls.has_stalled(it.id));
+        ingesters.iter_mut().for_each(|it| it.steady &= !stalls.has_stalled(it.id) && it.deep_storage == Reach::Fine);
+        let cut_off: BTreeSet<_> =
+            ingesters.iter().filter(|it| it.deep_storage == Reach::CutOff).map(|it| it.id).collect();
         let is_level = |node: NodeId, table: TableId, partition: Partition| {
             let tail = earlier.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
             held.get(&(node, table, partition)).is_some_and(|held| *held >= tail.map_or(Offset(0), |it| it.saved))
@@ -62,7 +64,11 @@ pub(crate) async fn assign(term: Arc<Term>) {
                 let behind = leader.into_iter().chain(follower).filter(|node| !is_level(*node, table, partition));
                 behind.for_each(|node| _ = current.remove(&node));
                 let warm = follower.is_some_and(|node| is_level(node, table, partition));
-                let stalled = leader.is_some_and(|node| stalls.is_stalled((node, table, partition), now));
+                let stalled = leader.is_some_and(|node| {
+                    let leadership = (node, table, partition);
+                    let suffers = || troubled.contains(&leadership) || !is_level(node, table, partition);
+                    stalls.is_stalled(leadership, now) || cut_off.contains(&node) && suffers()
+                });
                 slots.push(Slot { table, partition, leader, follower, warm, stalled });
             }
         }

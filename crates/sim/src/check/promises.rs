@@ -39,6 +39,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
                 (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
                     is_complete_and_fresh(&history, asked, VISIBLE_WHEN_HEALTHY)
                 }
+                (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(&history, asked, RECOVERY),
                 (true, _) => is_complete_and_fresh(&history, asked, VISIBLE_ACROSS_A_FAULT),
                 (_, true) => is_complete_and_fresh(&history, asked, RECOVERY),
                 _ => Ok(()),
