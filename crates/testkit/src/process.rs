@@ -74,9 +74,13 @@ impl Process {
         });
     }
 
+    /// With earlier errors, since Kafka's threads go on logging after one has given up.
     fn log_tail(&self) -> String {
         let log = fs::read(&self.log).unwrap_or_default();
-        String::from_utf8_lossy(&log[log.len().saturating_sub(4000)..]).into()
+        let (earlier, tail) = log.split_at(log.len().saturating_sub(4000));
+        let (earlier, tail) = (String::from_utf8_lossy(earlier), String::from_utf8_lossy(tail));
+        let errors = earlier.lines().filter(|line| line.contains("ERROR") || line.contains("Exception"));
+        errors.take(20).chain([&*tail]).collect::<Vec<_>>().join("\n")
     }
 }
 
