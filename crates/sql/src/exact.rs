@@ -2,7 +2,7 @@
 
 use crate::{
     functions::{
-        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE,
+        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, moving,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pushdown::project_as,
@@ -20,7 +20,7 @@ use datafusion::{
     functions_aggregate::count::count_udaf,
     logical_expr::{
         AggregateUDF, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Union, WindowFunctionDefinition, cast,
-        expr_rewriter::NamePreserver, lit, try_cast, utils::merge_schema,
+        expr::WindowFunctionParams, expr_rewriter::NamePreserver, lit, try_cast, utils::merge_schema,
     },
 };
 use std::sync::Arc;
@@ -152,15 +152,25 @@ fn is_read(expr: &Expr) -> bool {
         if call.name() == ROUND_DOWN && matches!(call.args[..], [Expr::Literal(..) | Expr::Placeholder(_)]))
 }
 
-/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, and sorts both zeros alike.
+fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.get_type(schema).is_ok_and(|it| it == DataType::Float64)
+}
+
+/// Adding zero makes a negative zero positive. Returns whether the key is a double.
+fn one_zero(key: &mut Expr, schema: &DFSchema) -> bool {
+    let changes = is_double(key, schema);
+    if changes {
+        *key = key.clone() + lit(0.0);
+    }
+    changes
+}
+
+/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, keeps moving frames free of
+/// the rows that have left them, and treats both zeros alike.
 pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
     let node = |mut plan: LogicalPlan| {
         if let LogicalPlan::Sort(sort) = &mut plan {
-            for order in &mut sort.expr {
-                if order.expr.get_type(sort.input.schema())? == DataType::Float64 {
-                    order.expr = order.expr.clone() + lit(0.0);
-                }
-            }
+            sort.expr.iter_mut().for_each(|order| _ = one_zero(&mut order.expr, sort.input.schema()));
             return Ok(Transformed::yes(plan));
         }
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
@@ -173,9 +183,10 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                 (*function, *distinct) = (count_udaf(), true);
             } else if function.name() == "sum" && arguments[0].get_type(&input).is_ok_and(|it| it.is_integer()) {
                 arguments[0] = cast(arguments[0].clone(), DataType::Decimal128(28, 0));
-            } else {
+            } else if !*distinct {
                 return false;
             }
+            arguments.iter_mut().filter(|_| *distinct).for_each(|argument| _ = one_zero(argument, &input));
             true
         };
         let changed = plan.map_expressions(|expr| {
@@ -183,12 +194,21 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
             let changed = expr.transform_down(|mut expr| {
                 let changed = match &mut expr {
                     Expr::AggregateFunction(it) => widen(&mut it.func, &mut it.params.args, &mut it.params.distinct),
-                    Expr::WindowFunction(it) => match &mut it.fun {
-                        WindowFunctionDefinition::AggregateUDF(function) => {
-                            widen(function, &mut it.params.args, &mut it.params.distinct)
+                    Expr::WindowFunction(it) => {
+                        let WindowFunctionParams { args, distinct, partition_by, order_by, .. } = &mut it.params;
+                        let keys = partition_by.iter_mut().chain(order_by.iter_mut().map(|order| &mut order.expr));
+                        let mut changed = keys.fold(false, |changed, key| one_zero(key, &input) | changed);
+                        if let WindowFunctionDefinition::AggregateUDF(function) = &mut it.fun {
+                            changed |= widen(function, args, distinct);
+                            if !*distinct
+                                && args.first().is_some_and(|first| is_double(first, &input))
+                                && let Some(moving) = moving::instead_of(function)
+                            {
+                                (*function, changed) = (moving, true);
+                            }
                         }
-                        WindowFunctionDefinition::WindowUDF(_) => false,
-                    },
+                        changed
+                    }
                     _ => false,
                 };
                 Ok(Transformed::new_transformed(expr, changed))

@@ -53,8 +53,6 @@ const MACROS: &[(&[&str], &[usize], &str)] = &[
 /// DataFusion gives these unsigned or narrow integers, on which arithmetic behaves differently.
 const OTHER_INTEGERS: [&str; 6] = ["row_number", "rank", "dense_rank", "ntile", "grouping", "regr_count"];
 
-const ROOTS: [(&str, &str); 3] = [("stddev", "var_samp"), ("stddev_samp", "var_samp"), ("stddev_pop", "var_pop")];
-
 /// Ends the name of a column that repeats an earlier one's, since DataFusion wants them to differ.
 pub const REPEATED: char = '\0';
 
@@ -235,11 +233,6 @@ impl Rewriter<'_> {
 
     fn call(&mut self, mut function: ast::Function) -> Result<Expr> {
         let name = function.name.to_string().to_ascii_lowercase();
-        // A moving frame subtracts the rows that leave it, which can take a variance of zero just below zero.
-        if let Some((_, variance)) = ROOTS.iter().find(|(root, _)| *root == name && function.over.is_some()) {
-            function.name = Ident::new(*variance).into();
-            return self.expand("sqrt(abs($1))", [Expr::Function(function)]);
-        }
         let mut arguments = arguments(&mut function);
         match (name.as_str(), &mut arguments[..]) {
             ("now" | "current_timestamp" | "localtimestamp", []) => return self.now(),
@@ -251,6 +244,11 @@ impl Rewriter<'_> {
                 if let Expr::Identifier(unit) = first {
                     **first = string(mem::take(&mut unit.value));
                 }
+            }
+            // The default would be cast to the value's type, though it may be the wider.
+            ("lag" | "lead", [value, _, default]) => {
+                let default = self.copy(default)?;
+                **value = self.expand("CASE WHEN TRUE THEN $1 ELSE $2 END", [take(value), default])?;
             }
             _ => {}
         }

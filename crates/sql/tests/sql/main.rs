@@ -6,4 +6,5 @@ mod engine;
 mod fixture;
 mod generated;
 mod hostile;
+mod moving;
 mod shares;
