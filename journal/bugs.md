@@ -35,8 +35,10 @@ time zones, gave no difference. The comparing scripts were throwaways, and are n
 - **An outer join with `USING` gave one side's column, though that was null**; under `*`, that of the side whose name sorts first. Refused.
 - **`TABLESAMPLE` was passed over, `2 ^ 3` was 1, and `x / 1_000` was `x / 1`** with an alias. Refused, as is `DISTINCT ON`, which panicked.
 - **`STDDEV` over a moving frame could be NaN** where it is 0.
-- Left as they are: moving sums of doubles keep old rounding errors ([docs/sql.md](../docs/sql.md)); `LAG` casts its default to its column's type; and
-  a *computed* -0.0 differs from 0.0 in a window's keys, and in a `COUNT(DISTINCT)` at the broker.
+- **A moving sum of doubles kept the rounding error of values that had left its frame**, and was NaN for good after an infinity. So did averages and variances.
+  We first only documented it. Frames are now a queue of two stacks, which never subtracts (`sql/src/functions/moving.rs`); that also ended the NaN above.
+- **`LAG(n, 1, 0.5)` gave 0** for a long `n`. The value now takes the wider type.
+- **A *computed* -0.0 differed from 0.0** in a window's keys, and in a `COUNT(DISTINCT)` at the broker.
 
 ## Commands and routes
 
@@ -79,11 +81,15 @@ Seeds are those of the code just before each fix. [simulation.md](simulation.md)
 - **A deposed coordinator had restarted servers delete their copies of newer files.** It could not read the catalog for 27 s, and both holders restarted
   meanwhile and so forgot the newest epoch. Two of those files were damaged in deep storage too, so rows were lost; answers named the loss. Seed 710099547,
   one in 100,000. That the servers obeyed its release is inferred from what they lacked afterwards. A leader now confirms its term against the head before
-  it releases anything. A release that is delayed across a server's restart is still obeyed.
+  it releases anything.
 - **A release undid a hold that had overtaken it.** A server confirmed a seal, deleted it on an older order, and was committed as its only holder. The original had
   been destroyed meanwhile, so rows were lost; answers named the loss. Seed 720036233, one in 100,000. Holds and releases now carry the turn in which they were decided.
   Our first explanation, a copy that was never synced, made the seed pass too, but only by changing its run: tracing the file's writes showed the deletion. That hole was real
-  all the same, and is closed. **Still open:** a server remembers only its last 4,096 holds, and none across a restart; and in the same run another server released a spare copy that was by then the last good one.
+  all the same, and is closed. In the same run another server released a spare copy that was by then the last good one.
+  That, and releases from before a restart, are in [last-copy.md](last-copy.md).
+- **An ingester whose memory was full read its backlog in spurts**, one memory's worth every three seconds, because it kept handed-off rows for late queries.
+  Seeds 730000319 and 730007723 were still over 40 s behind, 15 s after their faults. It now drops those rows when they hold up reading. Since any change
+  shifts a seed's run, we turned the fix on only from the moment that the faults end: the logs are the same until then, and both catch up within 6 s.
 - In the simulation itself: **seed 710026727 killed a partition's leader, and made deep storage unreadable, 1 ms after a checkpoint's commit.** The follower
   could not have fetched it, and the query rightly named the missing time. The kill is still immediate, but deep storage now lasts until the newest checkpoint is 100 ms old.
 - In the simulation itself: **seed 1077585 destroyed the last good copy of a seal** whose handoff was under way. Answers named the loss.
