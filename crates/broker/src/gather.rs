@@ -5,6 +5,7 @@
 
 use crate::{
     Broker, QueryOptions,
+    overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
     route::{Errand, Target, mix, route},
     trace::Trace,
@@ -17,7 +18,10 @@ use baton_scan::{
     sieve::{self, Verdict},
     summary,
 };
-use baton_types::{EnvExt, Grain, Intervals, Missing, NodeId, QueryError, Summary, scan::Scan};
+use baton_types::{
+    EnvExt, Grain, Intervals, Missing, NodeId, QueryError, Summary,
+    scan::{Scan, Standing},
+};
 use baton_wire::{CallError, Piece, RowsRead, RunScan, Scanned, TransportExt};
 use bytes::Bytes;
 use futures::{
@@ -43,9 +47,8 @@ const LAST_HOLDER_PATIENCE: u32 = 3;
 /// A read-through that is slower than this, plus the time for its rows and bytes, may be from a server that is cut off.
 const READ_THROUGH_PATIENCE: Duration = Duration::from_millis(400);
 const SLOWEST_BYTES_PER_MS: u64 = 20_000;
-/// Larger requests are hedged only once no other node works on the scan, and like read-throughs are repeated only after
-/// a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
-const LIGHT_ROWS: u64 = 30_000_000;
+/// Requests of over [`LIGHT_ROWS`] are hedged only once no other node works on the scan, and like read-throughs are repeated
+/// only after a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
 const LONG_SILENCE: Duration = Duration::from_millis(400);
 /// With no other source left, a node that has been silent for this long is given up.
 const HOPELESS_SILENCE: Duration = Duration::from_secs(3);
@@ -63,6 +66,8 @@ pub(crate) struct Reader<'a> {
     options: QueryOptions,
     pub affinity: u64,
     pub node_bytes: usize,
+    /// That of its next read.
+    pub standing: Mutex<Standing>,
     pub trace: Mutex<Trace>,
     reserved: Reservation<'a>,
     /// The nodes that have a request of over [`LIGHT_ROWS`], once for each.
@@ -96,13 +101,14 @@ impl<'a> Reader<'a> {
     ) -> Self {
         let reserved = Reservation { memory: &broker.merging, bytes: AtomicU64::new(0) };
         let (affinity, node_bytes) = (mix(scan), broker.node_bytes);
-        let (trace, busy) = Default::default();
-        Self { broker, catalog, table, scan, options, affinity, node_bytes, trace, reserved, busy }
+        let (standing, trace, busy) = Default::default();
+        Self { broker, catalog, table, scan, options, affinity, node_bytes, standing, trace, reserved, busy }
     }
 
     /// For one of the scans that this one is split into.
     pub fn for_part(&self, scan: &'a Arc<Scan>, node_bytes: usize) -> Self {
-        Self { node_bytes, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+        let standing = Standing::Continued.into();
+        Self { node_bytes, standing, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
     }
 
     pub fn uses_summaries(&self) -> bool {
@@ -145,8 +151,13 @@ impl<'a> Reader<'a> {
         let errands = self.errands(plan);
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
-        let round = Round { reader: self, way, rows, nodes: AtomicUsize::new(0) };
-        let Gathered { replies, lost } = self.broker.overdue.admit(rows > LIGHT_ROWS, round.gather(errands)).await?;
+        let standing = match *self.standing.lock() {
+            Standing::New if self.table.spec.summaries.iter().any(|it| self.answers(it)) => Standing::Foreseen,
+            standing => standing,
+        };
+        let round = Round { reader: self, way, standing, rows, nodes: AtomicUsize::new(0) };
+        let Gathered { replies, lost } = self.broker.gate.admit(standing, rows, round.gather(errands)).await?;
+        *self.standing.lock() = standing.continued();
         if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
     }
 
@@ -186,6 +197,7 @@ impl<'a> Reader<'a> {
 struct Round<'r, 'a> {
     reader: &'r Reader<'a>,
     way: &'r Way,
+    standing: Standing,
     /// Of all its errands.
     rows: u64,
     nodes: AtomicUsize,
@@ -325,6 +337,7 @@ impl<'a> Round<'_, 'a> {
             read_through: target.read_through,
             memory_bytes: self.reader.node_bytes as u64,
             trial: self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share),
+            standing: self.standing,
         };
         peers.earn_hedge(rows(errands));
         let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));

@@ -125,7 +125,7 @@ pub struct Broker {
     node_bytes: usize,
     sieves: SieveSizes,
     running: Semaphore,
-    overdue: overload::Overdue,
+    gate: overload::Gate,
     splitting: split::Turns,
     recent: advise::Recent,
 }
@@ -147,7 +147,7 @@ impl Broker {
             sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
             splitting: split::Turns::new(),
-            overdue: overload::Overdue::default(),
+            gate: overload::Gate::default(),
             recent: advise::Recent::default(),
             env,
             replica,

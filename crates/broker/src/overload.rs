@@ -1,27 +1,65 @@
-//! Refuses new work while old work is overdue.
+//! Refuses reads before any node has worked on them, new ones first and refreshes last.
 //!
-//! Data nodes admit scans by their estimated cost, which says nothing when the cores are taken by something else. So the
-//! broker also goes by what it sees: how many reads have been under way for too long. That count falls as soon as they
-//! end, so overload does not outlast its cause.
+//! Data nodes refuse the scans that they are behind with, but by then that node has estimated the scan and others have
+//! begun it. So each such refusal turns away the new reads of like size for a moment. Nodes also see neither the network
+//! nor a read that waits for something else, so the broker counts the reads that have been under way for too long. Both
+//! end as soon as their cause does. See journal/overload.md.
 
-use baton_types::QueryError;
+use baton_types::{QueryError, scan::Standing};
+use parking_lot::Mutex;
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+/// A read of more rows is heavy.
+pub(crate) const LIGHT_ROWS: u64 = 30_000_000;
 /// Longer than any failover, so that the loss of a node refuses nothing.
 const OVERDUE: Duration = Duration::from_secs(1);
 const MOST_LIGHT_OVERDUE: usize = 128;
 const MOST_HEAVY_OVERDUE: usize = 64;
 /// Heavy reads are refused first: as soon as this many light ones suffer.
 const LIGHT_OVERDUE_THAT_STOP_HEAVY: usize = 32;
+/// A node's refusal turns away so many more, if they come within so long.
+const TURNED_AWAY: u32 = 32;
+const PAUSE: Duration = Duration::from_millis(100);
+/// Each has eight times the rows of the one before.
+const SIZES: usize = u64::BITS.div_ceil(3) as usize;
 
 #[derive(Default)]
-pub(crate) struct Overdue {
-    light: AtomicUsize,
-    heavy: AtomicUsize,
+pub(crate) struct Gate {
+    /// For each [`rank`]: light ones, then heavy ones.
+    overdue: [[AtomicUsize; 2]; 3],
+    pauses: [Mutex<Pause>; SIZES],
+}
+
+/// Until when new reads of one size are turned away, and how many more.
+#[derive(Default)]
+struct Pause(Option<(Instant, u32)>);
+
+impl Pause {
+    fn left(&mut self) -> Option<&mut u32> {
+        self.0.as_mut().filter(|(until, left)| *left > 0 && Instant::now() < *until).map(|(_, left)| left)
+    }
+
+    fn extend(&mut self) {
+        let left = self.left().map_or(0, |left| *left);
+        self.0 = Some((Instant::now() + PAUSE, left.saturating_add(TURNED_AWAY)));
+    }
+
+    fn turns_away(&mut self) -> bool {
+        self.left().map(|left| *left -= 1).is_some()
+    }
+}
+
+/// A read is never refused because of those of a later rank.
+fn rank(standing: Standing) -> usize {
+    match standing {
+        Standing::Refresh => 0,
+        Standing::Foreseen => 1,
+        Standing::New | Standing::Continued => 2,
+    }
 }
 
 struct Counted<'a>(&'a AtomicUsize);
@@ -32,55 +70,100 @@ impl Drop for Counted<'_> {
     }
 }
 
-impl Overdue {
-    /// Runs `read`, or refuses it at once. Heavy reads never get a light one refused.
+impl Gate {
+    /// Runs `read`, or refuses it at once.
     pub async fn admit<T>(
         &self,
-        heavy: bool,
+        standing: Standing,
+        rows: u64,
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
-        let light = self.light.load(Relaxed);
-        let (refused, count) = match heavy {
-            true => {
-                (light >= LIGHT_OVERDUE_THAT_STOP_HEAVY || self.heavy.load(Relaxed) >= MOST_HEAVY_OVERDUE, &self.heavy)
-            }
-            false => (light >= MOST_LIGHT_OVERDUE, &self.light),
-        };
-        if refused {
+        let (rank, heavy) = (rank(standing), rows > LIGHT_ROWS);
+        let pause = &self.pauses[rows.max(1).ilog2() as usize / 3];
+        let is_paused = standing == Standing::New && pause.lock().turns_away();
+        if is_paused || standing != Standing::Continued && self.is_behind(rank, heavy) {
             return Err(QueryError::Overloaded("the cluster is behind with the queries that it has; try again".into()));
         }
         let mut read = std::pin::pin!(read);
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            done = &mut read => return done,
-            () = sleep(OVERDUE) => {}
+            done = &mut read => done,
+            () = sleep(OVERDUE) => {
+                let count = &self.overdue[rank][usize::from(heavy)];
+                count.fetch_add(1, Relaxed);
+                let _until_done = Counted(count);
+                read.await
+            }
+        };
+        if standing == Standing::New && matches!(outcome, Err(QueryError::Overloaded(_))) {
+            pause.lock().extend();
         }
-        count.fetch_add(1, Relaxed);
-        let _until_done = Counted(count);
-        read.await
+        outcome
+    }
+
+    /// Heavy reads never get a light one refused.
+    fn is_behind(&self, rank: usize, heavy: bool) -> bool {
+        let overdue = |weight: usize| self.overdue[..=rank].iter().map(|it| it[weight].load(Relaxed)).sum::<usize>();
+        match heavy {
+            true => overdue(0) >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MOST_HEAVY_OVERDUE,
+            false => overdue(0) >= MOST_LIGHT_OVERDUE,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use Standing::*;
     use futures::future::{join_all, pending};
     use tokio::time::timeout;
 
+    const LIGHT: u64 = 1_000;
+    const HEAVY: u64 = LIGHT_ROWS + 1;
+
+    /// A light and a heavy refresh, a light foreseen read, a light and a heavy new one, and a further pass.
+    async fn admitted(gate: &Gate) -> String {
+        let reads =
+            [(Refresh, LIGHT), (Refresh, HEAVY), (Foreseen, LIGHT), (New, LIGHT), (New, HEAVY), (Continued, HEAVY)];
+        let outcomes = join_all(reads.map(|(standing, rows)| gate.admit(standing, rows, async { Ok(()) }))).await;
+        outcomes.iter().map(|it| if it.is_ok() { '+' } else { '-' }).collect()
+    }
+
     #[tokio::test(start_paused = true)]
-    async fn heavy_reads_go_first_and_all_is_admitted_again_at_once() {
-        let overdue = Overdue::default();
-        let admits = async |heavy| overdue.admit(heavy, async { Ok(()) }).await.is_ok();
-        for (heavy, count, expected) in
-            [(true, 500, (true, false)), (false, 40, (true, false)), (false, 200, (false, false))]
-        {
-            let stuck = join_all((0..count).map(|_| overdue.admit::<()>(heavy, pending())));
+    async fn heavy_reads_go_first_refreshes_last_and_all_is_admitted_again_at_once() {
+        let gate = Gate::default();
+        for (standing, rows, count, expected) in [
+            (New, HEAVY, 500, "++++-+"),
+            (New, LIGHT, 40, "++++-+"),
+            (New, LIGHT, 500, "+++--+"),
+            (Foreseen, LIGHT, 500, "++---+"),
+            (Refresh, HEAVY, 500, "+-++-+"),
+            (Refresh, LIGHT, 200, "-----+"),
+        ] {
+            let stuck = join_all((0..count).map(|_| gate.admit::<()>(standing, rows, pending())));
             let probe = async {
                 sleep(2 * OVERDUE).await;
-                (admits(false).await, admits(true).await)
+                admitted(&gate).await
             };
             assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, expected);
-            assert!(admits(false).await && admits(true).await);
+            assert_eq!(admitted(&gate).await, "++++++");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_by_a_node_pauses_only_new_reads_of_its_size() {
+        let gate = Gate::default();
+        let refuse = |rows| gate.admit::<()>(New, rows, async { Err(QueryError::Overloaded(String::new())) });
+        for (rows, expected) in [(HEAVY, "++++-+"), (LIGHT, "+++-++")] {
+            _ = refuse(rows).await;
+            sleep(PAUSE / 2).await;
+            assert_eq!(admitted(&gate).await, expected);
+            sleep(PAUSE / 2).await;
+            assert_eq!(admitted(&gate).await, "++++++");
+        }
+        _ = refuse(HEAVY).await;
+        for nth in 0..=TURNED_AWAY {
+            assert_eq!(admitted(&gate).await, if nth < TURNED_AWAY { "++++-+" } else { "++++++" });
         }
     }
 }

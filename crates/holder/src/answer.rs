@@ -24,8 +24,8 @@ pub struct Answer {
 impl Answer {
     pub fn new(request: &RunScan) -> Self {
         let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
-        let limits =
-            Limits { memory_bytes: usize::try_from(request.memory_bytes).unwrap_or(usize::MAX), trial: request.trial };
+        let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
+        let limits = Limits { memory_bytes, trial: request.trial, standing: request.standing };
         Self { query, scan, asked, limits, partial: None, stats: Stats::default(), declined: Vec::new() }
     }
 
@@ -43,6 +43,7 @@ impl Answer {
 
     pub async fn add(&mut self, env: &dyn Env, (mut partial, stats): (Partial, Stats)) {
         self.stats += stats;
+        self.limits.standing = self.limits.standing.continued();
         if let Some(earlier) = self.partial.take() {
             let scan = self.scan.clone();
             let merge = move || {

@@ -136,6 +136,7 @@ impl Rig {
             read_through: false,
             memory_bytes: u64::MAX,
             trial: None,
+            standing: Default::default(),
         };
         let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
         let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();

@@ -74,10 +74,7 @@ fn buckets(spans: &Intervals, level: Level) -> i64 {
 fn limits(definition: &Summary, groups: usize) -> Limits {
     let sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
     let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates.len()).saturating_add(8 << 20);
-    Limits {
-        trial: None,
-        memory_bytes: if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) },
-    }
+    Limits::of(if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) })
 }
 
 /// `None` if it outgrows its memory.

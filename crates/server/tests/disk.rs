@@ -132,6 +132,7 @@ impl Rig {
                 read_through,
                 memory_bytes: u64::MAX,
                 trial: None,
+                standing: Default::default(),
             })
             .await
             .unwrap();

@@ -90,25 +90,26 @@ pub fn lower_priority(niceness: i32) {
     }
 }
 
-/// What the calling thread has used so far. All zeros but on Linux.
+/// What the calling thread has used so far.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ThreadUsage {
     pub cpu: Duration,
-    /// The times that it has waited for a page from disk.
+    /// The times that it has waited for a page from disk. Counted only on Linux.
     pub major_faults: u64,
 }
 
 impl ThreadUsage {
     pub fn now() -> Self {
-        // SAFETY: all zeros is a valid `rusage`, which outlives the call.
-        let usage = unsafe {
-            let mut usage: libc::rusage = std::mem::zeroed();
+        // SAFETY: all zeros is a valid value of both, and they outlive the calls.
+        let (usage, cpu) = unsafe {
+            let mut both: (libc::rusage, libc::timespec) = std::mem::zeroed();
             #[cfg(target_os = "linux")]
-            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
-            usage
+            libc::getrusage(libc::RUSAGE_THREAD, &mut both.0);
+            // The times in `rusage` move only with the kernel's tick.
+            libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut both.1);
+            both
         };
-        let time = |it: libc::timeval| Duration::new(it.tv_sec as u64, it.tv_usec as u32 * 1_000);
-        Self { cpu: time(usage.ru_utime) + time(usage.ru_stime), major_faults: usage.ru_majflt as u64 }
+        Self { cpu: Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32), major_faults: usage.ru_majflt as u64 }
     }
 
     pub fn since(self, earlier: Self) -> Self {

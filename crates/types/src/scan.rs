@@ -40,6 +40,26 @@ pub struct Trial {
     pub bits: u8,
 }
 
+/// What a read has to go on, besides its cost, when there is more work than cores. It never changes a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    #[default]
+    New,
+    /// A further pass of a new query. Refusing it would waste the earlier ones.
+    Continued,
+    /// One of the table's summaries answers it, so it is a question that the table's owner expects.
+    Foreseen,
+    /// For a window that has been answered before.
+    Refresh,
+}
+
+impl Standing {
+    /// That of the next pass.
+    pub fn continued(self) -> Self {
+        if self == Self::New { Self::Continued } else { self }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Output {
     /// A row for each combination of keys that occurs; without keys, exactly one row. Keys come first.

@@ -5,7 +5,7 @@ use baton_catalog::{FilePiece, LogIdentity, Node, Op, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
     SummaryId, TableId, TableSpec, Version,
-    scan::{Scan, Trial},
+    scan::{Scan, Standing, Trial},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -268,6 +268,7 @@ pub struct RunScan {
     /// What its partials may take on the node.
     pub memory_bytes: u64,
     pub trial: Option<Trial>,
+    pub standing: Standing,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

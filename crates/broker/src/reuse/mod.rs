@@ -15,7 +15,7 @@ use crate::{gather::Reader, openings::Openings};
 use arrow_array::RecordBatch;
 use baton_types::{
     Interval, Millis, QueryError, TableId,
-    scan::Scan,
+    scan::{Scan, Standing},
     time::{DAY, HOUR, MINUTE},
 };
 use foldhash::fast::FixedState;
@@ -66,11 +66,13 @@ pub(crate) struct Windows {
     rota: Rota,
 }
 
-fn anchor(window: Interval, now: Millis, stagger: u64) -> Millis {
+/// Also the anchor that the window had before it slid to this one.
+fn anchor(window: Interval, now: Millis, stagger: u64) -> (Millis, Option<Millis>) {
     let length = window.to.min(now) - window.from;
-    let Some(&(edge, step)) = EDGES.iter().find(|(edge, _)| length >= 4 * edge) else { return window.from };
+    let Some(&(edge, step)) = EDGES.iter().find(|(edge, _)| length >= 4 * edge) else { return (window.from, None) };
     let phase = (stagger % (edge / step) as u64) as Millis * step;
-    window.from + (phase - window.from).rem_euclid(edge)
+    let anchor = window.from + (phase - window.from).rem_euclid(edge);
+    (anchor, Some(anchor - edge))
 }
 
 impl Windows {
@@ -91,7 +93,7 @@ impl Windows {
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let (anchor, largest) = (anchor(wanted, now, reader.affinity), self.largest);
+        let ((anchor, former), largest) = (anchor(wanted, now, reader.affinity), self.largest);
         let key = Key { table: reader.table.id, scan: reader.scan.clone(), anchor, summaries: reader.uses_summaries() };
         let new = || {
             Ok::<_, Infallible>(Entry {
@@ -106,6 +108,14 @@ impl Windows {
             reader.trace.lock().reused = Some("the whole result");
             return Ok(rows);
         }
+        let was_answered = |anchor| {
+            let entry = self.cache.peek(&Key { anchor, ..key.clone() });
+            entry.is_some_and(|it| it.window.try_lock().is_ok_and(|it| it.was_answered()))
+        };
+        let has_slid = !window.was_answered() && former.is_some_and(was_answered);
+        if has_slid || window.was_answered() {
+            *reader.standing.lock() = Standing::Refresh;
+        }
         let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
         let rows = loop {
             let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
@@ -116,7 +126,7 @@ impl Windows {
             };
             let (is_opening, before) = (!body.adds, reader.trace.lock().effort());
             let both = try_join(edge.read(reader, &window.way), body.read(reader, &window.way));
-            let (edge, body) = self.openings.pace(is_opening, both).await?;
+            let (edge, body) = self.openings.pace(is_opening && !has_slid, both).await?;
 
             // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
             let kept = if is_opening { 0 } else { window.credit.worth };

@@ -104,6 +104,10 @@ impl Window {
         Self { way: Way::first(scan), edge: None, body: None, results: Vec::new(), credit: Credit::default() }
     }
 
+    pub fn was_answered(&self) -> bool {
+        !self.results.is_empty()
+    }
+
     pub fn partial_bytes(&self) -> usize {
         [&self.edge, &self.body].into_iter().flatten().map(|covered| covered.value.heap_bytes()).sum()
     }
@@ -132,7 +136,7 @@ impl Window {
         let (scan, interval, version) =
             (self.way.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
         let (edge, mut body) = (edge.apply(self.edge.take(), &scan)?, body.apply(self.body.take(), &scan)?);
-        let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), self.results.is_empty());
+        let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
         let is_dear = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
         let verdict = if bytes > largest || bytes > SMALL_BYTES && is_first && !is_dear {
             self.credit.worth = 0;

@@ -11,7 +11,7 @@ use baton_scan::{Input, Limits, Partial, Pool, run_here, summary};
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
     Grain, Interval, Intervals, Level, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Standing, Top},
     time::{DAY, HOUR, SECOND},
 };
 use std::{
@@ -209,7 +209,8 @@ fn main() {
                 "summary" => &*summaries,
                 _ => &history,
             };
-            let (scan, limits) = (shape(shape_name, filter.clone()), Limits::of(8 << 30));
+            let (scan, limits) =
+                (shape(shape_name, filter.clone()), Limits { standing: Standing::Refresh, ..Limits::of(8 << 30) });
             let ((partial, stats), wall, cpu) =
                 time(|| runtime.block_on(pool.run(scan.clone(), inputs.clone(), limits)).unwrap());
             // As a broker does: into a partial that has these groups already.

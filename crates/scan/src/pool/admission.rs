@@ -1,66 +1,170 @@
 //! Refuses scans that would wait too long, at once, so that overload does not outlast its cause.
+//!
+//! Estimates alone cannot say how long that is: the cores are shared with other classes and other processes. So a class
+//! that has fallen behind may hold only as much as it has lately finished within its aim. Both are counted in estimated
+//! cost, so the estimates' error cancels out.
 
-use super::queue::CHEAP;
+use super::class::{Class, Tier};
 use crate::ScanError;
+use baton_types::scan::Standing;
 use parking_lot::Mutex;
-use std::time::Duration;
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
-/// The longest that a scan may expect to wait for those that run before it.
+/// The most that a class ever holds for each thread.
 const CHEAP_WAIT: Duration = Duration::from_millis(250);
 const EXPENSIVE_WAIT: Duration = Duration::from_secs(2);
+/// With fewer scans than this, a class is slow because they are long, and not because they queue.
+const FEW: usize = 8;
+/// A class may always hold what this part of the threads would do within its aim, so a short stall refuses nothing.
+const LEAST_SHARE: u32 = 16;
 
-/// The estimated cost of the scans under way, in classes that each cost twice as much as the one before.
+/// The scans of one class that are under way.
 #[derive(Default)]
-pub(super) struct Backlog(Mutex<[Duration; 32]>);
+struct Line {
+    /// By arrival, then by number.
+    scans: BTreeSet<(Instant, u64)>,
+    admitted: u64,
+    cost: Duration,
+    /// The cost of those that have ended, as of when. It fades, so that at a steady pace it is what ends in one aim.
+    done: Option<(Instant, Duration)>,
+}
 
-/// Counts in the backlog until it is dropped.
-pub(super) struct Admitted<'a> {
-    backlog: &'a Backlog,
+struct Ticket {
+    class: Class,
+    key: (Instant, u64),
     cost: Duration,
 }
 
-/// No class holds both cheap and expensive scans.
-fn class(cost: Duration) -> usize {
-    const CHEAP_CLASSES: u32 = 6;
-    let steps = (cost.as_nanos() << CHEAP_CLASSES).div_ceil(CHEAP.as_nanos());
-    steps.next_power_of_two().ilog2().min(31) as usize
+impl Line {
+    fn done(&self, aim: Duration, now: Instant) -> Duration {
+        let faded = |(at, done): (Instant, Duration)| done.mul_f64((-(now - at).div_duration_f64(aim)).exp());
+        self.done.map_or(Duration::ZERO, faded)
+    }
+
+    fn is_behind(&self, aim: Duration, threads: u32, now: Instant) -> bool {
+        self.scans.len() >= FEW
+            && self.scans.first().is_some_and(|(oldest, _)| now > *oldest + aim / 2)
+            && self.cost > self.done(aim, now).max(aim * threads / LEAST_SHARE)
+    }
+
+    fn enter(&mut self, standing: Standing, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
+        let class = Class::of(standing, cost);
+        let most = if class.terms().tier == Tier::Expensive { EXPENSIVE_WAIT } else { CHEAP_WAIT };
+        let is_behind = standing != Standing::Continued && self.is_behind(class.terms().aim, threads, now);
+        if is_behind || self.cost > most * threads {
+            return None;
+        }
+        self.admitted += 1;
+        self.scans.insert((now, self.admitted));
+        self.cost += cost;
+        Some(Ticket { class, key: (now, self.admitted), cost })
+    }
+
+    /// A scan that was given up says nothing about the pace.
+    fn leave(&mut self, ticket: &Ticket, has_ended: bool, now: Instant) {
+        self.scans.remove(&ticket.key);
+        self.cost -= ticket.cost;
+        if has_ended {
+            self.done = Some((now, self.done(ticket.class.terms().aim, now) + ticket.cost));
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Backlog([Mutex<Line>; Class::COUNT]);
+
+/// Counts in the backlog until it is dropped.
+pub(super) struct Admitted<'a> {
+    line: &'a Mutex<Line>,
+    ticket: Ticket,
+    has_ended: bool,
 }
 
 impl Backlog {
-    /// Only scans of this class and cheaper ones count against it, since it passes the others.
-    pub fn admit(&self, cost: Duration, threads: usize) -> Result<Admitted<'_>, ScanError> {
-        let mut classes = self.0.lock();
-        let wait = classes[..=class(cost)].iter().sum::<Duration>() / threads as u32;
-        if wait > if cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT } {
-            return Err(ScanError::Overloaded(format!(
-                "a node has {} ms of scans waiting; try again",
-                wait.as_millis()
-            )));
-        }
-        classes[class(cost)] += cost;
-        Ok(Admitted { backlog: self, cost })
+    pub fn admit(&self, standing: Standing, cost: Duration, threads: usize) -> Result<Admitted<'_>, ScanError> {
+        let line = &self.0[Class::of(standing, cost).0];
+        let ticket = line.lock().enter(standing, cost, threads as u32, Instant::now());
+        let refusal = || ScanError::Overloaded("a node is behind with scans of this size; try again".into());
+        Ok(Admitted { line, ticket: ticket.ok_or_else(refusal)?, has_ended: false })
+    }
+}
+
+impl Admitted<'_> {
+    pub async fn until<T>(mut self, end: impl Future<Output = T>) -> T {
+        let outcome = end.await;
+        self.has_ended = true;
+        outcome
     }
 }
 
 impl Drop for Admitted<'_> {
     fn drop(&mut self) {
-        self.backlog.0.lock()[class(self.cost)] -= self.cost;
+        self.line.lock().leave(&self.ticket, self.has_ended, Instant::now());
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::class::CHEAP, *};
+    use Standing::*;
+    use std::collections::VecDeque;
+
+    const MS: Duration = Duration::from_millis(1);
 
     #[test]
-    fn expensive_scans_are_refused_and_never_crowd_out_cheap_ones() {
+    fn a_full_class_refuses_no_other() {
         let backlog = Backlog::default();
-        let expensive = CHEAP + Duration::from_nanos(1);
-        let admitted: Vec<_> = std::iter::from_fn(|| backlog.admit(expensive, 2).ok()).collect();
-        assert_eq!(admitted.len(), 500);
-        assert!(backlog.admit(Duration::from_secs(60), 2).is_err());
-        assert!(backlog.admit(CHEAP, 2).is_ok());
-        drop(admitted);
-        assert!(backlog.admit(Duration::from_secs(3600), 2).is_ok());
+        for full in [CHEAP, 100 * MS, 60_000 * MS] {
+            let admitted: Vec<_> = std::iter::from_fn(|| backlog.admit(New, full, 2).ok()).collect();
+            assert!(admitted.len() <= 63);
+            for (standing, cost) in [(Refresh, CHEAP), (Refresh, 100 * MS), (New, 20 * MS), (New, 1_000 * MS)] {
+                assert!(backlog.admit(standing, cost, 2).is_ok());
+            }
+            drop(admitted);
+            assert!(backlog.admit(New, full, 2).is_ok());
+        }
+    }
+
+    /// Scans of 100 ms arrive evenly, so many in each second, and 50 a second are served. For each second: how many
+    /// were refused, how many ended, and the longest that one of those took.
+    fn flood(rates: &[u32], standing: Standing) -> Vec<(u32, u32, Duration)> {
+        let (start, mut line, mut queue) = (Instant::now(), Line::default(), VecDeque::new());
+        let second = |(second, rate): (u32, &u32)| {
+            let (mut refused, mut ended, mut longest) = (0, 0, Duration::ZERO);
+            for milli in 0..1_000 {
+                let now = start + (second * 1_000 + milli) * MS;
+                if (milli + 1) * rate / 1_000 > milli * rate / 1_000 {
+                    // By the estimates alone, 64 threads would have room for 25 s of these.
+                    match line.enter(standing, 100 * MS, 64, now) {
+                        Some(ticket) => queue.push_back(ticket),
+                        None => refused += 1,
+                    }
+                }
+                if let Some(ticket) = queue.pop_front_if(|_| milli % 20 == 0) {
+                    line.leave(&ticket, true, now);
+                    (ended, longest) = (ended + 1, longest.max(now - ticket.key.0));
+                }
+            }
+            (refused, ended, longest)
+        };
+        (0..).zip(rates).map(second).collect()
+    }
+
+    #[test]
+    fn a_class_holds_what_it_really_gets_through_and_recovers_at_once() {
+        for rate in [60, 100, 250] {
+            let seconds = flood(&[[45; 10], [rate; 10], [25; 10]].concat(), New);
+            assert!(seconds[..10].iter().chain(&seconds[21..]).all(|(refused, ..)| *refused == 0), "{seconds:?}");
+            assert!(seconds[11..20].iter().all(|(_, ended, took)| *ended == 50 && *took < 3_000 * MS), "{seconds:?}");
+            assert!(seconds[19].0 > 0 && seconds[19].2 < 1_100 * MS, "{seconds:?}");
+        }
+    }
+
+    #[test]
+    fn a_query_that_has_begun_may_go_on() {
+        assert!(flood(&[100; 10], Continued).iter().all(|(refused, ..)| *refused == 0));
     }
 }

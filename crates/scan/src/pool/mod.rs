@@ -1,9 +1,12 @@
-//! Runs scans: tiny ones on the caller, the rest in slices on the pool's threads. See journal/scheduling.md.
+//! Runs scans: tiny ones that are expected on the caller, the rest in slices on the pool's threads. See journal/scheduling.md
+//! and journal/overload.md.
 
 mod admission;
+mod class;
 mod cost;
 mod disk;
 mod job;
+mod order;
 mod queue;
 
 use crate::{
@@ -18,7 +21,7 @@ use crate::{
     sieve,
 };
 use admission::Backlog;
-use baton_types::scan::{Expr, Output, Scan, Sieve, Trial};
+use baton_types::scan::{Expr, Output, Scan, Sieve, Standing, Trial};
 use cost::Tariff;
 use disk::Disk;
 use job::{Claim, Job, Plan, goes_backwards};
@@ -44,6 +47,7 @@ pub struct Limits {
     pub memory_bytes: usize,
     /// With one, a scan of many groups gives a sample. See [`crate::sieve`].
     pub trial: Option<Trial>,
+    pub standing: Standing,
 }
 
 impl Default for Limits {
@@ -54,7 +58,7 @@ impl Default for Limits {
 
 impl Limits {
     pub fn of(memory_bytes: usize) -> Self {
-        Self { memory_bytes, trial: None }
+        Self { memory_bytes, trial: None, standing: Standing::New }
     }
 
     /// For a folder that will meet about so many rows.
@@ -107,7 +111,7 @@ struct Threads {
 }
 
 impl Pool {
-    /// Starts `threads` for cheap scans, and as many at a lower priority for expensive ones. Their partials share
+    /// Starts `threads` for each of three priorities: refreshes, cheap scans and expensive ones. Their partials share
     /// `memory_bytes`, and half as much again goes to remembering what the codes of files stand for. While tables
     /// double and lanes merge, they hold up to twice their share.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
@@ -137,6 +141,7 @@ impl Pool {
             (Err(ScanError::TooLarge(_)), Some(trial)) => trial,
             (outcome, _) => return outcome,
         };
+        let limits = Limits { trial: None, standing: limits.standing.continued(), ..limits };
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
         // It looks at every input's times, which may have to be checked first.
         let draw = move || {
@@ -144,8 +149,8 @@ impl Pool {
             let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
             Ok((share, sieve::sample(&inputs, share).into_iter().unzip()))
         };
-        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) = self.on_a_thread(draw).await?;
-        let sampled = self.fold(closed, sample.into(), Limits { trial: None, ..limits }).await;
+        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) = self.on_a_thread(limits.standing, draw).await?;
+        let sampled = self.fold(closed, sample.into(), limits).await;
         let (mut partial, stats) = sampled.map_err(|error| match error {
             ScanError::Corrupt { input, .. } => error.at(positions[input]),
             other => other,
@@ -154,16 +159,31 @@ impl Pool {
         Ok((partial, stats))
     }
 
-    /// Runs a little work on the caller, unless the disk is slow: that thread answers other requests too.
-    async fn briefly<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        if self.0.as_ref().is_some_and(|it| it.disk.is_slow()) { self.on_a_thread(work).await } else { contained(work) }
+    /// Runs a little work on the caller, whose thread answers other requests too: so not while the disk is slow, and never
+    /// for new questions, of which there can be a flood.
+    async fn briefly<T: Send + 'static>(
+        &self,
+        standing: Standing,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let is_expected = matches!(standing, Standing::Refresh | Standing::Foreseen);
+        match &self.0 {
+            Some(threads) if !is_expected || threads.disk.is_slow() => self.on_a_thread(standing, work).await,
+            _ => contained(work),
+        }
     }
 
-    async fn on_a_thread<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    async fn on_a_thread<T: Send + 'static>(
+        &self,
+        standing: Standing,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let Some(threads) = &self.0 else { return work() };
+        let admitted = threads.backlog.admit(standing, ON_CALLER, threads.count)?;
         let (done, outcome) = oneshot::channel();
-        threads.queue.submit(ON_CALLER, std::iter::once(Box::pin(async move { _ = done.send(contained(work)) }) as _));
-        outcome.await.unwrap_or_else(|_| Err(lost()))
+        let work = Box::pin(async move { _ = done.send(contained(work)) });
+        threads.queue.submit(standing, ON_CALLER, std::iter::once(work as _));
+        admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
     async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, mut limits: Limits) -> Result<(Partial, Stats)> {
@@ -179,7 +199,7 @@ impl Pool {
                 Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default()))
             }
         };
-        let (first, done, estimate) = self.briefly(begin).await?;
+        let (first, done, estimate) = self.briefly(limits.standing, begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
@@ -187,7 +207,7 @@ impl Pool {
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
         // With so few rows, two more passes would cost more than the groups.
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
-        let _admitted = threads.backlog.admit(cost, threads.count)?;
+        let admitted = threads.backlog.admit(limits.standing, cost, threads.count)?;
         let turn = (cost > disk::LONG).then(|| disk.turn()).transpose()?;
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS;
@@ -204,8 +224,8 @@ impl Pool {
             lanes,
         };
         let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, turn);
-        threads.queue.submit(cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
-        outcome.await.unwrap_or_else(|_| Err(lost()))
+        threads.queue.submit(limits.standing, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
+        admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 }
 

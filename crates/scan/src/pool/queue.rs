@@ -1,14 +1,16 @@
-//! The threads, and the order in which they take slices of work.
+//! The threads, which take slices of work in the [`Order`] of their tier.
 //!
-//! Work is due at its arrival plus a multiple of its cost, and the earliest due runs first. So cheap work passes
-//! expensive work that arrived shortly before it, and nothing waits for ever. Expensive work has threads of its own,
-//! at a lower priority, so that it also yields to the other processes on the machine.
+//! Work is due at its arrival plus a multiple of its cost. So cheap work passes dearer work of its class that arrived
+//! shortly before it, and nothing waits for ever. Work that outgrows its estimate moves on to the class that it has earned.
 
-use super::disk::{Disk, LONG};
-use baton_types::{ThreadUsage, lower_priority};
+use super::{
+    class::{CHEAP, Class, Tier},
+    disk::{Disk, LONG},
+    order::Order,
+};
+use baton_types::{ThreadUsage, lower_priority, scan::Standing};
 use parking_lot::{Condvar, Mutex};
 use std::{
-    collections::BTreeMap,
     future::poll_fn,
     panic::{AssertUnwindSafe, catch_unwind},
     pin::Pin,
@@ -19,11 +21,7 @@ use std::{
 
 /// How long work runs before the queue is looked at again.
 const SLICE: Duration = Duration::from_millis(1);
-/// Work that costs more than this, by estimate or so far, is expensive.
-pub(super) const CHEAP: Duration = Duration::from_millis(8);
 const PATIENCE: u32 = 4;
-/// Below seals and jobs too. Those are few, and if they starve, every query has more raw rows to read.
-const EXPENSIVE_NICENESS: i32 = 12;
 /// How often a thread that the disk has no room for looks again.
 const BENCHED: Duration = Duration::from_millis(20);
 
@@ -52,6 +50,7 @@ impl Slice {
 
 struct Task {
     work: Work,
+    standing: Standing,
     arrived: Instant,
     estimate: Duration,
     served: Duration,
@@ -65,61 +64,73 @@ impl Task {
 
 #[derive(Default)]
 struct Waiting {
-    /// By when they are due, then by turn.
-    tasks: BTreeMap<(Instant, u64), Task>,
-    turns: u64,
+    tasks: Order<Task>,
     closed: bool,
 }
 
 #[derive(Default)]
-struct Tier {
+struct Crew {
     waiting: Mutex<Waiting>,
     filled: Condvar,
 }
 
-/// The cheap tier, then the expensive one.
-struct Tiers([Tier; 2], Arc<Disk>);
+/// A crew of threads for each tier.
+struct Tiers([Crew; Tier::ALL.len()], Arc<Disk>);
 
 impl Tiers {
+    fn crew(&self, tier: Tier) -> &Crew {
+        &self.0[tier as usize]
+    }
+
     /// Returns the tier that it went to.
-    fn push(&self, task: Task, patience: u32) -> usize {
+    fn push(&self, task: Task, patience: u32) -> Tier {
         // A slow disk leaves few expensive threads, and makes a dashboard's few pages take longer than `CHEAP`.
-        let tier = usize::from(task.cost() > LONG || task.cost() > CHEAP && !self.1.is_slow());
-        let mut waiting = self.0[tier].waiting.lock();
-        waiting.turns += 1;
-        let key = (task.arrived + task.cost() * patience, waiting.turns);
-        waiting.tasks.insert(key, task);
+        let is_excused = (CHEAP..=LONG).contains(&task.cost()) && self.1.is_slow();
+        let class = Class::of(task.standing, if is_excused { CHEAP } else { task.cost() });
+        // All expensive work is in one queue, where a deadline far out lets the smaller scans pass.
+        let (class, patience) = match class.terms().tier {
+            Tier::Expensive => (Class(Class::COUNT - 1), 8 * patience),
+            _ => (class, patience),
+        };
+        let (tier, due) = (class.terms().tier, task.arrived + task.cost() * patience);
+        self.crew(tier).waiting.lock().tasks.push(class, due, task);
         tier
     }
 
-    fn pop(&self, tier: usize) -> Option<Task> {
-        let mut waiting = self.0[tier].waiting.lock();
+    /// Charges for the caller's `last` slice first.
+    fn pop(&self, tier: Tier, last: Option<(Class, Duration)>) -> Option<(Class, Task)> {
+        let mut waiting = self.crew(tier).waiting.lock();
+        last.inspect(|(class, slice)| waiting.tasks.charge(*class, *slice));
         while !waiting.closed {
-            match waiting.tasks.pop_first() {
-                Some((_, task)) => return Some(task),
-                None => self.0[tier].filled.wait(&mut waiting),
+            match waiting.tasks.pop() {
+                None => self.crew(tier).filled.wait(&mut waiting),
+                next => return next,
             }
         }
         None
     }
 
-    fn serve(&self, tier: usize, nth: usize) {
-        let (disk, mut used) = (&self.1, ThreadUsage::now());
-        while let Some(mut task) = self.pop(tier) {
+    fn serve(&self, tier: Tier, nth: usize) {
+        let (disk, mut total, mut last) = (&self.1, ThreadUsage::now(), None);
+        while let Some((class, mut task)) = self.pop(tier, last) {
             let start = Instant::now();
             let slice = AssertUnwindSafe(|| task.work.as_mut().poll(&mut Context::from_waker(Waker::noop())));
             let is_pending = catch_unwind(slice).is_ok_and(|poll| poll.is_pending());
-            let (end, before) = (Instant::now(), std::mem::replace(&mut used, ThreadUsage::now()));
-            disk.note(used.since(before), end - start, end);
+            let (end, before) = (Instant::now(), std::mem::replace(&mut total, ThreadUsage::now()));
+            let used = total.since(before);
+            disk.note(used, end - start, end);
+            // Waiting for the disk is the scan's own cost, but waiting for a core is not.
+            let cost = if used.major_faults > 0 { end - start } else { used.cpu };
+            last = Some((class, cost));
             if is_pending {
-                task.served += end - start;
+                task.served += cost;
                 let next = self.push(task, PATIENCE);
                 if next != tier {
-                    self.0[next].filled.notify_one();
+                    self.crew(next).filled.notify_one();
                 }
             }
-            while tier == 1 && disk.room(Instant::now()).is_some_and(|threads| nth >= threads) {
-                self.0[tier].filled.notify_one();
+            while tier == Tier::Expensive && disk.room(Instant::now()).is_some_and(|threads| nth >= threads) {
+                self.crew(tier).filled.notify_one();
                 std::thread::sleep(BENCHED);
             }
         }
@@ -132,13 +143,11 @@ pub(super) struct Queue(Arc<Tiers>);
 impl Queue {
     pub fn new(threads: usize, disk: &Arc<Disk>) -> Self {
         let tiers = Arc::new(Tiers(Default::default(), disk.clone()));
-        for (tier, name) in ["scan-cheap", "scan-expensive"].into_iter().enumerate() {
+        for (tier, name, niceness) in Tier::ALL {
             for nth in 0..threads {
                 let tiers = tiers.clone();
                 let serve = move || {
-                    if tier == 1 {
-                        lower_priority(EXPENSIVE_NICENESS);
-                    }
+                    lower_priority(niceness);
                     tiers.serve(tier, nth);
                 };
                 std::thread::Builder::new().name(name.into()).spawn(serve).expect("cannot start the scan threads");
@@ -149,20 +158,20 @@ impl Queue {
 
     /// Queues the lanes of one scan. Each starts less eagerly than the one before: a further lane shortens the wait but
     /// adds work, which pays only while threads are idle.
-    pub fn submit(&self, estimate: Duration, lanes: impl Iterator<Item = Work>) {
+    pub fn submit(&self, standing: Standing, estimate: Duration, lanes: impl Iterator<Item = Work>) {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {
-            let tier = self.0.push(Task { work, arrived, estimate, served: Duration::ZERO }, PATIENCE * nth);
-            self.0.0[tier].filled.notify_one();
+            let tier = self.0.push(Task { work, standing, arrived, estimate, served: Duration::ZERO }, PATIENCE * nth);
+            self.0.crew(tier).filled.notify_one();
         }
     }
 }
 
 impl Drop for Queue {
     fn drop(&mut self) {
-        for tier in &self.0.0 {
-            tier.waiting.lock().closed = true;
-            tier.filled.notify_all();
+        for crew in &self.0.0 {
+            crew.waiting.lock().closed = true;
+            crew.filled.notify_all();
         }
     }
 }

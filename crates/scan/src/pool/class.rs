@@ -1,0 +1,72 @@
+//! Sorts scans into classes. Each is admitted and queued apart, so a flood in one neither refuses nor starves another.
+
+use baton_types::scan::Standing::{self, Foreseen, Refresh};
+use std::time::Duration;
+
+/// Work that costs more than this, by estimate or so far, is expensive.
+pub(super) const CHEAP: Duration = ms(8);
+
+/// Each has threads of its own, since only the kernel can make one process's scans yield to another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Tier {
+    Refresh,
+    Cheap,
+    Expensive,
+}
+
+impl Tier {
+    /// With their threads' names and niceness. Cheap scans are level with seals and jobs, and expensive ones below:
+    /// those are few, and if they starve, every query has more raw rows to read.
+    pub const ALL: [(Self, &str, i32); 3] =
+        [(Self::Refresh, "scan-refresh", 0), (Self::Cheap, "scan-cheap", 5), (Self::Expensive, "scan-expensive", 12)];
+}
+
+pub(super) struct Terms {
+    only_for: Option<Standing>,
+    most_cost: Duration,
+    pub tier: Tier,
+    /// Its share of the tier's threads, against the other classes that have work.
+    pub weight: u32,
+    /// Under overload, scans are admitted as long as they can be expected to end within this.
+    pub aim: Duration,
+}
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+const fn terms(only_for: Option<Standing>, most_cost: Duration, tier: Tier, weight: u32, aim: Duration) -> Terms {
+    Terms { only_for, most_cost, tier, weight, aim }
+}
+
+/// A scan is in the first that fits it.
+const CLASSES: [Terms; 11] = [
+    terms(Some(Refresh), ms(32), Tier::Refresh, 1, ms(1_000)),
+    terms(Some(Refresh), ms(2_000), Tier::Expensive, 2, ms(1_000)),
+    terms(Some(Foreseen), ms(32), Tier::Cheap, 2, ms(1_000)),
+    terms(Some(Foreseen), ms(2_000), Tier::Expensive, 2, ms(1_000)),
+    // Also the start of every new scan, which finds out its cost. So a refusal is prompt.
+    terms(None, ms(1), Tier::Cheap, 2, ms(250)),
+    terms(None, CHEAP, Tier::Cheap, 1, ms(500)),
+    terms(None, ms(32), Tier::Expensive, 2, ms(500)),
+    terms(None, ms(256), Tier::Expensive, 1, ms(1_000)),
+    terms(None, ms(2_000), Tier::Expensive, 1, ms(2_000)),
+    terms(None, ms(16_000), Tier::Expensive, 1, ms(2_000)),
+    terms(None, Duration::MAX, Tier::Expensive, 1, ms(2_000)),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Class(pub usize);
+
+impl Class {
+    pub const COUNT: usize = CLASSES.len();
+
+    pub fn of(standing: Standing, cost: Duration) -> Self {
+        let fits = |it: &Terms| cost <= it.most_cost && it.only_for.is_none_or(|only| only == standing);
+        Self(CLASSES.iter().position(fits).expect("the last class takes all"))
+    }
+
+    pub fn terms(self) -> &'static Terms {
+        &CLASSES[self.0]
+    }
+}
