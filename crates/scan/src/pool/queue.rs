@@ -87,11 +87,6 @@ impl Tiers {
         // A slow disk leaves few expensive threads, and makes a dashboard's few pages take longer than `CHEAP`.
         let is_excused = (CHEAP..=LONG).contains(&task.cost()) && self.1.is_slow();
         let class = Class::of(task.standing, if is_excused { CHEAP } else { task.cost() });
-        // All expensive work is in one queue, where a deadline far out lets the smaller scans pass.
-        let (class, patience) = match class.terms().tier {
-            Tier::Expensive => (Class(Class::COUNT - 1), 8 * patience),
-            _ => (class, patience),
-        };
         let (tier, due) = (class.terms().tier, task.arrived + task.cost() * patience);
         self.crew(tier).waiting.lock().tasks.push(class, due, task);
         tier
