@@ -3,7 +3,7 @@
 
 use datafusion::{
     arrow::{
-        array::{ArrayBuilder, ArrayRef, AsArray, Float64Builder},
+        array::{Array, ArrayRef, AsArray},
         compute::cast,
         datatypes::{DataType, FieldRef, Float64Type},
     },
@@ -13,18 +13,62 @@ use datafusion::{
         Accumulator, AggregateUDF, AggregateUDFImpl, Signature,
         function::{AccumulatorArgs, StateFieldsArgs},
     },
-    physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr},
 };
 use std::sync::Arc;
 
-const SUBTRACTING: [&str; 9] =
-    ["sum", "avg", "var", "var_pop", "stddev", "stddev_pop", "covar_samp", "covar_pop", "corr"];
-/// States are packed into arrays of this many, since a frame may have millions of rows.
-const CHUNK: usize = 1_024;
+/// Of some pairs, or of some values each paired with itself.
+#[derive(Clone, Copy, Debug, Default)]
+struct Moments {
+    count: f64,
+    /// Of the first of each pair.
+    sum: f64,
+    means: [f64; 2],
+    /// The sums of the squares of the distances from the means, and that of their products.
+    squares: [f64; 2],
+    products: f64,
+}
+
+impl Moments {
+    /// Equal values leave the means as they are, so their variance is exactly zero. DataFusion's own merging is a little off.
+    fn with(self, other: Self) -> Self {
+        if self.count == 0.0 || other.count == 0.0 {
+            return if self.count == 0.0 { other } else { self };
+        }
+        let count = self.count + other.count;
+        let (share, gaps) = (other.count / count, [0, 1].map(|i| other.means[i] - self.means[i]));
+        Self {
+            count,
+            sum: self.sum + other.sum,
+            means: [0, 1].map(|i| self.means[i] + gaps[i] * share),
+            squares: [0, 1].map(|i| self.squares[i] + other.squares[i] + gaps[i] * gaps[i] * self.count * share),
+            products: self.products + other.products + gaps[0] * gaps[1] * self.count * share,
+        }
+    }
+
+    fn covariance(self, lost_degrees: f64) -> Option<f64> {
+        (self.count > lost_degrees).then(|| self.products / (self.count - lost_degrees))
+    }
+}
+
+/// From the moments of at least one row.
+type Finish = fn(Moments) -> Option<f64>;
+
+fn finish(function: &str) -> Option<Finish> {
+    Some(match function {
+        "sum" => |it| Some(it.sum),
+        "avg" => |it| Some(it.sum / it.count),
+        "var" | "covar_samp" => |it| it.covariance(1.0),
+        "var_pop" | "covar_pop" => |it| it.covariance(0.0),
+        "stddev" => |it| it.covariance(1.0).map(f64::sqrt),
+        "stddev_pop" => |it| it.covariance(0.0).map(f64::sqrt),
+        "corr" => |it| (!it.squares.contains(&0.0)).then(|| it.products / it.squares[0].sqrt() / it.squares[1].sqrt()),
+        _ => return None,
+    })
+}
 
 /// What to use in a window instead of `function`, whose first argument is a double.
 pub fn instead_of(function: &Arc<AggregateUDF>) -> Option<Arc<AggregateUDF>> {
-    SUBTRACTING.contains(&function.name()).then(|| Arc::new(Moving(function.clone()).into()))
+    finish(function.name()).map(|_| Arc::new(Moving(function.clone()).into()))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -51,62 +95,45 @@ impl AggregateUDFImpl for Moving {
         self.0.accumulator(arguments)
     }
 
-    fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let call = AggregateExprBuilder::new(self.0.clone(), arguments.exprs.to_vec());
-        let call = call.schema(Arc::new(arguments.schema.clone())).alias(arguments.name).build()?;
-        let newer_rows = arguments.exprs.iter().map(|_| Float64Builder::with_capacity(0)).collect();
-        Ok(Box::new(Frame { newer: call.create_accumulator()?, call, newer_rows, older: Vec::new(), older_rows: 0 }))
+    fn create_sliding_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let finish = finish(self.name()).expect("no other function is wrapped");
+        Ok(Box::new(Frame { finish, newer: Vec::new(), newer_total: Moments::default(), older: Vec::new() }))
     }
 }
 
 /// A queue made of two stacks, so that each row is added twice however long the frame is.
 #[derive(Debug)]
 struct Frame {
-    call: AggregateFunctionExpr,
-    /// A column for each argument, and what they add up to.
-    newer_rows: Vec<Float64Builder>,
-    newer: Box<dyn Accumulator>,
-    /// In chunks: at each position, the state of the newest so many of the rows before those.
-    older: Vec<Vec<ArrayRef>>,
-    older_rows: usize,
-}
-
-fn row(columns: &[ArrayRef], position: usize) -> Vec<ArrayRef> {
-    columns.iter().map(|column| column.slice(position, 1)).collect()
-}
-
-impl Frame {
-    /// Makes all the newer rows older ones, once there are none of those left.
-    fn turn_over(&mut self) -> Result<()> {
-        let rows: Vec<_> = self.newer_rows.iter_mut().map(ArrayBuilder::finish).collect();
-        let mut total = self.call.create_accumulator()?;
-        (self.newer, self.older, self.older_rows) = (self.call.create_accumulator()?, Vec::new(), rows[0].len());
-        for end in (1..=self.older_rows).rev().step_by(CHUNK) {
-            let add = |position| total.update_batch(&row(&rows, position)).and_then(|()| total.state());
-            let states = (end.saturating_sub(CHUNK)..end).rev().map(add).collect::<Result<Vec<_>>>()?;
-            let column = |field: usize| ScalarValue::iter_to_array(states.iter().map(|state| state[field].clone()));
-            self.older.push((0..states[0].len()).map(column).collect::<Result<_>>()?);
-        }
-        Ok(())
-    }
+    finish: Finish,
+    newer: Vec<Moments>,
+    newer_total: Moments,
+    /// The oldest last. Each is the total of its row and those below it.
+    older: Vec<Moments>,
 }
 
 impl Accumulator for Frame {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        for (rows, values) in self.newer_rows.iter_mut().zip(values) {
-            rows.append_array(cast(values, &DataType::Float64)?.as_primitive::<Float64Type>());
+        let columns = [cast(&values[0], &DataType::Float64)?, cast(&values[values.len() - 1], &DataType::Float64)?];
+        let columns = columns.each_ref().map(|column| column.as_primitive::<Float64Type>());
+        for (x, y) in columns[0].iter().zip(columns[1]) {
+            let one = |(x, y)| Moments { count: 1.0, sum: x, means: [x, y], ..Moments::default() };
+            let row = x.zip(y).map_or_else(Moments::default, one);
+            self.newer.push(row);
+            self.newer_total = self.newer_total.with(row);
         }
-        self.newer.update_batch(values)
+        Ok(())
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let mut leaving = values[0].len();
-        if leaving > self.older_rows {
-            leaving -= self.older_rows;
-            self.turn_over()?;
+        for _ in 0..values[0].len() {
+            if self.older.is_empty() {
+                std::mem::swap(&mut self.older, &mut self.newer);
+                self.older.reverse();
+                self.newer_total = Moments::default();
+                (1..self.older.len()).for_each(|i| self.older[i] = self.older[i].with(self.older[i - 1]));
+            }
+            self.older.pop();
         }
-        let Some(left) = self.older_rows.checked_sub(leaving) else { return internal_err!("a frame lost its place") };
-        self.older_rows = left;
         Ok(())
     }
 
@@ -115,17 +142,12 @@ impl Accumulator for Frame {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut total = self.call.create_accumulator()?;
-        if let Some(oldest) = self.older_rows.checked_sub(1) {
-            total.merge_batch(&row(&self.older[oldest / CHUNK], oldest % CHUNK))?;
-        }
-        total.merge_batch(&self.newer.state()?.iter().map(ScalarValue::to_array).collect::<Result<Vec<_>>>()?)?;
-        total.evaluate()
+        let total = self.older.last().copied().unwrap_or_default().with(self.newer_total);
+        Ok(ScalarValue::Float64(Some(total).filter(|it| it.count > 0.0).and_then(self.finish)))
     }
 
     fn size(&self) -> usize {
-        let older = self.older.iter().flatten().map(|column| column.get_array_memory_size());
-        older.chain(self.newer_rows.iter().map(|rows| rows.capacity() * size_of::<f64>())).sum()
+        (self.older.capacity() + self.newer.capacity()) * size_of::<Moments>()
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -11,7 +11,7 @@ async fn a_frame_gives_what_its_rows_alone_give() {
         let price = (row % 11 > 2).then_some(if row == 5 { 1e17 } else { f64::from(row * row % 97) / 7.0 });
         json!({"__time": row, "big": row / 2 + row / 40 * 9, "cost": row * 31 % 17, "price": price}).to_string()
     };
-    let fixture = Fixture::new(&(0..1_300).map(event).collect::<Vec<_>>());
+    let fixture = Fixture::new(&(0..300).map(event).collect::<Vec<_>>());
     let ask = async |sql: String| {
         let rows = lines(&fixture.run(&sql, &[], Options::default()).await.unwrap());
         rows.iter().flat_map(|row| row.split(" | ")).map(|it| it.parse::<f64>().ok()).collect::<Vec<_>>()
