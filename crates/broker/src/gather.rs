@@ -217,11 +217,12 @@ impl<'a> Round<'_, 'a> {
         .boxed()
     }
 
-    /// Each with whether it is a poor reader of deep storage.
+    /// Each with whether it is a poor reader of deep storage, or seems gone.
     fn servers(&self) -> impl Iterator<Item = (NodeId, bool)> {
         let (catalog, peers) = (self.reader.catalog, &self.reader.broker.peers);
         let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
-        servers.filter_map(|(id, _)| Some((*id, peers.get(catalog, *id)?.is_poor_reader())))
+        let is_poor = |peer: Arc<Peer>| peer.is_poor_reader() || peers.disfavour(&peer, Instant::now()) >= 2;
+        servers.filter_map(move |(id, _)| Some((*id, is_poor(peers.get(catalog, *id)?))))
     }
 
     /// A tail's rows are also in its files, and a summary's in its children. A raw file's are nowhere else.
@@ -311,13 +312,15 @@ impl<'a> Round<'_, 'a> {
             return Ok(mine);
         }
         self.reader.trace.lock().second_tries += 1;
-        if target.read_through {
-            peer.read_poorly();
-        }
         let retry = |(index, why): (u32, String)| {
             errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
-        Ok(self.gather(declined.into_iter().map(retry).collect()).await?.with(mine))
+        let rest = self.gather(declined.into_iter().map(retry).collect()).await?;
+        // If nobody can read a file, that says nothing of this server.
+        if target.read_through && rest.lost.is_empty() {
+            peer.read_poorly();
+        }
+        Ok(rest.with(mine))
     }
 
     fn accept(&self, target: Target, partial: &Bytes, read: RowsRead) -> Result<(), QueryError> {
@@ -374,7 +377,8 @@ impl<'a> Round<'_, 'a> {
             let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
             sleep(READ_THROUGH_PATIENCE + work).await;
             peer.read_poorly();
-            while self.servers().all(|(_, poor)| poor) {
+            let is_better = |(node, poor): (NodeId, bool)| !poor && errands.iter().any(|it| it.may_read_through(node));
+            while !self.servers().any(is_better) {
                 sleep(READ_THROUGH_PATIENCE).await;
             }
         };

@@ -101,6 +101,10 @@ impl<'a> Errand<'a> {
         }
     }
 
+    pub fn may_read_through(&self, server: NodeId) -> bool {
+        self.read_throughs < READ_THROUGHS && !self.hopeless.contains(&server)
+    }
+
     pub fn has_other_holder(&self) -> bool {
         self.holders.len() > 1
     }
@@ -119,7 +123,7 @@ impl<'a> Errand<'a> {
 
 /// Divides errands among nodes. `disfavour` is `None` for a node that does not exist, and 2 or more for one that seems
 /// gone. The same `affinity` prefers the same nodes, which keeps a dashboard's requests few and their data warm.
-/// `servers` says of each whether it has lately failed to read through. Also returns the errands for which nobody is left.
+/// `servers` says of each whether it is likely to fail at a read-through. Also returns the errands for which nobody is left.
 pub(crate) fn route<'a>(
     errands: Vec<Errand<'a>>,
     affinity: u64,
@@ -139,8 +143,7 @@ pub(crate) fn route<'a>(
         let target = holders.min().map(|(_, node)| Target { node, read_through: false }).or_else(|| {
             let Piece::File(piece) = &errand.piece else { return None };
             // Every broker sends a file to the same server, which then fetches it once.
-            let left =
-                servers.iter().filter(|it| errand.read_throughs < READ_THROUGHS && !errand.hopeless.contains(&it.0));
+            let left = servers.iter().filter(|it| errand.may_read_through(it.0));
             let ranked = left.filter_map(|&(node, failed)| {
                 Some((state(node).0? + 2 * u8::from(failed), mix((piece.file.id, node)), node))
             });

@@ -110,8 +110,7 @@ pub struct Ingester {
     /// Of events that have been read and are not yet in a tail.
     unsaved_bytes: AtomicUsize,
     encoders: Arc<Semaphore>,
-    /// Deep storage has left a probe unanswered since then.
-    probing_since: Mutex<Option<Instant>>,
+    probes: Mutex<probe::Probes>,
     started: Instant,
 }
 
@@ -138,7 +137,7 @@ impl Ingester {
                 slots: RwLock::default(),
                 version: AtomicU64::default(),
                 unsaved_bytes: AtomicUsize::default(),
-                probing_since: Mutex::default(),
+                probes: Mutex::default(),
                 started: Instant::now(),
             }
         });
@@ -157,7 +156,7 @@ impl Ingester {
         let slots = self.slots.read().clone();
         let usage = self.usage();
         metrics::gauge!("baton_ingest_memory_bytes").set((usage.led + usage.followed) as f64);
-        let deep_storage = self.reach();
+        let deep_storage = self.probes.lock().reach(Instant::now());
         let cut_off = || (deep_storage == Reach::CutOff).then(|| "it cannot reach deep storage".into());
         Report {
             partitions: slots.values().map(|slot| slot.report()).collect(),

@@ -58,7 +58,7 @@ pub struct Shelf {
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
     fetches: Semaphore,
-    checks: Semaphore,
+    checks: Arc<Semaphore>,
     /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
     /// Written under the file's lock, and forgotten with the file.
     holds: Mutex<BTreeMap<FileId, Turn>>,
@@ -81,7 +81,7 @@ impl Shelf {
             open: Cache::with(open_files, open_files as u64, UnitWeighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
             fetches: Semaphore::new(FETCHES_AT_ONCE),
-            checks: Semaphore::new(CHECKS_AT_ONCE),
+            checks: Arc::new(Semaphore::new(CHECKS_AT_ONCE)),
             problem: Mutex::default(),
         });
         shelf.env.start(shelf.clone().list());
@@ -250,10 +250,12 @@ impl Shelf {
 
     /// If the file is still `in_use`, this may be its last good copy.
     pub async fn release(self: &Arc<Self>, id: FileId, in_use: Option<FileRef>, turn: Turn) -> Result<(), String> {
+        // While it only waits, it ends with its caller. The coordinator asks again.
+        let check = if in_use.is_some() { Some(self.checks.clone().acquire_owned().await) } else { None };
         let this = self.clone();
         self.to_the_end(async move {
+            let _until_done = check;
             this.files.wait().await;
-            let _turn = if in_use.is_some() { Some(this.checks.acquire().await) } else { None };
             let _alone = this.lock(id).lock().await;
             if this.holds.lock().get(&id).is_some_and(|held| *held > turn) {
                 return Ok(());

@@ -1,7 +1,7 @@
 use baton_sim::{run, run_all};
 use std::collections::BTreeMap;
 
-const SEEDS: u64 = 1_000;
+const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
 const MUST_HAPPEN: [&str; 18] = [

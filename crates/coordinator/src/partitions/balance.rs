@@ -7,7 +7,11 @@
 use crate::members::{Member, Standing};
 use baton_types::{NodeId, Partition, TableId};
 use baton_wire::Reach;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+
+/// An ingester replaces followers that are cut off only while it is fetching fewer tails than this. If it turns out to
+/// fare no better, the others keep the rest.
+const RESCUES_AT_ONCE: i64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Slot {
@@ -52,8 +56,8 @@ struct Balance<'a> {
     ingesters: BTreeMap<NodeId, &'a Member>,
     leads: Tally,
     follows: Tally,
-    /// Those that are fetching a tail. They are asked to fetch no other for the sake of balance.
-    warming: BTreeSet<NodeId>,
+    /// How many tails each is fetching. It is asked to fetch no other for the sake of balance.
+    warming: BTreeMap<NodeId, i64>,
 }
 
 /// The slots that should change now. Called again and again, it comes to an even assignment and stays there.
@@ -62,7 +66,7 @@ pub fn changes(slots: &[Slot], ingesters: &[Member]) -> Vec<Slot> {
         ingesters: ingesters.iter().map(|it| (it.id, it)).collect(),
         leads: Tally::default(),
         follows: Tally::default(),
-        warming: slots.iter().filter(|slot| !slot.warm).filter_map(|slot| slot.follower).collect(),
+        warming: BTreeMap::new(),
     };
     slots.iter().for_each(|slot| balance.count(slot, 1));
     let calm = ingesters.iter().all(|it| it.standing != Standing::Awaited);
@@ -86,6 +90,7 @@ impl Balance<'_> {
     fn count(&mut self, slot: &Slot, count: i64) {
         self.leads.add(slot.leader, slot.table, count);
         self.follows.add(slot.follower, slot.table, count);
+        slot.follower.filter(|_| !slot.warm).inspect(|node| *self.warming.entry(*node).or_default() += count);
     }
 
     fn revise(&mut self, slots: &mut [Slot], rule: impl Fn(&Self, Slot) -> Option<Slot>) {
@@ -93,7 +98,6 @@ impl Balance<'_> {
             if let Some(next) = rule(self, *slot) {
                 self.count(slot, -1);
                 self.count(&next, 1);
-                self.warming.extend(next.follower.filter(|_| !next.warm));
                 *slot = next;
             }
         }
@@ -106,6 +110,10 @@ impl Balance<'_> {
 
     fn available(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
         self.ingesters.values().copied().filter(move |it| it.is_available() && Some(it.id) != except)
+    }
+
+    fn fetching(&self, ingester: &Member) -> i64 {
+        self.warming.get(&ingester.id).copied().unwrap_or(0)
     }
 
     fn sound(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
@@ -135,12 +143,15 @@ impl Balance<'_> {
     }
 
     fn replace_follower(&self, slot: Slot) -> Option<Slot> {
-        let fails = |it: &Member| is_cut_off(it) && (!slot.warm || slot.stalled);
-        let stays = |it: &Member| !it.draining && (!fails(it) || self.sound(slot.leader).next().is_none());
-        if self.present(slot.follower).is_some_and(stays) || self.present(slot.leader).is_none() {
-            return None;
-        }
-        let follower = self.available(slot.leader).min_by_key(|it| (it.deep_storage, self.as_follower(slot, it)));
+        self.present(slot.leader)?;
+        let follower = match self.present(slot.follower).filter(|it| !it.draining) {
+            None => self.available(slot.leader).min_by_key(|it| (it.deep_storage, self.as_follower(slot, it))),
+            Some(follower) if is_cut_off(follower) && (!slot.warm || slot.stalled) => {
+                let able = self.sound(slot.leader).filter(|it| self.fetching(it) < RESCUES_AT_ONCE);
+                Some(able.min_by_key(|it| self.as_follower(slot, it))?)
+            }
+            Some(_) => return None,
+        };
         let follower = follower.map(|it| it.id);
         (follower != slot.follower).then_some(Slot { follower, warm: false, ..slot })
     }
@@ -161,7 +172,7 @@ impl Balance<'_> {
         if !slot.warm || leader.draining {
             return None;
         }
-        let free = || self.available(slot.leader).filter(|it| it.steady && !self.warming.contains(&it.id));
+        let free = || self.available(slot.leader).filter(|it| it.steady && self.fetching(it) == 0);
         let heir = free().filter(|it| self.leads.gains(slot.table, leader.id, it.id));
         let heir = heir.min_by_key(|it| self.leads.of(it.id, slot.table));
         let better = || {
