@@ -1,17 +1,19 @@
-//! Where DataFusion would be silently wrong by our rules: it wraps integers, and keeps times in nanoseconds and UTC.
+//! Where DataFusion would be silently wrong by our rules: it wraps integers, keeps times in nanoseconds and UTC, and
+//! tells doubles apart by their bits.
 
 use crate::{
     functions::{
-        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, moving,
+        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, canonical, moving,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
+    pitfalls,
     pushdown::project_as,
     values,
 };
 use baton_types::{ColumnType, time::DAY};
 use chrono_tz::Tz;
 use datafusion::{
-    arrow::datatypes::DataType,
+    arrow::datatypes::{DataType, FieldRef},
     common::{
         DFSchema, ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode},
@@ -19,11 +21,21 @@ use datafusion::{
     error::Result,
     functions_aggregate::count::count_udaf,
     logical_expr::{
-        AggregateUDF, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Union, WindowFunctionDefinition, cast,
-        expr::WindowFunctionParams, expr_rewriter::NamePreserver, lit, try_cast, utils::merge_schema,
+        AggregateUDF, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union,
+        WindowFrameBound::{Following, Preceding},
+        WindowFrameUnits, WindowFunctionDefinition, cast,
+        expr::{WindowFunction, WindowFunctionParams},
+        expr_rewriter::NamePreserver,
+        lit, try_cast,
+        utils::merge_schema,
     },
 };
 use std::sync::Arc;
+
+/// Holds any sum of longs.
+const WIDE: DataType = DataType::Decimal128(28, 0);
+/// These give one of their arguments as it is.
+const PICKING: [&str; 5] = ["coalesce", "nullif", "greatest", "least", canonical::NAME];
 
 /// Rewrites every expression of a plan whose types have been resolved. Afterwards every time is in milliseconds.
 pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
@@ -32,7 +44,8 @@ pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
         let rewriter = Rewriter { schema: &schema, zone };
         let rewrite = |expr: Expr| {
             let name = names.save(&expr);
-            let rewritten = expr.transform_up(|expr| rewriter.rewrite(expr).map(Transformed::yes))?;
+            let rewritten =
+                expr.transform_up(|expr| rewriter.rewrite(expr).map(|expr| Transformed::yes(rewriter.settle(expr))))?;
             Ok(rewritten.update_data(|expr| name.restore(expr)))
         };
         let plan = plan.map_expressions(|expr| match expr {
@@ -59,6 +72,19 @@ impl Rewriter<'_> {
 
     fn is_long(&self, expr: &Expr) -> Result<bool> {
         Ok(expr.get_type(self.schema)? == DataType::Int64)
+    }
+
+    /// Makes a computed double canonical at every step, as a scan does.
+    fn settle(&self, expr: Expr) -> Expr {
+        let may_differ = match &expr {
+            Expr::Literal(ScalarValue::Float64(Some(double)), _) => !canonical::holds(*double),
+            Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => {
+                expr.get_type(self.schema).is_ok_and(|from| values::kind(&from) == Some(ColumnType::String))
+            }
+            Expr::ScalarFunction(call) => !PICKING.contains(&call.name()),
+            other => matches!(other, Expr::Negative(_) | Expr::BinaryExpr(_)),
+        };
+        if may_differ && is_double(&expr, self.schema) { canonical::wrap(expr) } else { expr }
     }
 
     fn rewrite(&self, expr: Expr) -> Result<Expr> {
@@ -156,74 +182,77 @@ fn is_double(expr: &Expr, schema: &DFSchema) -> bool {
     expr.get_type(schema).is_ok_and(|it| it == DataType::Float64)
 }
 
-/// Adding zero makes a negative zero positive. Returns whether the key is a double.
-fn one_zero(key: &mut Expr, schema: &DFSchema) -> bool {
-    let changes = is_double(key, schema);
-    if changes {
-        *key = key.clone() + lit(0.0);
-    }
-    changes
-}
-
-/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, keeps moving frames free of
-/// the rows that have left them, and treats both zeros alike.
+/// For what was not pushed down: sums longs in 128 bits, counts distinct values exactly, and mends windows.
 pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let node = |mut plan: LogicalPlan| {
-        if let LogicalPlan::Sort(sort) = &mut plan {
-            sort.expr.iter_mut().for_each(|order| _ = one_zero(&mut order.expr, sort.input.schema()));
-            return Ok(Transformed::yes(plan));
-        }
+    let node = |plan: LogicalPlan| {
         if !matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
             return Ok(Transformed::no(plan));
         }
         let (input, wanted) = (merge_schema(&plan.inputs()), plan.schema().clone());
         let names = NamePreserver::new(&plan);
-        let widen = |function: &mut Arc<AggregateUDF>, arguments: &mut Vec<Expr>, distinct: &mut bool| {
-            if function.name() == APPROX_DISTINCT {
-                (*function, *distinct) = (count_udaf(), true);
-            } else if function.name() == "sum" && arguments[0].get_type(&input).is_ok_and(|it| it.is_integer()) {
-                arguments[0] = cast(arguments[0].clone(), DataType::Decimal128(28, 0));
-            } else if !*distinct {
-                return false;
-            }
-            arguments.iter_mut().filter(|_| *distinct).for_each(|argument| _ = one_zero(argument, &input));
-            true
-        };
         let changed = plan.map_expressions(|expr| {
             let name = names.save(&expr);
             let changed = expr.transform_down(|mut expr| {
                 let changed = match &mut expr {
-                    Expr::AggregateFunction(it) => widen(&mut it.func, &mut it.params.args, &mut it.params.distinct),
-                    Expr::WindowFunction(it) => {
-                        let WindowFunctionParams { args, distinct, partition_by, order_by, .. } = &mut it.params;
-                        let keys = partition_by.iter_mut().chain(order_by.iter_mut().map(|order| &mut order.expr));
-                        let mut changed = keys.fold(false, |changed, key| one_zero(key, &input) | changed);
-                        if let WindowFunctionDefinition::AggregateUDF(function) = &mut it.fun {
-                            changed |= widen(function, args, distinct);
-                            if !*distinct
-                                && args.first().is_some_and(|first| is_double(first, &input))
-                                && let Some(moving) = moving::instead_of(function)
-                            {
-                                (*function, changed) = (moving, true);
-                            }
-                        }
-                        changed
+                    Expr::AggregateFunction(it) => {
+                        widen(&mut it.func, &mut it.params.args, &mut it.params.distinct, &input)
                     }
+                    Expr::WindowFunction(it) => mend_window(it, &input)?,
                     _ => false,
                 };
                 Ok(Transformed::new_transformed(expr, changed))
             })?;
             Ok(if changed.transformed { changed.update_data(|expr| name.restore(expr)) } else { changed })
         })?;
-        if !changed.transformed {
+        if !changed.transformed && wanted.fields().iter().all(|field| *field.data_type() != DataType::Float64) {
             return Ok(changed);
         }
         let plan = changed.data.recompute_schema()?;
-        let narrow = |(column, field): (_, &Arc<datafusion::arrow::datatypes::Field>)| {
-            Expr::Column(column).cast_to(field.data_type(), plan.schema())
+        let narrow = |(column, field): (_, &FieldRef)| match field.data_type() {
+            DataType::Float64 => Ok(canonical::wrap(Expr::Column(column))),
+            kind => Expr::Column(column).cast_to(kind, plan.schema()),
         };
         let columns = plan.schema().columns().into_iter().zip(wanted.fields()).map(narrow).collect::<Result<_>>()?;
         project_as(plan, columns, &wanted).map(Transformed::yes)
     };
     plan.transform_up_with_subqueries(node).data()
+}
+
+/// Returns whether it changed anything.
+fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mut bool, input: &DFSchema) -> bool {
+    if function.name() == APPROX_DISTINCT {
+        (*function, *distinct) = (count_udaf(), true);
+    } else if function.name() == "sum" && arguments[0].get_type(input).is_ok_and(|it| it.is_integer()) {
+        arguments[0] = cast(arguments[0].clone(), WIDE);
+    } else {
+        return false;
+    }
+    true
+}
+
+fn mend_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
+    pitfalls::refuse_offset(window)?;
+    let WindowFunctionParams { args, distinct, order_by, window_frame: frame, .. } = &mut window.params;
+    let mut changed = false;
+    // A bound that overflowed would take in the rows whose key is null.
+    if let (WindowFrameUnits::Range, [order]) = (frame.units, &mut order_by[..]) {
+        for bound in [&mut frame.start_bound, &mut frame.end_bound] {
+            if let Preceding(offset @ ScalarValue::Int64(Some(_))) | Following(offset @ ScalarValue::Int64(Some(_))) =
+                bound
+            {
+                (*offset, changed) = (offset.cast_to(&WIDE)?, true);
+            }
+        }
+        if changed {
+            order.expr = cast(order.expr.clone(), WIDE);
+        }
+    }
+    if let WindowFunctionDefinition::AggregateUDF(function) = &mut window.fun {
+        changed |= widen(function, args, distinct, input);
+        let of_doubles = !*distinct && args.first().is_some_and(|first| is_double(first, input));
+        if let Some(ours) = moving::instead_of(function, of_doubles) {
+            (*function, changed) = (ours, true);
+        }
+    }
+    Ok(changed)
 }

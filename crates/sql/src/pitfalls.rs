@@ -1,10 +1,21 @@
 //! Queries to which DataFusion would give a wrong answer without a word. We refuse them, or keep it from going wrong.
 
-use crate::error::{flow, unsupported};
+use crate::{
+    error::{flow, unsupported},
+    values,
+};
+use baton_types::Value;
 use datafusion::{
-    common::tree_node::Transformed,
+    common::{
+        ScalarValue::Utf8,
+        tree_node::{Transformed, TreeNode, TreeNodeContainer, TreeNodeRecursion},
+    },
     error::{DataFusionError, Result},
-    logical_expr::{Expr, LogicalPlan},
+    logical_expr::{
+        Expr, ExprSchemable, LogicalPlan,
+        WindowFrameBound::{self, Following, Preceding},
+        expr::{NullTreatment, WindowFunction},
+    },
     optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule, push_down_filter::PushDownFilter},
     sql::sqlparser::ast::{
         self, BinaryOperator, Distinct, JoinConstraint, JoinOperator, Query, Select, SelectItem, SetExpr, SetOperator,
@@ -77,6 +88,44 @@ fn merges_columns_wrongly(from: &TableWithJoins, star: bool) -> bool {
             Right(constraint) | RightOuter(constraint) | FullOuter(constraint) => merges(constraint),
             _ => false,
         })
+}
+
+/// Refuses the offsets in a window function to which it would give a meaning of its own.
+pub fn refuse_offset(window: &WindowFunction) -> Result<()> {
+    let Some(Expr::Literal(offset, _)) = window.params.args.get(1) else { return Ok(()) };
+    let skips_nulls = window.params.null_treatment == Some(NullTreatment::IgnoreNulls);
+    let fits = match (window.fun.name(), values::value(offset)) {
+        ("lag" | "lead", Some(Value::Long(offset))) => offset != 0 || !skips_nulls,
+        ("nth_value", Some(Value::Long(place))) => place > 0,
+        (name, _) => !["lag", "lead", "nth_value"].contains(&name),
+    };
+    if fits {
+        Ok(())
+    } else {
+        Err(unsupported(format!("{} does not take the offset {offset} here", window.fun.name().to_uppercase())))
+    }
+}
+
+/// Refuses a frame that measures time in a bare number, for which it would pick a unit. Types must not be resolved yet.
+pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
+    let is_bare = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim().parse::<f64>().is_ok());
+    let check = |node: &LogicalPlan| {
+        let LogicalPlan::Window(node) = node else { return Ok(TreeNodeRecursion::Continue) };
+        let is_time = |key: &Expr| key.get_type(node.input.schema()).is_ok_and(|kind| kind.is_temporal());
+        node.window_expr.apply_elements(|expr| {
+            expr.apply(|expr| match expr {
+                Expr::WindowFunction(it)
+                    if it.params.order_by.iter().any(|order| is_time(&order.expr))
+                        && (is_bare(&it.params.window_frame.start_bound)
+                            || is_bare(&it.params.window_frame.end_bound)) =>
+                {
+                    Err(unsupported("a RANGE of time needs a unit, as in RANGE INTERVAL '5' MINUTE PRECEDING"))
+                }
+                _ => Ok(TreeNodeRecursion::Continue),
+            })
+        })
+    };
+    plan.apply_with_subqueries(check).map(drop)
 }
 
 /// DataFusion's rule, kept from moving a condition below a total. A total has its row even over no rows, so a condition

@@ -189,6 +189,7 @@ impl Planner {
 
     fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
         bounds::check_plan(&plan)?;
+        pitfalls::refuse_ranges(&plan)?;
         exact::expressions(self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?, zone)
     }
 

@@ -1,6 +1,7 @@
 //! The functions that a query may call: ours, and a chosen list of DataFusion's.
 
 pub mod calendar;
+pub mod canonical;
 pub mod moving;
 mod numeric;
 mod scalar;

@@ -66,9 +66,11 @@ fn finish(function: &str) -> Option<Finish> {
     })
 }
 
-/// What to use in a window instead of `function`, whose first argument is a double.
-pub fn instead_of(function: &Arc<AggregateUDF>) -> Option<Arc<AggregateUDF>> {
-    finish(function.name()).map(|_| Arc::new(Moving(function.clone()).into()))
+/// What to use in a window instead of `function`. Ours is also never run backwards to save a sort, which would turn a
+/// list round.
+pub fn instead_of(function: &Arc<AggregateUDF>, of_doubles: bool) -> Option<Arc<AggregateUDF>> {
+    let needed = of_doubles && finish(function.name()).is_some() || function.name() == "string_agg";
+    needed.then(|| Arc::new(Moving(function.clone()).into()))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -95,8 +97,8 @@ impl AggregateUDFImpl for Moving {
         self.0.accumulator(arguments)
     }
 
-    fn create_sliding_accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        let finish = finish(self.name()).expect("no other function is wrapped");
+    fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let Some(finish) = finish(self.name()) else { return self.0.create_sliding_accumulator(arguments) };
         Ok(Box::new(Frame { finish, newer: Vec::new(), newer_total: Moments::default(), older: Vec::new() }))
     }
 }

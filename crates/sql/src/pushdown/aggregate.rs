@@ -16,7 +16,7 @@ pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
     let schema = aggregate.input.schema();
     let (table, mut outputs, mut columns) = (Translator(&access.table), Outputs::default(), Vec::new());
     for key in &aggregate.group_expr {
-        columns.push(outputs.value(table.key(&access.inline(key, schema)?)?));
+        columns.push(outputs.value(table.value(&access.inline(key, schema)?)?));
     }
     for call in &aggregate.aggr_expr {
         let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };
@@ -37,13 +37,13 @@ pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Functio
     // These take longs as they are, which is more exact, and is what a summary keeps.
     let uncast = |expr| number(expr).map(|value| if let scan::Expr::ToDouble(long) = value { *long } else { value });
     let function = match (name, &call.args[..], call.distinct) {
-        ("count", [value], true) => Function::CountDistinct(table.key(value)?),
+        ("count", [value], true) => Function::CountDistinct(table.value(value)?),
         ("count", [value], false) => Function::Count(table.value(value)?),
         ("sum", [value], false) => Function::Sum(number(value)?),
         ("avg", [value], false) => Function::Avg(uncast(value)?),
         ("min" | "bool_and", [value], _) => Function::Min(table.value(value)?),
         ("max" | "bool_or", [value], _) => Function::Max(table.value(value)?),
-        (APPROX_DISTINCT, [value], _) => Function::ApproxDistinct(table.key(value)?),
+        (APPROX_DISTINCT, [value], _) => Function::ApproxDistinct(table.value(value)?),
         ("approx_percentile_cont", [value, fraction, ..], false) => {
             let Value::Double(fraction @ 0.0..=1.0) = literal(fraction)? else { return None };
             let descending = call.order_by.first().is_some_and(|order| !order.asc);

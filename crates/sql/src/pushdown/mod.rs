@@ -209,7 +209,7 @@ impl Access {
         let column = if self.grouped {
             (0..self.outputs.values.len() + self.outputs.aggregates.len()).find(|place| output(*place) == expr)?
         } else {
-            place_in(&mut self.outputs.values, Translator(&self.table).key(&expr)?)
+            place_in(&mut self.outputs.values, Translator(&self.table).value(&expr)?)
         };
         Some(Order { column, descending: !sort.asc, nulls_first: sort.nulls_first })
     }

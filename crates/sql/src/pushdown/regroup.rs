@@ -88,7 +88,7 @@ fn cannot_fail(expr: &Expr) -> bool {
 }
 
 fn finer_key(key: Expr, access: &mut Access) -> Result<Expr> {
-    match Translator(&access.table).key(&key).filter(|_| access.residual.is_empty() || cannot_fail(&key)) {
+    match Translator(&access.table).value(&key).filter(|_| access.residual.is_empty() || cannot_fail(&key)) {
         Some(value) => Ok(access.outputs.value(value)),
         None => access.inputs_of(key),
     }

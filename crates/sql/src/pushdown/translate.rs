@@ -2,7 +2,7 @@
 
 use crate::{
     functions::{
-        CHECKED, Scalar,
+        CHECKED, Scalar, canonical,
         time::{self, Effect},
     },
     template::{self, Comparison, Condition, Hole},
@@ -115,7 +115,7 @@ impl Translator<'_> {
     }
 
     fn compare_values(self, left: &Expr, op: Operator, right: &Expr) -> Option<Filter> {
-        let (left, right) = (one_zero(self.operand(left)?), one_zero(self.operand(right)?));
+        let (left, right) = (self.operand(left)?, self.operand(right)?);
         let known = [template::not_null(&left), template::not_null(&right)];
         let opposite = |filter| template::all(known.into_iter().chain([template::not(filter)]));
         Some(match op {
@@ -153,11 +153,6 @@ impl Translator<'_> {
         Some(scan::Expr::Case(vec![branch(true)?, branch(false)?], Box::new(boolean(Value::Null))))
     }
 
-    /// A value to group by or to count the distinct ones of. Stored doubles have only one zero; computed ones have two.
-    pub fn key(self, expr: &Expr) -> Option<scan::Expr> {
-        self.value(expr).map(one_zero)
-    }
-
     fn plain(self, expr: &Expr) -> Option<scan::Expr> {
         let arithmetic = |left, operator, right| {
             let (left, right) = (self.plain(left)?, self.plain(right)?);
@@ -175,6 +170,7 @@ impl Translator<'_> {
             Expr::BinaryExpr(it) => arithmetic(&it.left, CHECKED.iter().find(|op| op.0 == it.op)?.2, &it.right),
             Expr::Case(case) => self.case(case),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..], effect(call)) {
+                (canonical::NAME, [double], _) => self.plain(double),
                 (_, _, Some((time, Effect::Floor(grain)))) if is_time(time) => Some(scan::Expr::TimeFloor(grain)),
                 ("nullif", [value, unless], _) => {
                     let (equal, value) = (self.filter(&value.clone().eq(unless.clone()))?, self.plain(value)?);
@@ -208,19 +204,11 @@ impl Translator<'_> {
     }
 }
 
-/// Adding zero turns a negative zero into the positive one, and changes nothing else.
-fn one_zero(value: scan::Expr) -> scan::Expr {
-    if value.kind() != ColumnType::Double || matches!(value, scan::Expr::Column(_) | scan::Expr::ToDouble(_)) {
-        return value;
-    }
-    let zero = scan::Expr::Literal(Value::Double(0.0), ColumnType::Double);
-    scan::Expr::Arithmetic(Box::new(value), scan::Operator::Add, Box::new(zero))
-}
-
 fn hole(expr: &Expr) -> Option<Hole> {
     Some(match expr {
         Expr::Literal(scalar, _) => Hole::Literal(values::value(scalar)?),
         Expr::Placeholder(placeholder) => Hole::Slot(placeholder.id.get(1..)?.parse::<usize>().ok()?.checked_sub(1)?),
+        Expr::ScalarFunction(call) if call.name() == canonical::NAME => hole(&call.args[0])?,
         Expr::ScalarFunction(call) => {
             Hole::Call(Scalar::of(call)?.clone(), call.args.iter().map(hole).collect::<Option<_>>()?)
         }
