@@ -40,6 +40,15 @@ time zones, gave no difference. The comparing scripts were throwaways, and are n
 - **`LAG(n, 1, 0.5)` gave 0** for a long `n`. The value now takes the wider type.
 - **A *computed* -0.0 differed from 0.0** in a window's keys, and in a `COUNT(DISTINCT)` at the broker.
 
+A second comparison with DuckDB, of some 22,000 generated window queries and 700 group-bys in shares, found these:
+
+- **A NaN that the broker computed was the least of all numbers**, though in a scan it is the greatest: `SUM(x) / SUM(x) < 0` held for groups that sum to zero. And
+  **`NULLIF(x * -1, 0)` was not null.** We had been mending DataFusion's uses of doubles one at a time, which was the wrong end. Each computed double is now
+  made canonical where it arises (`sql/src/functions/canonical.rs`), and those mends are gone.
+- **`STRING_AGG` over a window came out backwards** if another window had the opposite order, since DataFusion then saves a sort.
+- **A `RANGE` bound that overflowed took in the rows with null keys.** It is now computed in 128 bits.
+- `LAG(x, NULL)`, `LAG(x, 0) IGNORE NULLS`, `NTH_VALUE(x, -1)` and a `RANGE` of time without a unit each had a meaning of their own. Refused.
+
 ## Commands and routes
 
 - **A node that was forgotten just after it stopped joined again**, no longer draining, because its last heartbeat still
@@ -192,10 +201,10 @@ The first two are from reading the broker while writing the test kit's proxy; `e
 - **A refusal was reported as missing data** when a hedge had meanwhile found no other source. This came with the first fix. Found on one server with
   more data than memory, where 19 queries got 503 instead of 429.
 
-## Open: a node that cannot reach deep storage is still given work that needs it
+## A node that could not reach deep storage was still given work that needs it
 
 Found by the [run on 183 machines](scale-out.md#faults), where a zone stayed cut off from one store after a partition. A paused ingester's partition went to a
-follower there, and 467 queries failed, nearly all at their deadline. No answer was wrong.
+follower there, and 467 queries failed, nearly all at their deadline. No answer was wrong. Fixed; see [cut-off.md](cut-off.md).
 
 ## Found around `HAVING` over very many groups
 

@@ -65,7 +65,7 @@ were down too. We had not planned that. Their ingesters could not write or fetch
 
 The paused ingester's partition went to a follower in that zone. As far as the logs tell, queries then fell back on reading its tail from deep storage, and those
 that were sent to a server in the same zone waited, 10 s for each such file, until their deadline. So this was two faults at once, but the cost is ours: **a node that cannot reach
-deep storage is still given partitions and read-throughs**, and a query that has fallen back that far is not brought home by the ingester's return. Not fixed, and not reproduced.
+deep storage was still given partitions and read-throughs.** That was [reproduced and fixed later](cut-off.md), at a small size only.
 
 ## Raising the rate
 
