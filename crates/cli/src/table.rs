@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::Context;
 use baton_segment::Rows;
-use baton_types::{Env, Interval, Offset, SystemEnv, TIME, TableSpec};
+use baton_types::{Env, Interval, Offset, SystemEnv, TIME, TableSpec, time::DAY};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -121,17 +121,30 @@ async fn try_topic(client: &Client, spec: &TableSpec) -> Option<String> {
         Ok(sample) => sample,
         Err(failure) => return Some(format!("{failure}\nthe table keeps trying; `baton status` shows how it goes")),
     };
-    let (mut rows, events) = (Rows::new(spec), items(&sample["events"]).filter_map(Value::as_str));
-    let rejects: Vec<_> = events.filter_map(|it| rows.push_json(it.as_bytes(), Offset::default()).err()).collect();
-    let (why, all) = (rejects.first()?, rejects.len() + rows.len());
-    let time = spec.field_of(TIME);
-    let hint = why.to_string().starts_with(time).then_some("\nsource.time_field says which field has the time");
-    Some(format!(
-        "{} of the topic's latest {all} events will be rejected ({why}){}\n\
-         to read them again, drop the table and create it from a corrected file",
-        rejects.len(),
-        hint.unwrap_or_default()
-    ))
+    let trouble = misfit(spec, &items(&sample["events"]).filter_map(Value::as_str).collect::<Vec<_>>())?;
+    Some(format!("{trouble}\nto read them again, drop the table and create it from a corrected file"))
+}
+
+fn misfit(spec: &TableSpec, events: &[&str]) -> Option<String> {
+    let (mut rows, all, time) = (Rows::new(spec), events.len(), spec.field_of(TIME));
+    let rejects: Vec<_> =
+        events.iter().filter_map(|it| rows.push_json(it.as_bytes(), Offset::default()).err()).collect();
+    if let Some(why) = rejects.first() {
+        let hint = why.to_string().starts_with(time).then_some("\nsource.time_field says which field has the time");
+        let (count, hint) = (rejects.len(), hint.unwrap_or_default());
+        return Some(format!("{count} of the topic's latest {all} events will be rejected ({why}){hint}"));
+    }
+    let events: Vec<Value> = events.iter().filter_map(|it| serde_json::from_str(it).ok()).collect();
+    let in_all = |holds: &dyn Fn(&Value) -> bool| !events.is_empty() && events.iter().all(holds);
+    if in_all(&|event| event[time].as_i64().is_some_and(|time| (0..365 * DAY).contains(&time))) {
+        return Some(format!(
+            "the topic's latest {all} events are from 1970: {time} must be in milliseconds, not seconds"
+        ));
+    }
+    let fields = spec.columns.iter().map(|column| spec.field_of(&column.name));
+    let absent: Vec<_> = fields.filter(|field| in_all(&|event| event.get(field).is_none())).collect();
+    (!absent.is_empty())
+        .then(|| format!("none of the topic's latest {all} events has {}, which will be null", absent.join(" or ")))
 }
 
 /// Asks the broker what the request would do, and the user whether to do it.
@@ -191,4 +204,20 @@ fn print_file(spec: &Value) {
     };
     let fields: Vec<_> = spec.as_object().into_iter().flatten().map(field).collect();
     terminal::print(&format!("{{\n{}\n}}\n", fields.join(",\n")));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_table_is_held_against_its_topic() {
+        let spec =
+            r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long"}]}"#;
+        let says = |events: &[&str]| misfit(&TableSpec::from_json(spec).unwrap(), events).unwrap_or_default();
+        assert_eq!(says(&[]) + &says(&[r#"{"__time": 1800000000000, "n": 1}"#, r#"{"__time": 0}"#]), "");
+        assert!(says(&[r#"{"__time": 1800000000000, "n": "1"}"#]).contains("rejected"));
+        assert!(says(&[r#"{"__time": 1800000000, "n": 1}"#]).contains("not seconds"));
+        assert!(says(&[r#"{"__time": 1800000000000, "m": 1}"#]).contains("has n, which will be null"));
+    }
 }

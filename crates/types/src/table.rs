@@ -201,7 +201,7 @@ impl TableSpec {
         }
         require!(
             (self.source.kafka.is_some(), self.topic()) == (next.source.kafka.is_some(), next.topic()),
-            "source: the saved offsets would mean nothing in another log; make a new table"
+            "source: a table's offsets belong to one log; to read another, drop the table or make a new one"
         );
         require!(
             next.source.builtin_partitions() >= self.source.builtin_partitions(),
