@@ -67,6 +67,9 @@ pub fn classify(error: DataFusionError) -> QueryError {
             other => other.to_string(),
         }),
         DataFusionError::ResourcesExhausted(_) => out_of_memory(),
+        DataFusionError::NotImplemented(message) if message.contains("sliding") => QueryError::Unsupported(
+            "this aggregate needs a frame that starts at UNBOUNDED PRECEDING; see docs/sql.md".into(),
+        ),
         DataFusionError::NotImplemented(message) => QueryError::Unsupported(message.clone()),
         // DataFusion also calls it internal when a function or an operator meets the wrong types.
         DataFusionError::Internal(message) => QueryError::Invalid(message.clone()),

@@ -245,8 +245,8 @@ impl Rewriter<'_> {
                     **first = string(mem::take(&mut unit.value));
                 }
             }
-            // The default would be cast to the value's type, though it may be the wider.
-            ("lag" | "lead", [value, _, default]) => {
+            // The default would be cast to the value's type, though it may be the wider. Only a string should be.
+            ("lag" | "lead", [value, _, default]) if !is_string(default) => {
                 let default = self.copy(default)?;
                 **value = self.expand("CASE WHEN TRUE THEN $1 ELSE $2 END", [take(value), default])?;
             }
@@ -332,6 +332,10 @@ fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
         Expr::IsTrue(expr) | Expr::IsNotTrue(expr) | Expr::IsFalse(expr) | Expr::IsNotFalse(expr) => vec![expr],
         _ => Vec::new(),
     }
+}
+
+fn is_string(expr: &Expr) -> bool {
+    matches!(expr, Expr::Value(ast::ValueWithSpan { value: ast::Value::SingleQuotedString(_), .. }))
 }
 
 fn is_operation(expr: &Expr) -> bool {

@@ -50,6 +50,9 @@ impl Moments {
     }
 }
 
+/// These can take no row out again.
+const GROWING: [&str; 6] = ["string_agg", "bit_and", "bit_or", "bool_and", "bool_or", "approx_percentile_cont"];
+
 /// From the moments of at least one row.
 type Finish = fn(Moments) -> Option<f64>;
 
@@ -67,9 +70,9 @@ fn finish(function: &str) -> Option<Finish> {
 }
 
 /// What to use in a window instead of `function`. Ours is also never run backwards to save a sort, which would turn a
-/// list round.
+/// list round, or need rows taken out of a total that cannot give them back.
 pub fn instead_of(function: &Arc<AggregateUDF>, of_doubles: bool) -> Option<Arc<AggregateUDF>> {
-    let needed = of_doubles && finish(function.name()).is_some() || function.name() == "string_agg";
+    let needed = of_doubles && finish(function.name()).is_some() || GROWING.contains(&function.name());
     needed.then(|| Arc::new(Moving(function.clone()).into()))
 }
 
