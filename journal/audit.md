@@ -37,7 +37,7 @@ data under three faults at once. The audit met none of these. 6f35075 has fixes 
 commit (`--first 720000000`), one failed: 720036233, in which data was reported missing without an excuse.
 
 The four set-ups ran again on 6f35075 for 20 minutes each, with seeds 201 to 204 and 525, 542, 564 and 562 faults. No answer was wrong. The first and third passed.
-The second failed on two more refusals of kind 3 below, under the old rule. **The fourth failed, and is not fixed**: four queries with `HAVING`, which cannot be split, were refused
+The second failed on two more refusals of kind 3 below, under the old rule. **The fourth failed** (since [fixed](having.md)): four queries with `HAVING`, which could not be split, were refused
 as too large, probably because `--node-memory` is now 256 MiB and was 512.
 
 On 8c68295, after the fix for seed 720036233, `--seed 201 --seconds 600 --etcd --s3 --kafka` passed with 285 faults. **Of 20,000 more seeds (`--first 730000000`) two fail, and are

@@ -46,6 +46,12 @@ A broker runs two split scans at once, and refused a third even when all else wa
 memory of its first attempt. It waits for at most half of its remaining time and is then refused as overload: a later turn would
 likely be spent on a query that times out. Twelve of the first query, sent at once, were all answered in 2.3 to 11.4 s; a server peaked at 813 MiB.
 
+## Under faults
+
+On 4caf541, `audit/run --seed 204 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20 --pace 0.6` passed at its first try: 30 minutes, 820 faults, 164,928 right answers.
+Of those 2,821 had `HAVING`, and none with it was refused as too large. The small broker read over 25 million rows for 20 of them, so those took several passes; one was a partial answer.
+Ten other queries were refused, all a top 100 of 193,000 skewed keys by 4.3 million distinct values. We suspect that the heaviest key's values do not fit in a share of 8 MiB.
+
 ## Limits
 
 - One scan of a query may come in shares. Two could each hold a turn that the other's reader waits for.
