@@ -1,7 +1,7 @@
 //! Refuses reads before any node has worked on them, new ones first and refreshes last.
 //!
 //! Data nodes refuse the scans that they are behind with, but by then that node has estimated the scan and others have
-//! begun it. So each such refusal turns away the new reads of like size for a moment. Nodes also see neither the network
+//! begun it. So repeated refusals turn away the new reads of like size for a moment. Nodes also see neither the network
 //! nor a read that waits for something else, so the broker counts the reads that have been under way for too long. Both
 //! end as soon as their cause does. See journal/overload.md.
 
@@ -21,9 +21,11 @@ const MOST_LIGHT_OVERDUE: usize = 128;
 const MOST_HEAVY_OVERDUE: usize = 64;
 /// Heavy reads are refused first: as soon as this many light ones suffer.
 const LIGHT_OVERDUE_THAT_STOP_HEAVY: usize = 32;
-/// A node's refusal turns away so many more, if they come within so long.
-const TURNED_AWAY: u32 = 32;
+/// A node's refusal turns away at most so many more, if they come within so long.
+const MOST_TURNED_AWAY: u32 = 32;
 const PAUSE: Duration = Duration::from_millis(100);
+/// A refusal that is the first for so long turns away none. Each further one turns away about twice as many as the last.
+const CALM: Duration = Duration::from_millis(500);
 /// Each has eight times the rows of the one before.
 const SIZES: usize = u64::BITS.div_ceil(3) as usize;
 
@@ -34,22 +36,30 @@ pub(crate) struct Gate {
     pauses: [Mutex<Pause>; SIZES],
 }
 
-/// Until when new reads of one size are turned away, and how many more.
+/// For the new reads of one size.
 #[derive(Default)]
-struct Pause(Option<(Instant, u32)>);
+struct Pause {
+    refused_at: Option<Instant>,
+    /// How many that refusal added to those `left` to turn away.
+    added: u32,
+    left: u32,
+}
 
 impl Pause {
-    fn left(&mut self) -> Option<&mut u32> {
-        self.0.as_mut().filter(|(until, left)| *left > 0 && Instant::now() < *until).map(|(_, left)| left)
+    fn is_within(&self, length: Duration) -> bool {
+        self.refused_at.is_some_and(|at| at.elapsed() < length)
     }
 
     fn extend(&mut self) {
-        let left = self.left().map_or(0, |left| *left);
-        self.0 = Some((Instant::now() + PAUSE, left.saturating_add(TURNED_AWAY)));
+        self.added = if self.is_within(CALM) { MOST_TURNED_AWAY.min(2 * self.added + 1) } else { 0 };
+        self.left = self.added.saturating_add(if self.is_within(PAUSE) { self.left } else { 0 });
+        self.refused_at = Some(Instant::now());
     }
 
     fn turns_away(&mut self) -> bool {
-        self.left().map(|left| *left -= 1).is_some()
+        let turns_away = self.left > 0 && self.is_within(PAUSE);
+        self.left -= u32::from(turns_away);
+        turns_away
     }
 }
 
@@ -151,19 +161,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_refusal_by_a_node_pauses_only_new_reads_of_its_size() {
+    async fn repeated_refusals_by_nodes_pause_only_new_reads_of_their_size() {
         let gate = Gate::default();
         let refuse = |rows| gate.admit::<()>(New, rows, async { Err(QueryError::Overloaded(String::new())) });
-        for (rows, expected) in [(HEAVY, "++++-+"), (LIGHT, "+++-++")] {
+        for (rows, paused) in [(HEAVY, "++++-+"), (LIGHT, "+++-++"), (HEAVY, "++++-+")] {
+            for expected in [0, 1, 3, 7, 15, 31, 32, 32] {
+                _ = refuse(rows).await;
+                for _ in 0..expected {
+                    assert_eq!(admitted(&gate).await, paused);
+                }
+                assert_eq!(admitted(&gate).await, "++++++");
+            }
             _ = refuse(rows).await;
-            sleep(PAUSE / 2).await;
-            assert_eq!(admitted(&gate).await, expected);
-            sleep(PAUSE / 2).await;
+            sleep(PAUSE).await;
             assert_eq!(admitted(&gate).await, "++++++");
-        }
-        _ = refuse(HEAVY).await;
-        for nth in 0..=TURNED_AWAY {
-            assert_eq!(admitted(&gate).await, if nth < TURNED_AWAY { "++++-+" } else { "++++++" });
+            sleep(CALM).await;
         }
     }
 }
