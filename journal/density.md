@@ -92,10 +92,7 @@ What remains is that the driver sends the openings first, and the broker must re
 With the [sieve](sieve.md) and [tended partials](sliding-windows.md), the mixed load that had collapsed within two minutes held for 27, to a billion rows
 ([the figures](../docs/performance-growth.md)). Then the cores were full, and in one burst the broker refused dashboards too.
 
-Our reading, which is **not confirmed**: a scan of over 8 ms waits in one queue with the large ones, by a deadline of four times its cost. With seconds of
-backlog that is arrival order, so small reads become overdue, and at 128 of those the broker refuses all small reads. We tried 32 times the cost, on four cores
-that were overloaded so far that over half of the analysts were refused. Dashboards' p99 was 34 ms against 43, but neither run refused more than 1% of them, so it showed
-nothing about the burst, and was not kept. Next: reproduce it, and count refreshes apart from other small reads.
+Small scans waited behind large ones and became overdue, and at 128 of those the broker refused all small reads. [overload.md](overload.md) has the proof and the remedy.
 
 To gain the missing tenth of the cores, the cheapest step is probably to let a window start from the cached body of a shorter one with the same scan. Here
 all five spans hold the same rows, and each reads them for itself. That would flatter this test more than it would help a table with a dense history.

@@ -4,6 +4,9 @@ A node gets thousands of scans a second that take 20 µs, among a few that take 
 for the second, and the second must neither starve nor exhaust memory. Figures are from `examples/shapes` on the busy machine
 that [kernels.md](kernels.md) describes.
 
+[overload.md](overload.md) has since changed three things below: only refreshes and scans that a summary answers start on the caller, refreshes have threads of their own,
+and order and admission are by classes that share the threads.
+
 ## Three places to run
 
 - **On the caller.** Handing a scan to a thread and back means two wake-ups, which a scan of 20 µs cannot afford. So `Pool::run` simply starts: it

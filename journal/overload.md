@@ -1,0 +1,66 @@
+# Overload: analysts must not get dashboards refused
+
+In [the density run](density.md#thirty-minutes-with-analysts) the cores filled, and the broker refused refreshes that cost almost nothing.
+[performance-growth.md](../docs/performance-growth.md#more-analysts-than-cores) has the setting of all figures here, and the result.
+The machine's speed drifted by a quarter between runs, so we took only large differences as real.
+
+## The cause
+
+On 8 cores with 160 million rows in one day, three times the analysts' queries that could be answered had 12% of refreshes refused. The drivers' records
+showed **418 analysts' queries overdue at the first refusal, and no dashboard's**. Answers that read under 100,000 rows took a second at p90, and those of a million
+2 s. So our reading was right: small scans waited behind large ones in order of arrival, and the broker's one count of light reads stopped all.
+
+The nodes refused nothing in that run. They allowed 2 s of estimated work for each thread, as if each had a core, when four processes shared them.
+
+## What was built
+
+**A read has a standing**, which says nothing about who asked (`types::scan::Standing`). It is a *refresh* if the broker has answered that window before, also
+under the anchor that it has just slid from. It is *foreseen* if one of the table's summaries answers it, as with most first openings. Otherwise it is *new*, or the
+*continuation* of a new query, which is not refused for the backlog's age since that would waste its first pass. Cost alone cannot do this: half of these analysts' queries cost no more than an opening.
+
+**Classes** by standing and cost are admitted and queued apart (`scan/src/pool/class.rs`). A class that has fallen behind may hold what it has lately
+finished within its aim, 0.25 to 2 s. That needs no true costs and no count of free cores. A scan's cost so far is now its CPU time, so waiting for a core no longer demotes it.
+
+**The broker** counts overdue reads by standing, and turns away new reads of the size that nodes keep refusing (`broker/src/overload.rs`).
+
+At five times the capacity, one run each:
+
+| | Refreshes' p99 | Refused | Analysts' longest |
+|---|---|---|---|
+| As it was | refused | 30% of refreshes, 11% of openings | 8 s |
+| Classes, and refreshes' own threads and counts | 691 ms | 12% of openings | 13 s |
+| And foreseen reads, and a pause of 20 ms after a node's refusal | refused | 6% of refreshes | 13 s |
+| New scans start on the pool's threads; no pause; a shorter tail | 77 ms | none | 16 s |
+| **And a pause of 100 ms** | 23 ms | none | 7 s |
+
+We had guessed that the order in the pool was all, and the second and third rows show that it was not. A profile had each ingester's two threads for requests busy with the
+first 250 µs, and the estimate, of analysts' scans, most of which another node then refused. Refreshes queued behind those, where no priority reaches.
+
+The pause is for the analysts' own sake. Without it the cheap parts of doomed queries take the cores from the large scans that were admitted. It is blind to cost, so
+it answers fewer queries (4,445 in 12 s against 5,626 in 15) but more rows a second (2.4 billion against 1.9). At first every refusal started it, and just below capacity three refusals cost 21
+more queries; now it grows from nothing.
+
+## One queue, or shares
+
+At twice the capacity for 15 s, two runs each:
+
+| Expensive scans | Analysts' p90 | p99 | Longest | Billion rows a second |
+|---|---|---|---|---|
+| One queue, due at 32 times their cost (660decf) | 0.4, 0.4 s | 4.2, 4.9 s | 15 s: until the overload ended | 3.2, 2.6 |
+| **Classes share the threads by weight** | 0.8, 0.8 s | 2.3, 2.4 s | 3.4, 4.1 s | 3.0, 3.0 |
+
+One queue is better for the middling scans, but starves the largest that it has admitted.
+
+## Tried, and not kept
+
+- Further lanes 16 times less eager: 3.1 billion rows a second against 3.0.
+- `SCHED_IDLE` for expensive scans, and cheap ones at niceness 10: refreshes' median halved, but analysts read 8 to 21% fewer rows.
+- Cheap scans at niceness 9 or 10 rather than 5, or longer kernel time slices for scans: no clear change in the onset below.
+
+## Still open
+
+- **The onset.** When analysts jump to five times the capacity, no class is behind yet, and for up to two seconds refreshes' p99 is 100 to 300 ms. In `schedstat` the threads for requests then
+  wait for a core four times as long as they run. Next we would send new cheap scans to the expensive threads while the cheap ones have a queue, and merge and encode new reads' partials at a lower priority.
+- An opening that no summary answers is a new read, and is refused like an analyst's of its size. An analyst who repeats a question gets a refresh's standing.
+- SQL's planning and operators have one pool on the broker for all queries. A hedge that overtakes an analyst's read makes refreshes shun that node too.
+- Nothing here was measured with cold data, or on more than one machine.
