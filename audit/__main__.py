@@ -52,6 +52,7 @@ def parse_options():
             ("seconds", 1800, "of faults"), ("gap", 1.5, "mean seconds between faults in a storm"),
             ("change-gap", 3.0, "mean seconds between changes to a table's history; caches live longer with more"),
             ("outages", 0, "times a round that nodes are cut off from deep storage alone, for 10 to 60 s; needs --s3"),
+            ("blackouts", 0, "times a round that deep storage is gone for everybody, for 10 to 60 s; needs --s3 and --etcd"),
             ("losses", 0, "times a round that deep storage loses files for good"),
             ("redefine-gap", 0.0, "mean seconds between changes to a table's definition; 0 for none"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
@@ -64,6 +65,8 @@ def parse_options():
     options = parser.parse_args()
     if options.outages and not options.s3:
         parser.error("--outages needs --s3")
+    if options.blackouts and not (options.s3 and options.etcd):
+        parser.error("--blackouts needs --s3 and --etcd")
     return options
 
 
@@ -146,8 +149,8 @@ def main():
     keep = options.dir or options.judge
     if not options.judge:
         network.enter()
-        if options.outages and network.INSIDE not in os.environ:
-            sys.exit("--outages needs network namespaces")
+        if (options.outages or options.blackouts) and network.INSIDE not in os.environ:
+            sys.exit("--outages and --blackouts need network namespaces")
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)

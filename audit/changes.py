@@ -116,7 +116,8 @@ class Changer:
                               **(dict(version=version) if version else {}))
         if outcome == "refused":
             return None
-        patience = GIVE_UP_WITH_OUTAGES if self.table.cluster.options.outages else GIVE_UP
+        options = self.table.cluster.options
+        patience = GIVE_UP_WITH_OUTAGES if options.outages or options.blackouts else GIVE_UP
         deadline, not_yet = time.monotonic() + patience, before
         while True:
             last = time.monotonic() > deadline

@@ -100,7 +100,7 @@ def check_service(entries, periods, counts):
             starts = [e["start"] for e in answers]
             for e in inside:
                 if e["kind"] == "append" and (i := bisect.bisect(starts, e["end"] + 15)) < len(starts):
-                    counts["appends held to 15 s" + " in an outage" * ("fresh" in period)] += 1
+                    counts["appends held to 15 s" + " in an outage" * bool(period.get("fresh"))] += 1
                     if late := list(itertools.takewhile(lambda a: a["offsets"][e["partition"]] < e["got"][1], answers[i:])):
                         yield "fresh", e, f"while {period['state']}: not visible after {late[-1]['start'] - e['end']:.0f} s"
 

@@ -112,7 +112,7 @@ class Nemesis:
 
     def run(self, seconds):
         end, rounds = time.monotonic() + seconds, 0
-        deck, kinds_of_outage = self.deal(self.menu), self.deal(outages.KINDS)
+        deck, kinds_of_outage, blackouts = self.deal(self.menu), self.deal(outages.KINDS), self.deal(outages.BLACKOUTS)
         while time.monotonic() < end:
             self.recover()
             start = self.record.now()
@@ -123,6 +123,8 @@ class Nemesis:
                 self.single()
             for _ in range(self.cluster.options.outages):
                 outages.outage(self, *next(kinds_of_outage))
+            for _ in range(self.cluster.options.blackouts):
+                outages.outage(self, *next(blackouts))
             for _ in range(self.cluster.options.losses):
                 losses.Loss(self).run()
             if self.cluster.of("etcd") and rounds % 4 == 1:

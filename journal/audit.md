@@ -85,11 +85,21 @@ These runs had `--rate 400 --history 200000`, or thereabouts, and a few cores of
 | f59cf1b | `--seed 301 --seconds 1 --etcd --s3 --outages 9 --pace 2` | passed, with events up to 12.8 s late |
 | f59cf1b | The same with `--seed 304 --ingesters 9 --servers 6` | **failed** `fresh` |
 | f59cf1b | `--seed 302 --seconds 1 --losses 8 --servers 4 --redefine-gap 10 --partitions 10 --pace 4 --no-timings` | **failed** `last-copy` |
+| First fixes | Seed 304 again | passed, up to 5.9 s late |
+| First fixes | Seed 302 again | 160 segments restored and none lost; **failed** only on `HAVING`, which that build could not split yet |
+| First fixes | `--seed 307 --seconds 1150 --etcd --s3 --kafka --ingesters 9 --servers 6 --outages 2 --losses 1 --clocks --redefine-gap 20 --pace 2` | passed: 506 faults, 37,110 answers |
+| First fixes | `--seed 308 --seconds 1000 --losses 4 --clocks --redefine-gap 15 --pace 4 --partitions 10 --no-timings` | passed: 615 faults, 603 segments restored |
+| After their review | Seeds 304 and 302 again | passed: up to 5.2 s late; 200 segments restored |
+| After their review | `--seed 309 --seconds 1 --etcd --s3 --blackouts 6 --pace 2` | passed |
+| After their review | The same with `--seed 310 --ingesters 9 --servers 6` | **failed** `no-failed-query` |
 
 4. **Partitions stayed on an ingester that could not reach deep storage.** Of one among nine, all but one moved after about 7 s, and that one's
    events waited for 27 to 47 s. With three of the nine cut off, five partitions or more stayed. With three ingesters in all it never showed.
 5. **Servers deleted the last good copy**, in 2 losses of 8: 18 segments. One server had been restarted and drained. The other woke from a pause
    to find its segments given to others.
+6. **Saved events could not be read in one blackout of twelve**, and 72 queries failed, honestly. **This is not fixed.** An ingester had restarted in
+   the blackout before, which ended about a second earlier. Then another was killed, and the first took over a partition whose checkpoints, by its
+   log, it could not fetch. The status had said `up` and `reading` in between, so that does not show whether a follower holds its tail.
 
 ## What it does not check
 
