@@ -79,6 +79,7 @@ excuses a refusal, since 2709eeb splits it, and that the last questions of each 
   the next run has too.
 
 These runs had `--rate 400 --history 200000`, or thereabouts, and a few cores of a shared machine. No answer was wrong in any.
+The first fixes are 6d8844c and ba9e876, and their review led to 2e802e0.
 
 | Commit | Flags | Verdict |
 |---|---|---|
@@ -100,6 +101,7 @@ These runs had `--rate 400 --history 200000`, or thereabouts, and a few cores of
 6. **Saved events could not be read in one blackout of twelve**, and 72 queries failed, honestly. **This is not fixed.** An ingester had restarted in
    the blackout before, which ended about a second earlier. Then another was killed, and the first took over a partition whose checkpoints, by its
    log, it could not fetch. The status had said `up` and `reading` in between, so that does not show whether a follower holds its tail.
+   [failures.md](../docs/failures.md) now says that no copy of a tail is made while deep storage is down. The audit's rule is unchanged, so `--blackouts` can fail this way again.
 
 ## What it does not check
 
