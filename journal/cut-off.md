@@ -22,6 +22,9 @@ Only the last was built. Its first version called a node fine whenever no probe 
 outage would take every tail, as would one that woke from a pause, or had one lucky probe in a brown-out. So "fine" now needs a recent answer, and five prompt ones after any
 that was not; and a node takes over at most eight tails at a time. The probe only reads. A node that can read but not write is still found by its stall, more slowly.
 
+The audit then took deep storage from everybody, twice in a row, and killed an ingester each time. The second death left a partition with no holder, since the first had never been made up for.
+We first wrote that down as a limit. But ingesters could already write a tail's files again from the log, to mend them, so one that is cut off now does the same for the files that it lacks.
+
 ## Read-throughs
 
 We meant to have servers report their state too. The broker alone turned out to be enough, and also sees a store of which only a part is lost. A read-through that takes over

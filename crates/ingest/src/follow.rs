@@ -11,6 +11,8 @@ use tokio::time::sleep;
 const FETCHES_AT_ONCE: usize = 8;
 /// Before a file that is damaged, and cannot be rebuilt, is tried again.
 const DAMAGED_PAUSE: Duration = Duration::from_secs(2);
+/// After a rebuilding has failed, which may have read a whole seal's events.
+const REBUILD_PAUSE: Duration = Duration::from_secs(10);
 
 /// The files to fetch, newest first, since queries read those most.
 fn wanted(held: &Held, usage: Usage) -> impl Iterator<Item = (&Arc<Stretch>, FileRef)> {
@@ -57,14 +59,39 @@ impl Ingester {
     }
 
     async fn fetch(&self, slot: &Slot, stretch: Arc<Stretch>, file: FileRef) -> FileRef {
-        let (error, pause) = match self.fetch_or_repair(slot, &stretch, file).await {
-            Ok(()) => return file,
-            Err(error @ FetchError::Damaged(_)) => (error, DAMAGED_PAUSE),
-            Err(error) => (error, RETRY_PAUSE),
-        };
-        slot.status.lock().fetching = Some(format!("its tail cannot be fetched: {error}"));
-        sleep(pause).await;
+        tokio::select! {
+            biased;
+            () = self.ask_deep_storage(slot, &stretch, file) => {}
+            () = self.do_without_deep_storage(slot, &stretch, file) => {}
+        }
         file
+    }
+
+    /// While this node is cut off it goes on trying, so that a refusal does not end the rebuilding beside it.
+    async fn ask_deep_storage(&self, slot: &Slot, stretch: &Stretch, file: FileRef) {
+        while let Err(error) = self.fetch_or_repair(slot, stretch, file).await {
+            slot.status.lock().fetching = Some(format!("its tail cannot be fetched: {error}"));
+            sleep(if matches!(error, FetchError::Damaged(_)) { DAMAGED_PAUSE } else { RETRY_PAUSE }).await;
+            if !self.is_cut_off() || !slot.held.borrow().missing().any(|it| **it == *stretch) {
+                return;
+            }
+        }
+    }
+
+    /// Writes the file again from the log, or an outage would leave each tail with fewer holders after every death.
+    /// Returns only if that works.
+    async fn do_without_deep_storage(&self, slot: &Slot, stretch: &Stretch, file: FileRef) {
+        loop {
+            while !self.is_cut_off() {
+                sleep(RETRY_PAUSE).await;
+            }
+            let tail = slot.held.borrow().tail.clone();
+            match self.rebuild(slot, &tail, &stretch.offsets, file).await {
+                Ok(segment) => return slot.held.send_modify(|held| held.supply(file.id, segment, self.clock())),
+                Err(why) => tracing::debug!(file = %file.id, why, "cannot do without deep storage"),
+            }
+            sleep(REBUILD_PAUSE).await;
+        }
     }
 
     /// Afterwards this node has a copy of the file, if the tail still lists it.

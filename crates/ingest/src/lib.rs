@@ -110,6 +110,7 @@ pub struct Ingester {
     /// Of events that have been read and are not yet in a tail.
     unsaved_bytes: AtomicUsize,
     encoders: Arc<Semaphore>,
+    rereaders: Semaphore,
     probes: Mutex<probe::Probes>,
     started: Instant,
 }
@@ -130,6 +131,7 @@ impl Ingester {
                 leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
                 deep: Deep::new(env.clone(), deep.clone()),
                 encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
+                rereaders: Semaphore::new(repair::REREADS_AT_ONCE),
                 env,
                 config,
                 log,

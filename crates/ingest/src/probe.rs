@@ -44,6 +44,10 @@ impl Probes {
 }
 
 impl Ingester {
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.probes.lock().reach(Instant::now()) == Reach::CutOff
+    }
+
     pub(crate) async fn probe(self: Arc<Self>, store: Arc<dyn Store>) {
         loop {
             let path = self.new_file().path();

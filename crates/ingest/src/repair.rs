@@ -9,6 +9,8 @@ use baton_types::{FileRef, Offset, Offsets};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
+/// Each has a stretch's events in memory, unparsed.
+pub const REREADS_AT_ONCE: usize = 4;
 const REREAD_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Ingester {
@@ -58,7 +60,13 @@ impl Ingester {
         Ok(good)
     }
 
-    async fn rebuild(&self, slot: &Slot, tail: &Tail, offsets: &Offsets, file: FileRef) -> Result<Segment, String> {
+    pub(crate) async fn rebuild(
+        &self,
+        slot: &Slot,
+        tail: &Tail,
+        offsets: &Offsets,
+        file: FileRef,
+    ) -> Result<Segment, String> {
         let kind = if offsets.end <= tail.sealed { Kind::Seal } else { Kind::Checkpoint };
         let same = |segments: Vec<Segment>| segments.into_iter().find(|it| it.file_ref(file.id) == file);
         let (spec, batches) = {
@@ -72,6 +80,7 @@ impl Ingester {
                 return Ok(segment);
             }
         }
+        let _turn = self.rereaders.acquire().await;
         let (mut cursor, mut records, partition) = (self.cursor(slot, tail, offsets.start), Vec::new(), slot.partition);
         let reread = timeout(REREAD_PATIENCE, async {
             while cursor.position < offsets.end {

@@ -6,7 +6,7 @@ use baton_catalog::{Catalog, Draft, Node, Op, Role, TableOp, Tail, TailPiece};
 use baton_ingest::{Config, Ingester};
 use baton_log::{Log, LogNode, Logs};
 use baton_scan::{Partial, Pool};
-use baton_storage::MemoryStore;
+use baton_storage::{MemoryStore, Store, StoreError};
 use baton_types::{
     Epoch, Intervals, NodeId, Offset, Partition, QueryId, SystemEnv, TableId, TableSpec,
     scan::{Aggregate, Filter, Function, Output, Scan},
@@ -61,6 +61,36 @@ impl Transport for Rig {
     }
 }
 
+fn config() -> Config {
+    let node = Node { name: "i".into(), role: Role::Ingester, address: "ingester".into(), zone: String::new() };
+    Config { checkpoint_interval: MOMENT, linger: MOMENT, ..Config::new(node, vec!["c".into()]) }
+}
+
+struct Unreachable;
+
+#[async_trait]
+impl Store for Unreachable {
+    async fn create(&self, path: &str, _: Bytes) -> Result<(), StoreError> {
+        self.delete(path).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        self.delete(path).await.map(|()| Bytes::new())
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.delete(folder).await.map(|()| Vec::new())
+    }
+
+    async fn delete(&self, _: &str) -> Result<(), StoreError> {
+        Err(StoreError::Failed("no route".into()))
+    }
+
+    async fn restore(&self, path: &str, _: Bytes) -> Result<(), StoreError> {
+        self.delete(path).await
+    }
+}
+
 impl Rig {
     async fn start(tune: impl FnOnce(&mut Config)) -> Arc<Self> {
         let rig = Arc::new(Self::default());
@@ -68,12 +98,15 @@ impl Rig {
         rig.commit(Op::CreateTable(TableSpec::from_json(table).unwrap().into())).unwrap();
         rig.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(1)), follower: None });
         rig.wipe_log().await;
-        let node = Node { name: "i".into(), role: Role::Ingester, address: "ingester".into(), zone: String::new() };
-        let mut config = Config { checkpoint_interval: MOMENT, linger: MOMENT, ..Config::new(node, vec!["c".into()]) };
+        let mut config = config();
         tune(&mut config);
-        let (deep, log, pool) = (Arc::new(MemoryStore::default()), Arc::new(rig.logs()), Arc::new(Pool::inline()));
-        *rig.ingester.lock() = Some(Ingester::start(Arc::new(SystemEnv), config, rig.clone(), deep, log, pool));
+        rig.start_ingester(config, Arc::new(MemoryStore::default()));
         rig
+    }
+
+    fn start_ingester(self: &Arc<Self>, config: Config, deep: Arc<dyn Store>) {
+        let (log, pool) = (Arc::new(self.logs()), Arc::new(Pool::inline()));
+        *self.ingester.lock() = Some(Ingester::start(Arc::new(SystemEnv), config, self.clone(), deep, log, pool));
     }
 
     async fn wipe_log(&self) {
@@ -201,6 +234,17 @@ async fn without_handoffs_it_slows_within_its_memory_and_then_catches_up() {
         (rig.tail().saved == Offset(EVENTS as u64)).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn without_deep_storage_it_gets_its_tail_from_the_log() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
+    rig.append(0..100).await;
+    until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
+    rig.append(0..50).await;
+    rig.saved(150).await;
+    rig.start_ingester(config(), Arc::new(Unreachable));
+    assert_eq!(until(async || rig.count(0..150).await.ok()).await, 150);
 }
 
 #[tokio::test]
