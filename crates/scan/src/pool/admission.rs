@@ -1,10 +1,10 @@
 //! Refuses scans that would wait too long, at once, so that overload does not outlast its cause.
 //!
 //! Estimates alone cannot say how long that is: the cores are shared with other classes and other processes. So a class
-//! that has fallen behind may hold only as much as it has lately finished within its aim. Both are counted in estimated
+//! that stays behind may hold only as much as it has lately finished within its aim. Both are counted in estimated
 //! cost, so the estimates' error cancels out.
 
-use super::class::{Class, Tier};
+use super::class::{CHEAP, Class};
 use crate::ScanError;
 use baton_types::scan::Standing;
 use parking_lot::Mutex;
@@ -18,8 +18,12 @@ const CHEAP_WAIT: Duration = Duration::from_millis(250);
 const EXPENSIVE_WAIT: Duration = Duration::from_secs(2);
 /// With fewer scans than this, a class is slow because they are long, and not because they queue.
 const FEW: usize = 8;
-/// A class may always hold what this part of the threads would do within its aim, so a short stall refuses nothing.
+/// A class may always hold what this part of the threads would do within its aim.
 const LEAST_SHARE: u32 = 16;
+/// A class is held to its pace only once it has been behind for this long, with no break of as long, or has so many
+/// scans. A cold start or a failover stays well below both.
+const GRACE: Duration = Duration::from_millis(1_500);
+const BURST: usize = 128;
 
 /// The scans of one class that are under way.
 #[derive(Default)]
@@ -30,6 +34,8 @@ struct Line {
     cost: Duration,
     /// The cost of those that have ended, as of when. It fades, so that at a steady pace it is what ends in one aim.
     done: Option<(Instant, Duration)>,
+    /// When it was first and last found behind, in its latest spell of that.
+    behind: Option<(Instant, Instant)>,
 }
 
 struct Ticket {
@@ -50,10 +56,19 @@ impl Line {
             && self.cost > self.done(aim, now).max(aim * threads / LEAST_SHARE)
     }
 
+    fn stays_behind(&mut self, aim: Duration, threads: u32, now: Instant) -> bool {
+        if !self.is_behind(aim, threads, now) {
+            return false;
+        }
+        let since = self.behind.filter(|(_, last)| now - *last < GRACE).map_or(now, |(since, _)| since);
+        self.behind = Some((since, now));
+        now - since >= GRACE || self.scans.len() >= BURST
+    }
+
     fn enter(&mut self, standing: Standing, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
         let class = Class::of(standing, cost);
-        let most = if class.terms().tier == Tier::Expensive { EXPENSIVE_WAIT } else { CHEAP_WAIT };
-        let is_behind = standing != Standing::Continued && self.is_behind(class.terms().aim, threads, now);
+        let most = if class.terms().most_cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT };
+        let is_behind = standing != Standing::Continued && self.stays_behind(class.terms().aim, threads, now);
         if is_behind || self.cost > most * threads {
             return None;
         }
@@ -108,7 +123,7 @@ impl Drop for Admitted<'_> {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::class::CHEAP, *};
+    use super::*;
     use Standing::*;
     use std::collections::VecDeque;
 
@@ -117,9 +132,9 @@ mod tests {
     #[test]
     fn a_full_class_refuses_no_other() {
         let backlog = Backlog::default();
-        for full in [CHEAP, 100 * MS, 60_000 * MS] {
+        for (full, room) in [(CHEAP, 63), (100 * MS, 41), (60_000 * MS, 1)] {
             let admitted: Vec<_> = std::iter::from_fn(|| backlog.admit(New, full, 2).ok()).collect();
-            assert!(admitted.len() <= 63);
+            assert_eq!(admitted.len(), room);
             for (standing, cost) in [(Refresh, CHEAP), (Refresh, 100 * MS), (New, 20 * MS), (New, 1_000 * MS)] {
                 assert!(backlog.admit(standing, cost, 2).is_ok());
             }
@@ -160,6 +175,16 @@ mod tests {
             assert!(seconds[..10].iter().chain(&seconds[21..]).all(|(refused, ..)| *refused == 0), "{seconds:?}");
             assert!(seconds[11..20].iter().all(|(_, ended, took)| *ended == 50 && *took < 3_000 * MS), "{seconds:?}");
             assert!(seconds[19].0 > 0 && seconds[19].2 < 1_100 * MS, "{seconds:?}");
+        }
+    }
+
+    #[test]
+    fn a_burst_refuses_nothing() {
+        for standing in [Refresh, Foreseen, New] {
+            assert!(flood(&[120, 20, 20, 20], standing).iter().all(|(refused, ..)| *refused == 0), "{standing:?}");
+            let backlog = Backlog::default();
+            let admitted: Vec<_> = (0..400).map(|_| backlog.admit(standing, 20 * MS, 4)).collect();
+            assert!(admitted.iter().all(Result::is_ok));
         }
     }
 

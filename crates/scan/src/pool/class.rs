@@ -23,7 +23,7 @@ impl Tier {
 
 pub(super) struct Terms {
     only_for: Option<Standing>,
-    most_cost: Duration,
+    pub most_cost: Duration,
     pub tier: Tier,
     /// Its share of the tier's threads, against the other classes that have work.
     pub weight: u32,
