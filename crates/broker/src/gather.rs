@@ -301,7 +301,9 @@ impl<'a> Round<'_, 'a> {
             Ok(scanned) => scanned,
             // A node that has become slow falls behind while the others have room.
             Err(CallError::Query(QueryError::Overloaded(why))) if is_easily_repeated(&errands) => {
-                return elsewhere(&why).await.inspect(|_| peer.overtaken());
+                let second = elsewhere(&why).await?;
+                peer.overtaken();
+                return if second.lost.is_empty() { Ok(second) } else { Err(QueryError::Overloaded(why)) };
             }
             Err(CallError::Query(error)) => return Err(error),
             Err(error) => return elsewhere(&error.to_string()).await,
