@@ -21,7 +21,7 @@ use datafusion::{
     error::Result,
     functions_aggregate::count::count_udaf,
     logical_expr::{
-        AggregateUDF, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union,
+        AggregateUDF, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Union, Window,
         WindowFrameBound::{Following, Preceding},
         WindowFrameUnits, WindowFunctionDefinition, cast,
         expr::{WindowFunction, WindowFunctionParams},
@@ -207,7 +207,15 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
         if !changed.transformed && wanted.fields().iter().all(|field| *field.data_type() != DataType::Float64) {
             return Ok(changed);
         }
-        let plan = changed.data.recompute_schema()?;
+        let plan = match changed.data {
+            // The windows of one node must have one order, and theirs may differ now.
+            LogicalPlan::Window(Window { input, window_expr, .. }) => {
+                let above =
+                    |below, expr| Window::try_new(vec![expr], below).map(|it| Arc::new(LogicalPlan::Window(it)));
+                Arc::unwrap_or_clone(window_expr.into_iter().try_fold(input, above)?)
+            }
+            other => other.recompute_schema()?,
+        };
         let narrow = |(column, field): (_, &FieldRef)| match field.data_type() {
             DataType::Float64 => Ok(canonical::wrap(Expr::Column(column))),
             kind => Expr::Column(column).cast_to(kind, plan.schema()),

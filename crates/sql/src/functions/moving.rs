@@ -121,7 +121,11 @@ impl Accumulator for Frame {
         let columns = [cast(&values[0], &DataType::Float64)?, cast(&values[values.len() - 1], &DataType::Float64)?];
         let columns = columns.each_ref().map(|column| column.as_primitive::<Float64Type>());
         for (x, y) in columns[0].iter().zip(columns[1]) {
-            let one = |(x, y)| Moments { count: 1.0, sum: x, means: [x, y], ..Moments::default() };
+            // An infinity is at no defined distance from its own mean.
+            let one = |(x, y): (f64, f64)| {
+                let squares = [x * 0.0, y * 0.0];
+                Moments { count: 1.0, sum: x, means: [x, y], squares, products: squares[0] + squares[1] }
+            };
             let row = x.zip(y).map_or_else(Moments::default, one);
             self.newer.push(row);
             self.newer_total = self.newer_total.with(row);
