@@ -35,7 +35,7 @@ fn the_promises_hold_for_a_thousand_seeds() {
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     for what in MUST_HAPPEN {
-        assert!(tally.get(what).is_some_and(|count| *count >= 20), "too few {what}: {tally:#?}");
+        assert!(tally.get(what).is_some_and(|count| *count >= 21), "too few {what}: {tally:#?}");
     }
 }
 
