@@ -1,6 +1,6 @@
 //! Fetches the stretches that others have saved. A leader does so too: after a restart, or when a rival's commit won.
 
-use crate::{Ingester, RETRY_PAUSE, held::Held, policy::Usage, slot::Slot};
+use crate::{Ingester, RETRY_PAUSE, held::Held, policy::Usage, repair::ANOTHER_FILE, slot::Slot};
 use baton_catalog::Stretch;
 use baton_holder::{FetchError, Wanted};
 use baton_types::FileRef;
@@ -88,6 +88,7 @@ impl Ingester {
             let tail = slot.held.borrow().tail.clone();
             match self.rebuild(slot, &tail, &stretch.offsets, file).await {
                 Ok(segment) => return slot.held.send_modify(|held| held.supply(file.id, segment, self.clock())),
+                Err(why) if why == ANOTHER_FILE => return std::future::pending().await,
                 Err(why) => tracing::debug!(file = %file.id, why, "cannot do without deep storage"),
             }
             sleep(REBUILD_PAUSE).await;

@@ -11,6 +11,8 @@ use tokio::time::{sleep, timeout};
 
 /// Each has a stretch's events in memory, unparsed.
 pub const REREADS_AT_ONCE: usize = 4;
+/// A rebuilding that fails for this reason will always fail.
+pub const ANOTHER_FILE: &str = "its events give another file now";
 const REREAD_PATIENCE: Duration = Duration::from_secs(60);
 
 impl Ingester {
@@ -99,6 +101,6 @@ impl Ingester {
         });
         reread.await.map_err(|_| "the log is too slow")??;
         let written = self.encode(move || write::encode(&write::parse(&spec, partition, &records).0, kind));
-        same(written.await?).ok_or_else(|| "its events give another file now".into())
+        same(written.await?).ok_or_else(|| ANOTHER_FILE.into())
     }
 }

@@ -1,8 +1,8 @@
 //! Which ingester leads and which follows each partition. Pure, and it starts from the present assignment.
 //!
 //! A live leader gives way only to a follower that is level with it, so balancing and draining never stall a partition.
-//! One that is cut off from deep storage loses only the partitions that suffer from that, and only to one that is known
-//! not to be. So when the trouble is everybody's, all keep the tails that they hold, and go on answering for them.
+//! One that is cut off from deep storage stops following, and stops leading what suffers from that, but only for one that
+//! is known not to be. So when the trouble is everybody's, all keep the tails that they hold, and go on answering for them.
 
 use crate::members::{Member, Standing};
 use baton_types::{NodeId, Partition, TableId};
@@ -129,7 +129,7 @@ impl Balance<'_> {
     fn replace_leader(&self, slot: Slot) -> Option<Slot> {
         let (leader, follower) = (self.present(slot.leader), self.present(slot.follower));
         let heir = match leader {
-            Some(leader) if leader.draining => follower.filter(|it| it.is_available() && slot.warm),
+            Some(leader) if leader.draining => follower.filter(|it| it.is_available() && !is_cut_off(it) && slot.warm),
             Some(leader) if slot.stalled => {
                 let is_better = |it: &Member| it.steady || is_cut_off(leader) && it.deep_storage == Reach::Fine;
                 follower.filter(|it| it.is_available() && is_better(it) && slot.warm)
@@ -146,7 +146,7 @@ impl Balance<'_> {
         self.present(slot.leader)?;
         let follower = match self.present(slot.follower).filter(|it| !it.draining) {
             None => self.available(slot.leader).min_by_key(|it| (it.deep_storage, self.as_follower(slot, it))),
-            Some(follower) if is_cut_off(follower) && (!slot.warm || slot.stalled) => {
+            Some(follower) if is_cut_off(follower) => {
                 let able = self.sound(slot.leader).filter(|it| self.fetching(it) < RESCUES_AT_ONCE);
                 Some(able.min_by_key(|it| self.as_follower(slot, it))?)
             }
@@ -244,7 +244,8 @@ mod tests {
         assert_eq!(next([Fine, CutOff, Fine], false, false, false), Some([0, 2]));
         assert_eq!(next([Fine, CutOff, Fine], true, false, true), Some([2, 1]));
         assert_eq!(next([Fine, CutOff, CutOff], true, false, true), Some([1, 2]));
-        assert_eq!(next([CutOff, CutOff, Fine], true, false, false), None, "nothing suffers");
+        assert_eq!(next([Fine, CutOff, Fine], true, false, false), Some([0, 2]), "it may be level only by the log");
+        assert_eq!(next([CutOff, Fine, Fine], true, false, false), None, "nothing suffers");
         assert_eq!(next([CutOff, CutOff, Doubtful], true, true, false), None, "it may be everybody's trouble");
     }
 
