@@ -37,7 +37,8 @@ def pause(cluster, rng, nodes):
 def empty_disk(cluster, rng, nodes):
     for _ in kill(cluster, rng, nodes):
         for node in nodes:
-            shutil.rmtree(node.dir)
+            gone = node.dir.with_suffix(".gone")  # First out of reach of the faults that remove single files.
+            shutil.rmtree(node.dir.rename(gone))
             node.dir.mkdir()
         yield
 
@@ -47,9 +48,9 @@ def old_disk(cluster, rng, nodes):
     for _ in kill(cluster, rng, nodes):
         for node in nodes:
             old, spare = node.dir.with_suffix(".old"), node.dir.with_suffix(".spare")
-            if not old.exists():
-                shutil.copytree(node.dir, old)
             node.dir.rename(spare)
+            if not old.exists():
+                shutil.copytree(spare, old)
             old.rename(node.dir)
             spare.rename(old)
         yield
