@@ -12,7 +12,32 @@
 - **Clients without `as_of`** (Druid's, PostgreSQL's) ask only what can still be decided: counts by partition, or about events known to be saved.
 - **A run must show that it met what it tests:** merges, summaries, cache hits, split queries. Otherwise it fails.
 
-## The runs
+## The last runs
+
+On 9d8b563, after the last change to the system, each on an 8-core machine of its own. All but seed 310 and the crash lasted 30 minutes or more. **No answer was wrong.**
+
+| Flags | Faults | Answers | Partial | Verdict |
+|---|---|---|---|---|
+| `--seed 501 --pace 0.6 --etcd --s3 --kafka` | 801 | 166,164 | 1,004 | passed |
+| `--seed 502 --pace 0.6 --servers 4 --change-gap 15 --rate 1500 --set seal-lag=30s --set merge-after=5s` | 884 | 163,269 | 1,413 | passed |
+| `--seed 503 --pace 0.6 --etcd --kafka --partitions 40 --ingesters 2 --set cache-memory=48MiB` | 510 | 127,023 | 474 | **the audit crashed** after 19 minutes |
+| The same, with that mended | @503@ |
+| `--seed 204 --pace 0.6 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20` | 829 | 162,479 | 718 | passed |
+| `--seed 401 --etcd --s3 --kafka --ingesters 9 --servers 6 --outages 2 --losses 1 --clocks --redefine-gap 20` | 764 | 108,457 | 282 | passed |
+| `--seed 402 --servers 4 --losses 4 --clocks --redefine-gap 15` | 934 | 104,036 | 1,059 | passed |
+| `--seed 403 --etcd --s3 --ingesters 9 --servers 6 --outages 6` | 302 | 126,538 | 198 | passed |
+| `--seed 404 --etcd --s3 --blackouts 3` | 353 | 117,747 | 345 | passed |
+| `--seed 310`, which had failed (below) | 26 | 9,025 | 34 | passed |
+
+In the crash, one fault removed a file while another was deleting its folder. That server was never started again, so the run also reported that the cluster did not recover.
+The fault now moves the folder away first; a review found it as strict.
+
+Servers restored 2,060 lost segments. **Twice a spare copy was deleted within a second of the original's loss**, while the audit was spoiling the other copies; it excuses that, and put the file back.
+[That window](last-copy.md) cannot be closed. The audit also allows refusals: these runs had some 65 for overload, and 22 for a million groups or more in a broker with little memory.
+
+100,000 fresh simulation seeds passed on the same commit (`--first 760000000`), as had 100,000 on 2e9b7e7 (`--first 750000000`). `--plants` found all six.
+
+## Earlier runs
 
 Each is `audit/run` with these flags. Those on 659cd62 had an 8-core machine each and `--pace 0.6`. **No answer was wrong in any run.**
 "Large" counts top-N over 10,000 groups or more, and "refused" the queries refused for their number of groups.
@@ -40,10 +65,8 @@ The four set-ups ran again on 6f35075 for 20 minutes each, with seeds 201 to 204
 The second failed on two more refusals of kind 3 below, under the old rule. **The fourth failed** (since [fixed](having.md)): four queries with `HAVING`, which could not be split, were refused
 as too large, probably because `--node-memory` is now 256 MiB and was 512.
 
-On 8c68295, after the fix for seed 720036233, `--seed 201 --seconds 600 --etcd --s3 --kafka` passed with 285 faults. **Of 20,000 more seeds (`--first 730000000`) two fail, and are
-not fixed**: in 730000319 and 730007723 one partition was still over 40 s behind, 15 s after 200 s of faults had ended. Their answers were right for their offsets. The second fails on 6f35075 too.
-Both logs show the partition catching up, but in spurts with pauses of about 2.5 s between them. We suspect an ingester that is out of memory, and keeps rows that
-it has handed off for their usual delay before it reads on.
+On 8c68295, after the fix for seed 720036233, `--seed 201 --seconds 600 --etcd --s3 --kafka` passed with 285 faults. Of 20,000 more seeds (`--first 730000000`) two failed:
+in 730000319 and 730007723 one partition was still over 40 s behind, 15 s after 200 s of faults had ended. Their answers were right for their offsets. [The cause](bugs.md) is fixed.
 
 ## What it found
 
@@ -98,10 +121,10 @@ The first fixes are 6d8844c and ba9e876, and their review led to 2e802e0.
    events waited for 27 to 47 s. With three of the nine cut off, five partitions or more stayed. With three ingesters in all it never showed.
 5. **Servers deleted the last good copy**, in 2 losses of 8: 18 segments. One server had been restarted and drained. The other woke from a pause
    to find its segments given to others.
-6. **Saved events could not be read in one blackout of twelve**, and 72 queries failed, honestly. **This is not fixed.** An ingester had restarted in
+6. **Saved events could not be read in one blackout of twelve**, and 72 queries failed, honestly. An ingester had restarted in
    the blackout before, which ended about a second earlier. Then another was killed, and the first took over a partition whose checkpoints, by its
    log, it could not fetch. The status had said `up` and `reading` in between, so that does not show whether a follower holds its tail.
-   [failures.md](../docs/failures.md) now says that no copy of a tail is made while deep storage is down. The audit's rule is unchanged, so `--blackouts` can fail this way again.
+   A cut-off ingester now [reads what it lacks from the log](cut-off.md). The audit's rule is unchanged. Two deaths closer together than that takes can still fail it.
 
 ## What it does not check
 

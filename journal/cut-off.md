@@ -16,7 +16,7 @@ The danger is in the cure. When the trouble is everybody's, the tails in memory 
 |---|---|
 | Treat an ingester that stalls like one that drains | One dead Kafka broker, or one unreadable file, would follow its partition and empty each ingester in turn |
 | Judge by the node's own failed requests | An idle ingester looks healthy in a general outage, and would be given everything |
-| **Probe for files that do not exist; move only partitions that suffer, only to a node that is proven fine** | A request a second from each ingester |
+| **Probe for files that do not exist; move followers, and leaders that suffer, only to a node that is proven fine** | A request a second from each ingester |
 
 Only the last was built. Its first version called a node fine whenever no probe was overdue. A review found that the first ingester to hear from deep storage after a general
 outage would take every tail, as would one that woke from a pause, or had one lucky probe in a brown-out. So "fine" now needs a recent answer, and five prompt ones after any
@@ -24,6 +24,7 @@ that was not; and a node takes over at most eight tails at a time. The probe onl
 
 The audit then took deep storage from everybody, twice in a row, and killed an ingester each time. The second death left a partition with no holder, since the first had never been made up for.
 We first wrote that down as a limit. But ingesters could already write a tail's files again from the log, to mend them, so one that is cut off now does the same for the files that it lacks.
+That can keep a cut-off follower level, so it is now replaced whether it is behind or not. In a general outage a drain waits for the end.
 
 ## Read-throughs
 

@@ -51,6 +51,15 @@ At twice the capacity for 15 s, two runs each:
 
 One queue is better for the middling scans, but starves the largest that it has admitted.
 
+## A cold start is not overload
+
+On the yardstick, restarted at 2,500 queries/s, these rules refused one query where the old ones never had. A class that has finished nothing yet may hold very little,
+and everything is slow in the first second. With refusals turned off and logged instead, four restarts showed what that looks like: behind for up to about half a second, with some 40 scans.
+
+We first let a class be behind for 1.5 s whatever it held. Under a real flood of five times, the unit test's queue then grew to 8 s. So the grace also ends at 128 scans.
+It costs something under real overload: at twice the capacity, analysts' p99 is 3.8 s where it was about 2.3, and at five times refreshes now miss 100 ms in three runs of three.
+We took that over refusing queries in a healthy cluster.
+
 ## Tried, and not kept
 
 - Further lanes 16 times less eager: 3.1 billion rows a second against 3.0.

@@ -245,6 +245,7 @@ mod tests {
         assert_eq!(next([Fine, CutOff, Fine], true, false, true), Some([2, 1]));
         assert_eq!(next([Fine, CutOff, CutOff], true, false, true), Some([1, 2]));
         assert_eq!(next([Fine, CutOff, Fine], true, false, false), Some([0, 2]), "it may be level only by the log");
+        assert_eq!(next([CutOff, CutOff, Fine], true, false, false), Some([0, 2]));
         assert_eq!(next([CutOff, Fine, Fine], true, false, false), None, "nothing suffers");
         assert_eq!(next([CutOff, CutOff, Doubtful], true, true, false), None, "it may be everybody's trouble");
     }
