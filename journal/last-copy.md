@@ -20,6 +20,8 @@ leaves the original damaged, and lost segments in 2 of its first 6 tries: once t
 Only the last was built, since the others do not give the guarantee. It makes the rule local: whatever the coordinator believes, and however late its order comes,
 a server never knowingly holds the last copy and deletes it.
 
+What it leaves does happen: the audit, which spoils the original and the other copies in one instant, hit that window twice in some 2,000 lost segments.
+
 The steady stream costs nothing. What compaction leaves behind is garbage, a release says so, and garbage is deleted unread. If deep storage cannot be reached,
 spare copies stay until it can. A server that is back after long reads all its surplus from deep storage, four files at a time, before that space is free.
 
