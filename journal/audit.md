@@ -21,7 +21,7 @@ On 9d8b563, after the last change to the system, each on an 8-core machine of it
 | `--seed 501 --pace 0.6 --etcd --s3 --kafka` | 801 | 166,164 | 1,004 | passed |
 | `--seed 502 --pace 0.6 --servers 4 --change-gap 15 --rate 1500 --set seal-lag=30s --set merge-after=5s` | 884 | 163,269 | 1,413 | passed |
 | `--seed 503 --pace 0.6 --etcd --kafka --partitions 40 --ingesters 2 --set cache-memory=48MiB` | 510 | 127,023 | 474 | **the audit crashed** after 19 minutes |
-| The same, with that mended | @503@ |
+| The same, with that mended | 753 | 139,777 | 1,231 | passed |
 | `--seed 204 --pace 0.6 --etcd --bulk 4500000 --small-memory 32MiB --change-gap 20` | 829 | 162,479 | 718 | passed |
 | `--seed 401 --etcd --s3 --kafka --ingesters 9 --servers 6 --outages 2 --losses 1 --clocks --redefine-gap 20` | 764 | 108,457 | 282 | passed |
 | `--seed 402 --servers 4 --losses 4 --clocks --redefine-gap 15` | 934 | 104,036 | 1,059 | passed |
