@@ -166,6 +166,7 @@ role_settings!(Server, "Servers", baton_server::Config {
     "The cache of files read through from deep storage" read_through_memory: Size = read_through_bytes in 10,
     "How much is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
     "The least time that the check takes for a file" scrub_pause: Span = scrub_pause,
+    "How soon the columns that scans have used are checked again; later if that takes over 1% of the threads" recheck_interval: Span = recheck_interval,
 });
 
 role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {

@@ -258,7 +258,7 @@ impl Term {
         let caught_up = catalog.node(name).is_some_and(|(id, node)| {
             !matches!(node.role, Role::Server | Role::Ingester) || self.caught_up.lock().get(&id) == Some(&incarnation)
         });
-        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up })
+        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up, rot_mark: self.members.lock().rot_mark })
     }
 
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {

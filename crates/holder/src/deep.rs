@@ -79,9 +79,16 @@ impl Deep {
         Ok(segment)
     }
 
-    /// Puts a verified copy in the place of a file that [`Self::fetch`] found damaged. If the file was garbage and had
+    /// Puts our copy in the place of a file that [`Self::fetch`] found damaged. If the file was garbage and had
     /// been deleted, it is garbage again, and the next sweep deletes it.
-    pub async fn restore(&self, id: FileId, good: &Segment) -> Result<(), StoreError> {
+    pub async fn restore(&self, id: FileId, ours: &Segment) -> Result<(), StoreError> {
+        // Ours may have rotted since it was checked, or do so under the write. So a verified copy of it is written.
+        let ours = ours.clone();
+        let copied = self.env.background(move || {
+            let copy = Segment::open(ours.bytes().to_vec().into(), &ours.file_ref(id))?;
+            copy.verify().map(|()| copy)
+        });
+        let good = copied.await.map_err(|error| StoreError::Failed(format!("our own copy is damaged too: {error}")))?;
         patiently(good.bytes().len() as u64, self.store.restore(&id.path(), good.bytes().clone())).await?;
         tracing::warn!(file = %id, "restored a damaged or missing file in deep storage");
         counter!("baton_deep_restored_files_total").increment(1);

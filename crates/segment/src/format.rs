@@ -53,7 +53,7 @@ pub(crate) struct Footer {
     pub sections: Vec<SectionEntry>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Holds {
     /// One section of raw rows, and the first column that they are sorted by.
     Rows { key: Option<String> },

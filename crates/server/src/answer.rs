@@ -70,6 +70,11 @@ impl Server {
         while !open.is_empty() {
             let inputs = open.iter().map(|((_, piece), source)| source.input(piece)).collect();
             let scanned = answer.scan(&self.pool, inputs).await;
+            for (_, source) in &open {
+                if let Source::Disk(mapped) = source {
+                    self.recheck.note(mapped);
+                }
+            }
             let changed = (0..open.len()).filter(|&input| !self.is_intact(&open[input].1)).collect();
             let spoilt = match judge(scanned, changed)? {
                 Verdict::Sound(scanned) => {

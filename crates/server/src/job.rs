@@ -1,9 +1,11 @@
 //! Compaction and summaries, on threads that yield to queries. A job only writes new files to deep storage: until the
 //! coordinator commits them they are garbage, so a job that is killed leaves nothing that counts.
+//!
+//! Jobs read their inputs only through checked copies, so rot on this server's disk can fail a job but not mislead it.
 
 use crate::{
     Server,
-    source::Source,
+    source::{Source, private},
     summarise::{self, Candidate},
 };
 use baton_catalog::FilePiece;
@@ -121,7 +123,7 @@ impl Server {
 
     async fn is_damaged(&self, source: &Source) -> bool {
         let segment = source.segment().clone();
-        self.env.background(move || segment.verify().is_err()).await
+        self.env.background(move || segment.verify_afresh().is_err()).await
     }
 
     /// Files that the server does not hold are kept in memory only up to a bound. Beyond it they are mapped from disk.
@@ -177,7 +179,8 @@ impl Server {
 fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, baton_segment::Error> {
     const SAMPLES_A_FILE: usize = 256;
     let (step, mut sample) = ((file_rows as usize / SAMPLES_A_FILE).max(1), Vec::new());
-    for section in inputs.iter().map(|input| &input.segment.sections()[input.section]) {
+    for input in inputs.iter().map(private) {
+        let section = &input.segment.sections()[input.section];
         let column = section.column(&key.name)?;
         let value = |row| column.and_then(|it| Some(it.value(it.get(row)?))).unwrap_or(Value::Null);
         sample.extend((0..section.rows()).step_by(step).map(value));
@@ -204,8 +207,9 @@ fn rewrite(
 ) -> Result<Vec<Segment>, CallError> {
     let (mut rows, mut hull) = (Rows::new(spec), Interval::new(Millis::MAX, Millis::MIN));
     for input in inputs {
-        rows.push_section(&input.segment, input.section, visible_rows(input).map_err(failed)?).map_err(failed)?;
-        let times = input.segment.sections()[input.section].times().map_err(failed)?;
+        let view = private(input);
+        rows.push_section(&input.segment, input.section, visible_rows(&view).map_err(failed)?).map_err(failed)?;
+        let times = view.segment.sections()[view.section].times().map_err(failed)?;
         hull = Interval::new(hull.from.min(times.min()), hull.to.max(times.max()));
     }
     let mut edges = Vec::new();

@@ -6,6 +6,7 @@
 
 mod answer;
 mod job;
+mod recheck;
 mod scrub;
 mod shelf;
 mod source;
@@ -22,6 +23,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use recheck::Recheck;
 use shelf::Shelf;
 use source::Borrowed;
 use std::{
@@ -50,6 +52,8 @@ pub struct Config {
     pub scrub_bytes_per_second: u64,
     /// The least time that the scrub takes for a file.
     pub scrub_pause: Duration,
+    /// How soon the columns that scans have used are checked again. Later if that would take over 1% of the threads.
+    pub recheck_interval: Duration,
 }
 
 impl Config {
@@ -62,6 +66,7 @@ impl Config {
             read_through_bytes: 512 << 20,
             scrub_bytes_per_second: 4 << 20,
             scrub_pause: Duration::from_millis(500),
+            recheck_interval: Duration::from_secs(2),
         }
     }
 }
@@ -72,6 +77,7 @@ pub struct Server {
     deep: Deep,
     pool: Arc<Pool>,
     shelf: Arc<Shelf>,
+    recheck: Arc<Recheck>,
     borrowed: Borrowed,
     /// A turn for each summary that is being built.
     summarisers: Arc<Semaphore>,
@@ -91,9 +97,15 @@ impl Server {
         let deep = Deep::new(env.clone(), deep);
         let shelf = Shelf::start(env.clone(), disk, deep.clone(), config.open_files);
         env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
-        let reporting = shelf.clone();
-        let report =
-            move || Report { problem: reporting.problem(), threads: config.threads as u32, ..Report::default() };
+        let recheck = Arc::new(Recheck::default());
+        env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
+        let (reporting, rechecking) = (shelf.clone(), recheck.clone());
+        let report = move || Report {
+            problem: reporting.problem(),
+            threads: config.threads as u32,
+            rot_mark: rechecking.rot_mark(),
+            ..Report::default()
+        };
         Arc::new(Self {
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
             borrowed: Borrowed::new(config.read_through_bytes),
@@ -103,6 +115,7 @@ impl Server {
             deep,
             pool,
             shelf,
+            recheck,
         })
     }
 

@@ -19,7 +19,7 @@ use quick_cache::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 use tokio::{
@@ -40,7 +40,10 @@ const SPILLED: &str = "spilled";
 
 /// A copy that is open.
 pub struct Mapped {
+    pub id: FileId,
     pub segment: Segment,
+    /// It is on the list of [`crate::recheck::Recheck`].
+    pub awaits_recheck: AtomicBool,
     path: String,
     /// From before it was mapped.
     fingerprint: Option<u64>,
@@ -113,7 +116,8 @@ impl Shelf {
         });
         let (bytes, path) = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
         let fingerprint = self.disk.fingerprint(&path);
-        Ok(Mapped { segment: Segment::open(bytes, &file).map_err(|error| error.to_string())?, path, fingerprint })
+        let segment = Segment::open(bytes, &file).map_err(|error| error.to_string())?;
+        Ok(Mapped { id: file.id, segment, awaits_recheck: AtomicBool::new(false), path, fingerprint })
     }
 
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
@@ -169,7 +173,8 @@ impl Shelf {
             Err(error) => Err(error.to_string()),
         };
         let segment = segment.inspect_err(|_| self.suspect(file))?;
-        let mapped = Arc::new(Mapped { segment, path, fingerprint });
+        let mapped =
+            Arc::new(Mapped { id: file.id, segment, awaits_recheck: AtomicBool::new(false), path, fingerprint });
         self.open.insert(file.id, mapped.clone());
         // A mapping that outlived a release would keep the file's space.
         if !self.has(file.id) {
@@ -325,12 +330,6 @@ impl Shelf {
         if !matches!(theirs, Err(FetchError::Damaged(_))) {
             return theirs.map(drop).map_err(|error| error.to_string());
         }
-        // The mapping could change under the write, so what is written is a verified copy of it.
-        let copied = self.env.background(move || {
-            let copy = Segment::open(ours.bytes().to_vec().into(), &ours.file_ref(id))?;
-            copy.verify().map(|()| copy)
-        });
-        let good = copied.await.map_err(|error| error.to_string())?;
-        self.deep.restore(id, &good).await.map_err(|error| error.to_string())
+        self.deep.restore(id, &ours).await.map_err(|error| error.to_string())
     }
 }

@@ -35,6 +35,11 @@ impl Source {
     }
 }
 
+/// The same input, read through checked copies of its columns. Those take memory until the result is dropped.
+pub fn private(input: &Input) -> Input {
+    Input { segment: input.segment.private_view(), ..input.clone() }
+}
+
 #[derive(Clone)]
 struct BySize;
 

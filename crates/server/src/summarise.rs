@@ -3,7 +3,8 @@
 //! Only the finest level that pays is built from the job's inputs, and each coarser one from the level before. A level
 //! that will not pay is told by one of its buckets.
 
-use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
+use crate::source::private;
+use baton_scan::{Input, Limits, Partial, ScanError, Stats, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
     Intervals, Level, Measure, Summary, TableSpec,
@@ -12,6 +13,8 @@ use baton_types::{
 
 /// A section that needs more memory than this is not built; queries read what is below it.
 const SECTION_BYTES: usize = 768 << 20;
+/// The copies of so many bytes of inputs are in memory at a time, unless a single input is larger.
+const ROUND_BYTES: usize = 256 << 20;
 /// A generous bound on a group without sketches, to stop early on a section that will not pay.
 const GROUP_BYTES: usize = 160;
 /// A bucket is tried first only if it has at most this share of the rows.
@@ -77,9 +80,31 @@ fn limits(definition: &Summary, groups: usize) -> Limits {
     Limits::of(if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) })
 }
 
+/// Scans checked copies of the inputs, a few at a time.
+fn scan_copies(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats), ScanError> {
+    let (mut total, mut stats) = (Partial::empty(scan), Stats::default());
+    let bytes = |input: &Input| input.segment.bytes().len();
+    let mut inputs = inputs.iter().peekable();
+    while let Some(first) = inputs.next() {
+        let (mut round, mut round_bytes) = (vec![private(first)], bytes(first));
+        while let Some(next) = inputs.next_if(|next| round_bytes + bytes(next) <= ROUND_BYTES) {
+            round_bytes += bytes(next);
+            round.push(private(next));
+        }
+        let (partial, read) = run_here(scan, &round, limits)?;
+        drop(round);
+        total.absorb(scan, partial);
+        stats += read;
+        if total.heap_bytes() > limits.memory_bytes {
+            return Err(ScanError::TooLarge("the summary outgrew its memory".into()));
+        }
+    }
+    Ok((total, stats))
+}
+
 /// `None` if it outgrows its memory.
 fn fold(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<Option<Partial>, ScanError> {
-    match run_here(scan, inputs, limits) {
+    match scan_copies(scan, inputs, limits) {
         Err(ScanError::TooLarge(_)) => Ok(None),
         folded => folded.map(|(partial, _)| Some(partial)),
     }
@@ -88,7 +113,7 @@ fn fold(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<Option<Partial>
 /// Whether the level would have well over `most` groups, if all buckets are like that of the largest input's middle row.
 fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, limits: Limits) -> Result<bool, ScanError> {
     let Some(largest) = inputs.iter().max_by_key(|input| rows_of(input)) else { return Ok(true) };
-    let middle = largest.segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
+    let middle = private(largest).segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
     let bucket = Intervals::from(level.grain().bucket(middle.expect("times are never null")));
     let within = |input: &Input| Input { intervals: input.intervals.intersect(&bucket), ..input.clone() };
     let sample: Vec<_> = inputs.iter().map(within).collect();
@@ -99,7 +124,7 @@ fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, limits:
         top: None,
         sieve: None,
     };
-    let count = |inputs| run_here(&nothing, inputs, limits).map(|(_, stats)| stats.selected as f64);
+    let count = |inputs| scan_copies(&nothing, inputs, limits).map(|(_, stats)| stats.selected as f64);
     let share = count(&sample)? / count(inputs)?;
     if !(share > 0.0 && share <= LARGEST_SAMPLE) {
         return Ok(false);

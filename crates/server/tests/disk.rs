@@ -8,14 +8,25 @@ use baton_segment::{Rows, Segment, Split};
 use baton_server::{Config, Server};
 use baton_storage::{DirStore, MemoryStore, Store};
 use baton_types::{
-    Column, ColumnType, EnvExt, Epoch, FileId, FileRef, Intervals, Offset, QueryId, SystemEnv, TableSpec, Version,
+    Column, ColumnType, EnvExt, Epoch, FileId, FileRef, Interval, Intervals, Level, Offset, PartFile, QueryId,
+    SystemEnv, TableSpec, Version,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use baton_wire::{
-    Call, CallError, Handler, Hold, Inventory, Mend, Piece, Release, Request, RunScan, Transport, TransportExt,
+    Call, CallError, Cut, Handler, Hold, Inventory, Job, Mend, Piece, Release, Request, RunJob, RunScan, SectionSource,
+    Transport, TransportExt,
 };
 use bytes::Bytes;
-use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tempfile::TempDir;
 use tokio::sync::SetOnce;
 
@@ -27,15 +38,16 @@ type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
 
 struct Direct(Option<Arc<dyn Handler>>);
 
-/// A coordinator that only notes the server's incarnation.
+/// A coordinator that only notes the server's incarnation and its rot mark.
 #[derive(Default)]
-struct Listener(SetOnce<u64>);
+struct Listener(SetOnce<u64>, AtomicU64);
 
 #[async_trait]
 impl Handler for Listener {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         if let Request::Heartbeat(beat) = request {
             _ = self.0.set(beat.incarnation);
+            self.1.store(beat.report.rot_mark, Relaxed);
         }
         Err(CallError::NotLeader)
     }
@@ -59,9 +71,18 @@ fn value(row: i64, salt: i64) -> i64 {
     (row * row + salt) % 1_000_003
 }
 
+fn spec() -> TableSpec {
+    let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "v", "type": "long"}],
+        "summaries": [{"aggregates": ["SUM(v)"]}]}"#;
+    TableSpec::from_json(table).unwrap()
+}
+
+fn piece(&file: &FileRef) -> FilePiece {
+    FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] }
+}
+
 fn segment(salt: i64) -> Segment {
-    let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "v", "type": "long"}]}"#;
-    let mut rows = Rows::new(&TableSpec::from_json(table).unwrap());
+    let mut rows = Rows::new(&spec());
     for row in 0..ROWS {
         rows.push_json(format!(r#"{{"__time": 0, "v": {}}}"#, value(row, salt)).as_bytes(), Offset(0)).unwrap();
     }
@@ -122,7 +143,6 @@ impl Rig {
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
         let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None });
-        let piece = |&file| FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] };
         let pieces = files.iter().map(piece).map(Piece::File).collect();
         let reply = self
             .call(RunScan {
@@ -139,6 +159,24 @@ impl Rig {
         assert_eq!(reply.covered as usize + reply.declined.len(), files.len());
         let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
         reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().value(0))
+    }
+
+    /// Holds a file, has a scan check it, and returns a way to flip one of its bits that changes none of its times.
+    async fn held_and_rotting(&self, salt: i64) -> (FileRef, impl FnOnce() + use<>) {
+        const BYTE: usize = 4_000;
+        let file = self.held(salt).await;
+        let copy = fs::File::options().read(true).write(true).open(self.path(file)).unwrap();
+        // SAFETY: changing the file under its readers is the point.
+        let mut mapping = unsafe { memmap2::MmapMut::map_mut(&copy) }.unwrap();
+        // Only the first write to a page of a mapping changes the file's times.
+        let sound = std::hint::black_box(mapping[BYTE]);
+        mapping[BYTE] = sound;
+        assert_eq!(self.sum(&[file], false).await, Some(total(salt)));
+        (file, move || mapping[BYTE] ^= 1)
+    }
+
+    async fn run_job(&self, job: Job) -> Result<Vec<PartFile>, CallError> {
+        self.call(RunJob { read_at: Version(2), spec: spec().into(), job }).await
     }
 
     /// It may decline for a while, but must never be wrong.
@@ -274,4 +312,34 @@ async fn a_start_reads_no_file() {
     rig.restart(NEVER);
     assert_eq!(rig.call(Inventory { epoch: Epoch(1) }).await.unwrap().len(), 15_001);
     assert_eq!(rig.sum(&[file], false).await, Some(total(1)));
+}
+
+#[tokio::test]
+async fn no_job_copies_rot() {
+    let compact = |file| Job::Compact { inputs: vec![piece(&file)], file_rows: ROWS as u64, cut: Cut::Time };
+    let summarise = |file| {
+        let (summary, inputs) = (spec().summaries[0].id(), vec![piece(&file)]);
+        let sections = vec![SectionSource { summary, level: Level::Day, inputs, rows: ROWS as u64 }];
+        Job::Summarise { sections, spans: Interval::new(0, 1).into() }
+    };
+    for job in [&compact as &dyn Fn(FileRef) -> Job, &summarise] {
+        let rig = Rig::new();
+        let (file, rot) = rig.held_and_rotting(1).await;
+        let sound = rig.run_job(job(file)).await.unwrap()[0].file.checksum;
+        rot();
+        until(async || {
+            let outputs = rig.run_job(job(file)).await;
+            outputs.inspect(|outputs| assert_eq!(outputs[0].file.checksum, sound)).is_ok()
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn rot_under_queries_is_found_reported_and_mended() {
+    let rig = Rig::new();
+    let (file, rot) = rig.held_and_rotting(1).await;
+    rot();
+    until(async || rig.sum(&[file], false).await == Some(total(1))).await;
+    until(async || rig.coordinator.1.load(Relaxed) != 0).await;
 }

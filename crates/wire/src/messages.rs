@@ -90,6 +90,8 @@ pub struct Report {
     pub deep_storage: Reach,
     /// From servers: the cores that they plan to use.
     pub threads: u32,
+    /// From servers: a new random number each time that one finds that it may have answered from damaged bytes.
+    pub rot_mark: u64,
     /// Something that an operator should know, such as a failing disk.
     pub problem: Option<String>,
 }
@@ -142,6 +144,8 @@ pub struct Welcome {
     pub version: Version,
     /// The node holds all that the catalog says it does.
     pub caught_up: bool,
+    /// Changes whenever any server's [`Report::rot_mark`] does. Brokers then drop their cached partials.
+    pub rot_mark: u64,
 }
 
 /// Answered when the catalog is past `after`, or in about a second.

@@ -21,9 +21,9 @@ use baton_types::{
 use foldhash::fast::FixedState;
 use futures::future::try_join;
 use quick_cache::{Weighter, sync::Cache};
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tend::Rota;
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::Instant};
 use window::{Update, Window};
 
 pub use tend::Tending;
@@ -33,6 +33,8 @@ pub(crate) use tend::keep_tending;
 const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE, MINUTE), (MINUTE, 1_000)];
 /// No entry may have more than this share of the cache.
 const LARGEST_SHARE: u64 = 8;
+/// No entry is used for longer. This ends a wrong partial from a server that died before it noticed its damage.
+const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
@@ -48,6 +50,15 @@ struct Key {
 struct Entry {
     window: Arc<Mutex<Window>>,
     bytes: u64,
+    /// Nothing in it was read before this.
+    created: Instant,
+}
+
+/// The last [`baton_wire::Welcome::rot_mark`] that was seen, and when it last changed.
+#[derive(Default)]
+struct Rot {
+    mark: u64,
+    reported: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -64,6 +75,7 @@ pub(crate) struct Windows {
     largest: usize,
     openings: Openings,
     rota: Rota,
+    rot: parking_lot::RwLock<Rot>,
 }
 
 /// Also the anchor that the window had before it slid to this one.
@@ -89,7 +101,20 @@ impl Windows {
             largest: (bytes / LARGEST_SHARE) as usize,
             openings: Openings::default(),
             rota: Rota::new(tending),
+            rot: Default::default(),
         }
+    }
+
+    /// A new mark says that a server has answered from damaged bytes, so no entry from before now can be trusted.
+    fn note_rot(&self, mark: u64) {
+        let mut rot = self.rot.write();
+        if rot.mark != mark {
+            *rot = Rot { mark, reported: Some(Instant::now()) };
+        }
+    }
+
+    fn is_trusted(&self, entry: &Entry) -> bool {
+        entry.created.elapsed() < MAX_AGE && self.rot.read().reported.is_none_or(|reported| reported < entry.created)
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
@@ -99,9 +124,14 @@ impl Windows {
             Ok::<_, Infallible>(Entry {
                 window: Arc::new(Mutex::new(Window::new(reader.scan))),
                 bytes: Window::OVERHEAD as u64,
+                created: Instant::now(),
             })
         };
-        let Ok(entry) = self.cache.get_or_insert_with(&key, new);
+        let Ok(mut entry) = self.cache.get_or_insert_with(&key, new);
+        if !self.is_trusted(&entry) {
+            Ok(entry) = new();
+            self.cache.insert(key.clone(), entry.clone());
+        }
         let mut window = entry.window.clone().lock_owned().await;
 
         if let Some(rows) = window.result(wanted, reader) {

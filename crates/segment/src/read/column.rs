@@ -1,6 +1,6 @@
 //! A checked column: its blocks, how to skip them, and what its keys mean.
 
-use super::{Block, Dictionary, Index, fetch};
+use super::{Block, Body, Dictionary, Index};
 use crate::{
     Result, check, double,
     format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind, MASK_BYTES, word},
@@ -35,15 +35,15 @@ pub struct Column {
     has_nulls: bool,
     mostly_zero_blocks: usize,
     dictionary: Dictionary,
-    index: Option<(Bytes, Extent, OnceLock<Result<Index>>)>,
+    index: Option<(Body, Extent, OnceLock<Result<Index>>)>,
 }
 
 impl Column {
-    pub(super) fn open(body: &Bytes, entry: &ColumnEntry, rows: usize) -> Result<Self> {
+    pub(super) fn open(body: &Body, entry: &ColumnEntry, rows: usize) -> Result<Self> {
         let ColumnEntry { kind, decimals, constant, .. } = *entry;
         check!(kind.is_coded() == entry.dictionary.is_some(), "a dictionary is missing or out of place");
         check!(decimals.is_none_or(|it| kind == Kind::Double && it <= double::MAX_DECIMALS), "bad decimals");
-        let dictionary = entry.dictionary.map(|extent| Dictionary::open(fetch(body, extent)?, kind)).transpose()?;
+        let dictionary = entry.dictionary.map(|extent| Dictionary::open(body.fetch(extent)?, kind)).transpose()?;
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let mut column = Self {
             serial: Arc::new(OPENED.fetch_add(1, Relaxed)),
@@ -51,7 +51,7 @@ impl Column {
             decimals,
             rows,
             constant,
-            bytes: fetch(body, entry.blocks)?,
+            bytes: body.fetch(entry.blocks)?,
             zones: Vec::new(),
             min: i64::MAX,
             max: i64::MIN,
@@ -143,7 +143,7 @@ impl Column {
     /// Its row lists, if it has any. They are checked when first asked for.
     pub fn index(&self) -> Result<Option<&Index>> {
         let Some((body, extent, checked)) = &self.index else { return Ok(None) };
-        checked.get_or_init(|| Index::open(fetch(body, *extent)?, self.rows)).as_ref().map(Some).map_err(Clone::clone)
+        checked.get_or_init(|| Index::open(body.fetch(*extent)?, self.rows)).as_ref().map(Some).map_err(Clone::clone)
     }
 
     #[inline(always)]

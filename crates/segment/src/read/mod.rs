@@ -1,4 +1,7 @@
 //! Opens a file in place. Opening checks the footer; each column is checked in full when it is first asked for.
+//!
+//! A mapped file can rot after that check. So whatever writes new files reads a [`Segment::private_view`], and whatever
+//! answers queries calls [`Segment::recheck`] soon afterwards.
 
 mod block;
 mod column;
@@ -22,7 +25,10 @@ use baton_types::{FileId, FileRef, Level, SummaryId};
 use bytes::Bytes;
 use std::{
     fmt,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 /// An open file. Clones are cheap, and share what has been checked.
@@ -53,7 +59,8 @@ impl Segment {
         let version = format::word(&bytes, end + 12) as u32;
         check!(version == format::VERSION, "its format version is {version}; this build reads {}", format::VERSION);
         check!(length <= format::MAX_FOOTER_BYTES && length + SLACK <= end, "the footer is too long");
-        let footer = &bytes[end - length..end];
+        // A copy, so that the bytes that are decoded are the bytes that were checked.
+        let footer = &bytes[end - length..end].to_vec();
         check!(bytes[end - length - SLACK..end - length] == [0; SLACK], "the padding before the footer is damaged");
         check!(format::checksum(footer) == checksum, "the footer fails its checksum");
         let Footer { holds, sections } =
@@ -65,7 +72,7 @@ impl Segment {
         let extents = sections.iter().flat_map(|section| &section.columns).flat_map(ColumnEntry::extents);
         let claimed = extents.fold(0, |sum, extent| extent.bytes.saturating_add(sum));
         check!(claimed <= end as u64, "its columns are larger than the file");
-        let body = bytes.slice(..end - length);
+        let body = Body { bytes: bytes.slice(..end - length), copies: false };
         let sections = sections.into_iter().map(|entry| Section::new(entry, body.clone())).collect::<Result<_>>()?;
         Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections })))
     }
@@ -81,6 +88,35 @@ impl Segment {
     /// A file of raw rows has exactly one.
     pub fn sections(&self) -> &[Section] {
         &self.0.sections
+    }
+
+    /// The same file, for a reader that must not be misled by bytes that change under it. Each column is copied into
+    /// memory when it is first asked for, and the copy is checked. The copies are freed with the view.
+    pub fn private_view(&self) -> Self {
+        let Opened { bytes, checksum, holds, sections } = &*self.0;
+        let view = |section: &Section| Section::unchecked(section.entry.clone(), section.body.copying());
+        let sections = sections.iter().map(view).collect();
+        Self(Arc::new(Opened { bytes: bytes.clone(), checksum: *checksum, holds: holds.clone(), sections }))
+    }
+
+    /// Compares the columns that have been used since the last call with their checksums again. Returns their bytes.
+    pub fn recheck(&self) -> Result<u64> {
+        let mut bytes = 0;
+        for section in self.sections() {
+            for (entry, state) in section.entry.columns.iter().zip(&section.states) {
+                if state.used.swap(false, Relaxed) {
+                    for extent in entry.extents() {
+                        bytes += section.body.fetch(extent)?.len() as u64;
+                    }
+                }
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Checks the whole file, trusting no earlier check.
+    pub fn verify_afresh(&self) -> Result<()> {
+        Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default()))?.verify()
     }
 
     /// Checks all that has not been checked yet.
@@ -103,20 +139,30 @@ impl fmt::Debug for Segment {
 
 /// A sorted table of at least one row: the raw rows, or one summary at one level.
 pub struct Section {
-    /// The file up to its footer.
-    body: Bytes,
-    entry: SectionEntry,
+    body: Body,
+    entry: Arc<SectionEntry>,
     /// The [`head`] of each column's name.
     heads: Box<[u128]>,
-    checked: Box<[OnceLock<Result<Box<Column>>>]>,
+    states: Box<[ColumnState]>,
+}
+
+#[derive(Default)]
+struct ColumnState {
+    checked: OnceLock<Result<Box<Column>>>,
+    /// The column has been asked for since the last [`Segment::recheck`].
+    used: AtomicBool,
 }
 
 impl Section {
-    fn new(entry: SectionEntry, body: Bytes) -> Result<Self> {
+    fn new(entry: SectionEntry, body: Body) -> Result<Self> {
         check!((1..=MAX_SECTION_ROWS).contains(&(entry.rows as usize)), "a section of {} rows", entry.rows);
         check!(entry.columns.is_sorted_by(|a, b| a.name < b.name), "columns are out of order");
+        Ok(Self::unchecked(Arc::new(entry), body))
+    }
+
+    fn unchecked(entry: Arc<SectionEntry>, body: Body) -> Self {
         let heads = entry.columns.iter().map(|it| head(&it.name)).collect();
-        Ok(Self { body, heads, checked: entry.columns.iter().map(|_| OnceLock::new()).collect(), entry })
+        Self { body, heads, states: entry.columns.iter().map(|_| ColumnState::default()).collect(), entry }
     }
 
     #[inline]
@@ -141,13 +187,23 @@ impl Section {
     /// `None` if it is absent or all null. The caller must check that its kind is the one expected.
     pub fn column(&self, name: &str) -> Result<Option<&Column>> {
         let Some(i) = self.position(name) else { return Ok(None) };
-        let checked = self.checked[i].get_or_init(|| self.check(&self.entry.columns[i]));
+        let ColumnState { checked, used } = &self.states[i];
+        // Loading first keeps the cache line shared among the threads of a scan.
+        if !used.load(Relaxed) {
+            used.store(true, Relaxed);
+        }
+        let checked = checked.get_or_init(|| self.check(&self.body, i).map(Box::new));
         checked.as_deref().map(Some).map_err(Clone::clone)
+    }
+
+    /// A checked copy of one column, which nothing can change. `None` if it is absent or all null.
+    pub(crate) fn copy_column(&self, name: &str) -> Result<Option<Column>> {
+        self.position(name).map(|i| self.check(&self.body.copying(), i)).transpose()
     }
 
     /// Whether [`Self::column`] has nothing left to check, and so returns at once.
     pub fn is_open(&self, name: &str) -> bool {
-        self.position(name).is_none_or(|i| self.checked[i].get().is_some())
+        self.position(name).is_none_or(|i| self.states[i].checked.get().is_some())
     }
 
     /// A scan of a tail asks hundreds of sections that are not in the cache, so short names are found by their heads.
@@ -158,8 +214,9 @@ impl Section {
         }
     }
 
-    fn check(&self, entry: &ColumnEntry) -> Result<Box<Column>> {
-        Column::open(&self.body, entry, self.rows()).map(Box::new).map_err(|error| match error {
+    fn check(&self, body: &Body, position: usize) -> Result<Column> {
+        let entry = &self.entry.columns[position];
+        Column::open(body, entry, self.rows()).map_err(|error| match error {
             Error::Corrupt(what) => Error::Corrupt(format!("column {:?}: {what}", entry.name)),
             other => other,
         })
@@ -174,10 +231,26 @@ fn head(name: &str) -> u128 {
     u128::from_be_bytes(head)
 }
 
-/// The bytes of an extent, if its checksum holds, and [`SLACK`] more.
-fn fetch(body: &Bytes, extent: Extent) -> Result<Bytes> {
-    let end = extent.at.saturating_add(extent.bytes);
-    check!(end <= (body.len() - SLACK) as u64, "it lies outside the file");
-    check!(format::checksum(&body[extent.at as usize..end as usize]) == extent.checksum, "it fails its checksum");
-    Ok(body.slice(extent.at as usize..end as usize + SLACK))
+/// A file up to its footer.
+#[derive(Clone)]
+struct Body {
+    bytes: Bytes,
+    /// Whether extents are copied before they are checked.
+    copies: bool,
+}
+
+impl Body {
+    fn copying(&self) -> Self {
+        Self { bytes: self.bytes.clone(), copies: true }
+    }
+
+    /// The bytes of an extent, if its checksum holds, and [`SLACK`] more.
+    fn fetch(&self, extent: Extent) -> Result<Bytes> {
+        let end = extent.at.saturating_add(extent.bytes);
+        check!(end <= (self.bytes.len() - SLACK) as u64, "it lies outside the file");
+        let range = extent.at as usize..end as usize + SLACK;
+        let bytes = if self.copies { Bytes::copy_from_slice(&self.bytes[range]) } else { self.bytes.slice(range) };
+        check!(format::checksum(&bytes[..extent.bytes as usize]) == extent.checksum, "it fails its checksum");
+        Ok(bytes)
+    }
 }

@@ -57,7 +57,7 @@ impl Rows {
                 keys.resize(end, label);
                 valid.resize(end, true);
             } else if let Some(column) = self.source(part, field)? {
-                part.for_each_block(column, |block, rows| {
+                part.for_each_block(&column, |block, rows| {
                     block.unpack(&mut buffer);
                     extend(&mut keys, &buffer[..block.rows()], rows);
                     if block.has_nulls() {
@@ -86,7 +86,7 @@ impl Rows {
         for part in &self.borrowed {
             let start = codes.len();
             if let Some(column) = self.source(part, field)? {
-                part.for_each_block(column, |block, rows| {
+                part.for_each_block(&column, |block, rows| {
                     block.unpack_u32(0, &mut buffer);
                     extend(&mut codes, &buffer[..block.rows()], rows);
                 });
@@ -112,9 +112,10 @@ impl Rows {
         Ok(Loaded { keys: Keys::Codes(codes), words, sorted })
     }
 
-    fn source<'a>(&self, part: &'a Borrowed, field: usize) -> Result<Option<&'a Column>> {
+    /// A copy that is checked here and now, so that damage never gets a valid checksum in a new file.
+    fn source(&self, part: &Borrowed, field: usize) -> Result<Option<Column>> {
         let super::Field { name, kind } = &self.fields[field];
-        match part.segment.sections()[part.section].column(name)? {
+        match part.segment.sections()[part.section].copy_column(name)? {
             Some(column) if column.kind() != *kind => {
                 Err(Error::Input(format!("{name}: a file has {:?} where {kind:?} is expected", column.kind())))
             }
