@@ -2,6 +2,7 @@
 //! tells doubles apart by their bits.
 
 use crate::{
+    decimals,
     functions::{
         self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, canonical, moving,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
@@ -34,6 +35,7 @@ use std::sync::Arc;
 
 /// Holds any sum of longs.
 const WIDE: DataType = DataType::Decimal128(28, 0);
+const STRING_AGG: &str = "string_agg";
 /// These give one of their arguments as it is.
 const PICKING: [&str; 5] = ["coalesce", "nullif", "greatest", "least", canonical::NAME];
 
@@ -44,8 +46,10 @@ pub fn expressions(plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
         let rewriter = Rewriter { schema: &schema, zone };
         let rewrite = |expr: Expr| {
             let name = names.save(&expr);
-            let rewritten =
-                expr.transform_up(|expr| rewriter.rewrite(expr).map(|expr| Transformed::yes(rewriter.settle(expr))))?;
+            let rewritten = expr.transform_down_up(
+                |expr| rewriter.mend_implicit_casts(expr).map(Transformed::yes),
+                |expr| rewriter.rewrite(expr).map(|expr| Transformed::yes(rewriter.settle(expr))),
+            )?;
             Ok(rewritten.update_data(|expr| name.restore(expr)))
         };
         let plan = plan.map_expressions(|expr| match expr {
@@ -87,10 +91,28 @@ impl Rewriter<'_> {
         if may_differ && is_double(&expr, self.schema) { canonical::wrap(expr) } else { expr }
     }
 
+    /// Runs before the operands are rewritten, while DataFusion's casts can still be told from the query's own.
+    fn mend_implicit_casts(&self, mut expr: Expr) -> Result<Expr> {
+        let joined = match &mut expr {
+            Expr::AggregateFunction(it) if it.func.name() == STRING_AGG => it.params.args.first_mut(),
+            Expr::WindowFunction(it) if it.fun.name() == STRING_AGG => it.params.args.first_mut(),
+            _ => None,
+        };
+        // As in Druid, STRING_AGG writes a time as its milliseconds.
+        if let Some(Expr::Cast(Cast { expr: value, .. })) = joined
+            && value.get_type(self.schema)?.is_temporal()
+        {
+            **value = cast(std::mem::take(value), DataType::Int64);
+        }
+        Ok(decimals::exact_comparison(&expr, self.schema).unwrap_or(expr))
+    }
+
     fn rewrite(&self, expr: Expr) -> Result<Expr> {
         Ok(match expr {
             Expr::ScalarFunction(mut call) if call.name() == NAMED => call.args.swap_remove(0),
-            Expr::ScalarFunction(mut call) if WHOLE.contains(&call.name()) && self.is_long(&call.args[0])? => {
+            Expr::ScalarFunction(mut call)
+                if WHOLE.contains(&call.name()) && call.args.len() == 1 && self.is_long(&call.args[0])? =>
+            {
                 call.args.swap_remove(0)
             }
             Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,

@@ -10,6 +10,7 @@
 
 mod bounds;
 mod catalog;
+mod decimals;
 mod engine;
 mod error;
 mod exact;

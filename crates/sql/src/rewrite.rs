@@ -2,6 +2,7 @@
 
 use crate::{
     Parameter, bounds,
+    decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
     parse,
     shape::Argument,
@@ -155,6 +156,14 @@ impl Rewriter<'_> {
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
             mut other => {
+                for operand in compared(&mut other) {
+                    if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = operand
+                        && Neighbours::of(digits).is_some()
+                    {
+                        let digits = string(digits.clone());
+                        *operand = self.expand("named($1, $2)", [take(operand), digits])?;
+                    }
+                }
                 for operand in operands(&mut other).into_iter().filter(|operand| is_operation(operand)) {
                     *operand = self.expand("named($1, '')", [take(operand)])?;
                 }
@@ -194,6 +203,8 @@ impl Rewriter<'_> {
             Parameter::Value(Value::Null) => Expr::value(ast::Value::Null),
             Parameter::Value(Value::Boolean(it)) => Expr::value(ast::Value::Boolean(*it)),
             Parameter::Value(Value::Long(it)) => number(it.to_string()),
+            // With all its digits, since a long is compared with those.
+            Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it) => number(format!("{it:.1}")),
             Parameter::Value(Value::Double(it)) => number(format!("{it:?}")),
             Parameter::Value(Value::String(it)) => string(it.clone()),
         })
@@ -330,6 +341,19 @@ fn operands(expr: &mut Expr) -> Vec<&mut Expr> {
         },
         Expr::UnaryOp { expr, .. } | Expr::IsNull(expr) | Expr::IsNotNull(expr) => vec![expr],
         Expr::IsTrue(expr) | Expr::IsNotTrue(expr) | Expr::IsFalse(expr) | Expr::IsNotFalse(expr) => vec![expr],
+        _ => Vec::new(),
+    }
+}
+
+/// The operands of a comparison. See [`decimals`].
+fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    match expr {
+        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }
+        | Expr::IsDistinctFrom(left, right)
+        | Expr::IsNotDistinctFrom(left, right)
+        | Expr::Between { low: left, high: right, .. } => vec![left, right],
+        Expr::InList { list, .. } => list.iter_mut().collect(),
         _ => Vec::new(),
     }
 }

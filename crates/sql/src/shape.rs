@@ -5,7 +5,11 @@
 //! only a matter of speed. What must hold is that this lexer and the parser agree on where literals start and end, so
 //! it gives up on any text where they might not.
 
-use crate::{Parameter, functions::calendar};
+use crate::{
+    Parameter,
+    decimals::{self, Neighbours},
+    functions::calendar,
+};
 use baton_types::{ColumnType, TIME, Value};
 use chrono_tz::Tz;
 use smallvec::SmallVec;
@@ -49,6 +53,9 @@ pub fn of(sql: &str, parameters: &[Parameter], zone: Option<Tz>, lift: Lift, slo
         return None;
     }
     let argument = |parameter: &Parameter| match parameter.kind() {
+        _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it)) => {
+            Argument::Known(parameter.clone())
+        }
         Some(kind) if lift == Lift::Values || kind == ColumnType::Timestamp => Argument::Slot(Some(kind)),
         _ => Argument::Known(parameter.clone()),
     };
@@ -206,7 +213,10 @@ impl Lexer<'_> {
             self.lift(start, end, Value::String(text.replace("''", "'")), ColumnType::String);
         } else if let Ok(long) = text.parse() {
             self.lift(start, end, Value::Long(long), ColumnType::Long);
-        } else if let (true, Ok(double)) = (text.contains('.'), text.parse()) {
+        } else if let (true, Ok(double)) = (text.contains('.'), text.parse())
+            // The double must say all that a comparison needs of the literal.
+            && Neighbours::of(text).is_none()
+        {
             self.lift(start, end, Value::Double(double), ColumnType::Double);
         }
     }

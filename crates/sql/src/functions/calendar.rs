@@ -1,16 +1,17 @@
-//! Reading and writing times, zones and periods, and moving through the calendar.
+//! Reading times, zones and periods, and moving through the calendar.
 
+use super::cursor::Cursor;
 use crate::error::{classify, invalid, unsupported};
 use baton_types::{
     Grain, Interval, Millis, QueryError,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
 };
-use chrono::{
-    DateTime, Months, NaiveDate, NaiveDateTime, TimeZone,
-    format::{Parsed, StrftimeItems},
-};
+use chrono::{DateTime, Months, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, TimeZone, Weekday};
 use chrono_tz::Tz;
 use datafusion::error::{DataFusionError, Result};
+
+/// 5 January 1970.
+const FIRST_MONDAY: Millis = 4 * DAY;
 
 pub fn out_of_range() -> DataFusionError {
     invalid("a time is out of range; times lie in the years 1 to 9999")
@@ -30,53 +31,68 @@ pub fn parse_zone(name: &str) -> Result<Option<Tz>, QueryError> {
     }
 }
 
-fn digits(text: &str) -> Option<u32> {
-    text.bytes().try_fold(0, |sum, byte| byte.is_ascii_digit().then(|| sum * 10 + u32::from(byte - b'0')))
-}
-
 fn read_offset(text: &str) -> Option<Millis> {
-    let (sign, rest) = match text.split_at_checked(1)? {
-        ("Z", "") | ("U", "TC") => return Some(0),
-        ("+", rest) => (1, rest),
-        ("-", rest) => (-1, rest),
-        _ => return None,
-    };
-    let (hours, minutes) = rest.split_at_checked(2)?;
-    let minutes = Some(minutes.strip_prefix(':').unwrap_or(minutes)).filter(|it| matches!(it.len(), 0 | 2))?;
-    let (hours, minutes) = (digits(hours).filter(|it| *it < 24)?, digits(minutes).filter(|it| *it < 60)?);
-    Some(sign * (i64::from(hours) * HOUR + i64::from(minutes) * MINUTE))
+    let mut text = Cursor(text);
+    text.offset().filter(|_| text.0.is_empty())
 }
 
 /// Takes ISO 8601, with a space or a `T`, and cut short anywhere after the year. `zone` counts unless it has an offset.
+///
+/// As in Druid, a field after the year may lack its leading zero, and the last field of the time may have a fraction.
 pub fn parse_time(text: &str, zone: Option<Tz>) -> Option<Millis> {
     read_time(text, zone).map(|(time, _)| time)
 }
 
 /// Also says whether a fraction of a millisecond was dropped.
 pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
-    let (year, mut rest) = text.trim().split_at_checked(4)?;
-    let mut fields = [1, 1, 0, 0, 0];
-    for (field, separators) in fields.iter_mut().zip([&b"-"[..], b"-", b"T ", b":", b":"]) {
-        let Some(number) = rest.get(1..3).filter(|_| separators.contains(&rest.as_bytes()[0])).and_then(digits) else {
-            break;
-        };
-        (*field, rest) = (number, &rest[3..]);
-    }
-    let (mut millis, mut inexact) = (0, false);
-    if let Some(fraction) = rest.strip_prefix('.').filter(|_| text.trim().len() - rest.len() == 19) {
-        let length = fraction.bytes().take_while(u8::is_ascii_digit).count();
-        let (whole, finer) = fraction[..length].split_at(length.min(3));
-        millis = digits(whole)? * 10_u32.pow(3 - whole.len() as u32);
-        (inexact, rest) = (finer.bytes().any(|byte| byte != b'0'), &fraction[length..]);
-    }
-    let [month, day, hour, minute, second] = fields;
-    let wall =
-        NaiveDate::from_ymd_opt(digits(year)? as i32, month, day)?.and_hms_milli_opt(hour, minute, second, millis)?;
-    let time = match rest.trim_start() {
+    let mut text = Cursor(text.trim());
+    let midnight = read_date(&mut text)?.and_time(NaiveTime::MIN);
+    let (millis, inexact) = if text.word("T") || text.word(" ") { read_time_of_day(&mut text)? } else { (0, false) };
+    let wall = midnight + TimeDelta::milliseconds(millis);
+    let time = match text.0.trim_start() {
         "" => instant(wall, zone)?,
         offset => wall.and_utc().timestamp_millis() - read_offset(offset)?,
     };
     Some((time, inexact))
+}
+
+/// Takes `2024-03-05`, `2024-W10-2` or `2024-065`.
+fn read_date(text: &mut Cursor) -> Option<NaiveDate> {
+    let year = text.digits(4).filter(|digits| digits.len() == 4)?.parse().ok()?;
+    if let Some(week) = text.number_after("-W", 2) {
+        return week_date(year, week, text.number_after("-", 1).unwrap_or(1));
+    }
+    if !text.word("-") {
+        return NaiveDate::from_yo_opt(year, 1);
+    }
+    match text.digits(3)? {
+        day if day.len() == 3 => NaiveDate::from_yo_opt(year, day.parse().ok()?),
+        month => NaiveDate::from_ymd_opt(year, month.parse().ok()?, text.number_after("-", 2).unwrap_or(1)),
+    }
+}
+
+/// A day of an ISO week. Monday is 1.
+pub fn week_date(year: i32, week: u32, weekday: u32) -> Option<NaiveDate> {
+    let from_monday = u8::try_from(weekday.checked_sub(1)?).ok()?;
+    NaiveDate::from_isoywd_opt(year, week, Weekday::try_from(from_monday).ok()?)
+}
+
+/// The time since midnight, and whether a fraction of a millisecond was dropped.
+fn read_time_of_day(text: &mut Cursor) -> Option<(Millis, bool)> {
+    let (mut millis, mut last_unit) = (0, None);
+    for (separator, unit, limit) in [("", HOUR, 24), (":", MINUTE, 60), (":", SECOND, 60)] {
+        let Some(number) = text.number_after(separator, 2) else { break };
+        if number >= limit {
+            return None;
+        }
+        millis += i64::from(number) * unit;
+        last_unit = Some(unit);
+    }
+    let (fraction, inexact) = match last_unit {
+        Some(unit) if text.word(".") || text.word(",") => text.fraction(usize::MAX, unit)?,
+        _ => (0, false),
+    };
+    Some((millis + fraction, inexact))
 }
 
 /// `round` is applied if a fraction of a millisecond was dropped.
@@ -119,7 +135,7 @@ pub fn local(time: Millis, zone: Option<Tz>) -> Result<DateTime<Tz>> {
 }
 
 /// When the clock first shows `wall`. A time that the clock skipped is read with the offset from before the skip.
-fn instant(wall: NaiveDateTime, zone: Option<Tz>) -> Option<Millis> {
+pub fn instant(wall: NaiveDateTime, zone: Option<Tz>) -> Option<Millis> {
     let Some(zone) = zone else { return Some(wall.and_utc().timestamp_millis()) };
     let first = |wall: NaiveDateTime| zone.from_local_datetime(&wall).earliest().map(|it| it.timestamp_millis());
     first(wall).or_else(|| Some(first(wall.checked_sub_days(chrono::Days::new(1))?)? + DAY))
@@ -131,6 +147,8 @@ pub struct Length {
     pub months: i64,
     pub days: i64,
     pub millis: Millis,
+    /// How many of the days were written as weeks. `P1W` and `P7D` are equally long, but their buckets differ.
+    pub weeks: i64,
 }
 
 impl Length {
@@ -149,7 +167,10 @@ impl Length {
                     }
                     ("Y", false) => (&mut length.months, 12 * count()?),
                     ("M", false) => (&mut length.months, count()?),
-                    ("W", false) => (&mut length.days, 7 * count()?),
+                    ("W", false) => {
+                        length.weeks = count()?;
+                        (&mut length.days, 7 * length.weeks)
+                    }
                     ("D", false) => (&mut length.days, count()?),
                     ("H", true) => (&mut length.millis, HOUR * count()?),
                     ("M", true) => (&mut length.millis, MINUTE * count()?),
@@ -184,7 +205,7 @@ impl Length {
                 )));
             }
         };
-        Ok(Self { months, days, millis })
+        Ok(Self { months, days, millis, weeks: days / 7 })
     }
 
     /// Unless it has months: its length where every day has 24 hours.
@@ -198,21 +219,23 @@ impl Length {
             let (months, days) = (self.months.checked_mul(times)?, self.days.checked_mul(times)?);
             let step = Months::new(months.unsigned_abs().try_into().ok()?);
             wall = if months < 0 { wall.checked_sub_months(step)? } else { wall.checked_add_months(step)? };
-            wall = wall.checked_add_signed(chrono::TimeDelta::try_days(days)?)?;
+            wall = wall.checked_add_signed(TimeDelta::try_days(days)?)?;
             let moved = if (months, days) == (0, 0) { time } else { instant(wall, zone)? };
             moved.checked_add(self.millis.checked_mul(times)?)
         };
         add().ok_or_else(out_of_range)
     }
 
-    /// Buckets of this length, one of which starts at `origin`. By default weeks start on Monday, and others in 1970.
+    /// Buckets of this length, one of which starts at `origin`. Without one, as in Druid, a single week starts
+    /// on Monday, and any other length is counted from Thursday, 1 January 1970: `P7D` and `P2W` too.
     pub fn grain(self, origin: Option<Millis>, zone: Option<Tz>) -> Result<Grain> {
         let wall =
             origin.map(|it| local(it, zone)).transpose()?.map(|it| it.naive_local().and_utc().timestamp_millis());
         let period = match (self.fixed(), self.months) {
             (Some(length), _) if (1..=Interval::ALL.length()).contains(&length) => {
-                let weeks = self.millis == 0 && self.days % 7 == 0;
-                Period::Fixed { length, origin: wall.unwrap_or(if weeks { -3 * DAY } else { 0 }).rem_euclid(length) }
+                let is_one_week = (self.weeks, self.days, self.millis) == (1, 7, 0);
+                let origin = wall.unwrap_or(if is_one_week { FIRST_MONDAY } else { 0 });
+                Period::Fixed { length, origin: origin.rem_euclid(length) }
             }
             (None, months @ 1..=12_000) if (self.days, self.millis) == (0, 0) => Period::Months(months as u16),
             _ => {
@@ -225,86 +248,5 @@ impl Length {
             return Err(unsupported("buckets of months or years cannot have an origin of their own"));
         }
         Ok(Grain { period, zone })
-    }
-}
-
-/// A pattern in the letters of Joda-Time, as in `yyyy-MM-dd HH:mm`.
-pub struct Pattern {
-    strftime: String,
-    /// The shortest unit that it shows, a day at most.
-    pub finest: Millis,
-}
-
-impl Pattern {
-    pub fn parse(text: &str) -> Result<Self> {
-        let (mut strftime, mut finest, mut quoted) = (String::new(), DAY, false);
-        let mut letters = text.chars().peekable();
-        while let Some(letter) = letters.next() {
-            if letter == '\'' && letters.next_if_eq(&'\'').is_none() {
-                quoted = !quoted;
-            } else if quoted || !letter.is_ascii_alphabetic() {
-                strftime.extend(std::iter::repeat_n(letter, if letter == '%' { 2 } else { 1 }));
-            } else {
-                let count = 1 + std::iter::from_fn(|| letters.next_if_eq(&letter)).count();
-                let (code, unit) = Self::field(letter, count).ok_or_else(|| {
-                    unsupported(format!("the pattern {text:?} has {letter:?}, which is not supported"))
-                })?;
-                strftime += if count == 1 && "mdHIMSjV".contains(code) { "%-" } else { "%" };
-                strftime += code;
-                finest = finest.min(unit);
-            }
-        }
-        Ok(Self { strftime, finest })
-    }
-
-    fn field(letter: char, count: usize) -> Option<(&'static str, Millis)> {
-        Some(match (letter, count) {
-            ('y' | 'Y', 2) => ("y", DAY),
-            ('y' | 'Y', _) => ("Y", DAY),
-            ('x', _) => ("G", DAY),
-            ('M', 1 | 2) => ("m", DAY),
-            ('M', 3) => ("b", DAY),
-            ('M', _) => ("B", DAY),
-            ('w', _) => ("V", DAY),
-            ('D', _) => ("j", DAY),
-            ('d', _) => ("d", DAY),
-            ('e', _) => ("u", DAY),
-            ('E', 1..=3) => ("a", DAY),
-            ('E', _) => ("A", DAY),
-            ('a', _) => ("p", HOUR),
-            ('H', _) => ("H", HOUR),
-            ('h', _) => ("I", HOUR),
-            ('m', _) => ("M", MINUTE),
-            ('s', _) => ("S", SECOND),
-            ('S', 3) => ("3f", 1),
-            ('S', 6) => ("6f", 1),
-            ('S', 9) => ("9f", 1),
-            ('Z', 1) => ("z", SECOND),
-            ('Z', 2) => (":z", SECOND),
-            ('z', _) => ("Z", SECOND),
-            _ => return None,
-        })
-    }
-
-    pub fn write(&self, time: DateTime<Tz>) -> String {
-        time.format(&self.strftime).to_string()
-    }
-
-    /// What the pattern leaves out is taken from the start of 1970.
-    pub fn read(&self, text: &str, zone: Option<Tz>) -> Option<Millis> {
-        let mut parsed = Parsed::new();
-        let strftime = self.strftime.replace("%:z", "%#z").replace("%z", "%#z");
-        chrono::format::parse(&mut parsed, text, StrftimeItems::new(&strftime)).ok()?;
-        if parsed.to_naive_date().is_err() {
-            let year = parsed.year_mod_100().is_none().then(|| parsed.set_year(1970));
-            let _defaults_fail_where_set = (year, parsed.set_month(1), parsed.set_day(1));
-        }
-        let hour = parsed.hour_div_12().unwrap_or(0) * 12 + parsed.hour_mod_12().unwrap_or(0);
-        let [minute, second, nanos] = [parsed.minute(), parsed.second(), parsed.nanosecond()].map(|it| it.unwrap_or(0));
-        let wall = parsed.to_naive_date().ok()?.and_hms_nano_opt(hour, minute, second, nanos)?;
-        match parsed.offset() {
-            Some(seconds) => Some(wall.and_utc().timestamp_millis() - i64::from(seconds) * SECOND),
-            None => instant(wall, zone),
-        }
     }
 }

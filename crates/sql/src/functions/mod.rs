@@ -2,8 +2,11 @@
 
 pub mod calendar;
 pub mod canonical;
+mod cursor;
 pub mod moving;
 mod numeric;
+mod pattern;
+mod rounding;
 mod scalar;
 mod text;
 pub mod time;
@@ -29,15 +32,16 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// None of these reads a file or a clock, is random, or can return much more than it was given.
 const SCALARS: &str = "abs acos asin atan atan2 btrim cbrt ceil coalesce cos cot degrees ends_with exp floor greatest \
-    initcap isnan least left ln log log10 log2 lower ltrim nullif pi power radians reverse right round rtrim signum \
-    sin split_part sqrt starts_with substr tan translate trunc upper";
+    initcap isnan least left ln log log10 log2 lower ltrim nullif pi power radians reverse right rtrim signum \
+    sin split_part sqrt starts_with substr tan translate upper";
 
 const AGGREGATES: &str = "approx_percentile_cont avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
     covar_samp first_value grouping last_value max median min percentile_cont stddev stddev_pop string_agg sum var \
     var_pop";
 
 pub const APPROX_DISTINCT: &str = "approx_count_distinct";
-pub const WHOLE: [&str; 3] = ["floor", "ceil", "trunc"];
+/// Given only a long, these give it back.
+pub const WHOLE: [&str; 4] = ["floor", "ceil", "round", "trunc"];
 pub const NAMED: &str = "named";
 
 pub struct Library {
@@ -62,11 +66,12 @@ impl Library {
     pub fn new() -> Self {
         let listed = |list: &str, name: &str| list.split(' ').any(|it| it == name);
         let scalars = SessionStateDefaults::default_scalar_functions().into_iter();
+        let scalars = scalars.filter(|it| listed(SCALARS, it.name())).map(keeping_longs);
         let named = Arc::new(ScalarUDF::from(Named(Signature::any(2, Volatility::Immutable))));
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
         Self {
-            scalars: by_name!(scalars.filter(|it| listed(SCALARS, it.name())).map(keeping_longs).chain([named])),
+            scalars: by_name!(scalars.chain(rounding::functions()).chain([named])),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
             planners: SessionStateDefaults::default_expr_planners(),
@@ -121,9 +126,8 @@ fn keeping_longs(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     if !WHOLE.contains(&function.name()) {
         return function;
     }
-    let digits = (function.name() == "trunc").then(|| vec![Float64, Int64]);
-    let forms = [vec![Int64], vec![Float64]].into_iter().chain(digits).map(TypeSignature::Exact);
-    Arc::new(Whole(function, Signature::one_of(forms.collect(), Volatility::Immutable)).into())
+    let forms = [vec![Int64], vec![Float64]].map(TypeSignature::Exact);
+    Arc::new(Whole(function, Signature::one_of(forms.into(), Volatility::Immutable)).into())
 }
 
 /// Its first argument. DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for

@@ -1,7 +1,8 @@
 //! Time functions, and what pushdown needs to know about them.
 
 use super::{
-    calendar::{self, Length, Pattern},
+    calendar::{self, Length},
+    pattern::Pattern,
     scalar::{Call, Definition, check_length, define},
 };
 use crate::error::invalid;
@@ -41,7 +42,8 @@ pub const FUNCTIONS: &[Definition] = &[
         unit.add_to(c.time(2)?, c.long(1), c.query_zone()).map(Value::Long)
     }),
     define("add_interval", &[Timestamp, Long, Long], 3..=3, Timestamp, |c| {
-        Length { months: c.long(1), days: 0, millis: c.long(2) }.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
+        let length = Length { months: c.long(1), millis: c.long(2), ..Length::default() };
+        length.add_to(c.time(0)?, 1, c.query_zone()).map(Value::Long)
     }),
     define("timestampdiff", &[Text, Timestamp, Timestamp], 3..=3, Long, difference),
     define("time_extract", &[Timestamp, Text, Text], 2..=3, Long, |c| {
@@ -151,7 +153,7 @@ pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
         "time_floor" => (0, Effect::Floor(period_grain(call).ok()?)),
         "date_trunc" => (1, Effect::Floor(unit_grain(call).ok()?)),
         "time_extract" => (0, within(field(call.text(1)).ok()?.1, call.zone(2).ok()?)),
-        "time_format" => (0, within(Pattern::parse(call.optional_text(1)?).ok()?.finest, call.zone(2).ok()?)),
+        "time_format" => (0, within(Pattern::parse(call.optional_text(1)?).ok()?.finest(), call.zone(2).ok()?)),
         "time_shift" if call.zone(3).ok()?.is_none() => {
             (0, Effect::Shift(Length::parse(call.text(1)).ok()?.fixed()?.checked_mul(call.optional_long(2)?)?))
         }
