@@ -2,7 +2,9 @@ openapi: 3.1.0
 info:
   title: Baton
   version: "1"
-  description: api.md says what these routes promise. A test holds this file against a running broker.
+  description: >-
+    api.md says what these routes promise. A test holds this file against a running broker.
+    Every request that changes something takes the header Idempotency-Key, with which it can be repeated safely.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers: [{url: "http://127.0.0.1:8888"}]
 security: [{}, {bearer: []}, {basic: []}]

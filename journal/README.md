@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
+| [idempotency](idempotency.md) | Repeating a change after a lost reply |
 | [console](console.md) | The console |
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |

@@ -79,8 +79,16 @@ export function parseExactly(json: string) {
   return JSON.parse(replaceNumbers(json, (it) => (/^-?\d+$/.test(it) && !Number.isSafeInteger(+it) ? `"${it}"` : it)));
 }
 
-export async function call<T>(method: string, path: string, body?: unknown, signal?: AbortSignal): Promise<T> {
-  const headers: HeadersInit = token.get() ? { Authorization: `Bearer ${token.get()}` } : {};
+export async function call<T>(
+  method: string,
+  path: string,
+  body?: unknown,
+  signal?: AbortSignal,
+  key?: string,
+): Promise<T> {
+  const headers: Record<string, string> = {};
+  if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
+  if (key) headers["Idempotency-Key"] = key;
   let response, text;
   try {
     // With credentials, a 401 would make the browser ask for a password itself.
@@ -95,6 +103,32 @@ export async function call<T>(method: string, path: string, body?: unknown, sign
   if (response.status === 401) token.onRefused();
   const { code, message, missing } = text[0] === "{" ? JSON.parse(text) : ({} as ApiError);
   throw new ApiError(code ?? "internal", message ?? `The reply was ${response.status}.`, missing);
+}
+
+/** The errors after which a change may or may not have been made. */
+const OUTCOME_UNKNOWN = ["unreachable", "outcome_unknown", "internal"];
+const CHANGE_RETRY_TIMEOUT_MS = 30_000;
+const CHANGE_RETRY_PAUSE_MS = 500;
+
+/** Sends a request that changes something. It gets a key, so that it can be repeated while its outcome is unknown. */
+export async function change<T>(method: string, path: string, body?: unknown): Promise<T> {
+  // `crypto.randomUUID` is missing on pages that are served over plain HTTP.
+  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const deadline = Date.now() + CHANGE_RETRY_TIMEOUT_MS;
+  let inDoubt = false;
+  for (;;) {
+    try {
+      return await call<T>(method, path, body, undefined, key);
+    } catch (error) {
+      const { code } = error as ApiError;
+      if (!OUTCOME_UNKNOWN.includes(code) && !(inDoubt && code === "unavailable")) throw error;
+      if (Date.now() > deadline) {
+        throw new ApiError("outcome_unknown", "No clear reply came. The change may yet take effect, so look first.");
+      }
+      inDoubt = true;
+    }
+    await new Promise((resume) => setTimeout(resume, CHANGE_RETRY_PAUSE_MS));
+  }
 }
 
 export const get = <T>(path: string, signal?: AbortSignal) => call<T>("GET", path, undefined, signal);

@@ -1,7 +1,7 @@
 // From a sample of events to a table.
 
 import { useState } from "preact/hooks";
-import { call, type ApiError, type ColumnType } from "../api";
+import { call, change, type ApiError, type ColumnType } from "../api";
 import * as format from "../format";
 import { link, useTables } from "../hooks";
 import { inferFromFile, inferFromJson, type Guess, type Inferred } from "../infer";
@@ -115,7 +115,7 @@ function Draft({ sample }: { sample: Sample }) {
     retention: retention || undefined,
     sort_by: kept.some((it) => it.name === sort) ? [sort] : undefined,
   };
-  const create = act(() => call("POST", "tables", spec).then(() => setCreated(true)));
+  const create = act(() => change("POST", "tables", spec).then(() => setCreated(true)));
   const edit = (column: Guess, change: Partial<Guess>) =>
     setColumns(columns.map((it) => (it === column ? { ...it, ...change } : it)));
   const setting = (key: keyof typeof settings) => ({

@@ -83,7 +83,7 @@ impl From<QueryError> for ApiError {
 }
 
 /// Ends the message of a change whose outcome is unknown.
-pub const MAY_YET_HAPPEN: &str = "; the change may yet take effect, so look before you repeat it";
+pub const MAY_YET_HAPPEN: &str = "; the change may yet take effect, so repeat it only with the same Idempotency-Key";
 
 /// For calls that change the catalog: only a refusal says that nothing happened.
 impl From<CallError> for ApiError {
@@ -104,8 +104,9 @@ impl From<LogError> for ApiError {
     fn from(error: LogError) -> Self {
         match error {
             LogError::Invalid(why) => Code::BadRequest.because(why),
-            other => Code::OutcomeUnknown
-                .because(format!("{other}; send the events again with the same producer and sequence")),
+            other => Code::OutcomeUnknown.because(format!(
+                "{other}; send the events again with the same producer and sequence, or Idempotency-Key"
+            )),
         }
     }
 }

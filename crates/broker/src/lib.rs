@@ -18,7 +18,7 @@ mod system;
 mod trace;
 mod way;
 
-use baton_catalog::{Catalog, Node, Op, Refusal, Replica, TableOp};
+use baton_catalog::{Catalog, Node, Op, Receipt, Refusal, Replica, RequestKey, TableOp};
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
@@ -216,8 +216,13 @@ impl Broker {
 
     /// Has the leader commit a client's change, at most once. After `Unreachable` the outcome is unknown.
     pub async fn propose(&self, op: Op) -> Result<Version, CallError> {
+        self.propose_with(op, None).await
+    }
+
+    /// As [`Self::propose`], but with a receipt the change is refused if its key has been used.
+    pub async fn propose_with(&self, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. }));
-        let request = Propose { stamp: self.head().await?.version, id: self.env.random(), op };
+        let request = Propose { stamp: self.head().await?.version, id: self.env.random(), op, receipt };
         self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
     }
 
@@ -226,20 +231,36 @@ impl Broker {
     }
 
     /// Checks a file that a client has built, stores it and adds it to a load. Returns its rows.
-    pub async fn stage(&self, table: TableId, load: LoadId, bytes: Bytes) -> Result<u64, CallError> {
+    /// The same bytes with the same `key` are added only once.
+    pub async fn stage(
+        &self,
+        table: TableId,
+        load: LoadId,
+        bytes: Bytes,
+        key: Option<RequestKey>,
+    ) -> Result<u64, CallError> {
         let catalog = self.head().await?;
         let dropped = || Refusal::NotFound("the table has been dropped".into());
         let spec = catalog.tables.get(&table).ok_or_else(dropped)?.spec.clone();
         let (id, upload) = (self.env.new_file(catalog.version), bytes.clone());
-        let check = move || check_upload(upload, &spec, id);
-        let checked = if bytes.len() <= SMALL_UPLOAD { check() } else { self.env.compute(check).await };
+        let check = move || (key.map(|key| upload_key(key, &upload)), check_upload(upload, &spec, id));
+        let (key, checked) = if bytes.len() <= SMALL_UPLOAD { check() } else { self.env.compute(check).await };
         let file = checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
         let stored = timeout(LOAD_PATIENCE, self.deep.create(&id.path(), bytes)).await;
         let stored = stored.map_err(|_| CallError::Failed("deep storage does not answer".into()))?;
         stored.map_err(|error| CallError::Failed(format!("deep storage: {error}")))?;
         let rows = file.rows();
-        self.propose(Op::Table(table, TableOp::Stage { load, files: vec![file] })).await.map(|_| rows)
+        let op = match key {
+            Some(key) => TableOp::StageOnce { load, key, file },
+            None => TableOp::Stage { load, files: vec![file] },
+        };
+        self.propose(Op::Table(table, op)).await.map(|_| rows)
     }
+}
+
+/// Mixes the file into its key, so that a client that gives two files one key loses neither.
+fn upload_key(key: RequestKey, file: &[u8]) -> RequestKey {
+    RequestKey((u128::from_le_bytes(key.0) ^ xxhash_rust::xxh3::xxh3_128(file)).to_le_bytes())
 }
 
 /// Describes a file from a client, if it is whole and has only the table's columns, with their types.

@@ -1,6 +1,9 @@
 //! The catalog as a whole: who leads, which nodes and tables there are, and which files are in use.
 
-use crate::{Table, User};
+use crate::{
+    RequestKey, Table, User,
+    receipt::{RECEIPTS_KEPT, RecentMap},
+};
 use baton_types::{Epoch, FileId, FileRef, Millis, NodeId, TableId, Version};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -31,6 +34,8 @@ pub struct Catalog {
     /// The requests at or above the floor by stamp and id, and the version that carried each out: 0 if it was refused.
     #[serde(deserialize_with = "crate::codec::map")]
     pub(crate) requests: OrdMap<(Version, u64), Version>,
+    /// The latest changes that came with a client's key: the version that made each, and its [`crate::Receipt::reply`].
+    pub(crate) receipts: RecentMap<RequestKey, (Version, Vec<u8>), RECEIPTS_KEPT>,
     pub(crate) nodes_ever: u32,
     pub(crate) last_table: TableId,
 }
@@ -38,6 +43,11 @@ pub struct Catalog {
 impl Catalog {
     pub fn table(&self, name: &str) -> Option<&Arc<Table>> {
         self.tables.values().find(|table| table.spec.name == name)
+    }
+
+    /// The version that made the change with this key, and what was stored for its reply.
+    pub fn receipt(&self, key: RequestKey) -> Option<(Version, &[u8])> {
+        self.receipts.get(&key).map(|(version, reply)| (*version, &reply[..]))
     }
 
     pub fn node(&self, name: &str) -> Option<(NodeId, &Arc<Node>)> {

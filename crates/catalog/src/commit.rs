@@ -2,7 +2,7 @@
 //!
 //! Ops are stored, so new variants go at the end of their enum.
 
-use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Table, UserOp};
+use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Table, UserOp};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId, TableSpec,
     Version, scan::Filter,
@@ -53,6 +53,8 @@ pub enum Op {
         stamp: Version,
         id: u64,
     },
+    /// Goes before the ops of a request that has a client's key, so that they are refused if the key has been used.
+    Receipt(Receipt),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -139,6 +141,12 @@ pub enum TableOp {
     GiveUp {
         partition: Partition,
         lost: Vec<FileId>,
+    },
+    /// Stages a file, unless the load has had an upload with this key.
+    StageOnce {
+        load: LoadId,
+        key: RequestKey,
+        file: PartFile,
     },
 }
 
@@ -243,6 +251,10 @@ impl Catalog {
             }
             Op::Once { stamp, id } => self.decide(stamp, id, self.version)?,
             Op::Never { stamp, id } => self.decide(stamp, id, NO_VERSION)?,
+            Op::Receipt(Receipt { key, reply }) => {
+                require!(self.receipt(key).is_none(), Stale, "a request with this key has been carried out");
+                self.receipts.insert(key, (self.version, reply));
+            }
             Op::CreateTable(spec) => {
                 spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
                 let name = &spec.name;

@@ -1,16 +1,13 @@
 //! Changes to the timeline other than handoff: loads, replacements, deletion, expiry, compaction and summaries.
 
 use crate::{
-    Cause, Load, Mask, Origin, Part, Refusal, Table,
+    Cause, Load, Mask, Origin, Part, Refusal, RequestKey, Table,
     commit::{Step, require},
     mask::fence_of,
+    receipt::LoadEnd,
 };
 use baton_types::{Content, FileId, Interval, Intervals, LoadId, Millis, Offset, PartFile, Version, scan::Filter};
 use std::{collections::BTreeSet, sync::Arc};
-
-fn no_load() -> Refusal {
-    Refusal::NotFound("the load was abandoned, or an overlapping replacement finished first; run it again".into())
-}
 
 impl Table {
     fn fence(&self) -> Vec<Offset> {
@@ -34,6 +31,28 @@ impl Table {
         if alone { Ok(()) } else { Err(Refusal::NextCommit) }
     }
 
+    /// Refuses unless the load is under way. Only of a load that is known to be abandoned may we say "run it again".
+    fn open_load(&mut self, id: LoadId) -> Result<&mut Load, Refusal> {
+        self.loads.get_mut(&id).ok_or_else(|| match self.ended_loads.get(&id) {
+            Some(LoadEnd::Finished { version, files }) => {
+                Refusal::Stale(format!("the load was finished at version {version}, with {files} files"))
+            }
+            Some(LoadEnd::Aborted { .. }) => Refusal::NotFound(
+                "the load was abandoned, or an overlapping replacement finished first; run it again".into(),
+            ),
+            None => Refusal::NotFound(
+                "the table has no such load, or it ended too long ago to tell how; look for its rows".into(),
+            ),
+        })
+    }
+
+    fn end_load(&mut self, id: LoadId, end: LoadEnd) -> Result<Load, Refusal> {
+        let load = self.open_load(id)?.clone();
+        self.loads.remove(&id);
+        self.ended_loads.insert(id, end);
+        Ok(load)
+    }
+
     pub(crate) fn begin_load(&mut self, id: LoadId, replace: Option<Interval>, step: &Step) -> Result<(), Refusal> {
         require!(!self.loads.contains_key(&id), Invalid, "the load has begun already");
         if let Some(interval) = replace {
@@ -45,12 +64,15 @@ impl Table {
                 "a replacement covers whole chunks; put both ends of {interval} on multiples of {chunk}"
             );
         }
-        self.loads.insert(id, Load { replace, fence: self.fence(), files: Default::default(), at: step.at });
+        self.loads.insert(
+            id,
+            Load { replace, fence: self.fence(), files: Default::default(), uploads: Default::default(), at: step.at },
+        );
         Ok(())
     }
 
     pub(crate) fn stage(&mut self, id: LoadId, files: Vec<PartFile>, step: &Step) -> Result<(), Refusal> {
-        let load = self.loads.get_mut(&id).ok_or_else(no_load)?;
+        let load = self.open_load(id)?;
         step.admit(&files)?;
         load.at = step.at;
         for file in files {
@@ -62,9 +84,28 @@ impl Table {
         Ok(())
     }
 
+    pub(crate) fn stage_once(
+        &mut self,
+        id: LoadId,
+        key: RequestKey,
+        file: PartFile,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        match self.open_load(id)?.uploads.insert(key, step.version) {
+            Some(version) => Err(Refusal::Repeated(version)),
+            None => self.stage(id, vec![file], step),
+        }
+    }
+
     pub(crate) fn finish_load(&mut self, id: LoadId, expected: u64, step: &mut Step) -> Result<(), Refusal> {
+        if let Some(&LoadEnd::Finished { version, files }) = self.ended_loads.get(&id)
+            && files == expected
+        {
+            return Err(Refusal::Repeated(version));
+        }
         self.require_own_version(step)?;
-        let Load { replace, fence, files, .. } = self.loads.remove(&id).ok_or_else(no_load)?;
+        let end = LoadEnd::Finished { version: step.version, files: expected };
+        let Load { replace, fence, files, .. } = self.end_load(id, end)?;
         require!(files.len() as u64 == expected, Invalid, "{} files were staged, not {expected}", files.len());
         match replace {
             None => self.changes.rewritten(step.version, files.values().flat_map(|file| file.spans.iter()).collect()),
@@ -88,7 +129,11 @@ impl Table {
     }
 
     pub(crate) fn abort_load(&mut self, id: LoadId, step: &mut Step) -> Result<(), Refusal> {
-        step.retired.extend(self.loads.remove(&id).ok_or_else(no_load)?.files.values().map(|file| file.file));
+        if let Some(&LoadEnd::Aborted { version }) = self.ended_loads.get(&id) {
+            return Err(Refusal::Repeated(version));
+        }
+        let load = self.end_load(id, LoadEnd::Aborted { version: step.version })?;
+        step.retired.extend(load.files.values().map(|file| file.file));
         Ok(())
     }
 

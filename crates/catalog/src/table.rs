@@ -1,8 +1,9 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Mask, Refusal, TableOp, Tail, Timeline,
+    Mask, Refusal, RequestKey, TableOp, Tail, Timeline,
     commit::{Step, require},
+    receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
 use baton_types::{
     FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, SummaryId,
@@ -35,6 +36,8 @@ pub struct Table {
     /// Work that read the table before this version saw rows that a rollback has since changed.
     pub(crate) rolled_back_at: Version,
     pub(crate) changes: Changes,
+    /// How the latest loads ended, for clients that lost the reply to a finish or an abort.
+    pub(crate) ended_loads: RecentMap<LoadId, LoadEnd, ENDED_LOADS_KEPT>,
 }
 
 /// A load whose files are still arriving. Queries do not see it.
@@ -44,6 +47,9 @@ pub struct Load {
     pub fence: Vec<Offset>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub files: OrdMap<FileId, PartFile>,
+    /// The uploads that came with a key, and the version that staged each.
+    #[serde(deserialize_with = "crate::codec::map")]
+    pub uploads: OrdMap<RequestKey, Version>,
     /// When it was last heard of.
     pub at: Millis,
 }
@@ -74,6 +80,7 @@ impl Table {
             rejects: Vector::new(),
             rolled_back_at: Version::default(),
             changes: Changes::default(),
+            ended_loads: RecentMap::default(),
         };
         table.define(spec);
         table
@@ -139,6 +146,7 @@ impl Table {
             TableOp::Place { part, holders } => self.timeline.change(part, |part| part.holders = holders),
             TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, step),
             TableOp::Stage { load, files } => self.stage(load, files, step),
+            TableOp::StageOnce { load, key, file } => self.stage_once(load, key, file, step),
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
             TableOp::AbortLoad(load) => self.abort_load(load, step),
             TableOp::Delete { interval, filter } => self.delete(interval, filter, step),

@@ -39,8 +39,14 @@ pub enum Failure {
     Unknown(String),
 }
 
+/// Ends the message of a change whose outcome stayed unknown. The command would draw a new key if it were run again.
+pub const LOOK_FIRST: &str = "; the change may yet take effect, so look before you repeat it";
+
 /// Longer than any broker takes to give up by itself.
 const PATIENCE: Duration = Duration::from_secs(900);
+
+/// How long a change is sent again after its reply was lost. That is enough for a broker or a coordinator to restart.
+const CHANGE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 pub struct Client {
@@ -77,6 +83,28 @@ impl Client {
 
     pub async fn post(&self, path: &[&str], body: &Value) -> Result<Value, Failure> {
         self.send(self.request(Method::POST, path).json(body)).await
+    }
+
+    /// [`Self::change`] for a POST with a JSON body.
+    pub async fn post_change(&self, path: &[&str], body: &Value) -> Result<Value, Failure> {
+        self.change(self.request(Method::POST, path).json(body)).await
+    }
+
+    /// Sends a request that changes something. It gets a key, so that it can be repeated while its outcome is unknown.
+    pub async fn change(&self, request: RequestBuilder) -> Result<Value, Failure> {
+        let request = request.header(baton_api::http::IDEMPOTENCY_KEY, format!("{:032x}", rand::random::<u128>()));
+        let copy = || request.try_clone().expect("its body is in memory");
+        match self.send(copy()).await {
+            Err(Failure::Unknown(_)) => eprintln!("note: a request got no clear reply, and is being sent again"),
+            known => return known,
+        }
+        self.insist(CHANGE_RETRY_TIMEOUT, copy).await.map_err(|failure| match failure {
+            Failure::Refused(_) => failure,
+            // Even if no repeat reached a broker, the first copy may have.
+            Failure::Busy(why) | Failure::Unknown(why) => {
+                Failure::Unknown(why.replace(baton_api::MAY_YET_HAPPEN, "") + LOOK_FIRST)
+            }
+        })
     }
 
     pub async fn send(&self, request: RequestBuilder) -> Result<Value, Failure> {

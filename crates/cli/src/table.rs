@@ -66,7 +66,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
         Command::Show { table } => return Ok(client.get(&["tables", &table]).await.map(|spec| print_file(&spec))?),
         Command::Create { file } => {
             let spec = read(&file)?;
-            let reply = client.post(&["tables"], &json!(spec)).await?;
+            let reply = client.post_change(&["tables"], &json!(spec)).await?;
             if let Some(trouble) = try_topic(client, &spec).await {
                 eprintln!("note: {trouble}");
             }
@@ -158,7 +158,7 @@ async fn destroy(
     let consequence =
         client.send(dry_run).await.map_err(|failure| anyhow::anyhow!("{failure}\nnothing was changed"))?;
     terminal::confirm(&says(&consequence), yes)?;
-    Ok(client.send(request).await?)
+    Ok(client.change(request).await?)
 }
 
 async fn update(client: &Client, file: &Path, yes: bool) -> anyhow::Result<Value> {
@@ -176,7 +176,7 @@ async fn update(client: &Client, file: &Path, yes: bool) -> anyhow::Result<Value
             terminal::confirm(&format!("This expires {rows} older than {kept}, for good."), yes)?;
         }
     }
-    Ok(client.send(client.request(Method::PUT, &path).json(&next)).await?)
+    Ok(client.change(client.request(Method::PUT, &path).json(&next)).await?)
 }
 
 fn read(file: &Path) -> anyhow::Result<TableSpec> {

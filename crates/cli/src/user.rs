@@ -44,16 +44,16 @@ enum Command {
 pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
     let client = Client::new(&connection)?;
     let reply = match command {
-        Command::Create { user } => client.post(&["users"], &json!({"name": user})).await?,
-        Command::Token { user } => client.post(&["users", &user, "token"], &json!({})).await?,
+        Command::Create { user } => client.post_change(&["users"], &json!({"name": user})).await?,
+        Command::Token { user } => client.post_change(&["users", &user, "token"], &json!({})).await?,
         Command::Grant { user, table, rights, condition } => {
             let grant = json!({"table": table, "rights": rights, "where": condition});
-            client.post(&["users", &user, "grants"], &grant).await?
+            client.post_change(&["users", &user, "grants"], &grant).await?
         }
         Command::Revoke { user, table } => {
-            client.post(&["users", &user, "grants"], &json!({"table": table, "rights": []})).await?
+            client.post_change(&["users", &user, "grants"], &json!({"table": table, "rights": []})).await?
         }
-        Command::Drop { user } => client.send(client.request(Method::DELETE, &["users", &user])).await?,
+        Command::Drop { user } => client.change(client.request(Method::DELETE, &["users", &user])).await?,
         Command::List => return list(&client).await,
     };
     terminal::print(&match reply["token"].as_str() {

@@ -120,15 +120,14 @@ async fn fetch(term: &Arc<Term>, name: Name, file: PartFile) {
     }
 }
 
-/// Waits until servers have every staged file, and commits the load.
+/// Waits until servers have every staged file, and commits `ops`, which finish the load.
 pub(crate) async fn finish(
     term: &Arc<Term>,
-    once: Op,
+    mut ops: Vec<Op>,
     table: TableId,
     load: LoadId,
     files: u64,
 ) -> Result<Arc<Catalog>, CallError> {
-    let mut ops = vec![once, Op::Table(table, TableOp::FinishLoad { load, files })];
     let loaded = loop {
         // If the load is not as its client thinks, the catalog says why.
         if find(&term.catalog(), (table, load)).is_none_or(|load| load.files.len() as u64 != files) {

@@ -7,14 +7,16 @@ use baton_wire::{CallError, Propose};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
-pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op }: Propose) -> Result<Version, CallError> {
-    let once = Op::Once { stamp, id };
+pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op, receipt }: Propose) -> Result<Version, CallError> {
+    let mut ops = vec![Op::Once { stamp, id }];
+    ops.extend(receipt.map(Op::Receipt));
+    ops.push(op.clone());
     let outcome = match op {
-        Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } | Op::Never { .. } => {
+        Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } | Op::Never { .. } | Op::Receipt(_) => {
             return Err(Refusal::Invalid("only a coordinator does that".into()).into());
         }
         Op::Table(table, TableOp::FinishLoad { load, files }) => {
-            term.during(loads::finish(&term, once, table, load, files)).await?
+            term.during(loads::finish(&term, ops, table, load, files)).await?
         }
         Op::Forget(id) => {
             // A node that is heard joins again, and one that has just stopped still counts as heard.
@@ -25,10 +27,10 @@ pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op }: Propose) -> 
                     let why = format!("{} is running and would join again; stop it first", node.name);
                     Err(Refusal::Stale(why).into())
                 }
-                None => term.committer.commit(vec![once, op]).await,
+                None => term.committer.commit(ops).await,
             }
         }
-        op => term.committer.commit(vec![once, op]).await,
+        _ => term.committer.commit(ops).await,
     };
     let refusal = match outcome {
         Err(CallError::Refused(Refusal::Repeated(version))) => return Ok(version),

@@ -1,7 +1,7 @@
 //! Every request that one node can send to another.
 
 use crate::{AppendLog, Call, CallError, FetchLog, LogReply, ReleaseLog};
-use baton_catalog::{FilePiece, LogIdentity, Node, Op, TableOp, Tail, TailPiece};
+use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
     SummaryId, TableId, TableSpec, Version,
@@ -192,6 +192,8 @@ pub struct Propose {
     pub stamp: Version,
     pub id: u64,
     pub op: Op,
+    /// Committed with `op`, if the client gave a key.
+    pub receipt: Option<Receipt>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -129,11 +129,11 @@ pub async fn give_up(named: Ruling, Options(mode): Options<Mode>, Json(which): J
     let rows: u64 = files.iter().map(|file| file.rows()).sum();
     let interval = files.iter().flat_map(|file| file.spans.iter()).collect::<Intervals>().hull().to_string();
     let (from, to) = (tail.log_offset(tail.cut), tail.log_offset(last.offsets.end));
-    let mut reply = json!({"rows": rows, "interval": interval, "from": from, "to": to});
+    let reply = json!({"rows": rows, "interval": interval, "from": from, "to": to});
     if !mode.dry_run {
         let what = format!("the loss of {rows} rows in {interval}, at offsets {from} to {to} of partition {partition}");
         let lost = files.iter().map(|it| it.file.id).collect();
-        reply["version"] = named.change(&what, TableOp::GiveUp { partition, lost }).await?["version"].take();
+        return named.change_with_reply(&what, TableOp::GiveUp { partition, lost }, reply).await;
     }
     Ok(reply.into())
 }

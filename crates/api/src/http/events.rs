@@ -2,10 +2,11 @@
 
 use super::{
     guard::Writing,
+    idempotency::request_key,
     message::{self, Options, Reply},
 };
 use crate::Code;
-use axum::body::Body;
+use axum::{body::Body, http::HeaderMap};
 use baton_types::{Env, Partition, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
@@ -22,13 +23,25 @@ pub struct Target {
     sequence: Option<u64>,
 }
 
-pub async fn append(Writing { by, table }: Writing, Options(target): Options<Target>, body: Body) -> Reply {
+pub async fn append(
+    Writing { by, table }: Writing,
+    Options(target): Options<Target>,
+    headers: HeaderMap,
+    body: Body,
+) -> Reply {
     let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
     let Some(count) = table.spec.source.builtin_partitions() else {
         return refuse(format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
     };
     let once = match (target.producer, target.sequence, target.partition) {
-        (None, None, _) => None,
+        (None, None, partition) => match (request_key(&headers, &by)?, partition) {
+            (None, _) => None,
+            // To the log, a key is a producer that appends once.
+            (Some(key), Some(_)) => Some((format!("key-{:032x}", u128::from_le_bytes(key.0)), 0)),
+            (Some(_), None) => {
+                return refuse("give a partition with an Idempotency-Key, since each has its own keys".into());
+            }
+        },
         (Some(id), Some(sequence), Some(_)) if (1..=MAX_PRODUCER_BYTES).contains(&id.len()) => Some((id, sequence)),
         _ => {
             return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes), sequence and partition together"));

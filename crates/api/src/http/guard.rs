@@ -1,6 +1,9 @@
 //! What a request must show before its handler runs. A handler gets the [`Service`] only from one of these.
 
-use super::message::{self, Reply};
+use super::{
+    idempotency::KeyedRequest,
+    message::{self, Reply},
+};
 use crate::{ApiError, Caller, Code, Credential, Service};
 use axum::{
     extract::FromRequestParts,
@@ -8,6 +11,7 @@ use axum::{
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
 use baton_catalog::{Op, Right, Table, TableOp};
+use serde_json::{Value, json};
 use std::{net::IpAddr, ops::Deref, sync::Arc};
 
 /// Keeps the pages of other sites out. A browser names such a page in `Origin`; if the page has pointed its own name
@@ -29,15 +33,27 @@ fn is_local(host: &str) -> bool {
     host.parse::<Authority>().is_ok_and(|it| local(it.host()))
 }
 
-fn credential(headers: &HeaderMap) -> Option<Credential> {
+/// What the `Authorization` header holds.
+pub struct Login {
+    name: Option<String>,
+    pub token: String,
+}
+
+pub fn login(headers: &HeaderMap) -> Option<Login> {
     match headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')? {
-        (scheme, token) if scheme.eq_ignore_ascii_case("bearer") => Some(Credential::new(None, token.trim())),
+        (scheme, token) if scheme.eq_ignore_ascii_case("bearer") => {
+            Some(Login { name: None, token: token.trim().into() })
+        }
         (scheme, pair) if scheme.eq_ignore_ascii_case("basic") => {
             let pair = String::from_utf8(BASE64_STANDARD.decode(pair.trim()).ok()?).ok()?;
-            pair.split_once(':').map(|(name, token)| Credential::new(Some(name), token))
+            pair.split_once(':').map(|(name, token)| Login { name: Some(name.into()), token: token.into() })
         }
         _ => None,
     }
+}
+
+fn credential(headers: &HeaderMap) -> Option<Credential> {
+    login(headers).map(|login| Credential::new(login.name.as_deref(), &login.token))
 }
 
 /// Any user, about to query. The [`Service`] decides what it sees.
@@ -61,6 +77,7 @@ pub struct Known {
     pub service: Arc<Service>,
     pub credential: Credential,
     pub caller: Caller,
+    keyed: Option<KeyedRequest>,
 }
 
 impl FromRequestParts<Arc<Service>> for Known {
@@ -68,7 +85,8 @@ impl FromRequestParts<Arc<Service>> for Known {
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
         let credential = credential(&parts.headers).unwrap_or_default();
-        Ok(Self { caller: service.identify(&credential).await?, service: service.clone(), credential })
+        let keyed = parts.extensions.get().cloned();
+        Ok(Self { caller: service.identify(&credential).await?, service: service.clone(), credential, keyed })
     }
 }
 
@@ -113,17 +131,29 @@ impl Known {
         self.caller.catalog.table(name).cloned().ok_or_else(unknown)
     }
 
-    /// Every change to the catalog goes through here, and so is logged with who asked for it.
     pub async fn commit(&self, what: &str, op: Op) -> Reply {
-        let version = self.service.broker.propose(op).await?;
+        self.commit_with_reply(what, op, json!({})).await
+    }
+
+    /// Every change to the catalog goes through here, and so is logged with who asked for it. `reply` is what the
+    /// client is told beside the version. It is fixed before the commit, so that a repeated request is told the same.
+    pub async fn commit_with_reply(&self, what: &str, op: Op, mut reply: Value) -> Reply {
+        let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply));
+        let version = self.service.broker.propose_with(op, receipt).await?;
         tracing::info!(user = self.credential.name().map(|name| &**name), %version, "{what}");
-        Ok(serde_json::json!({"version": version}).into())
+        reply["version"] = version.0.into();
+        Ok(reply.into())
     }
 }
 
 impl<const NEED: u8> Named<NEED> {
     pub async fn change(&self, what: &str, op: TableOp) -> Reply {
-        self.commit(&format!("{what} of table {}", self.table.spec.name), Op::Table(self.table.id, op)).await
+        self.change_with_reply(what, op, json!({})).await
+    }
+
+    pub async fn change_with_reply(&self, what: &str, op: TableOp, reply: Value) -> Reply {
+        let what = format!("{what} of table {}", self.table.spec.name);
+        self.commit_with_reply(&what, Op::Table(self.table.id, op), reply).await
     }
 }
 

@@ -2,10 +2,14 @@
 
 use super::{
     guard::Writing,
+    idempotency::request_key,
     message::{self, Json, Name, Reply},
 };
 use crate::{ApiError, Code};
-use axum::body::{Body, HttpBody};
+use axum::{
+    body::{Body, HttpBody},
+    http::HeaderMap,
+};
 use baton_catalog::{Right, TableOp};
 use baton_types::{Env, Interval, LoadId, SystemEnv};
 use serde::Deserialize;
@@ -43,15 +47,16 @@ fn id(named: &Writing, Name(name): Name) -> Result<LoadId, ApiError> {
 pub async fn begin(named: Writing, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
     check_right(&named, replace)?;
-    let mut reply = named.change("the start of a load", TableOp::BeginLoad { load, replace }).await?;
-    reply["load"] = load.to_string().into();
-    Ok(reply)
+    let reply = json!({"load": load.to_string()});
+    named.change_with_reply("the start of a load", TableOp::BeginLoad { load, replace }, reply).await
 }
 
-pub async fn upload(named: Writing, load: Name, body: Body) -> Reply {
+pub async fn upload(named: Writing, load: Name, headers: HeaderMap, body: Body) -> Reply {
+    let key = request_key(&headers, &named)?;
     let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_FILE_BYTES as u64);
     let (load, _room) = (id(&named, load)?, UPLOADS.acquire_many((bytes >> 20).max(LEAST_UPLOAD_MIB) as u32).await);
-    let rows = named.service.broker.stage(named.table.id, load, message::read(body, MAX_FILE_BYTES).await?).await?;
+    let file = message::read(body, MAX_FILE_BYTES).await?;
+    let rows = named.service.broker.stage(named.table.id, load, file, key).await?;
     Ok(json!({"rows": rows}).into())
 }
 

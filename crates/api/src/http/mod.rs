@@ -6,6 +6,7 @@ mod console;
 mod druid;
 mod events;
 mod guard;
+mod idempotency;
 mod listen;
 mod loads;
 mod message;
@@ -16,12 +17,14 @@ mod timeline;
 mod users;
 
 pub use cluster::gauges;
+pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
 
 use crate::{ApiError, Code, Service};
 use axum::{
     Router,
     http::{Method, Uri},
+    middleware::from_fn_with_state,
     routing::{MethodRouter, delete, get, post},
 };
 use std::sync::Arc;
@@ -85,8 +88,21 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     routes
 }
 
+/// Whether [`idempotency::replay`] stands before a route, as it does before any new one under `/v1`. Queries and
+/// samples change nothing. Appends and uploads have large bodies, and their handlers look at the key themselves.
+fn is_replayed(path: &str) -> bool {
+    path.starts_with("/v1/") && !["/sql", "/sample", "/events", "/files"].iter().any(|end| path.ends_with(end))
+}
+
 pub fn broker(service: Arc<Service>) -> Router {
-    routes().into_iter().fold(Router::new(), |router, (path, route)| router.route(path, route)).with_state(service)
+    let mut router = Router::new();
+    for (path, mut route) in routes() {
+        if is_replayed(path) {
+            route = route.route_layer(from_fn_with_state(service.clone(), idempotency::replay));
+        }
+        router = router.route(path, route);
+    }
+    router.with_state(service)
 }
 
 /// Of [`broker`], with their variables in braces.

@@ -58,12 +58,11 @@ pub async fn new_token(Admin(by): Admin, Name(name): Name) -> Reply {
     issue(&by, name, UserOp::NewToken).await
 }
 
-/// The reply is the only place where the token ever is.
+/// The reply is the only place where the token can ever be read.
 async fn issue(by: &Known, name: String, op: fn([u8; 32]) -> UserOp) -> Reply {
     let token = access::new_token(&name);
-    let mut reply = by.commit(&format!("a new token for {name}"), Op::User(name, op(access::hash(&token)))).await?;
-    reply["token"] = token.into();
-    Ok(reply)
+    let what = format!("a new token for {name}");
+    by.commit_with_reply(&what, Op::User(name, op(access::hash(&token))), json!({"token": token})).await
 }
 
 pub async fn drop(Admin(by): Admin, Name(name): Name) -> Reply {

@@ -10,7 +10,7 @@ mod input;
 mod plan;
 
 use crate::{
-    client::{Client, Connection, Failure},
+    client::{Client, Connection, Failure, LOOK_FIRST},
     machine::{self, Size},
     terminal,
 };
@@ -81,7 +81,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     bar.enable_steady_tick(Duration::from_millis(200));
 
     let interrupted = machine::stop_requested()?;
-    let begun = client.post(&["tables", &args.table, "loads"], &json!({"replace": args.replace})).await;
+    let begun = client.post_change(&["tables", &args.table, "loads"], &json!({"replace": args.replace})).await;
     let id = terminal::cell(&begun.map_err(harmless)?["load"]);
     let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });
     let upload = {
@@ -121,7 +121,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 /// Without the broker's advice, which is about one request. Only we know what became of the load.
 fn cause(error: impl Into<anyhow::Error>) -> String {
-    format!("{:#}", error.into()).replace(baton_api::MAY_YET_HAPPEN, "")
+    format!("{:#}", error.into()).replace(LOOK_FIRST, "")
 }
 
 /// For a load that can never be committed, whatever is unknown about the request that failed.
@@ -179,7 +179,7 @@ impl Load {
     }
 
     async fn upload(&self, file: Segment, bar: &ProgressBar) -> anyhow::Result<()> {
-        let reply = self.client.send(self.request(Method::POST, &["files"]).body(file.bytes().clone())).await?;
+        let reply = self.client.change(self.request(Method::POST, &["files"]).body(file.bytes().clone())).await?;
         let rows = reply["rows"].as_u64().unwrap_or(0);
         self.files.fetch_add(1, Relaxed);
         bar.set_message(terminal::count(self.rows.fetch_add(rows, Relaxed) + rows, "row"));
@@ -188,7 +188,7 @@ impl Load {
 
     async fn finish(&self) -> Result<Value, Failure> {
         self.client
-            .send(self.request(Method::POST, &["finish"]).json(&json!({"files": self.files.load(Relaxed)})))
+            .change(self.request(Method::POST, &["finish"]).json(&json!({"files": self.files.load(Relaxed)})))
             .await
     }
 
@@ -211,12 +211,10 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_api::ApiError;
-    use baton_wire::CallError;
 
     #[test]
     fn a_load_that_is_known_to_have_failed_casts_no_doubt_on_that() {
-        let told = ApiError::from(CallError::Unreachable("nobody answered".into()));
-        assert_eq!(harmless(Failure::Unknown(told.message)).to_string(), "nobody answered\nnothing was loaded");
+        let told = format!("nobody answered{LOOK_FIRST}");
+        assert_eq!(harmless(Failure::Unknown(told)).to_string(), "nobody answered\nnothing was loaded");
     }
 }

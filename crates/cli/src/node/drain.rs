@@ -24,7 +24,7 @@ pub struct Target {
 impl Target {
     async fn send(&self, method: Method, path: &[&str], outcome: &str) -> anyhow::Result<Client> {
         let client = Client::new(&self.connection)?;
-        client.send(client.request(method, &[&["nodes", &self.node], path].concat())).await?;
+        client.change(client.request(method, &[&["nodes", &self.node], path].concat())).await?;
         terminal::print(&format!("{} {outcome}\n", self.node));
         Ok(client)
     }

@@ -3,6 +3,7 @@
 mod console;
 mod documents;
 mod files;
+mod repeats;
 mod routes;
 mod secured;
 mod up;

@@ -91,7 +91,7 @@ async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
     let (old, load) = (rig.leading().await, LoadId(1));
     rig.process(&old).pause();
     let stamp = rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load, replace: None })).await.unwrap();
-    let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)) };
+    let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)), receipt: None };
     let version = rig.leader.call(abort.clone(), seconds(5)).await.unwrap();
     rig.checkpoint(0).await.unwrap();
     assert_eq!(rig.leader.call(abort.clone(), seconds(5)).await, Ok(version), "a repeat gets the same reply");
@@ -100,7 +100,9 @@ async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
         rig.process(&old).resume();
     };
     assert_eq!(tokio::join!(rig.client.call(&old, abort.clone(), seconds(5)), wake).0, Err(CallError::NotLeader));
-    assert!(matches!(rig.propose(abort.op).await, Err(CallError::Refused(Refusal::NotFound(_)))));
+    assert_eq!(rig.propose(abort.op).await, Ok(version), "the table remembers how the load ended");
+    let finish = Op::Table(TABLE, TableOp::FinishLoad { load, files: 0 });
+    assert!(matches!(rig.propose(finish).await, Err(CallError::Refused(Refusal::NotFound(_)))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,7 +115,7 @@ async fn a_late_copy_of_a_refused_request_is_refused_too_by_any_leader() {
     let early = [(1, Op::Table(TABLE, TableOp::FinishLoad { load, files: 1 })), (2, Op::Forget(node))];
     let all_are_refused = async || {
         for (id, op) in early.clone() {
-            let reply = rig.leader.call(Propose { stamp, id, op }, seconds(10)).await;
+            let reply = rig.leader.call(Propose { stamp, id, op, receipt: None }, seconds(10)).await;
             assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
         }
     };

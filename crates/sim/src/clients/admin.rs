@@ -156,7 +156,7 @@ impl Cluster {
                 self.history.lock().loads[load.0 as usize - 1].push(row);
             }
             let bytes = file.write(&Split::default()).expect("the rows are valid")[0].bytes().clone();
-            self.on_broker(|broker| async move { broker.stage(TABLE_ID, load, bytes).await.ok() }).await??;
+            self.on_broker(|broker| async move { broker.stage(TABLE_ID, load, bytes, None).await.ok() }).await??;
         }
         self.alter(if dice.chance(0.1) { TableOp::AbortLoad(load) } else { TableOp::FinishLoad { load, files } }).await
     }

@@ -1,0 +1,124 @@
+//! `Idempotency-Key`: a change that is sent again gets its first reply, and has no second effect.
+//!
+//! The commit that makes the change also records a [`Receipt`], so every broker knows of it, also after a restart.
+//! A reply can hold a user's new token, which the catalog must never show. So the receipt is encrypted under the key
+//! and the sender's own token, neither of which is stored, and it opens only for a request that is the same as the first.
+
+use super::{
+    guard::{self, Known},
+    message::{self, MAX_JSON_BYTES},
+};
+use crate::{ApiError, Code, Service};
+use aws_lc_rs::{
+    aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey},
+    digest,
+};
+use axum::{
+    extract::{FromRequestParts, Request, State},
+    http::{HeaderMap, Method},
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use baton_catalog::{Catalog, Receipt, RequestKey};
+use serde_json::Value;
+use std::sync::Arc;
+
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+const MAX_KEY_BYTES: usize = 255;
+
+/// A request that came with a key. [`replay`] leaves it in the request's extensions, for [`Known::commit`].
+#[derive(Clone)]
+pub struct KeyedRequest {
+    key: RequestKey,
+    /// Encrypts the reply. It depends on the whole request, so another request with the same key cannot read that.
+    secret: [u8; 32],
+}
+
+/// Each part is preceded by its length, so that no two lists give the same input.
+fn hash(parts: &[&[u8]]) -> [u8; 32] {
+    let mut context = digest::Context::new(&digest::SHA256);
+    for part in parts {
+        context.update(&(part.len() as u64).to_le_bytes());
+        context.update(part);
+    }
+    context.finish().as_ref().try_into().expect("32 bytes")
+}
+
+/// The request's key, if it has one. Each user's keys are its own.
+pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>, ApiError> {
+    let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
+    if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+        return Err(Code::BadRequest.because(format!("Idempotency-Key: give 1 to {MAX_KEY_BYTES} bytes, like a UUID")));
+    }
+    let user = by.credential.name().map_or("", |name| name);
+    let hashed = hash(&[user.as_bytes(), key.as_bytes()]);
+    Ok(Some(RequestKey(*hashed.first_chunk().expect("a key is shorter than a hash"))))
+}
+
+impl KeyedRequest {
+    fn cipher(&self) -> RandomizedNonceKey {
+        RandomizedNonceKey::new(&AES_256_GCM, &self.secret).expect("the secret has 256 bits")
+    }
+
+    /// `reply` is what the client is told beside the version.
+    pub fn receipt(&self, reply: &Value) -> Receipt {
+        let mut reply = reply.to_string().into_bytes();
+        let nonce = self.cipher().seal_in_place_append_tag(Aad::empty(), &mut reply).expect("a reply is short");
+        reply.extend(nonce.as_ref());
+        Receipt { key: self.key, reply }
+    }
+
+    fn decrypt(&self, stored: &[u8]) -> Option<Value> {
+        let (encrypted, nonce) = stored.split_last_chunk::<NONCE_LEN>()?;
+        let mut buffer = encrypted.to_vec();
+        let plain = self.cipher().open_in_place(Nonce::from(nonce), Aad::empty(), &mut buffer).ok()?;
+        serde_json::from_slice(plain).ok()
+    }
+
+    /// `None` if no change with this key has been committed.
+    fn earlier_reply(&self, catalog: &Catalog) -> Option<Response> {
+        let (version, stored) = catalog.receipt(self.key)?;
+        let Some(mut reply) = self.decrypt(stored) else {
+            let why = format!(
+                "this Idempotency-Key made a change at version {version}, for another request or with another token; \
+                 give each request a key of its own"
+            );
+            return Some(Code::Conflict.because(why).into_response());
+        };
+        reply["version"] = version.0.into();
+        Some(axum::Json(reply).into_response())
+    }
+}
+
+/// Runs around the handlers that commit. It comes before their checks, since the first copy of a request may have
+/// removed what they look for.
+pub async fn replay(State(service): State<Arc<Service>>, request: Request, next: Next) -> Result<Response, ApiError> {
+    if request.method() == Method::GET || !request.headers().contains_key(IDEMPOTENCY_KEY) {
+        return Ok(next.run(request).await);
+    }
+    let (mut parts, body) = request.into_parts();
+    let by = Known::from_request_parts(&mut parts, &service).await?;
+    let key = request_key(&parts.headers, &by)?.expect("the header is there");
+    let body = message::read(body, MAX_JSON_BYTES).await?;
+    let token = guard::login(&parts.headers).map(|login| login.token).unwrap_or_default();
+    let secret = hash(&[
+        token.as_bytes(),
+        parts.headers[IDEMPOTENCY_KEY].as_bytes(),
+        parts.method.as_str().as_bytes(),
+        parts.uri.path_and_query().map_or("", |target| target.as_str()).as_bytes(),
+        &body,
+    ]);
+    let keyed = KeyedRequest { key, secret };
+    if let Some(reply) = keyed.earlier_reply(&by.caller.catalog) {
+        return Ok(reply);
+    }
+
+    parts.extensions.insert(keyed.clone());
+    let response = next.run(Request::from_parts(parts, body.into())).await;
+    if !response.status().is_client_error() {
+        return Ok(response);
+    }
+    // Another copy of the request may have been committed since we looked, and be the reason for this refusal.
+    let head = service.broker.head().await?;
+    Ok(keyed.earlier_reply(&head).unwrap_or(response))
+}
