@@ -13,8 +13,9 @@ from pathlib import Path
 
 from . import askers, ending, judge, lost_log, network, questions
 from .changes import Changer, redefine
-from .cluster import Cluster
+from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
+from .hostile import campaign
 from .nemesis import Nemesis
 from .plants import PLANTS
 from .record import Record
@@ -27,6 +28,8 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in sever
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["COUNT(DISTINCT) answered in several passes", "partial answers", "changes: rollback", "appends held to 15 s"]
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
+HOSTILE = dict(seconds=3600, rate=100, partitions=2, ingesters=2, servers=2, brokers=2, small_memory=None)
+SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)
 
 
 def parse_options():
@@ -34,6 +37,8 @@ def parse_options():
     add = parser.add_argument
     add("--short", action="store_true", help="a small run that asserts no timings")
     add("--plants", action="store_true", help="plant wrongs instead of faults, and require that each is found")
+    add("--hostile", action="store_true", help="send hostile SQL and events instead of causing faults")
+    add("--replay", type=Path, nargs="+", metavar="FILE", help="with --hostile: only try these attacks, from a failed run's suspects/")
     add("--judge", type=Path, metavar="DIR", help="only judge the record of an earlier run")
     add("--baton", default="target/release/baton", type=os.path.abspath, help="the binary")
     add("--testkit", default="target/release/baton-testkit", type=os.path.abspath, help="needed for --s3")
@@ -58,10 +63,15 @@ def parse_options():
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
             ("bulk", 0, "older rows for the first table; with 4,500,000 there are cached windows that brokers keep up to date"),
             ("pace", 1.0, "mean seconds between a client's questions"), ("partitions", 20, "of each table"),
+            ("attackers", 4, "with --hostile: clients that send hostile queries at once"),
+            ("event-mb", 700, "with --hostile: the most megabytes of events for one table"),
+            ("trials", 15, "with --hostile: queries a round that are sent alone, to see their work stop"),
             ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
         add(f"--{name}", type=type(default), default=default, help=meaning)
     if {"--short", "--plants"} & set(sys.argv):
         parser.set_defaults(**SHORT)
+    if "--hostile" in sys.argv:
+        parser.set_defaults(**HOSTILE | (SHORT_HOSTILE if "--short" in sys.argv else {}))
     options = parser.parse_args()
     if options.outages and not options.s3:
         parser.error("--outages needs --s3")
@@ -75,7 +85,7 @@ class Run:
         self.cluster, self.options, self.record = cluster, cluster.options, Record(cluster.dir)
         self.rng, self.stop = random.Random(self.options.seed), threading.Event()
         self.record.add("setup", argv=sys.argv[1:], seed=self.options.seed, timings=self.options.timings,
-                        small_broker=cluster.brokers[-1], hosts={node.name: node.host for node in cluster.nodes})
+                        small_broker=cluster.small_broker or "none", hosts={node.name: node.host for node in cluster.nodes})
 
     def guarded(self, function, *args):
         try:
@@ -144,6 +154,15 @@ class Run:
         self.finish(threads)
 
 
+def needed_evidence(options):
+    if options.hostile:
+        return [] if options.replay else campaign.EVIDENCE
+    needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
+    needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
+    needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
+    return needed
+
+
 def main():
     options = parse_options()
     keep = options.dir or options.judge
@@ -154,11 +173,14 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
-        with Cluster(options) as cluster:
+        with Cluster(options, campaign.SETTINGS if options.hostile else SETTINGS) as cluster:
             if not cluster.network.private:
                 print("no network namespaces here, so no partitions")
             run = Run(cluster)
-            run.guarded(run.with_plants if options.plants else run.with_faults)
+            if options.hostile:
+                run.guarded(campaign.Campaign(run).conduct)
+            else:
+                run.guarded(run.with_plants if options.plants else run.with_faults)
             ending.read_logs(cluster, run.record)
 
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -173,10 +195,7 @@ def main():
                 findings += [("the audit itself", dict(start=0), f"missed {plant.__name__}")] * (promise not in found)
         counts = {}
     else:
-        needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
-        needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
-        needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
-        findings += [("the audit itself", dict(start=0), f"the run had no {name}") for name in needed if not counts[name]]
+        findings += [("the audit itself", dict(start=0), f"the run had no {name}") for name in needed_evidence(options) if not counts[name]]
     judge.report(directory, findings, counts)
     if findings:
         sys.exit(f"FAILED; the record is in {directory}")

@@ -48,7 +48,7 @@ class Node:
 
 
 class Cluster:
-    def __init__(self, options):
+    def __init__(self, options, settings):
         self.options, self.dir, self.network = options, options.dir, Network()
         (self.dir / "logs").mkdir(parents=True)
         counts = dict(etcd=3 * options.etcd, s3=options.s3, kafka=options.kafka, log=1, coordinator=2,
@@ -66,7 +66,7 @@ class Cluster:
             node.argv = self.kafka(node)
         shared += ["--coordinators", self.addresses("coordinator"), "--log", self.addresses("log")]
         shared += ["--etcd", self.addresses("etcd")] * options.etcd
-        settings = {flag.split("=")[0]: flag for flag in SETTINGS + [f"--{s}" for s in options.set]}
+        settings = {flag.split("=")[0]: flag for flag in settings + [f"--{s}" for s in options.set]}
         self.baton = self.of("log", "coordinator", "ingester", "server", "broker")
         for node in self.baton:
             node.argv = [options.baton, "node", node.role, "--name", node.name, "--dir", node.dir, *shared,
@@ -77,7 +77,9 @@ class Cluster:
             node.argv += ["--pg-port", PG]
         self.brokers = [node.host for node in self.of("broker")]
         # The last broker gives a query so little memory on each node that large group-bys take several passes.
-        self.of("broker")[-1].argv += ["--node-memory", options.small_memory]
+        self.small_broker = self.brokers[-1] if options.small_memory else None
+        if options.small_memory:
+            self.of("broker")[-1].argv += ["--node-memory", options.small_memory]
 
     def of(self, *roles):
         return [node for node in self.nodes if node.role in roles]

@@ -212,7 +212,7 @@ def judge(directory):
 
 def report(directory, findings, counts):
     """Prints the verdict, and writes it and the findings beside the record."""
-    lines = [f"{count:>10,}  {name}" for name, count in sorted(counts.items())]
+    lines = [f"{count:>10,}  {name}" for name, count in sorted(counts.items()) if count]
     findings.sort(key=lambda finding: (finding[0], finding[1].get("table", ""), finding[1]["start"]))
     with open(directory / "findings.jsonl", "w") as file:
         for (promise, table), group in itertools.groupby(findings, lambda finding: (finding[0], finding[1].get("table", ""))):

@@ -10,6 +10,9 @@ def message(tag, body=b""):
     return tag + struct.pack("!i", len(body) + 4) + body
 
 
+STARTUP = message(b"", struct.pack("!i", 3 << 16) + b"user\0audit\0database\0druid\0\0")
+
+
 def fields(body):
     at = 2
     while at < len(body):
@@ -26,7 +29,7 @@ def query(host, sql, prepared, timeout=40):
     rows = []
     try:
         with socket.create_connection((host, PG), timeout) as connection, connection.makefile("rb") as replies:
-            connection.sendall(message(b"", struct.pack("!i", 3 << 16) + b"user\0audit\0database\0druid\0\0"))
+            connection.sendall(STARTUP)
             while True:
                 tag, length = struct.unpack("!ci", replies.read(5))
                 body = replies.read(length - 4)
