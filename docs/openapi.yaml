@@ -172,8 +172,8 @@ paths:
       requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string}}}}}
       responses:
         "200":
-          description: Its id
-          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer}}}}
+          description: Its id, and the most that one of its files may take in memory
+          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer, max_file_bytes: *integer}}}}
         default: *error
   /v1/tables/{table}/loads/{load}:
     parameters: &load [*table, {name: load, in: path, required: true, schema: *string}]

@@ -22,7 +22,8 @@ use baton_catalog::{Catalog, Node, Op, Receipt, Refusal, Replica, RequestKey, Ta
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
-    Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec, Version,
+    Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec,
+    Version,
 };
 use baton_wire::{CallError, GetStatus, Handler, Leader, Ping, Propose, Report, Request, Status, Transport, answer};
 use bytes::Bytes;
@@ -47,6 +48,8 @@ pub struct Config {
     pub merge_bytes: u64,
     /// For one query's partials on each node. The process holds up to three times this meanwhile (journal/top-n.md).
     pub node_bytes: u64,
+    /// For the bodies of all appends and uploads that are being read or passed on.
+    pub upload_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
     pub sieves: SieveSizes,
@@ -61,6 +64,7 @@ impl Config {
             cache_bytes: 1536 << 20,
             merge_bytes: 2 << 30,
             node_bytes: 256 << 20,
+            upload_bytes: 4 << 30,
             max_queries: 4_096,
             sieves: SieveSizes::default(),
             tending: Tending::default(),
@@ -113,6 +117,8 @@ const ADMIN_PATIENCE: Duration = Duration::from_secs(30);
 const LOAD_PATIENCE: Duration = Duration::from_secs(600);
 /// Checked in place. Such files come by the hundred, and a thread for each would keep megabytes of heap.
 const SMALL_UPLOAD: usize = 64 << 10;
+/// An upload takes up to this many times its size in memory while it is read and checked.
+pub const UPLOAD_COPIES: u64 = 2;
 
 pub struct Broker {
     env: Arc<dyn Env>,
@@ -122,6 +128,8 @@ pub struct Broker {
     peers: Peers,
     windows: Windows,
     merging: gather::Memory,
+    /// See [`Config::upload_bytes`].
+    pub uploads: Budget,
     node_bytes: usize,
     sieves: SieveSizes,
     running: Semaphore,
@@ -141,6 +149,7 @@ impl Broker {
         let broker = Arc::new(Self {
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             peers: Peers::new(env.clone(), transport),
+            uploads: Budget::new(config.upload_bytes),
             windows: Windows::new(config.cache_bytes, config.tending, env.random()),
             merging: gather::Memory::new(config.merge_bytes),
             node_bytes: config.node_bytes as usize,
@@ -230,6 +239,12 @@ impl Broker {
         self.leader.call(GetStatus, HEAD_PATIENCE).await
     }
 
+    /// The most decoded bytes that one file of a load may have: what this broker and every server can work with.
+    pub fn max_upload_bytes(&self) -> u64 {
+        let on_servers = self.leader.welcome().map_or(u64::MAX, |welcome| welcome.file_bytes);
+        on_servers.min(self.uploads.total() / UPLOAD_COPIES)
+    }
+
     /// Checks a file that a client has built, stores it and adds it to a load. Returns its rows.
     /// The same bytes with the same `key` are added only once.
     pub async fn stage(
@@ -242,8 +257,9 @@ impl Broker {
         let catalog = self.head().await?;
         let dropped = || Refusal::NotFound("the table has been dropped".into());
         let spec = catalog.tables.get(&table).ok_or_else(dropped)?.spec.clone();
+        let max_bytes = self.max_upload_bytes();
         let (id, upload) = (self.env.new_file(catalog.version), bytes.clone());
-        let check = move || (key.map(|key| upload_key(key, &upload)), check_upload(upload, &spec, id));
+        let check = move || (key.map(|key| upload_key(key, &upload)), check_upload(upload, &spec, id, max_bytes));
         let (key, checked) = if bytes.len() <= SMALL_UPLOAD { check() } else { self.env.compute(check).await };
         let file = checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
         let stored = timeout(LOAD_PATIENCE, self.deep.create(&id.path(), bytes)).await;
@@ -264,8 +280,13 @@ fn upload_key(key: RequestKey, file: &[u8]) -> RequestKey {
 }
 
 /// Describes a file from a client, if it is whole and has only the table's columns, with their types.
-fn check_upload(bytes: Bytes, spec: &TableSpec, id: FileId) -> baton_segment::Result<PartFile> {
+fn check_upload(bytes: Bytes, spec: &TableSpec, id: FileId, max_bytes: u64) -> baton_segment::Result<PartFile> {
     let segment = Segment::from_bytes(bytes)?;
+    // A single event can be larger than a small limit, and cannot be cut.
+    if segment.decoded_bytes() > max_bytes && segment.sections().iter().any(|section| section.rows() > 1) {
+        let why = format!("it takes {} bytes in memory; cut it into files of {max_bytes}", segment.decoded_bytes());
+        return Err(baton_segment::Error::Input(why));
+    }
     segment.verify()?;
     let table = Rows::new(spec);
     let known = |(name, kind)| table.fields().iter().any(|field| field.name == name && field.kind == kind);

@@ -12,7 +12,12 @@ const PARTITION: Partition = Partition(0);
 
 fn checkpoint(from: u64, rows: u64) -> TableOp {
     let file = FileRef { id: FileId { nonce: from, ..FileId::default() }, bytes: 1, checksum: 0 };
-    let file = PartFile { file, spans: Interval::new(0, 1).into(), content: Content::Rows { rows, key: None } };
+    let file = PartFile {
+        file,
+        decoded_bytes: file.bytes,
+        spans: Interval::new(0, 1).into(),
+        content: Content::Rows { rows, key: None },
+    };
     TableOp::Checkpoint(Checkpoint {
         partition: PARTITION,
         epoch: Epoch(0),

@@ -95,7 +95,7 @@ impl World {
         let spans = rows.iter().map(|row| Interval::new(row.time, row.time + 1)).collect::<Intervals>().coarsen(2);
         let content = sections.map_or(Content::Rows { rows: rows.len() as u64, key: None }, Content::Summaries);
         self.files.insert(id, rows);
-        PartFile { file: FileRef { id, bytes: 1, checksum: 0 }, spans, content }
+        PartFile { file: FileRef { id, bytes: 1, checksum: 0 }, decoded_bytes: 1, spans, content }
     }
 
     /// A summary's rows are kept one by one, and picked by the start of their bucket.

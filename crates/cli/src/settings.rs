@@ -164,6 +164,9 @@ role_settings!(Ingester, "Ingesters", baton_ingest::Config {
 role_settings!(Server, "Servers", baton_server::Config {
     "Files that stay mapped" open_files: Count = open_files,
     "The cache of files read through from deep storage" read_through_memory: Size = read_through_bytes in 10,
+    "For the metadata of the files that stay mapped" open_file_memory: Size = open_file_bytes in 5,
+    "For the files that are being fetched from deep storage, or checked there" fetch_memory: Size = fetch_bytes in 10,
+    "For all compactions and summaries; a larger job runs in steps" job_memory: Size = job_bytes in 25,
     "How much is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
     "The least time that the check takes for a file" scrub_pause: Span = scrub_pause,
     "How soon the columns that scans have used are checked again; later if that takes over 1% of the threads" recheck_interval: Span = recheck_interval,
@@ -181,7 +184,8 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "Commits between snapshots of the catalog" snapshot_every: Count = snapshot_every,
     "The most jobs at once on a server, which runs one for each four threads but at least two; 0 turns both off" job_slots: usize = job_slots,
     "Without it, files are rewritten only to purge deleted rows" compaction: bool = policy.compaction,
-    "Compaction aims at files of up to this many rows" file_rows: Count = policy.file_rows,
+    "Compaction aims at files of up to this many rows" file_rows: Count = policy.file.rows,
+    "And of up to this size in memory; both are lowered to fit the least --job-memory of any server" file_bytes: Size = policy.file.bytes,
     "How many files of like size are merged at once" fan_in: Count = policy.fan_in,
     "Fewer rows than this are not summarised on their own" summary_rows: Count = policy.summary_rows,
 });
@@ -189,6 +193,7 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
 role_settings!(Broker, "Brokers", baton_broker::Config {
     "The cache of partial aggregates" cache_memory: Size = cache_bytes in 20,
     "For the partials of all running queries; one may have half" merge_memory: Size = merge_bytes in 50,
+    "For the bodies of all appends and uploads; further ones wait unread" upload_memory: Size = upload_bytes in 15,
     "One query's groups on each server or ingester, which needs up to three times this; larger group-bys take several passes" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,
 });

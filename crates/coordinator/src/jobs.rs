@@ -22,6 +22,13 @@ const PATIENCE: Duration = Duration::from_secs(3_600);
 /// After a failure a job's parts are left alone for this long, doubling up to `MOST_DOUBLINGS` times.
 const BACK_OFF: Duration = Duration::from_millis(250);
 const MOST_DOUBLINGS: u32 = 9;
+/// Each time that a server dies under a job, the next job on those parts gets this many times less memory.
+const SHRINK_PER_DEATH: u64 = 4;
+/// Further deaths do not make a job smaller: memory is then not the cause.
+const MOST_SHRINKS: u32 = 3;
+/// After the second death the parts are set aside for the first of these times, after the third for the next, and so on.
+const SET_ASIDE: [Duration; 4] =
+    [Duration::from_secs(10), Duration::from_secs(60), Duration::from_secs(600), Duration::from_secs(3_600)];
 const THREADS_A_JOB: usize = 4;
 /// So that a long job does not hold up all others.
 const FEWEST_SLOTS: usize = 2;
@@ -51,6 +58,10 @@ struct Backlog {
     busy: BTreeSet<FileId>,
     /// By the first lock of the job: how often it has failed, and where it last did.
     failures: BTreeMap<FileId, (u32, NodeId)>,
+    /// By part: how many servers have died or fallen silent during a job on it.
+    deaths: BTreeMap<FileId, u32>,
+    /// By the first lock of a job that is set aside: what operators are told.
+    set_aside: BTreeMap<FileId, String>,
 }
 
 struct Running {
@@ -89,6 +100,27 @@ impl Backlog {
         self.windows = self.windows.union(&changed(&self.seen, table));
         self.seen = table.clone();
         self.failures.retain(|part, _| table.timeline.get(*part).is_some());
+        self.deaths.retain(|part, _| table.timeline.get(*part).is_some());
+    }
+
+    fn deaths(&self, task: &Task) -> u32 {
+        task.locks.iter().filter_map(|part| self.deaths.get(part)).copied().max().unwrap_or(0)
+    }
+
+    /// The job may be what killed its server. Returns how long its parts are to be left alone.
+    fn note_death(&mut self, task: &Task, node: &str) -> Duration {
+        let deaths = self.deaths(task) + 1;
+        self.deaths.extend(task.locks.iter().map(|part| (*part, deaths)));
+        let Some(step) = (deaths as usize).checked_sub(2) else { return Duration::ZERO };
+        let pause = SET_ASIDE[step.min(SET_ASIDE.len() - 1)];
+        let why = format!(
+            "a job ({}) is set aside for {} s, and will then run with less memory: {deaths} servers died or fell \
+             silent while they ran it, the last being {node}; check that each really has its --memory",
+            task.kind,
+            pause.as_secs()
+        );
+        self.set_aside.insert(task.locks[0], why);
+        pause
     }
 }
 
@@ -102,6 +134,8 @@ impl Jobs {
             waiting: 0,
             busy: BTreeSet::new(),
             failures: BTreeMap::new(),
+            deaths: BTreeMap::new(),
+            set_aside: BTreeMap::new(),
         });
         backlog.observe(table);
         backlog
@@ -117,6 +151,11 @@ impl Jobs {
     pub fn due(&self, table: TableId) -> u64 {
         let running = self.running.keys().filter(|(its, _)| *its == table).count() as u64;
         running + self.tables.get(&table).map_or(0, |backlog| backlog.waiting)
+    }
+
+    /// Why one of the table's jobs is set aside, if any is.
+    pub fn set_aside(&self, table: TableId) -> Option<&str> {
+        self.tables.get(&table)?.set_aside.values().next().map(String::as_str)
     }
 
     pub fn statuses(&self) -> Vec<JobStatus> {
@@ -190,7 +229,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
         (table, catalog.version, windows, backlog.busy.clone(), room)
     };
 
-    let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.clone());
+    let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.fitted_to(&servers));
     let planning = term.env.compute(move || {
         let (mut busy, mut tasks) = (busy, Vec::new());
         for window in windows.iter().rev() {
@@ -204,13 +243,17 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     let (starting, waiting) = planning.await;
 
     let mut jobs = term.jobs.lock();
-    for (job, task) in starting {
+    for (mut job, task) in starting {
         let failed_on = jobs.tables[&id].failures.get(&task.locks[0]).map(|(_, server)| *server);
         let held = bytes_held(&table, &job);
         let vacancies = jobs.vacancies(&servers, term.config.job_slots).into_values();
         let fitness =
             |(free, it): &(usize, &Member)| (Some(it.id) != failed_on, held.get(&it.id), *free, Reverse(it.id));
         let (_, server) = vacancies.max_by_key(fitness).expect("only this task fills vacancies");
+        let deaths = jobs.tables[&id].deaths(&task);
+        if deaths > 0 && server.job_bytes > 0 {
+            job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(deaths.min(MOST_SHRINKS));
+        }
         let status = JobStatus {
             table: id,
             kind: task.kind.into(),
@@ -252,9 +295,12 @@ fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
 /// What a job that fails or is refused has written, the sweep for garbage finds.
 async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: RunJob) {
     let (started, first) = (Instant::now(), task.locks[0]);
+    let mut server_died = false;
     let outcome = async {
         // Waiting out a silence may cost as much time as starting again elsewhere would.
-        let outputs = term.call_bearing(server, job, PATIENCE, |worked| worked).await?;
+        let outputs = term.call_bearing(server, job, PATIENCE, |worked| worked).await;
+        server_died = matches!(outputs, Err(CallError::Unreachable(_)));
+        let outputs = outputs?;
         load_and_commit(&term, table, &outputs, task.op(outputs.clone())).await
     };
     let outcome = outcome.await;
@@ -277,6 +323,7 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
     let back_off = {
         let mut jobs = term.jobs.lock();
         let status = jobs.running.remove(&(table, first)).expect("it was running").status;
+        let node = status.node.clone();
         jobs.ended.push_back(JobStatus { ended: Some(term.env.now()), error: error.clone(), ..status });
         if jobs.ended.len() > ENDED_KEPT {
             jobs.ended.pop_front();
@@ -284,13 +331,15 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
         jobs.tables.get_mut(&table).filter(|_| error.is_some()).map(|backlog| {
             let doublings = backlog.failures.get(&first).map_or(0, |(count, _)| (count + 1).min(MOST_DOUBLINGS));
             backlog.failures.insert(first, (doublings, server));
-            BACK_OFF * (1 << doublings)
+            let set_aside = if server_died { backlog.note_death(&task, &node) } else { Duration::ZERO };
+            set_aside.max(BACK_OFF * (1 << doublings))
         })
     };
     if let Some(back_off) = back_off {
         sleep(back_off).await;
     }
     if let Some(backlog) = term.jobs.lock().tables.get_mut(&table) {
+        backlog.set_aside.remove(&first);
         task.locks.iter().for_each(|part| _ = backlog.busy.remove(part));
         backlog.revisit([task.interval].into_iter());
     }

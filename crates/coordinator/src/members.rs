@@ -42,6 +42,8 @@ pub struct Member {
     pub steady: bool,
     pub incarnation: u64,
     pub threads: u32,
+    /// The memory that a server's jobs share. Zero if it is not known.
+    pub job_bytes: u64,
     pub deep_storage: Reach,
 }
 
@@ -121,8 +123,9 @@ impl Members {
         let steady = standing == Standing::Up && (flaps == 0 || self.clock - since >= grace / 8);
         let (incarnation, threads) = heard.map_or((0, 0), |it| (it.beat.incarnation, it.beat.report.threads));
         let deep_storage = heard.map_or(Reach::Fine, |it| it.beat.report.deep_storage);
+        let job_bytes = heard.map_or(0, |it| it.beat.report.job_bytes);
         let draining = catalog.draining.contains(&id);
-        Some(Member { id, node, standing, draining, steady, incarnation, threads, deep_storage })
+        Some(Member { id, node, standing, draining, steady, incarnation, threads, job_bytes, deep_storage })
     }
 
     /// In the order of their ids.

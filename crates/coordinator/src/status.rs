@@ -48,7 +48,12 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
             })
         });
         let problems = term.problems.lock();
-        let problems: Vec<_> = problems.iter().filter(|((id, _), _)| *id == table.id).map(|(_, it)| &**it).collect();
+        let problems: Vec<_> = problems
+            .iter()
+            .filter(|((id, _), _)| *id == table.id)
+            .map(|(_, it)| &**it)
+            .chain(jobs.set_aside(table.id))
+            .collect();
         TableStatus {
             id: table.id,
             under_replicated: placement.under_replicated(table.id),

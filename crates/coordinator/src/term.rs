@@ -258,7 +258,17 @@ impl Term {
         let caught_up = catalog.node(name).is_some_and(|(id, node)| {
             !matches!(node.role, Role::Server | Role::Ingester) || self.caught_up.lock().get(&id) == Some(&incarnation)
         });
-        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up, rot_mark: self.members.lock().rot_mark })
+        // Only brokers need it, and finding it takes a look at every server.
+        let is_broker = catalog.node(name).is_some_and(|(_, node)| node.role == Role::Broker);
+        let servers = if is_broker { self.members(Role::Server) } else { Vec::new() };
+        let file_bytes = self.config.policy.fitted_to(&servers).file.bytes;
+        Ok(Welcome {
+            epoch: self.epoch,
+            version: catalog.version,
+            caught_up,
+            file_bytes,
+            rot_mark: self.members.lock().rot_mark,
+        })
     }
 
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {

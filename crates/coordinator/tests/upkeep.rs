@@ -8,7 +8,7 @@ use baton_types::{
     scan::{Filter, Output, Scan},
     time::{DAY, MINUTE},
 };
-use baton_wire::Job;
+use baton_wire::{Job, RunJob};
 use std::{collections::BTreeSet, sync::Arc};
 
 const TABLE: TableId = TableId(1);
@@ -18,13 +18,14 @@ struct World {
     catalog: Catalog,
     files: u64,
     rows: u64,
+    row_bytes: u64,
 }
 
 impl World {
     fn new() -> Self {
         let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}],
             "summaries": [{"aggregates": ["COUNT(*)"]}]}"#;
-        let mut world = Self { catalog: Catalog::default(), files: 0, rows: 0 };
+        let mut world = Self { catalog: Catalog::default(), files: 0, rows: 0, row_bytes: 1 };
         world.commit([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]);
         world
     }
@@ -42,7 +43,8 @@ impl World {
     fn file(&mut self, spans: Intervals, content: Content) -> PartFile {
         self.files += 1;
         let file = FileRef { id: FileId { stamp: self.catalog.version, nonce: self.files }, bytes: 1, checksum: 0 };
-        PartFile { file, spans: spans.coarsen(PartFile::MAX_SPANS), content }
+        let decoded_bytes = if let Content::Rows { rows, .. } = content { rows * self.row_bytes } else { 1 };
+        PartFile { file, decoded_bytes, spans: spans.coarsen(PartFile::MAX_SPANS), content }
     }
 
     fn hand_off(&mut self, partition: Partition, span: Interval, rows: u64) {
@@ -69,8 +71,11 @@ impl World {
                 return;
             }
             for task in due {
-                let outputs = match task.job(&table).job {
-                    Job::Compact { file_rows, .. } => {
+                let RunJob { job, limits, .. } = task.job(&table);
+                let outputs = match job {
+                    Job::Compact { .. } => {
+                        assert!(task.rows * self.row_bytes <= 3 * limits.bytes, "a merge of {} rows", task.rows);
+                        let file_rows = limits.rows_like(task.rows, task.rows * self.row_bytes);
                         let (count, Interval { from, .. }) = (task.rows.div_ceil(file_rows), task.interval);
                         let (rows, time) =
                             (|i| task.rows * i / count, |i| from + task.interval.length() * i as i64 / count as i64);
@@ -102,7 +107,7 @@ fn files_follow_the_rows_and_not_the_seals() {
         let table = world.table();
         assert_eq!(table.timeline.rows(), world.rows);
         assert!(table.timeline.iter().all(|part| part.rewrites() <= 5));
-        let full_files = world.rows / (Policy::default().file_rows / 2);
+        let full_files = world.rows / (Policy::default().file.rows / 2);
         assert!(
             table.timeline.len() as u64 <= 200 + 3 * full_files / 2,
             "{} files for {} rows",
@@ -119,4 +124,18 @@ fn files_follow_the_rows_and_not_the_seals() {
         let pieces = table.plan(&count, &Intervals::all(), |_| true).len();
         assert!(pieces <= 100, "{pieces} pieces for {} rows", world.rows);
     }
+}
+
+#[test]
+fn files_that_are_full_in_bytes_are_merged_no_further() {
+    let mut world = World { row_bytes: 10_000, ..World::new() };
+    for now in (START..START + DAY / 4).step_by(2 * MINUTE as usize) {
+        (0..4).for_each(|it| world.hand_off(Partition(it), Interval::new(now - 2 * MINUTE, now), 1_500));
+        world.settle(now);
+    }
+    world.settle(START + 100 * DAY);
+    let (table, limit) = (world.table(), Policy::default().file.bytes);
+    let raw: Vec<_> = table.timeline.iter().filter(|part| !part.is_summary()).collect();
+    assert!(raw.iter().all(|part| part.file.decoded_bytes <= limit && part.rewrites() <= 3));
+    assert!(raw.len() as u64 <= 10 + world.rows * world.row_bytes / (limit / 2), "{} files", raw.len());
 }

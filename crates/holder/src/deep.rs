@@ -36,9 +36,16 @@ impl Wanted {
         }
     }
 
+    pub fn size(self) -> Option<u64> {
+        match self {
+            Self::Exactly(file) => Some(file.bytes),
+            Self::Named(_) => None,
+        }
+    }
+
     /// Reads it from any store, and checks every byte.
     pub async fn read(self, env: &dyn Env, store: &dyn Store) -> Result<Segment, FetchError> {
-        let (id, size) = (self.id(), if let Self::Exactly(file) = self { file.bytes } else { LARGE_FILE });
+        let (id, size) = (self.id(), self.size().unwrap_or(LARGE_FILE));
         let bytes = patiently(size, store.get(&id.path())).await.map_err(|error| match error {
             StoreError::NotFound(_) => FetchError::Damaged(error.to_string()),
             _ => FetchError::Unavailable(error.to_string()),

@@ -40,7 +40,13 @@ impl Transport for Rig {
             (_, Request::Heartbeat(beat)) => {
                 *self.state.lock() = beat.report.partitions.first().map(|report| report.state.clone());
                 let version = self.catalog.lock().version;
-                return answer::<Heartbeat>(Welcome { epoch: Epoch(1), version, caught_up: true, rot_mark: 0 });
+                return answer::<Heartbeat>(Welcome {
+                    epoch: Epoch(1),
+                    version,
+                    caught_up: true,
+                    file_bytes: u64::MAX,
+                    rot_mark: 0,
+                });
             }
             (_, Request::WatchTails(_)) => {
                 sleep(MOMENT).await;

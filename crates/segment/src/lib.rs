@@ -30,6 +30,9 @@ pub enum Error {
     /// The rows do not fit the table. Trying again will not help.
     #[error("{0}")]
     Input(String),
+    /// See [`Rows::limit_output`]. Write fewer rows at a time.
+    #[error("the rows take more memory than was set aside for writing them")]
+    TooLarge,
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;

@@ -5,6 +5,7 @@
 //! too, so a good copy of one that is in use is never deleted without a look at the original.
 
 mod answer;
+mod compact;
 mod job;
 mod recheck;
 mod scrub;
@@ -17,7 +18,7 @@ use baton_catalog::{Node, Refusal};
 use baton_holder::{Deep, Wanted};
 use baton_scan::Pool;
 use baton_storage::Store;
-use baton_types::{Env, EnvExt, Epoch};
+use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
     CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, Transport, answer,
 };
@@ -46,6 +47,12 @@ pub struct Config {
     pub threads: usize,
     /// Files that stay mapped. Linux allows a process 65,530 mappings by default.
     pub open_files: usize,
+    /// For their metadata. Fewer stay mapped if they have very many columns.
+    pub open_file_bytes: u64,
+    /// For the files that are being fetched from deep storage, or checked there.
+    pub fetch_bytes: u64,
+    /// For all jobs together.
+    pub job_bytes: u64,
     /// The cache of files that were read through from deep storage. Scans may have as much again in use.
     pub read_through_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
@@ -63,6 +70,9 @@ impl Config {
             coordinators,
             threads: 1,
             open_files: 20_000,
+            open_file_bytes: 1 << 30,
+            fetch_bytes: 4 << 30,
+            job_bytes: 16 << 30,
             read_through_bytes: 512 << 20,
             scrub_bytes_per_second: 4 << 20,
             scrub_pause: Duration::from_millis(500),
@@ -79,6 +89,7 @@ pub struct Server {
     shelf: Arc<Shelf>,
     recheck: Arc<Recheck>,
     borrowed: Borrowed,
+    job_memory: Budget,
     /// A turn for each summary that is being built.
     summarisers: Arc<Semaphore>,
     /// The highest that a coordinator has shown.
@@ -95,7 +106,7 @@ impl Server {
         pool: Arc<Pool>,
     ) -> Arc<Self> {
         let deep = Deep::new(env.clone(), deep);
-        let shelf = Shelf::start(env.clone(), disk, deep.clone(), config.open_files);
+        let shelf = Shelf::start(env.clone(), disk, deep.clone(), &config);
         env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
         let recheck = Arc::new(Recheck::default());
         env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
@@ -103,12 +114,14 @@ impl Server {
         let report = move || Report {
             problem: reporting.problem(),
             threads: config.threads as u32,
+            job_bytes: config.job_bytes,
             rot_mark: rechecking.rot_mark(),
             ..Report::default()
         };
         Arc::new(Self {
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
             borrowed: Borrowed::new(config.read_through_bytes),
+            job_memory: Budget::new(config.job_bytes),
             summarisers: Arc::new(Semaphore::new((config.threads / 2).max(2))),
             epoch: AtomicU64::default(),
             env,

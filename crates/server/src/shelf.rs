@@ -3,17 +3,18 @@
 //! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 
+use crate::Config;
 use baton_holder::{Deep, FetchError, Wanted};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
-use baton_types::{Env, EnvExt, FileId, FileRef};
+use baton_types::{Budget, Env, EnvExt, FileId, FileRef};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use futures::TryFutureExt;
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use quick_cache::{
-    UnitWeighter,
+    Weighter,
     sync::{Cache, DefaultLifecycle},
 };
 use std::{
@@ -31,8 +32,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(10);
 const LIST_PAUSE: Duration = Duration::from_millis(500);
 /// A failure of the disk is reported for this long.
 const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
-/// Each of them has its whole file in memory.
-const FETCHES_AT_ONCE: usize = 8;
+/// Each of them has its whole file in memory, so there are fewer if the files are large.
+const FETCHES_AT_ONCE: u64 = 8;
 /// Of originals, before their spare copies go. A server that is back after long has many, and handoffs must not wait for them.
 const CHECKS_AT_ONCE: usize = 4;
 const LOCKS: usize = 256;
@@ -49,6 +50,18 @@ pub struct Mapped {
     fingerprint: Option<u64>,
 }
 
+/// A file counts as one, or as several if its metadata is larger than its share of the memory.
+#[derive(Clone)]
+struct ByMetadata {
+    bytes_per_file: u64,
+}
+
+impl Weighter<FileId, Arc<Mapped>> for ByMetadata {
+    fn weight(&self, _: &FileId, mapped: &Arc<Mapped>) -> u64 {
+        mapped.segment.metadata_bytes().div_ceil(self.bytes_per_file).max(1)
+    }
+}
+
 pub struct Shelf {
     env: Arc<dyn Env>,
     disk: Arc<dyn Store>,
@@ -57,10 +70,13 @@ pub struct Shelf {
     files: SetOnce<Mutex<BTreeSet<FileId>>>,
     /// Not among the `files`, but a failed write or deletion may have left something of them on the disk.
     in_doubt: Mutex<BTreeMap<FileId, Wanted>>,
-    open: Cache<FileId, Arc<Mapped>, UnitWeighter, FixedState>,
+    open: Cache<FileId, Arc<Mapped>, ByMetadata, FixedState>,
     /// Whoever writes or deletes a file holds the lock that its id picks.
     locks: Vec<tokio::sync::Mutex<()>>,
-    fetches: Semaphore,
+    /// The memory of the files that are being fetched to be held.
+    fetches: Budget,
+    /// The memory of the originals that are being checked or restored. It is apart so that handoffs do not wait for it.
+    originals: Budget,
     checks: Arc<Semaphore>,
     /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
     /// Written under the file's lock, and forgotten with the file.
@@ -72,7 +88,9 @@ pub struct Shelf {
 type Turn = (baton_types::Epoch, u64);
 
 impl Shelf {
-    pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: Deep, open_files: usize) -> Arc<Self> {
+    pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: Deep, config: &Config) -> Arc<Self> {
+        let open_files = config.open_files;
+        let weighter = ByMetadata { bytes_per_file: (config.open_file_bytes / open_files as u64).max(1) };
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
         let shelf = Arc::new(Self {
             env,
@@ -81,9 +99,10 @@ impl Shelf {
             files: SetOnce::new(),
             in_doubt: Mutex::default(),
             holds: Mutex::default(),
-            open: Cache::with(open_files, open_files as u64, UnitWeighter, hasher, lifecycle),
+            open: Cache::with(open_files, open_files as u64, weighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
-            fetches: Semaphore::new(FETCHES_AT_ONCE),
+            fetches: Budget::new(config.fetch_bytes / 3 * 2),
+            originals: Budget::new(config.fetch_bytes / 3),
             checks: Arc::new(Semaphore::new(CHECKS_AT_ONCE)),
             problem: Mutex::default(),
         });
@@ -222,7 +241,8 @@ impl Shelf {
         if let Some(error) = &lack {
             self.forget(id);
             self.in_doubt.lock().insert(id, wanted);
-            let _turn = self.fetches.acquire().await;
+            let bytes = wanted.size().unwrap_or(u64::MAX);
+            let _memory = self.fetches.reserve(bytes.max(self.fetches.total() / FETCHES_AT_ONCE)).await;
             let segment = self.deep.fetch(wanted).await.map_err(|error| format!("deep storage: {error}"))?;
             // Writing a large file takes as long as it takes: the caller has the deadline.
             let written = match self.disk.create(&id.path(), segment.bytes().clone()).await {
@@ -267,7 +287,7 @@ impl Shelf {
             }
             if let Some(wanted) = in_use.map(Wanted::Exactly) {
                 match wanted.read(&*this.env, &*this.disk).await {
-                    Ok(ours) => this.back_up(id, ours, this.deep.fetch(wanted).await).await?,
+                    Ok(ours) => this.back_up(wanted, ours).await?,
                     Err(FetchError::Damaged(_)) => {}
                     Err(FetchError::Unavailable(why)) => return Err(why),
                 }
@@ -313,22 +333,28 @@ impl Shelf {
     /// Checks a file here and in deep storage, and mends either copy from the other. Returns its size.
     pub async fn mend(&self, wanted: Wanted) -> Result<u64, String> {
         let id = wanted.id();
-        let (ours, theirs) = (wanted.read(&*self.env, &*self.disk).await, self.deep.fetch(wanted).await);
+        let ours = wanted.read(&*self.env, &*self.disk).await;
         if !self.has(id) {
             return Err(format!("it does not hold {id}"));
         }
-        let size = ours.as_ref().or(theirs.as_ref()).map_or(0, |segment| segment.bytes().len() as u64);
+        let size = ours.as_ref().map_or(0, |segment| segment.bytes().len() as u64);
         match ours {
-            Ok(ours) => self.back_up(id, ours, theirs).await,
+            Ok(ours) => self.back_up(wanted, ours).await,
             Err(_) => self.install(wanted, None).await.map(drop),
         }
         .map(|()| size)
     }
 
     /// `Ok` only if deep storage has a good copy afterwards.
-    async fn back_up(&self, id: FileId, ours: Segment, theirs: Result<Segment, FetchError>) -> Result<(), String> {
+    async fn back_up(&self, wanted: Wanted, ours: Segment) -> Result<(), String> {
+        let (id, _memory) = (wanted.id(), self.originals.reserve(ours.decoded_bytes()).await);
+        let theirs = self.deep.fetch(wanted).await;
         if !matches!(theirs, Err(FetchError::Damaged(_))) {
             return theirs.map(drop).map_err(|error| error.to_string());
+        }
+        // A file that was released meanwhile may be garbage, which is gone for good reason.
+        if !self.has(id) && matches!(wanted, Wanted::Named(_)) {
+            return Err(format!("it does not hold {id}"));
         }
         self.deep.restore(id, &ours).await.map_err(|error| error.to_string())
     }

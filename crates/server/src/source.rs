@@ -5,14 +5,13 @@ use baton_catalog::FilePiece;
 use baton_holder::Wanted;
 use baton_scan::Input;
 use baton_segment::Segment;
-use baton_types::FileRef;
+use baton_types::{Budget, FileRef, Reservation};
 use foldhash::fast::FixedState;
 use quick_cache::{
     OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
 };
 use std::sync::Arc;
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// An open file. What was read from it counts only if [`Server::is_intact`] holds afterwards.
 #[derive(Clone)]
@@ -44,9 +43,9 @@ pub fn private(input: &Input) -> Input {
 struct BySize;
 
 impl Weighter<FileRef, Segment> for BySize {
-    fn weight(&self, file: &FileRef, _: &Segment) -> u64 {
+    fn weight(&self, _: &FileRef, segment: &Segment) -> u64 {
         // The least is for what an open file needs beside its bytes.
-        file.bytes.max(4 * KIB)
+        segment.decoded_bytes().max(4 * KIB)
     }
 }
 
@@ -57,28 +56,27 @@ const ROUNDS_AT_ONCE: u64 = 4;
 /// Files that were read through, in memory.
 pub struct Borrowed {
     cache: Cache<FileRef, Segment, BySize, FixedState>,
-    /// In KiB: for the files that scans are fetching or reading.
-    room: Semaphore,
-    bytes: u64,
+    /// For the files that scans and jobs are fetching or reading.
+    room: Budget,
 }
 
 impl Borrowed {
     pub fn new(bytes: u64) -> Self {
-        let bytes = bytes.clamp(KIB, u64::from(u32::MAX) * KIB);
+        let bytes = bytes.max(KIB);
         // One shard, since no file larger than its shard is kept.
         let options = OptionsBuilder::new().shards(1).estimated_items_capacity(1_024).weight_capacity(bytes).build();
         let options = options.expect("both capacities are set");
         let cache = Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default());
-        Self { cache, room: Semaphore::new((bytes / KIB) as usize), bytes }
+        Self { cache, room: Budget::new(bytes) }
     }
 
     /// How much one scan reads through at a time, unless a single file is larger.
     pub fn round_bytes(&self) -> u64 {
-        self.bytes / ROUNDS_AT_ONCE
+        self.room.total() / ROUNDS_AT_ONCE
     }
 
-    pub async fn reserve(&self, bytes: u64) -> SemaphorePermit<'_> {
-        self.room.acquire_many((bytes.min(self.bytes) / KIB) as u32).await.expect("it is never closed")
+    pub async fn reserve(&self, bytes: u64) -> Reservation {
+        self.room.reserve(bytes).await
     }
 }
 

@@ -11,10 +11,15 @@ use baton_types::{
     scan::{Filter, Output, Scan},
 };
 
-/// A section that needs more memory than this is not built; queries read what is below it.
-const SECTION_BYTES: usize = 768 << 20;
-/// The copies of so many bytes of inputs are in memory at a time, unless a single input is larger.
-const ROUND_BYTES: usize = 256 << 20;
+/// A section whose groups need more memory than this is not built; queries read what is below it.
+const MOST_GROUP_BYTES: u64 = 768 << 20;
+/// What the groups get at the first attempt, and how many times more at each further one.
+const FIRST_GROUP_BYTES: u64 = 64 << 20;
+const GROWTH_PER_ATTEMPT: u64 = 4;
+/// Tables that double, merges, and the section's rows take up to this many times the groups' own memory.
+const GROUP_COPIES: u64 = 4;
+/// The copies of at most so many bytes of inputs are in memory at a time, unless a single input is larger.
+const MOST_ROUND_BYTES: u64 = 256 << 20;
 /// A generous bound on a group without sketches, to stop early on a section that will not pay.
 const GROUP_BYTES: usize = 160;
 /// A bucket is tried first only if it has at most this share of the rows.
@@ -30,13 +35,68 @@ pub(crate) struct Candidate {
     pub rows: u64,
 }
 
+/// The memory of one attempt at a summary.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    group_bytes: u64,
+    /// What `group_bytes` may be raised to.
+    most_group_bytes: u64,
+    round_bytes: u64,
+}
+
+impl Allowance {
+    /// For a job that may use `memory`. The inputs' copies get one share of it, and the groups the others.
+    pub fn first(memory: u64) -> Self {
+        let share = memory / (GROUP_COPIES + 1);
+        let most_group_bytes = share.min(MOST_GROUP_BYTES);
+        Self {
+            group_bytes: most_group_bytes.min(FIRST_GROUP_BYTES),
+            most_group_bytes,
+            round_bytes: share.min(MOST_ROUND_BYTES),
+        }
+    }
+
+    fn raised(self) -> Option<Self> {
+        let group_bytes = self.most_group_bytes.min(self.group_bytes * GROWTH_PER_ATTEMPT);
+        (group_bytes > self.group_bytes).then_some(Self { group_bytes, ..self })
+    }
+
+    /// What must be reserved for the attempt.
+    pub fn memory(self, candidates: &[Candidate]) -> u64 {
+        let inputs = candidates.iter().flat_map(|candidate| &candidate.inputs);
+        let largest = inputs.map(|input| input.segment.decoded_bytes()).max().unwrap_or(0);
+        GROUP_COPIES * self.group_bytes + self.round_bytes.max(largest)
+    }
+}
+
+pub(crate) enum Failure {
+    /// A level that may yet pay has outgrown its allowance. Try again with this one.
+    NeedsMore(Allowance),
+    Scan(ScanError),
+}
+
+impl<E: Into<ScanError>> From<E> for Failure {
+    fn from(error: E) -> Self {
+        Self::Scan(error.into())
+    }
+}
+
+/// The memory for the groups of one level.
+#[derive(Clone, Copy)]
+struct Room {
+    allowance: Allowance,
+    /// With more than this the level would not pay.
+    worthwhile_bytes: u64,
+}
+
 /// `candidates` run from coarse to fine, and `spans` holds all their rows.
 pub(crate) fn sections(
     spec: &TableSpec,
     definition: &Summary,
     candidates: Vec<Candidate>,
     spans: &Intervals,
-) -> Result<SummaryWriter, ScanError> {
+    allowance: Allowance,
+) -> Result<SummaryWriter, Failure> {
     let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
     for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
         let (scan, mut most) = (summary::scan(spec, definition, level), (rows / Summary::SHRINK) as usize);
@@ -50,11 +110,11 @@ pub(crate) fn sections(
                 inputs = vec![finer.clone()];
             }
         }
-        let limits = limits(definition, most);
-        if finer.is_none() && is_hopeless(&scan, level, &inputs, most, limits)? {
+        let room = Room { allowance, worthwhile_bytes: worthwhile_bytes(definition, most) };
+        if finer.is_none() && is_hopeless(&scan, level, &inputs, most, room)? {
             continue;
         }
-        let Some(partial) = fold(&scan, &inputs, limits)?.filter(|partial| partial.len() <= most) else { continue };
+        let Some(partial) = fold(&scan, &inputs, room)?.filter(|partial| partial.len() <= most) else { continue };
         let mut section = SummaryWriter::default();
         if summary::section(&mut section, spec, definition, level, &partial)? {
             file.append(&section);
@@ -74,20 +134,21 @@ fn buckets(spans: &Intervals, level: Level) -> i64 {
     (spans.widen(&grain).length() as f64 / grain.bucket(spans.hull().from).length() as f64).round() as i64
 }
 
-fn limits(definition: &Summary, groups: usize) -> Limits {
+fn worthwhile_bytes(definition: &Summary, groups: usize) -> u64 {
     let sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
     let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates.len()).saturating_add(8 << 20);
-    Limits::of(if definition.aggregates.iter().any(sketch) { SECTION_BYTES } else { room.min(SECTION_BYTES) })
+    if definition.aggregates.iter().any(sketch) { u64::MAX } else { room as u64 }
 }
 
 /// Scans checked copies of the inputs, a few at a time.
-fn scan_copies(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats), ScanError> {
+fn scan_copies(scan: &Scan, inputs: &[Input], room: Room) -> Result<(Partial, Stats), ScanError> {
+    let limits = Limits::of(room.allowance.group_bytes.min(room.worthwhile_bytes) as usize);
     let (mut total, mut stats) = (Partial::empty(scan), Stats::default());
-    let bytes = |input: &Input| input.segment.bytes().len();
+    let bytes = |input: &Input| input.segment.decoded_bytes();
     let mut inputs = inputs.iter().peekable();
     while let Some(first) = inputs.next() {
         let (mut round, mut round_bytes) = (vec![private(first)], bytes(first));
-        while let Some(next) = inputs.next_if(|next| round_bytes + bytes(next) <= ROUND_BYTES) {
+        while let Some(next) = inputs.next_if(|next| round_bytes + bytes(next) <= room.allowance.round_bytes) {
             round_bytes += bytes(next);
             round.push(private(next));
         }
@@ -102,16 +163,19 @@ fn scan_copies(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial
     Ok((total, stats))
 }
 
-/// `None` if it outgrows its memory.
-fn fold(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<Option<Partial>, ScanError> {
-    match scan_copies(scan, inputs, limits) {
-        Err(ScanError::TooLarge(_)) => Ok(None),
-        folded => folded.map(|(partial, _)| Some(partial)),
+/// `None` if it outgrows its memory, and more would not help or is not to be had.
+fn fold(scan: &Scan, inputs: &[Input], room: Room) -> Result<Option<Partial>, Failure> {
+    match scan_copies(scan, inputs, room) {
+        Err(ScanError::TooLarge(_)) => match room.allowance.raised() {
+            Some(more) if room.allowance.group_bytes < room.worthwhile_bytes => Err(Failure::NeedsMore(more)),
+            _ => Ok(None),
+        },
+        folded => Ok(Some(folded?.0)),
     }
 }
 
 /// Whether the level would have well over `most` groups, if all buckets are like that of the largest input's middle row.
-fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, limits: Limits) -> Result<bool, ScanError> {
+fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, room: Room) -> Result<bool, Failure> {
     let Some(largest) = inputs.iter().max_by_key(|input| rows_of(input)) else { return Ok(true) };
     let middle = private(largest).segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
     let bucket = Intervals::from(level.grain().bucket(middle.expect("times are never null")));
@@ -124,10 +188,10 @@ fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, limits:
         top: None,
         sieve: None,
     };
-    let count = |inputs| scan_copies(&nothing, inputs, limits).map(|(_, stats)| stats.selected as f64);
+    let count = |inputs| scan_copies(&nothing, inputs, room).map(|(_, stats)| stats.selected as f64);
     let share = count(&sample)? / count(inputs)?;
     if !(share > 0.0 && share <= LARGEST_SAMPLE) {
         return Ok(false);
     }
-    Ok(fold(scan, &sample, limits)?.is_none_or(|groups| groups.len() as f64 / share > most as f64 * SAMPLE_ERROR))
+    Ok(fold(scan, &sample, room)?.is_none_or(|groups| groups.len() as f64 / share > most as f64 * SAMPLE_ERROR))
 }

@@ -8,8 +8,8 @@ use baton_segment::{Rows, Segment, Split};
 use baton_server::{Config, Server};
 use baton_storage::{DirStore, MemoryStore, Store};
 use baton_types::{
-    Column, ColumnType, EnvExt, Epoch, FileId, FileRef, Interval, Intervals, Level, Offset, PartFile, QueryId,
-    SystemEnv, TableSpec, Version,
+    Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Level, Offset, PartFile,
+    QueryId, SystemEnv, TableSpec, Version,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use baton_wire::{
@@ -72,7 +72,8 @@ fn value(row: i64, salt: i64) -> i64 {
 }
 
 fn spec() -> TableSpec {
-    let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "v", "type": "long"}],
+    let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "v", "type": "long"},
+        {"name": "text", "type": "string"}], "sort_by": ["text"],
         "summaries": [{"aggregates": ["SUM(v)"]}]}"#;
     TableSpec::from_json(table).unwrap()
 }
@@ -176,7 +177,12 @@ impl Rig {
     }
 
     async fn run_job(&self, job: Job) -> Result<Vec<PartFile>, CallError> {
-        self.call(RunJob { read_at: Version(2), spec: spec().into(), job }).await
+        self.run_job_within(job, u64::MAX).await
+    }
+
+    async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<PartFile>, CallError> {
+        let limits = FileLimits { rows: u64::MAX, bytes: u64::MAX };
+        self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job }).await
     }
 
     /// It may decline for a while, but must never be wrong.
@@ -316,7 +322,7 @@ async fn a_start_reads_no_file() {
 
 #[tokio::test]
 async fn no_job_copies_rot() {
-    let compact = |file| Job::Compact { inputs: vec![piece(&file)], file_rows: ROWS as u64, cut: Cut::Time };
+    let compact = |file| Job::Compact { inputs: vec![piece(&file)], cut: Cut::Time };
     let summarise = |file| {
         let (summary, inputs) = (spec().summaries[0].id(), vec![piece(&file)]);
         let sections = vec![SectionSource { summary, level: Level::Day, inputs, rows: ROWS as u64 }];
@@ -342,4 +348,26 @@ async fn rot_under_queries_is_found_reported_and_mended() {
     rot();
     until(async || rig.sum(&[file], false).await == Some(total(1))).await;
     until(async || rig.coordinator.1.load(Relaxed) != 0).await;
+}
+
+/// The long strings all lie in a few rows of one input, so that no guess from the averages fits.
+#[tokio::test]
+async fn a_merge_that_outgrows_its_memory_writes_every_row_in_small_files() {
+    const MEMORY: u64 = 1 << 20;
+    let (rig, mut rows) = (Rig::new(), Rows::new(&spec()));
+    for row in 0..ROWS {
+        let text = format!("{row:05}").repeat(if row < 200 { 2_000 } else { 1 });
+        let event = format!(r#"{{"__time": 0, "v": {}, "text": "{text}"}}"#, value(row, 7));
+        rows.push_json(event.as_bytes(), Offset(0)).unwrap();
+    }
+    let (id, long) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
+    rig.deep.create(&id.path(), long.bytes().clone()).await.unwrap();
+    let inputs = [rig.held(1).await, long.file_ref(id), rig.publish(2).await].map(|file| piece(&file));
+    for cut in [Cut::Time, Cut::Months, Cut::Key] {
+        let outputs = rig.run_job_within(Job::Compact { inputs: inputs.to_vec(), cut }, MEMORY).await.unwrap();
+        assert!(outputs.len() < 60 && outputs.iter().all(|output| output.decoded_bytes < MEMORY / 4));
+        assert_eq!(outputs.iter().map(PartFile::rows).sum::<u64>(), 3 * ROWS as u64);
+        let files: Vec<_> = outputs.iter().map(|output| output.file).collect();
+        assert_eq!(rig.sum(&files, true).await, Some(total(1) + total(7) + total(2)));
+    }
 }

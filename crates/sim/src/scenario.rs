@@ -144,7 +144,7 @@ impl Scenario {
             snapshot_every: dice.spread(5, 100),
             ..baton_coordinator::Config::new(node, coordinators)
         };
-        config.policy.file_rows = dice.spread(100, 2_000);
+        config.policy.file.rows = dice.spread(100, 2_000);
         config.policy.fan_in = dice.one_of([3, 4, 10]);
         config.policy.summary_rows = dice.spread(30, 300);
         config

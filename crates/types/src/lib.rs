@@ -1,5 +1,6 @@
 //! The vocabulary that all other crates share: names, time, tables, files, and the scans that are pushed down to data.
 
+mod budget;
 mod env;
 mod error;
 mod ids;
@@ -11,10 +12,11 @@ mod table;
 pub mod time;
 mod value;
 
+pub use budget::{Budget, Reservation};
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
 pub use ids::{Epoch, FileId, LoadId, NodeId, Offset, Offsets, Partition, QueryId, SummaryId, TableId, Version};
-pub use part::{Content, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
+pub use part::{Content, FileLimits, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
 pub use snapshot::{Snapshot, TableScan};
 pub use table::{Column, ColumnType, Measure, Source, Span, SpecError, Summary, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};

@@ -16,6 +16,8 @@ pub struct FileRef {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PartFile {
     pub file: FileRef,
+    /// What the file takes in memory when all its columns are open. Memory is planned by this, never by its size.
+    pub decoded_bytes: u64,
     /// Holds the time of every row, in at most [`Self::MAX_SPANS`] intervals. For summaries, of every row summarised.
     pub spans: Intervals,
     pub content: Content,
@@ -30,6 +32,53 @@ impl PartFile {
             Content::Rows { rows, .. } => rows,
             Content::Summaries(_) => 0,
         }
+    }
+}
+
+/// How large one file may be.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileLimits {
+    pub rows: u64,
+    /// As [`PartFile::decoded_bytes`] counts them.
+    pub bytes: u64,
+}
+
+impl FileLimits {
+    /// Sorting and encoding need this for each row: its place in the order, and its value in one column at a time.
+    const WRITING_BYTES_PER_ROW: u64 = 96;
+    /// Each decoded byte is in memory up to so many times: in a checked copy, in a merged dictionary, and in the output.
+    const WRITING_COPIES: u64 = 3;
+
+    /// The most memory that it takes to write so much from other files.
+    pub fn writing_memory(self) -> u64 {
+        self.rows
+            .saturating_mul(Self::WRITING_BYTES_PER_ROW)
+            .saturating_add(self.bytes.saturating_mul(Self::WRITING_COPIES))
+    }
+
+    /// The decoded bytes that can be written for so many rows within `memory`.
+    pub fn writable_bytes(rows: u64, memory: u64) -> u64 {
+        memory.saturating_sub(rows.saturating_mul(Self::WRITING_BYTES_PER_ROW)) / Self::WRITING_COPIES
+    }
+
+    /// These limits, lowered so that a file which reaches both can be written within `memory`.
+    pub fn within(self, memory: u64) -> Self {
+        Self {
+            rows: self.rows.min(memory / 2 / Self::WRITING_BYTES_PER_ROW).max(1),
+            bytes: self.bytes.min(memory / 2 / Self::WRITING_COPIES).max(1),
+        }
+    }
+
+    /// How much of a file these rows fill, in rows. Rows that reach the limit in bytes first count for more than one.
+    pub fn fill(self, rows: u64, decoded_bytes: u64) -> u64 {
+        let by_bytes = u128::from(decoded_bytes) * u128::from(self.rows) / u128::from(self.bytes);
+        rows.max(by_bytes.min(u32::MAX.into()) as u64)
+    }
+
+    /// How many rows fit one file, if they are like these.
+    pub fn rows_like(self, rows: u64, decoded_bytes: u64) -> u64 {
+        let by_bytes = u128::from(rows) * u128::from(self.bytes) / u128::from(decoded_bytes.max(1));
+        by_bytes.clamp(1, self.rows.into()) as u64
     }
 }
 

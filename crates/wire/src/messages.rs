@@ -3,8 +3,8 @@
 use crate::{AppendLog, Call, CallError, FetchLog, LogReply, ReleaseLog};
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
-    Epoch, FileId, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
-    SummaryId, TableId, TableSpec, Version,
+    Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile,
+    Partition, QueryId, SummaryId, TableId, TableSpec, Version,
     scan::{Scan, Standing, Trial},
 };
 use bytes::Bytes;
@@ -90,6 +90,8 @@ pub struct Report {
     pub deep_storage: Reach,
     /// From servers: the cores that they plan to use.
     pub threads: u32,
+    /// From servers: the memory that their jobs share.
+    pub job_bytes: u64,
     /// From servers: a new random number each time that one finds that it may have answered from damaged bytes.
     pub rot_mark: u64,
     /// Something that an operator should know, such as a failing disk.
@@ -144,6 +146,8 @@ pub struct Welcome {
     pub version: Version,
     /// The node holds all that the catalog says it does.
     pub caught_up: bool,
+    /// The largest file that every server can work with, in decoded bytes. Loads are cut to it.
+    pub file_bytes: u64,
     /// Changes whenever any server's [`Report::rot_mark`] does. Brokers then drop their cached partials.
     pub rot_mark: u64,
 }
@@ -340,6 +344,10 @@ pub struct Mend {
 /// Writes new files to deep storage and describes them. Only the coordinator's commit makes them count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunJob {
+    /// For each file that it writes.
+    pub limits: FileLimits,
+    /// The most memory that it may use at a time, if the server has as much.
+    pub memory_bytes: u64,
     /// The version that it was planned from, and the stamp of its files.
     pub read_at: Version,
     pub spec: Arc<TableSpec>,
@@ -349,7 +357,7 @@ pub struct RunJob {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
     /// Rewrites the visible rows of `inputs`.
-    Compact { inputs: Vec<FilePiece>, file_rows: u64, cut: Cut },
+    Compact { inputs: Vec<FilePiece>, cut: Cut },
     /// Writes one file, with the sections that pay.
     Summarise { sections: Vec<SectionSource>, spans: Intervals },
 }

@@ -12,6 +12,8 @@ use serde::Deserialize;
 use serde_json::json;
 
 const MAX_BODY_BYTES: usize = 32 << 20;
+/// An append is in memory as its body, as a list of events, packed, and as a message to the log.
+const BODY_COPIES: u64 = 4;
 const MAX_EVENTS: usize = 500_000;
 const MAX_PRODUCER_BYTES: usize = 128;
 
@@ -51,7 +53,7 @@ pub async fn append(
     if partition >= count {
         return refuse(format!("partition: table {name} has partitions 0 to {}, not {partition}", count - 1));
     }
-    let body = message::read(body, MAX_BODY_BYTES).await?;
+    let (body, _memory) = message::read_within(&by.service.broker.uploads, BODY_COPIES, body, MAX_BODY_BYTES).await?;
     let lines = body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
     let events: Vec<_> = lines.take(MAX_EVENTS + 1).map(|line| body.slice_ref(line)).collect();
     if events.len() > MAX_EVENTS {

@@ -6,20 +6,15 @@ use super::{
     message::{self, Json, Name, Reply},
 };
 use crate::{ApiError, Code};
-use axum::{
-    body::{Body, HttpBody},
-    http::HeaderMap,
-};
+use axum::{body::Body, http::HeaderMap};
+use baton_broker::UPLOAD_COPIES;
 use baton_catalog::{Right, TableOp};
 use baton_types::{Env, Interval, LoadId, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::sync::Semaphore;
 
-const MAX_FILE_BYTES: usize = 1 << 30;
-/// In MiB; further uploads wait unread. Each waits for a commit, so small ones must be let in by the hundred.
-static UPLOADS: Semaphore = Semaphore::const_new(4 * (MAX_FILE_BYTES >> 20));
-const LEAST_UPLOAD_MIB: u64 = 4;
+/// However small files are meant to be, one that holds a single event of the largest size must get in.
+const LEAST_BODY_LIMIT: u64 = 4 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -47,16 +42,16 @@ fn id(named: &Writing, Name(name): Name) -> Result<LoadId, ApiError> {
 pub async fn begin(named: Writing, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
     check_right(&named, replace)?;
-    let reply = json!({"load": load.to_string()});
+    let reply = json!({"load": load.to_string(), "max_file_bytes": named.service.broker.max_upload_bytes()});
     named.change_with_reply("the start of a load", TableOp::BeginLoad { load, replace }, reply).await
 }
 
 pub async fn upload(named: Writing, load: Name, headers: HeaderMap, body: Body) -> Reply {
     let key = request_key(&headers, &named)?;
-    let bytes = body.size_hint().upper().unwrap_or(u64::MAX).min(MAX_FILE_BYTES as u64);
-    let (load, _room) = (id(&named, load)?, UPLOADS.acquire_many((bytes >> 20).max(LEAST_UPLOAD_MIB) as u32).await);
-    let file = message::read(body, MAX_FILE_BYTES).await?;
-    let rows = named.service.broker.stage(named.table.id, load, file, key).await?;
+    let (load, broker) = (id(&named, load)?, &named.service.broker);
+    let limit = broker.max_upload_bytes().max(LEAST_BODY_LIMIT) as usize;
+    let (file, _memory) = message::read_within(&broker.uploads, UPLOAD_COPIES, body, limit).await?;
+    let rows = broker.stage(named.table.id, load, file, key).await?;
     Ok(json!({"rows": rows}).into())
 }
 

@@ -7,7 +7,7 @@ use axum::{
     http::{HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
-use baton_types::{Interval, Millis, Missing, time};
+use baton_types::{Budget, Interval, Millis, Missing, Reservation, time};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -19,6 +19,8 @@ pub const MAX_JSON_BYTES: usize = 2 << 20;
 /// A body may take this long, and a second more for each `SLOWEST_BYTES` that have come.
 const BODY_PATIENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES: usize = 256 << 10;
+/// What a request with a body takes in memory beside that: its connection's buffers and its task.
+const REQUEST_BYTES: u64 = 256 << 10;
 
 pub type Reply = Result<axum::Json<Value>, ApiError>;
 
@@ -44,6 +46,20 @@ pub async fn read(mut body: Body, limit: usize) -> Result<Bytes, ApiError> {
         }
         all.extend_from_slice(&data);
     }
+}
+
+/// Leaves the body unread until `budget` has room for so many copies of it.
+pub async fn read_within(
+    budget: &Budget,
+    copies: u64,
+    body: Body,
+    limit: usize,
+) -> Result<(Bytes, Reservation), ApiError> {
+    let expected = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
+    let mut memory = budget.reserve(copies * expected + REQUEST_BYTES).await;
+    let body = read(body, limit).await?;
+    memory.shrink_to(copies * body.len() as u64 + REQUEST_BYTES);
+    Ok((body, memory))
 }
 
 pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {

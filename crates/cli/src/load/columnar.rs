@@ -14,9 +14,12 @@ use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder, statistics},
 };
+use parquet::file::metadata::RowGroupMetaData;
 use std::{fs::File, path::Path, sync::Arc};
 
 const BATCH_ROWS: usize = 8_192;
+/// A batch of long rows has fewer.
+const BATCH_BYTES: usize = 16 << 20;
 /// Row groups are gathered into slices of about this many rows, so that a footer is not read again for each.
 const SLICE_ROWS: u64 = 500_000;
 
@@ -82,9 +85,12 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     let groups = slice.range.start as usize..slice.range.end as usize;
     let earlier = footer.metadata().row_groups().iter().take(groups.start);
     let first: u64 = earlier.map(|group| group.num_rows() as u64).sum();
+    let row_bytes = |group: &RowGroupMetaData| group.total_byte_size() / group.num_rows().max(1);
+    let longest = footer.metadata().row_groups().iter().take(groups.end).skip(groups.start).map(row_bytes).max();
+    let batch_rows = (BATCH_BYTES / longest.unwrap_or(1).max(1) as usize).clamp(1, BATCH_ROWS);
     let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer).with_projection(wanted);
     let mut row = first;
-    for batch in reader.with_row_groups(groups.collect()).with_batch_size(BATCH_ROWS).build()? {
+    for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
         let converted = spec.columns.iter().filter_map(|column| {
             let field = spec.field_of(&column.name);

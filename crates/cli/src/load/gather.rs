@@ -4,7 +4,7 @@ use super::plan::Plan;
 use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{Interval, Level, Offset, TableSpec};
+use baton_types::{FileLimits, Interval, Level, Offset, TableSpec};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, Ordering},
@@ -15,6 +15,8 @@ pub struct Workshop {
     pub spec: Arc<TableSpec>,
     pub plan: Plan,
     pub split: Split,
+    /// The most decoded bytes that the cluster takes in one file.
+    pub file_bytes: u64,
     pub upload: Box<dyn Fn(Segment) -> anyhow::Result<()> + Send + Sync>,
     /// Set when the load has failed, so that the other workers leave off.
     pub abandoned: AtomicBool,
@@ -62,9 +64,23 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn write(&mut self) -> anyhow::Result<()> {
-        let files = self.rows.write(&self.shop.split)?;
+        let mut files = self.rows.write(&self.shop.split)?;
         self.rows.clear();
         self.measured = 0;
-        files.into_iter().try_for_each(&self.shop.upload)
+        files.reverse();
+        while let Some(file) = files.pop() {
+            let (rows, bytes) = (file.sections()[0].rows() as u64, file.decoded_bytes());
+            if bytes <= self.shop.file_bytes || rows == 1 {
+                (self.shop.upload)(file)?;
+                continue;
+            }
+            // A tenth is left free, since rows differ in length.
+            let limits = FileLimits { rows: rows - 1, bytes: self.shop.file_bytes / 10 * 9 };
+            let split = Split { most_rows: limits.rows_like(rows, bytes) as usize, ..Split::default() };
+            self.rows.push_section(&file, 0, None)?;
+            files.extend(self.rows.write(&split)?.into_iter().rev());
+            self.rows.clear();
+        }
+        Ok(())
     }
 }

@@ -82,13 +82,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
     let interrupted = machine::stop_requested()?;
     let begun = client.post_change(&["tables", &args.table, "loads"], &json!({"replace": args.replace})).await;
-    let id = terminal::cell(&begun.map_err(harmless)?["load"]);
+    let begun = begun.map_err(harmless)?;
+    let (id, file_bytes) = (terminal::cell(&begun["load"]), begun["max_file_bytes"].as_u64().unwrap_or(u64::MAX));
     let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });
     let upload = {
         let (load, bar, runtime) = (load.clone(), bar.clone(), Handle::current());
         Box::new(move |file| runtime.block_on(load.upload(file, &bar)))
     };
-    let shop = Arc::new(Workshop { spec, plan, split: gather::by_month(), upload, abandoned: false.into() });
+    let shop =
+        Arc::new(Workshop { spec, plan, split: gather::by_month(), file_bytes, upload, abandoned: false.into() });
     let mut interrupted = std::pin::pin!(interrupted);
     let built = tokio::select! {
         built = build(&shop, inputs, &bar) => built,

@@ -202,6 +202,7 @@ mod tests {
                 steady: true,
                 incarnation: 0,
                 threads: 1,
+                job_bytes: 0,
                 deep_storage: Reach::Fine,
             }
         };

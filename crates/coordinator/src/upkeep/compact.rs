@@ -15,20 +15,20 @@ const MOST_SHARDS: u64 = 16;
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     let View { table, version, policy, .. } = *view;
     let raw = || siblings.iter().copied().filter(|part| !part.is_summary() && !table.is_frozen(part, version));
-    let full = policy.file_rows / 2;
+    // Sizes are in rows, of which long ones count for several.
+    let (size, full) = (|part: &Part| policy.fill(part), policy.file.rows / 2);
     // Scattered rows are sorted out into their months once there are enough to make files that are worth having.
     let splits = |rows| home == Home::Scattered && rows >= full / 4;
-    let cutting =
-        |kind, parts: &[&Part], cut| view.task(kind, parts, Work::Compact { file_rows: policy.file_rows, cut });
+    let cutting = |kind, parts: &[&Part], cut| view.task(kind, parts, Work::Compact { cut });
     let task = |kind, parts: &[&Part]| {
-        cutting(kind, parts, if splits(parts.iter().map(|part| part.rows()).sum()) { Cut::Months } else { Cut::Time })
+        cutting(kind, parts, if splits(parts.iter().map(|part| size(part)).sum()) { Cut::Months } else { Cut::Time })
     };
     let movable =
         |rewrites| raw().filter(move |part| policy.compaction && !part.is_shard() && part.rewrites() < rewrites);
 
     let ripe = |fan_in: usize, rewrites: u8| {
-        let small = movable(rewrites).filter(|part| part.rows() < full);
-        tier(small.collect(), |count, rows, largest| {
+        let small = movable(rewrites).filter(|part| !policy.is_full(part));
+        tier(small.collect(), size, |count, rows, largest| {
             let grows_manyfold = count >= fan_in && rows >= largest * (fan_in as u64).div_ceil(2);
             grows_manyfold || rows >= full
         })
@@ -41,15 +41,15 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     };
     let merged = [ripe(policy.fan_in, MOST_REWRITES), ripe(policy.fan_in.min(3), eager_rewrites)];
     let merged = merged.into_iter().find(|parts| parts.len() > 1).unwrap_or_default();
-    let merges = runs(&merged, 2 * policy.file_rows).filter(|run| run.len() > 1);
+    let merges = runs(&merged, size, 2 * policy.file.rows).filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 
     if !table.spec.sort_by.is_empty() && !home.is_open() {
-        let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|part| part.rows() >= full).collect();
+        let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|part| policy.is_full(part)).collect();
         whole.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         let length = |run: &[&Part]| run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull().length();
-        let dense =
-            runs(&whole, MOST_SHARDS * policy.file_rows).filter(|run| run.len() >= FEWEST_SHARDS && length(run) <= DAY);
+        let dense = runs(&whole, size, MOST_SHARDS * policy.file.rows)
+            .filter(|run| run.len() >= FEWEST_SHARDS && length(run) <= DAY);
         tasks.extend(dense.map(|run| cutting("shard", run, Cut::Key)));
     }
 
@@ -59,7 +59,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
             tasks.push(task("purge", &[part]));
         } else if policy.compaction && part.as_of < table.layout_at {
             tasks.push(task("sort", &[part]));
-        } else if policy.compaction && part.rewrites() == 0 && splits(part.rows()) {
+        } else if policy.compaction && part.rewrites() == 0 && splits(size(part)) {
             tasks.push(task("split", &[part]));
         }
     }

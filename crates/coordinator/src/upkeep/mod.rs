@@ -7,8 +7,9 @@ mod compact;
 mod home;
 mod summarise;
 
+use crate::members::{Member, Standing};
 use baton_catalog::{Origin, Part, Table, TableOp};
-use baton_types::{FileId, Interval, Intervals, Millis, PartFile, Version};
+use baton_types::{FileId, FileLimits, Interval, Intervals, Millis, PartFile, Version};
 use baton_wire::{Cut, Job, RunJob};
 use std::collections::{BTreeMap, BTreeSet};
 use {home::Home, std::sync::Arc};
@@ -17,8 +18,8 @@ use {home::Home, std::sync::Arc};
 pub struct Policy {
     /// Off, files are still rewritten to purge deleted rows.
     pub compaction: bool,
-    /// Compaction aims at files of between half this many rows and this many.
-    pub file_rows: u64,
+    /// Compaction aims at files that reach half of one of these limits, and pass neither.
+    pub file: FileLimits,
     /// How many files of like size are merged at once.
     pub fan_in: usize,
     /// Fewer rows than this are quick to read raw, and are not summarised on their own.
@@ -27,7 +28,27 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Self {
-        Self { compaction: true, file_rows: 8_000_000, fan_in: 10, summary_rows: 200_000 }
+        let file = FileLimits { rows: 8_000_000, bytes: 512 << 20 };
+        Self { compaction: true, file, fan_in: 10, summary_rows: 200_000 }
+    }
+}
+
+impl Policy {
+    /// Any server may have to fetch or rewrite any file, so files are no larger than the smallest of them can write.
+    pub(crate) fn fitted_to(&self, servers: &[Member]) -> Self {
+        let known = servers.iter().filter(|it| it.job_bytes > 0 && it.standing != Standing::Lost && !it.draining);
+        let memory = known.map(|server| server.job_bytes).min().unwrap_or(u64::MAX);
+        Self { file: self.file.within(memory), ..self.clone() }
+    }
+
+    /// How much of a file a raw part fills, in rows.
+    fn fill(&self, part: &Part) -> u64 {
+        self.file.fill(part.rows(), part.file.decoded_bytes)
+    }
+
+    /// Whether a raw part is too large to be worth merging.
+    fn is_full(&self, part: &Part) -> bool {
+        self.fill(part) >= self.file.rows / 2
     }
 }
 
@@ -39,12 +60,13 @@ pub struct Task {
     /// The parts that it replaces or covers. No other task may run on them.
     pub locks: Vec<FileId>,
     read_at: Version,
+    limits: FileLimits,
     work: Work,
 }
 
 #[derive(Clone, Debug)]
 enum Work {
-    Compact { file_rows: u64, cut: Cut },
+    Compact { cut: Cut },
     Summarise { definitions: u64, absorbs: Vec<FileId> },
 }
 
@@ -60,7 +82,7 @@ impl View<'_> {
     fn task(&self, kind: &'static str, parts: &[&Part], work: Work) -> Task {
         let interval = parts.iter().map(|part| part.file.spans.hull()).collect::<Intervals>().hull();
         let (rows, locks) = (parts.iter().map(|it| it.rows()).sum(), parts.iter().map(|it| it.id()).collect());
-        Task { kind, interval, rows, locks, read_at: self.version, work }
+        Task { kind, interval, rows, locks, read_at: self.version, limits: self.policy.file, work }
     }
 }
 
@@ -111,10 +133,10 @@ impl Task {
     pub fn job(&self, table: &Table) -> RunJob {
         let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
         let job = match &self.work {
-            &Work::Compact { file_rows, cut } => {
+            &Work::Compact { cut } => {
                 let retained = table.retained().into();
                 let inputs = parts.iter().filter_map(|part| table.rows_of(part, &retained)).collect();
-                Job::Compact { inputs, file_rows, cut }
+                Job::Compact { inputs, cut }
             }
             Work::Summarise { absorbs, .. } => {
                 let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
@@ -122,7 +144,7 @@ impl Task {
                 Job::Summarise { sections, spans: spans.coarsen(PartFile::MAX_SPANS) }
             }
         };
-        RunJob { read_at: self.read_at, spec: table.spec.clone(), job }
+        RunJob { limits: self.limits, memory_bytes: u64::MAX, read_at: self.read_at, spec: table.spec.clone(), job }
     }
 
     pub fn op(&self, mut outputs: Vec<PartFile>) -> TableOp {
@@ -134,18 +156,18 @@ impl Task {
             }
             // A summary job writes one file. The catalog refuses a compaction without inputs.
             (Work::Summarise { .. }, _) => TableOp::Compact { read_at, inputs: Vec::new(), outputs, shards: false },
-            (Work::Compact { cut, .. }, _) => TableOp::Compact { read_at, inputs, outputs, shards: *cut == Cut::Key },
+            (Work::Compact { cut }, _) => TableOp::Compact { read_at, inputs, outputs, shards: *cut == Cut::Key },
         }
     }
 }
 
-/// The most of the smallest parts for which `ripe(count, their rows, the largest's rows)` holds, in order of time.
-fn tier(mut parts: Vec<&Part>, ripe: impl Fn(usize, u64, u64) -> bool) -> Vec<&Part> {
-    parts.sort_by_key(|part| (part.rows(), part.id()));
-    let (mut rows, mut best) = (0, 0);
+/// The most of the smallest parts for which `ripe(count, their size, the largest's size)` holds, in order of time.
+fn tier(mut parts: Vec<&Part>, size: impl Fn(&Part) -> u64, ripe: impl Fn(usize, u64, u64) -> bool) -> Vec<&Part> {
+    parts.sort_by_key(|part| (size(part), part.id()));
+    let (mut total, mut best) = (0, 0);
     for (count, part) in (1..).zip(&parts) {
-        rows += part.rows();
-        if ripe(count, rows, part.rows()) {
+        total += size(part);
+        if ripe(count, total, size(part)) {
             best = count;
         }
     }
@@ -154,15 +176,15 @@ fn tier(mut parts: Vec<&Part>, ripe: impl Fn(usize, u64, u64) -> bool) -> Vec<&P
     parts
 }
 
-/// Cuts parts into runs of about equal rows, with about `most_rows` and at most `MOST_INPUTS` in each.
-fn runs<'a, 'b>(parts: &'b [&'a Part], most_rows: u64) -> impl Iterator<Item = &'b [&'a Part]> {
+/// Cuts parts into runs of about equal size, with about `most` and at most `MOST_INPUTS` in each.
+fn runs<'a, 'b>(parts: &'b [&'a Part], size: impl Fn(&Part) -> u64, most: u64) -> impl Iterator<Item = &'b [&'a Part]> {
     const MOST_INPUTS: usize = 1_000;
-    let rows: u64 = parts.iter().map(|part| part.rows()).sum();
-    let share = rows.div_ceil(rows.div_ceil(most_rows).max(1)).max(1);
+    let total: u64 = parts.iter().map(|part| size(part)).sum();
+    let share = total.div_ceil(total.div_ceil(most).max(1)).max(1);
     let mut before = 0;
-    let by_rows = parts.chunk_by(move |left, _| {
-        before += left.rows();
-        (before - left.rows()) / share == before / share
+    let by_size = parts.chunk_by(move |left, _| {
+        before += size(left);
+        (before - size(left)) / share == before / share
     });
-    by_rows.flat_map(|run| run.chunks(MOST_INPUTS))
+    by_size.flat_map(|run| run.chunks(MOST_INPUTS))
 }

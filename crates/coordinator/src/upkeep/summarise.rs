@@ -18,8 +18,6 @@ const FILES_A_JOB: u64 = 16;
 const MOST_FILES_WAITING: u64 = 4;
 /// A seal waits this long, or for a chunk, for enough others to be merged with before it is summarised.
 const LONGEST_WAIT: Millis = 3 * MINUTE;
-/// Summaries that are larger than this together stay as they are, under a parent with coarser levels only.
-const ABSORBED_BYTES: u64 = 256 << 20;
 
 /// Only among roots are new summaries made. Anywhere, old ones are renewed.
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -> Vec<Task> {
@@ -43,20 +41,21 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     let patience = LONGEST_WAIT.min(table.spec.chunk.0);
     let is_new = |part: &Part| is_seal(part) && (now - part.file.spans.hull().to).abs() < patience;
     if policy.compaction {
-        raw.retain(|part| !is_new(part) || part.rows() >= policy.file_rows / 2);
+        raw.retain(|part| !is_new(part) || policy.is_full(part));
     }
-    let enough = if settling { MOST_FILES_WAITING * policy.file_rows } else { policy.summary_rows };
+    let enough = if settling { MOST_FILES_WAITING * policy.file.rows } else { policy.summary_rows };
     if raw.iter().map(|part| part.rows()).sum::<u64>() >= enough {
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
-        tasks.extend(runs(&raw, FILES_A_JOB * policy.file_rows).map(|run| task("summarise", run, false)));
+        tasks.extend(runs(&raw, Part::rows, FILES_A_JOB * policy.file.rows).map(|run| task("summarise", run, false)));
     }
-    let merged = tier(fresh, |count, rows, largest| match home.is_open() {
+    let merged = tier(fresh, Part::rows, |count, rows, largest| match home.is_open() {
         true => count >= FAN_IN && rows >= 2 * largest,
         false => rows >= largest + largest / 4,
     });
     for run in merged.chunks(64).filter(|run| run.len() > 1) {
-        let bytes: u64 = run.iter().map(|part| part.file.file.bytes).sum();
-        tasks.push(task("merge summaries", run, bytes <= ABSORBED_BYTES));
+        // Summaries that fill over half a file together stay as they are, under a parent with coarser levels only.
+        let bytes: u64 = run.iter().map(|part| part.file.decoded_bytes).sum();
+        tasks.push(task("merge summaries", run, bytes <= policy.file.bytes / 2));
     }
     tasks
 }

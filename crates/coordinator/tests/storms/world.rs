@@ -44,6 +44,7 @@ pub fn file(number: u64) -> PartFile {
     let id = FileId { stamp: Version(number / 4), nonce: mix(number) };
     let content = Content::Rows { rows: bytes / 4, key: None };
     PartFile {
+        decoded_bytes: bytes,
         file: FileRef { id, bytes, checksum: mix(bytes) },
         spans: Interval::new(from, from + 10 * MINUTE).into(),
         content,

@@ -8,6 +8,8 @@ use baton_types::{
 
 /// Longer strings would bloat the catalog.
 const MAX_KEY_BYTES: usize = 64;
+/// A column's entry in the footer, its name and its [`Column`], rounded up.
+const COLUMN_METADATA_BYTES: u64 = 640;
 
 impl Segment {
     pub fn describe(&self, id: FileId) -> Result<PartFile> {
@@ -26,7 +28,19 @@ impl Segment {
                 (spans, Content::Summaries(self.sections().iter().map(describe).collect()))
             }
         };
-        Ok(PartFile { file: self.file_ref(id), spans: spans.coarsen(PartFile::MAX_SPANS), content })
+        let spans = spans.coarsen(PartFile::MAX_SPANS);
+        Ok(PartFile { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content })
+    }
+
+    /// What the file takes in memory when all its columns are open. Columns are read in place, so that is its own bytes
+    /// and its metadata. An encoding that has to be expanded before it is read must add its expanded size here.
+    pub fn decoded_bytes(&self) -> u64 {
+        self.bytes().len() as u64 + self.metadata_bytes()
+    }
+
+    /// What describing its open columns takes. In a small file with thousands of columns, that is most of it.
+    pub fn metadata_bytes(&self) -> u64 {
+        self.sections().iter().map(|section| section.entry.columns.len() as u64 * COLUMN_METADATA_BYTES).sum()
     }
 }
 

@@ -207,7 +207,7 @@ impl Section {
     }
 
     /// A scan of a tail asks hundreds of sections that are not in the cache, so short names are found by their heads.
-    fn position(&self, name: &str) -> Option<usize> {
+    pub(crate) fn position(&self, name: &str) -> Option<usize> {
         match name.len() {
             ..16 => self.heads.binary_search(&head(name)).ok(),
             _ => self.entry.columns.binary_search_by(|it| it.name.as_str().cmp(name)).ok(),

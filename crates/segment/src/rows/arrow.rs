@@ -52,9 +52,9 @@ impl Rows {
         if !times.is_some_and(|it| it.null_count() == 0 && longs(it).iter().all(|&it| Interval::ALL.contains(it))) {
             return Err(Error::Input(super::bad_time()));
         }
-        for (cells, array) in self.cells.iter_mut().zip(arrays) {
+        for ((cells, gaps), array) in self.cells.iter_mut().zip(&mut self.gaps).zip(arrays) {
             if let Some(array) = array {
-                cells.seek(self.own_rows);
+                cells.seek(gaps, self.own_rows);
                 cells.extend(array);
             }
         }

@@ -43,7 +43,7 @@ impl Rows {
         parser.values.extend(parser.offset.map(|field| (field, Cell::Number(offset.0 as i64))));
         for (field, value) in &parser.values {
             let cells = &mut self.cells[*field];
-            cells.seek(self.own_rows);
+            cells.seek(&mut self.gaps[*field], self.own_rows);
             match value {
                 Cell::Null => {}
                 Cell::Number(key) => cells.push_number(Some(*key)),

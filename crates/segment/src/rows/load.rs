@@ -41,6 +41,13 @@ impl Rows {
         }
     }
 
+    /// Whether no row has a value for the field. It saves loading the thousands of unused columns of a wide table.
+    pub(crate) fn lacks(&self, field: usize) -> bool {
+        let name = &self.fields[field].name;
+        let has_it = |part: &Borrowed| part.segment.sections()[part.section].position(name).is_some();
+        name != LABEL && self.cells[field].len() == 0 && !self.borrowed.iter().any(has_it)
+    }
+
     pub(crate) fn load_times(&self) -> Result<Vec<i64>> {
         match self.load(self.position(TIME)?)?.keys {
             Keys::Numbers { keys, valid: None } if keys.iter().all(|&time| Interval::ALL.contains(time)) => Ok(keys),
@@ -73,8 +80,8 @@ impl Rows {
             keys.resize(end, 0);
             valid.resize(end, false);
         }
-        keys.extend_from_slice(own_keys);
-        valid.extend_from_slice(own_valid);
+        self.gaps[field].spread(own_keys, &mut keys);
+        self.gaps[field].spread(own_valid, &mut valid);
         keys.resize(self.len(), 0);
         valid.resize(self.len(), false);
         Ok(Keys::Numbers { keys, valid: (!valid.iter().fold(true, |all, it| all & it)).then_some(valid) })
@@ -100,11 +107,12 @@ impl Rows {
                 words.reserve(dictionary.len().min(part.rows()));
                 let range = |code: usize| used[code].then(|| dictionary.locate(code as u32));
                 words.intern_all(dictionary.values(), used.len(), range, &mut numbers);
+                self.check_output(words.value_bytes())?;
                 codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
             }
             codes.resize(start + part.rows(), 0);
         }
-        codes.extend_from_slice(own_codes);
+        self.gaps[field].spread(own_codes, &mut codes);
         codes.resize(self.len(), 0);
         let (sorted, mut ranks) = (words.sorted(), vec![0; words.len() + 1]);
         sorted.iter().zip(1..).for_each(|(&number, rank)| ranks[number as usize] = rank);

@@ -33,11 +33,14 @@ pub struct Rows {
     pub(crate) indexes: Vec<String>,
     /// The rows that were pushed as events or batches, by field.
     cells: Vec<Cells>,
+    /// By field: the rows that have no cell.
+    gaps: Vec<Gaps>,
     own_rows: usize,
     /// The rows of other files, which are read only when they are written, a column at a time.
     borrowed: Vec<Borrowed>,
     borrowed_rows: usize,
     parser: json::Parser,
+    output_limit: usize,
 }
 
 struct Borrowed {
@@ -46,7 +49,29 @@ struct Borrowed {
     selection: Option<Vec<u32>>,
 }
 
-/// One column's values. It may be shorter than the others: the rest is null.
+/// The runs of rows that lacked a field. They take no cells, so memory follows the values that events really have, and
+/// not the number of the table's columns.
+#[derive(Clone, Default)]
+struct Gaps {
+    /// How many cells come before each run, and its length.
+    runs: Vec<(u32, u32)>,
+    rows: usize,
+}
+
+impl Gaps {
+    /// Appends `cells` to `to`, with nulls for the rows between them.
+    fn spread<T: Copy + Default>(&self, cells: &[T], to: &mut Vec<T>) {
+        let mut copied = 0;
+        for &(before, rows) in &self.runs {
+            to.extend_from_slice(&cells[copied..before as usize]);
+            to.resize(to.len() + rows as usize, T::default());
+            copied = before as usize;
+        }
+        to.extend_from_slice(&cells[copied..]);
+    }
+}
+
+/// One column's values, but for its [`Gaps`]. It may end before the others: the rest is null.
 enum Cells {
     /// Doubles are unscaled keys. Nulls are 0.
     Numbers {
@@ -93,6 +118,8 @@ impl Rows {
         };
         Self {
             cells: fields.iter().map(cells).collect(),
+            gaps: vec![Gaps::default(); fields.len()],
+            output_limit: usize::MAX,
             parser: json::Parser::new(&fields, time_field),
             fields,
             sort_by: Vec::new(),
@@ -121,7 +148,18 @@ impl Rows {
             Cells::Numbers { keys, valid } => size_of_val(&keys[..]) + valid.len(),
             Cells::Coded { codes, words } => size_of_val(&codes[..]) + words.memory(),
         };
-        self.cells.iter().map(bytes).sum()
+        let gaps: usize = self.gaps.iter().map(|gaps| size_of_val(&gaps.runs[..])).sum();
+        gaps + self.cells.iter().map(bytes).sum::<usize>()
+    }
+
+    /// Makes writing fail with [`Error::TooLarge`] once the files pass so many decoded bytes together. Their size cannot
+    /// be told beforehand: rows that packed well apart may pack badly when they are sorted together.
+    pub fn limit_output(&mut self, bytes: u64) {
+        self.output_limit = usize::try_from(bytes).unwrap_or(usize::MAX);
+    }
+
+    pub(crate) fn check_output(&self, bytes: usize) -> Result<()> {
+        if bytes > self.output_limit { Err(Error::TooLarge) } else { Ok(()) }
     }
 
     /// Drops the rows but keeps their buffers, which makes filling it again faster.
@@ -138,6 +176,7 @@ impl Rows {
                 }
             }
         }
+        self.gaps.fill(Gaps::default());
         self.borrowed.clear();
         (self.own_rows, self.borrowed_rows) = (0, 0);
     }
@@ -170,16 +209,29 @@ impl Rows {
 }
 
 impl Cells {
-    /// Makes `row` the next, padding with nulls or dropping what is there.
     #[inline]
-    fn seek(&mut self, row: usize) {
+    fn len(&self) -> usize {
         match self {
-            Self::Numbers { keys, valid } if keys.len() != row => {
-                keys.resize(row, 0);
-                valid.resize(row, false);
+            Self::Numbers { keys, .. } => keys.len(),
+            Self::Coded { codes, .. } => codes.len(),
+        }
+    }
+
+    /// Makes `row` the next, by noting a gap or by dropping the cell that it has already.
+    #[inline]
+    fn seek(&mut self, gaps: &mut Gaps, row: usize) {
+        let next = self.len() + gaps.rows;
+        if next < row {
+            gaps.runs.push((self.len() as u32, (row - next) as u32));
+            gaps.rows += row - next;
+        } else if next > row {
+            match self {
+                Self::Numbers { keys, valid } => {
+                    keys.pop();
+                    valid.pop();
+                }
+                Self::Coded { codes, .. } => drop(codes.pop()),
             }
-            Self::Coded { codes, .. } if codes.len() != row => codes.resize(row, 0),
-            _ => {}
         }
     }
 

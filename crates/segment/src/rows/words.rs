@@ -73,8 +73,12 @@ impl Words {
         self.ends.len() - 1
     }
 
+    pub fn value_bytes(&self) -> usize {
+        self.ends[self.len()]
+    }
+
     pub fn memory(&self) -> usize {
-        self.ends[self.len()] + self.len() * (size_of::<usize>() + 4 * size_of::<Slot>())
+        self.value_bytes() + self.len() * (size_of::<usize>() + 4 * size_of::<Slot>())
     }
 
     pub fn clear(&mut self) {

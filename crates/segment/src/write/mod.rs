@@ -46,7 +46,7 @@ impl Rows {
         summary: Option<(u64, Level)>,
         files: &mut [File],
     ) -> Result<()> {
-        let mut fields: Vec<_> = self.fields().iter().enumerate().collect();
+        let mut fields: Vec<_> = self.fields().iter().enumerate().filter(|(i, _)| !self.lacks(*i)).collect();
         fields.sort_by_key(|(_, field)| &field.name);
         let section = |cut: &Range<usize>| SectionEntry { summary, rows: cut.len() as u32, columns: Vec::new() };
         let mut sections: Vec<_> = cuts.iter().map(section).collect();
@@ -55,6 +55,7 @@ impl Rows {
             for ((cut, file), section) in cuts.iter().zip(&mut *files).zip(&mut sections) {
                 section.columns.extend(encode::column(field, &loaded, &order[cut.clone()], indexed, file));
             }
+            self.check_output(files.iter().map(|file| file.bytes.len()).sum())?;
         }
         files.iter_mut().zip(sections).for_each(|(file, section)| file.sections.push(section));
         Ok(())
@@ -81,6 +82,11 @@ impl SummaryWriter {
         }
         let all = 0..rows.len();
         rows.encode(&sorter.finish(), &[all], Some((summary.0, level)), std::slice::from_mut(&mut self.0))
+    }
+
+    /// About what [`Segment::decoded_bytes`] will give for the sections so far.
+    pub fn decoded_bytes(&self) -> u64 {
+        self.0.bytes.len() as u64
     }
 
     /// Adds the other's sections.

@@ -1,0 +1,220 @@
+//! Rewrites raw rows within the job's memory, however many and however long they are.
+//!
+//! The rows are written a slice at a time, each under a reservation of its own. How large a slice will come out is only
+//! a guess, so the writer gives up when it passes the reservation, and the slice is tried again with more, or in halves.
+
+use crate::{
+    Server,
+    job::{Run, failed},
+    source::private,
+};
+use baton_catalog::FilePiece;
+use baton_scan::{Input, ScanError, visible_rows};
+use baton_segment::{Error, Rows, Segment, Split};
+use baton_types::{
+    Column, FileLimits, Hidden, Interval, Level, Millis, PartFile, TableSpec, Value,
+    scan::{Expr, Filter},
+};
+use baton_wire::{CallError, Cut};
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
+
+/// Scattered rows are split over this many buckets at most. Those from further back stay together.
+const MOST_EDGES: usize = 36;
+/// Rows are expected to grow by at most this factor when they are sorted together.
+const EXPECTED_GROWTH: f64 = 1.25;
+/// A slice gets at least this much memory, which spares small merges a second try.
+const LEAST_SLICE_BYTES: u64 = 16 << 20;
+/// A shard starts at a prefix of at most this length, or the sample of a column of long strings would be huge.
+const SHARD_PREFIX_BYTES: usize = 256;
+
+/// The visible rows of one input.
+struct Selected {
+    segment: Segment,
+    section: usize,
+    /// `None` if all are.
+    rows: Option<Vec<u32>>,
+    count: u64,
+}
+
+/// The rows to be written, numbered through the inputs.
+struct Selection {
+    inputs: Vec<Selected>,
+    /// From the inputs' first time to their last.
+    hull: Interval,
+}
+
+impl Server {
+    pub(crate) async fn compact(&self, run: &Run, pieces: &[FilePiece], cut: Cut) -> Result<Vec<PartFile>, CallError> {
+        let (spec, inputs) = (&run.spec, run.opened.inputs(pieces));
+        let sizes =
+            || inputs.iter().map(|it| (it.segment.sections()[it.section].rows() as u64, it.segment.decoded_bytes()));
+        let (rows, bytes) = sizes().fold((0, 0), |sum, (rows, bytes)| (sum.0 + rows, sum.1 + bytes));
+        // Finding the rows takes a copy of one input at a time, and a number for each row.
+        let selecting = sizes().map(|(_, bytes)| bytes).max().unwrap_or(0) + rows * size_of::<u32>() as u64;
+
+        let mut filters = vec![Filter::TRUE];
+        if let Some(key) = spec.sort_by.first().and_then(|name| spec.column(name)).filter(|_| cut == Cut::Key) {
+            let (key, inputs, file_rows) = (key.clone(), inputs.clone(), run.limits.rows_like(rows, bytes));
+            filters = self.step(run, selecting, move || shards(key, &inputs, file_rows)).await?.0.map_err(failed)?;
+        }
+        let mut files = Vec::new();
+        for shard in filters {
+            let mut inputs = inputs.clone();
+            if !shard.is_true() {
+                let others = Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(shard)) };
+                inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
+            }
+            let selection = self.step(run, selecting, move || Selection::of(&inputs)).await?.0.map_err(failed)?;
+            files.extend(self.write_slices(run, Arc::new(selection), cut).await?);
+        }
+        Ok(files)
+    }
+
+    async fn write_slices(&self, run: &Run, selection: Arc<Selection>, cut: Cut) -> Result<Vec<PartFile>, CallError> {
+        let all = 0..selection.inputs.iter().map(|input| input.count).sum();
+        if all.is_empty() {
+            return Ok(Vec::new());
+        }
+        let edges = if cut == Cut::Months { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
+        // A stack, so the last is written first.
+        let count = selection.expected(&all).writing_memory().div_ceil(run.memory);
+        let mut slices: Vec<_> = cut_evenly(all, count).rev().collect();
+        let (mut files, mut outgrew_guess) = (Vec::new(), false);
+        while let Some(slice) = slices.pop() {
+            let guess = selection.expected(&slice).writing_memory().max(LEAST_SLICE_BYTES);
+            let memory = if outgrew_guess { run.memory } else { guess.min(run.memory) };
+            let (selected, rows) = (selection.clone(), slice.clone());
+            let (spec, limits, edges) = (run.spec.clone(), run.limits, edges.clone());
+            match self.step(run, memory, move || selected.write(&spec, rows, limits, edges, memory)).await? {
+                (Ok(segments), _until_stored) => files.extend(self.store(run.read_at, segments).await?),
+                (Err(Error::TooLarge), _) if memory < run.memory => {
+                    outgrew_guess = true;
+                    slices.push(slice);
+                }
+                (Err(Error::TooLarge), _) => slices.extend(cut_evenly(slice, 2).rev()),
+                (Err(error), _) => return Err(failed(error)),
+            }
+        }
+        Ok(files)
+    }
+}
+
+/// Into `count` ranges, or fewer if there are not so many rows.
+fn cut_evenly(rows: Range<u64>, count: u64) -> impl DoubleEndedIterator<Item = Range<u64>> {
+    let length = rows.end - rows.start;
+    let count = count.clamp(1, length);
+    (0..count).map(move |i| rows.start + length * i / count..rows.start + length * (i + 1) / count)
+}
+
+impl Selection {
+    fn of(inputs: &[Input]) -> Result<Self, ScanError> {
+        let mut selection = Self { inputs: Vec::new(), hull: Interval::new(Millis::MAX, Millis::MIN) };
+        for input in inputs {
+            let view = private(input);
+            let (section, rows) = (&view.segment.sections()[view.section], visible_rows(&view)?);
+            let (times, count) = (section.times()?, rows.as_ref().map_or(section.rows(), Vec::len) as u64);
+            selection.hull = Interval::new(selection.hull.from.min(times.min()), selection.hull.to.max(times.max()));
+            selection.inputs.push(Selected { segment: input.segment.clone(), section: input.section, rows, count });
+        }
+        Ok(selection)
+    }
+
+    /// Each input that has some of the slice, and which of its selected rows those are.
+    fn parts(&self, slice: &Range<u64>) -> impl Iterator<Item = (&Selected, Range<u64>)> {
+        let mut end = 0;
+        self.inputs.iter().filter_map(move |input| {
+            let start = end;
+            end += input.count;
+            let (from, to) = (slice.start.max(start), slice.end.min(end));
+            (from < to).then(|| (input, from - start..to - start))
+        })
+    }
+
+    /// The slice's share of its inputs' decoded bytes.
+    fn bytes(&self, slice: &Range<u64>) -> u64 {
+        let share = |(input, rows): (&Selected, Range<u64>)| {
+            let all_rows = input.segment.sections()[input.section].rows();
+            input.segment.decoded_bytes() as f64 * (rows.end - rows.start) as f64 / all_rows as f64
+        };
+        self.parts(slice).map(share).sum::<f64>() as u64
+    }
+
+    fn expected(&self, slice: &Range<u64>) -> FileLimits {
+        FileLimits { rows: slice.end - slice.start, bytes: (self.bytes(slice) as f64 * EXPECTED_GROWTH) as u64 }
+    }
+
+    /// Fails with [`Error::TooLarge`] if that takes more than `memory`, or a file comes out well over its limit.
+    /// A single row is always written.
+    fn write(
+        &self,
+        spec: &TableSpec,
+        slice: Range<u64>,
+        limits: FileLimits,
+        edges: Vec<Millis>,
+        memory: u64,
+    ) -> Result<Vec<Segment>, Error> {
+        let mut rows = Rows::new(spec);
+        for (input, part) in self.parts(&slice) {
+            let selected = match &input.rows {
+                Some(rows) => Some(rows[part.start as usize..part.end as usize].to_vec()),
+                None if part == (0..input.count) => None,
+                None => Some((part.start as u32..part.end as u32).collect()),
+            };
+            rows.push_section(&input.segment, input.section, selected)?;
+        }
+        let count = rows.len() as u64;
+        if count > 1 {
+            rows.limit_output(FileLimits::writable_bytes(count, memory));
+        }
+        let most_rows = limits.rows_like(count, self.bytes(&slice)) as usize;
+        let files = rows.write(&Split { most_rows, edges, strays_apart: false })?;
+        let largest = (limits.bytes as f64 * EXPECTED_GROWTH) as u64;
+        if files.iter().any(|file| file.decoded_bytes() > largest && file.sections()[0].rows() > 1) {
+            return Err(Error::TooLarge);
+        }
+        Ok(files)
+    }
+}
+
+/// The starts of the latest months in `hull`.
+fn month_edges(hull: Interval, now: Millis) -> Vec<Millis> {
+    let grain = Level::Month.grain();
+    let newest = grain.bucket(hull.to.min(now)).to;
+    let back = std::iter::successors(Some(newest), |edge| Some(grain.floor(edge - 1)));
+    let mut edges: Vec<_> = back.take_while(|edge| *edge > hull.from).take(MOST_EDGES).collect();
+    edges.reverse();
+    edges
+}
+
+fn shortened(value: Value) -> Value {
+    match value {
+        Value::String(text) => Value::String(text[..text.floor_char_boundary(SHARD_PREFIX_BYTES)].to_owned()),
+        other => other,
+    }
+}
+
+/// Filters that each row meets exactly one of, and that leave about three quarters of a file each. Nulls go first.
+fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, Error> {
+    const SAMPLES_A_FILE: usize = 256;
+    let (step, mut sample) = ((file_rows as usize / SAMPLES_A_FILE).max(1), Vec::new());
+    for input in inputs.iter().map(private) {
+        let section = &input.segment.sections()[input.section];
+        let column = section.column(&key.name)?;
+        let value = |row| column.and_then(|it| Some(shortened(it.value(it.get(row)?)))).unwrap_or(Value::Null);
+        sample.extend((0..section.rows()).step_by(step).map(value));
+    }
+    sample.sort();
+    let share = (file_rows as usize * 3 / 4 / step).max(1);
+    let mut starts: Vec<_> = sample.into_iter().step_by(share).skip(1).filter(|start| *start != Value::Null).collect();
+    starts.dedup();
+    let from =
+        |start: &Value| Filter::Range(Expr::Column(key.clone()), Bound::Included(start.clone()), Bound::Unbounded);
+    let shard = |i: usize| {
+        let below = starts.get(i).map(|next| Filter::Not(Box::new(from(next))));
+        Filter::All(starts[..i].last().map(from).into_iter().chain(below).collect())
+    };
+    Ok((0..=starts.len()).map(shard).collect())
+}
