@@ -32,6 +32,10 @@ groups:
         expr: max by (table) (delta(baton_table_rejected[10m])) > 0
         labels: {severity: warn}
         annotations: {summary: "Some events of {{ $labels.table }} are malformed. See sys.rejected."}
+      - alert: BatonEventsTooOld
+        expr: max by (table) (delta(baton_table_too_old[10m])) > 0
+        labels: {severity: warn}
+        annotations: {summary: "Some events of {{ $labels.table }} are older than its retention, and were not stored."}
       # Promises 2 and 6: one leader writes the versions that queries pin.
       - alert: BatonNoLeader
         expr: max(baton_leader_reachable) == 0

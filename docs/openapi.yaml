@@ -68,7 +68,13 @@ paths:
     get:
       summary: A table's file
       responses: &table_reply {"200": {description: A table file, content: *table_file}, default: *error}
-    put: {summary: Changes a table, requestBody: *table_body, responses: *committed}
+    put:
+      summary: Changes a table. A shorter retention needs `confirm`, and a dry run counts the rows that would expire
+      parameters:
+        - {name: dry_run, in: query, schema: {type: boolean, default: false}}
+        - {name: confirm, in: query, schema: {type: boolean, default: false}}
+      requestBody: *table_body
+      responses: {"200": {$ref: "#/components/responses/Destroyed"}, default: *error}
     delete:
       summary: Drops a table
       parameters: &dry_run [{name: dry_run, in: query, schema: {type: boolean, default: false}}]
@@ -362,6 +368,9 @@ components:
               bytes: *integer
               lag: *integer
               rejected: *integer
+              too_old: *integer
+              expired_before: *optional
+              deleted_before: *optional
               under_replicated: *integer
               jobs_due: *integer
               loads: *integer
@@ -382,7 +391,7 @@ components:
                 type: array
                 items:
                   type: object
-                  properties: {version: *integer, at: *string, interval: *string, cause: {enum: [replace, delete]}, restorable: *boolean}
+                  properties: {version: *integer, at: *string, interval: *string, cause: {enum: [replace, delete, expire]}, restorable: *boolean}
         jobs:
           type: array
           items:

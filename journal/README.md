@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
+| [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |
 | [last-copy](last-copy.md) | Why a server looks at the original before it deletes a copy |
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |
 | **Answering** | |

@@ -38,12 +38,9 @@ At first these timers belonged to a term, so that nothing was deleted if no lead
 never expires, they now belong to the process: a deposed leader goes on deleting what it condemned, and a standby notes the heads
 and sweeps as soon as it leads. **Known limit:** if no coordinator's *process* lives for a grace period, nothing is deleted.
 
+`crates/coordinator/tests/cluster` checks the grace, the sweep after a change of leader, and the refusal of a swept file.
+
 ## Expiry, the other thing that cannot be undone
 
-Retention needs a wall clock. The leader uses the earlier of its own and the median of the other nodes', which come with
-their heartbeats, and does nothing while it hears nobody. So one clock that jumps by years expires nothing. All clocks
-jumping together, as they do when all nodes share a machine, cannot be told from time passing. To limit that, the horizon
-moves only when there are rows behind it, and their files stay for the grace period.
-
-`crates/coordinator/tests/cluster` checks the grace, the sweep after a change of leader, the refusal of a swept file, and the
-wrong clock.
+At first retention went by the earlier of the leader's wall clock and the median of the other nodes'. That held against one wrong
+clock, and lost a whole table when all were wrong together. [expiry](expiry.md) says what took its place.

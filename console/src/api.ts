@@ -29,7 +29,7 @@ export type Partition = {
 
 export type Mask = { version: number; at: string; interval: string; cause: string; restorable: boolean };
 
-export type TableStatus = Record<"segments" | "rows" | "bytes" | "lag" | "rejected", number> & {
+export type TableStatus = Record<"segments" | "rows" | "bytes" | "lag" | "rejected" | "too_old", number> & {
   name: string;
   under_replicated: number;
   jobs_due: number;

@@ -35,6 +35,8 @@ function Totals({ nodes, tables, jobs }: Status) {
   const up = nodes.filter((it) => it.state === "up").length;
   const stopped = sum((table) => table.partitions.filter((it) => it.state === "stopped").length);
   const [short, rejected] = [sum((it) => it.under_replicated), sum((it) => it.rejected)];
+  const tooOld = sum((it) => it.too_old);
+  const notStored = `events could not be read${tooOld ? `; ${format.number(tooOld)} more were too old` : ""}`;
   const tile = (title: string, value: string, about: string, tone: Tone) => (
     <div class={`card tile ${tone}`}>
       <h2>{title}</h2>
@@ -54,7 +56,7 @@ function Totals({ nodes, tables, jobs }: Status) {
         `running, ${format.number(sum((it) => it.jobs_due))} due`,
         "plain",
       )}
-      {tile("Rejected", format.number(rejected), "events could not be read", rejected ? "warn" : "plain")}
+      {tile("Rejected", format.number(rejected), notStored, rejected || tooOld ? "warn" : "plain")}
     </div>
   );
 }
@@ -82,6 +84,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
           ["Ingestion", ingestion],
           ["Lag", (it) => format.number(it.lag), "number"],
           ["Rejected", (it) => format.number(it.rejected), "number"],
+          ["Too old", (it) => format.number(it.too_old), "number"],
           ["Segments", (it) => format.number(it.segments), "number"],
           ["Rows in segments", (it) => format.number(it.rows), "number"],
           ["Size", (it) => format.bytes(it.bytes), "number"],

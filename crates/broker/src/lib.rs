@@ -18,12 +18,14 @@ mod system;
 mod trace;
 mod way;
 
-use baton_catalog::{Catalog, Node, Op, Receipt, Refusal, Replica, RequestKey, TableOp};
+use arrow_array::{cast::AsArray, types::Int64Type};
+use baton_catalog::{Catalog, Node, Op, Plan, Receipt, Refusal, Replica, RequestKey, Table, TableOp};
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
     Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec,
     Version,
+    scan::{Filter, Scan},
 };
 use baton_wire::{CallError, GetStatus, Handler, Leader, Ping, Propose, Report, Request, Status, Transport, answer};
 use bytes::Bytes;
@@ -32,7 +34,7 @@ use tokio::{
     sync::Semaphore,
     time::{Instant, sleep, timeout, timeout_at},
 };
-use {peers::Peers, pinned::Pinned, reuse::Windows};
+use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, way::Way};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use reuse::Tending;
@@ -233,6 +235,25 @@ impl Broker {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. }));
         let request = Propose { stamp: self.head().await?.version, id: self.env.random(), op, receipt };
         self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
+    }
+
+    /// How many rows of these raw parts a query of `catalog` would count: those that no mask or expiry hides.
+    pub async fn count_visible(
+        &self,
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        parts: &[FileId],
+    ) -> Result<i64, QueryError> {
+        let scan = Arc::new(Scan::count(Filter::TRUE));
+        let reader = Reader::new(self, catalog, table, &scan, QueryOptions::new(QueryId(self.env.random())));
+        let parts = parts.iter().filter_map(|id| table.timeline.get(*id));
+        let plan =
+            Plan { parts: table.plan_parts(parts, &scan, &table.retained().into(), |_| false), tails: Vec::new() };
+        let way = Way::first(&scan);
+        let replies =
+            timeout(QueryOptions::LONGEST, reader.read(plan, &way)).await.map_err(|_| QueryError::Deadline)??;
+        let counted = replies.merge_into(None, &scan)?.finish(&scan)?;
+        Ok(counted.column(0).as_primitive::<Int64Type>().value(0))
     }
 
     pub async fn status(&self) -> Result<Status, CallError> {

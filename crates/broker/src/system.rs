@@ -3,7 +3,7 @@
 use crate::Broker;
 use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use arrow_schema::SchemaRef;
-use baton_catalog::{Catalog, Cause, Part, Table};
+use baton_catalog::{Catalog, Part, Table};
 use baton_types::{Content, EnvExt, Interval, Millis, NodeId, QueryError, TableId};
 use baton_wire::{Ingestion, Status};
 use std::sync::{Arc, LazyLock};
@@ -125,7 +125,7 @@ fn masks(catalog: &Catalog, _: &Status) -> RecordBatch {
     per_table(catalog, |table| &table.masks)
         .long("version", |(_, mask)| mask.version.0)
         .time("committed", |(_, mask)| mask.at)
-        .text("cause", |(_, mask)| if mask.cause == Cause::Deleted { "delete" } else { "replace" }.to_owned())
+        .text("cause", |(_, mask)| mask.cause.name().to_owned())
         .interval(|(_, mask)| mask.interval)
         .flag("has_filter", |(_, mask)| !mask.filter.is_true())
         .flag("restorable", |(_, mask)| mask.is_restorable())

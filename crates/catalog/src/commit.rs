@@ -2,7 +2,7 @@
 //!
 //! Ops are stored, so new variants go at the end of their enum.
 
-use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Table, UserOp};
+use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Table, Tick, UserOp};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId, TableSpec,
     Version, scan::Filter,
@@ -55,6 +55,9 @@ pub enum Op {
     },
     /// Goes before the ops of a request that has a client's key, so that they are refused if the key has been used.
     Receipt(Receipt),
+    /// Starts a clock at this wall time for each table that has a retention and no clock. The coordinator puts it after
+    /// every op that declares a table, so no version has a retention that is not yet in force.
+    StartClocks(Millis),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,8 +119,8 @@ pub enum TableOp {
     Rollback(Version),
     /// Ends the time in which that replacement can be undone.
     Finalise(Version),
-    /// Hides all rows before this time, for good.
-    Expire(Millis),
+    /// Moves the table's clock on, and with it the horizons of expiry.
+    Tick(Tick),
     /// Removes the parts that are wholly hidden and the masks that hide nothing.
     Tidy,
     /// Swaps raw parts for files with the rows that were visible in them at version `read_at`.
@@ -277,6 +280,15 @@ impl Catalog {
                     self.dropped_logs = self.dropped_logs.without_min().1;
                 }
                 self.dropped_logs.extend(table.spec.source.builtin_partitions().map(|count| (id, count)));
+            }
+            Op::StartClocks(wall) => {
+                let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
+                for (id, mut table) in self.tables.clone() {
+                    if table.spec.retention.is_some() && table.expiry.clock.is_none() {
+                        Arc::make_mut(&mut table).start_clock(wall, &mut step)?;
+                        self.tables.insert(id, table);
+                    }
+                }
             }
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {

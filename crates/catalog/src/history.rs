@@ -1,4 +1,4 @@
-//! Changes to the timeline other than handoff: loads, replacements, deletion, expiry, compaction and summaries.
+//! Changes to the timeline other than handoff: loads, replacements, deletion, compaction and summaries.
 
 use crate::{
     Cause, Load, Mask, Origin, Part, Refusal, RequestKey, Table,
@@ -6,11 +6,11 @@ use crate::{
     mask::fence_of,
     receipt::LoadEnd,
 };
-use baton_types::{Content, FileId, Interval, Intervals, LoadId, Millis, Offset, PartFile, Version, scan::Filter};
+use baton_types::{Content, FileId, Interval, Intervals, LoadId, Offset, PartFile, Version, scan::Filter};
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Table {
-    fn fence(&self) -> Vec<Offset> {
+    pub(crate) fn fence(&self) -> Vec<Offset> {
         self.tails.iter().map(|tail| tail.saved).collect()
     }
 
@@ -19,13 +19,13 @@ impl Table {
         Ok(())
     }
 
-    fn add_mask(&mut self, mask: Mask) {
+    pub(crate) fn add_mask(&mut self, mask: Mask) {
         self.changes.rewritten(mask.version, mask.interval.into());
         self.masks.push(Arc::new(mask));
     }
 
     /// Parts compare their `as_of` with a mask's version, which is ambiguous if one commit both loads and masks.
-    fn require_own_version(&self, step: &Step) -> Result<(), Refusal> {
+    pub(crate) fn require_own_version(&self, step: &Step) -> Result<(), Refusal> {
         let earlier = self.changes.after(Version(step.version.0 - 1));
         let alone = earlier.is_some_and(|mut changes| changes.all(|change| change.appended.is_some()));
         if alone { Ok(()) } else { Err(Refusal::NextCommit) }
@@ -72,8 +72,12 @@ impl Table {
     }
 
     pub(crate) fn stage(&mut self, id: LoadId, files: Vec<PartFile>, step: &Step) -> Result<(), Refusal> {
-        let load = self.open_load(id)?;
         step.admit(&files)?;
+        // Promise 7: a load is not told that rows were taken which no query would show.
+        if let Some(file) = files.iter().find(|file| file.spans.hull().from < self.expiry.visible_from) {
+            return Err(self.too_old_to_load(file));
+        }
+        let load = self.open_load(id)?;
         load.at = step.at;
         for file in files {
             require!(matches!(file.content, Content::Rows { .. }), Invalid, "only raw rows can be loaded");
@@ -107,6 +111,9 @@ impl Table {
         let end = LoadEnd::Finished { version: step.version, files: expected };
         let Load { replace, fence, files, .. } = self.end_load(id, end)?;
         require!(files.len() as u64 == expected, Invalid, "{} files were staged, not {expected}", files.len());
+        if let Some(file) = files.values().find(|file| self.expiry.was_outdated_by_retention(file)) {
+            return Err(self.too_old_to_load(file));
+        }
         match replace {
             None => self.changes.rewritten(step.version, files.values().flat_map(|file| file.spans.iter()).collect()),
             Some(interval) => {
@@ -172,13 +179,6 @@ impl Table {
         Ok(())
     }
 
-    /// Not among the `changes`: every query leaves out the expired time before it looks at a cache.
-    pub(crate) fn expire(&mut self, before: Millis, step: &mut Step) -> Result<(), Refusal> {
-        require!(before > self.expired_before, Stale, "those rows have expired already");
-        self.expired_before = before.min(Interval::ALL.to);
-        self.tidy(step)
-    }
-
     /// Whether [`crate::TableOp::Tidy`] would change anything.
     pub fn is_untidy(&self) -> bool {
         !self.dead_parts().is_empty() || self.masks.iter().any(|mask| self.is_spent(mask))
@@ -192,7 +192,7 @@ impl Table {
 
     /// The parts with no row that any later version can see.
     fn dead_parts(&self) -> BTreeSet<FileId> {
-        let expired = Interval::new(Interval::ALL.from, self.expired_before);
+        let expired = Interval::new(Interval::ALL.from, self.expiry.kept_from);
         let total: Vec<_> = self.masks.iter().filter(|mask| !mask.is_restorable() && mask.filter.is_true()).collect();
         let is_dead = |part: &Part| {
             // A hidden summary lives on until its children have gone.
@@ -225,7 +225,7 @@ impl Table {
         let by_mask = |mask: &Arc<Mask>| match &mask.cause {
             _ if mask.version > read_at => crosses(mask.interval, &mask.fence),
             Cause::Restorable { added } => mask.over(part).is_some() || added.binary_search(&part.id()).is_ok(),
-            Cause::Replaced | Cause::Deleted => false,
+            Cause::Replaced | Cause::Deleted | Cause::Expired => false,
         };
         self.masks.iter().any(by_mask)
             || self.loads.values().any(|load| load.replace.is_some_and(|interval| crosses(interval, &load.fence)))
@@ -255,7 +255,7 @@ impl Table {
         let had: u64 = inputs.iter().map(|part| part.file.rows()).sum();
         let has: u64 = outputs.iter().map(PartFile::rows).sum();
         let whole = |part: &Arc<Part>| {
-            self.retained().covers(part.file.spans.hull()) && self.masks.iter().all(|mask| mask.over(part).is_none())
+            self.kept().covers(part.file.spans.hull()) && self.masks.iter().all(|mask| mask.over(part).is_none())
         };
         require!(has == had || has < had && !inputs.iter().all(whole), Invalid, "{had} rows went in, {has} came out");
 

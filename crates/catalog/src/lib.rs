@@ -1,11 +1,13 @@
 //! The state machine that decides which rows a query counts.
 //!
-//! [`Op`]s change a [`Catalog`] (`commit`, `tail`, `history`); [`Table::plan`] turns one version of it into the pieces
+//! [`Op`]s change a [`Catalog`] (`commit`, `tail`, `history`, `expiry`); [`Table::plan`] turns one version of it into the pieces
 //! that a query must read (`plan`). All of that is pure. `replica` alone does I/O: it follows and extends the sequence.
 
+mod clock;
 mod cluster;
 mod codec;
 mod commit;
+mod expiry;
 mod history;
 mod mask;
 mod plan;
@@ -17,14 +19,17 @@ mod tail;
 mod timeline;
 mod user;
 
+pub use clock::PacedClock;
 pub use cluster::{Catalog, Node, Role};
 pub use codec::{Damaged, decode, encode};
 pub use commit::{Commit, Draft, Op, Refusal, TableOp};
+pub use expiry::{Expiry, Tick, retained_from};
 pub use mask::{Cause, Mask};
 pub use plan::{FilePiece, Plan, PlannedPart, TailPiece};
 pub use receipt::{Receipt, RequestKey};
 pub use replica::{CatalogError, Replica};
+pub use sound::filter as check_stored_filter;
 pub use table::{Load, Table};
-pub use tail::{Checkpoint, LogIdentity, Skip, Stretch, Tail};
+pub use tail::{Checkpoint, Cutoff, LogIdentity, Skip, Stretch, Tail};
 pub use timeline::{Holders, Origin, Part, Timeline};
 pub use user::{Grant, Right, User, UserOp};

@@ -26,6 +26,18 @@ pub enum Cause {
     },
     Replaced,
     Deleted,
+    /// Time that expiry had deleted, and that the retention covers again.
+    Expired,
+}
+
+impl Cause {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Restorable { .. } | Self::Replaced => "replace",
+            Self::Deleted => "delete",
+            Self::Expired => "expire",
+        }
+    }
 }
 
 /// Partitions that were added after the fence was taken lie wholly above it.

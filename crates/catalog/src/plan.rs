@@ -104,7 +104,8 @@ impl Table {
         plan
     }
 
-    /// The pieces for the rows in and below `tops`, none of which may be below another.
+    /// The pieces for the rows in and below `tops`, none of which may be below another. Jobs plan with this too, so it
+    /// does not leave out the expired rows that can be brought back.
     pub fn plan_parts<'a>(
         &'a self,
         tops: impl Iterator<Item = &'a Arc<Part>>,
@@ -128,7 +129,7 @@ impl Table {
                 open.push((part.id(), rest));
             }
         };
-        let wanted = intervals.intersect(&self.retained().into());
+        let wanted = intervals.intersect(&self.kept().into());
         tops.for_each(|part| visit(part, &wanted, &mut open));
         while let Some((parent, rest)) = open.pop() {
             self.timeline.children(Some(parent), rest.hull()).for_each(|child| visit(child, &rest, &mut open));

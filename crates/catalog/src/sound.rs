@@ -23,9 +23,17 @@ pub(crate) fn file(PartFile { file, decoded_bytes, spans, content }: &PartFile) 
     Ok(())
 }
 
-/// A filter that could be committed but not read back would stop every replica.
-pub(crate) fn filter(filter: &Filter) -> Result<(), Refusal> {
+/// Checks a filter that is to be stored, and so applied to queries that did not ask for it: a deletion's or a grant's.
+pub fn filter(filter: &Filter) -> Result<(), Refusal> {
+    // One that could be committed but not read back would stop every replica.
     require!(decode::<Filter>(&encode(filter)).is_ok(), Invalid, "the filter is nested too deeply");
+    // One that fails on a single row would fail every query that reads the row, and the job that purges it.
+    require!(
+        !filter.can_fail(),
+        Invalid,
+        "the condition could fail on some row, since arithmetic on longs can overflow or divide by zero; cast its \
+         operands to DOUBLE, as in CAST(cost AS DOUBLE) / NULLIF(clicks, 0) > 100"
+    );
     Ok(())
 }
 

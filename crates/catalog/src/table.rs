@@ -1,7 +1,7 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Mask, Refusal, RequestKey, TableOp, Tail, Timeline,
+    Expiry, Mask, Refusal, RequestKey, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
@@ -28,8 +28,9 @@ pub struct Table {
     pub masks: Vec<Arc<Mask>>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub loads: OrdMap<LoadId, Load>,
-    /// Rows before this have expired, wherever they are. It only rises.
-    pub expired_before: Millis,
+    pub expiry: Expiry,
+    /// The events that were not stored because they were older than the retention when they were read.
+    pub too_old: u64,
     pub rejected: u64,
     /// The newest of the `rejected`.
     pub rejects: Vector<Reject>,
@@ -75,7 +76,8 @@ impl Table {
             timeline: Timeline::default(),
             masks: Vec::new(),
             loads: OrdMap::new(),
-            expired_before: Interval::ALL.from,
+            expiry: Expiry::default(),
+            too_old: 0,
             rejected: 0,
             rejects: Vector::new(),
             rolled_back_at: Version::default(),
@@ -105,11 +107,6 @@ impl Table {
         self.summary_ids.iter().fold(0, |all, id| all ^ id.0)
     }
 
-    /// The time that has not expired.
-    pub fn retained(&self) -> Interval {
-        Interval::new(self.expired_before, Interval::ALL.to)
-    }
-
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
         self.timeline.iter().map(|part| part.file.file).chain(self.files_to_come())
     }
@@ -129,8 +126,9 @@ impl Table {
                 if (&spec.sort_by, &spec.indexes) != (&self.spec.sort_by, &self.spec.indexes) {
                     self.layout_at = step.version;
                 }
+                let moves_horizon = (spec.retention, spec.chunk) != (self.spec.retention, self.spec.chunk);
                 self.define(spec);
-                Ok(())
+                if moves_horizon { self.apply_retention(self.expiry.clock, step) } else { Ok(()) }
             }
             TableOp::Partitions(count) => {
                 require!(count <= TableSpec::MAX_PARTITIONS, Invalid, "{count} partitions are too many");
@@ -152,7 +150,7 @@ impl Table {
             TableOp::Delete { interval, filter } => self.delete(interval, filter, step),
             TableOp::Rollback(version) => self.rollback(version, step),
             TableOp::Finalise(version) => self.finalise(version),
-            TableOp::Expire(before) => self.expire(before, step),
+            TableOp::Tick(tick) => self.tick(tick, step),
             TableOp::Tidy => self.tidy(step),
             TableOp::Compact { read_at, inputs, outputs, shards } => {
                 self.compact(read_at, &inputs, outputs, shards, step)

@@ -63,6 +63,29 @@ pub struct Stretch {
     pub files: Vec<PartFile>,
     /// When it was committed.
     pub at: Millis,
+    /// Where events were left out as too old. With these, the log's events give the same files again.
+    pub cutoffs: Vec<Cutoff>,
+}
+
+/// Among these offsets, the events with a time before `accepted_from` were not stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cutoff {
+    pub offsets: Offsets,
+    pub accepted_from: Millis,
+}
+
+/// The cutoffs of consecutive stretches, with equal neighbours joined, since tails are sent whole.
+fn joined_cutoffs(stretches: &[Arc<Stretch>]) -> Vec<Cutoff> {
+    let mut joined = Vec::<Cutoff>::new();
+    for cutoff in stretches.iter().flat_map(|stretch| &stretch.cutoffs) {
+        match joined.last_mut() {
+            Some(last) if last.offsets.end == cutoff.offsets.start && last.accepted_from == cutoff.accepted_from => {
+                last.offsets.end = cutoff.offsets.end;
+            }
+            _ => joined.push(cutoff.clone()),
+        }
+    }
+    joined
 }
 
 impl Stretch {
@@ -83,6 +106,9 @@ pub struct Checkpoint {
     pub rejected: u64,
     /// The first [`Self::MAX_REJECTS`] of the `rejected`.
     pub rejects: Vec<Reject>,
+    /// How many events were left out for a time before `accepted_from`, which was the table's when they were parsed.
+    pub too_old: u64,
+    pub accepted_from: Millis,
 }
 
 impl Checkpoint {
@@ -115,6 +141,11 @@ impl Tail {
     pub fn stretches_in(&self, offsets: &Offsets) -> &[Arc<Stretch>] {
         let rest = &self.stretches[self.stretches.partition_point(|it| it.offsets.end <= offsets.start)..];
         &rest[..rest.partition_point(|it| it.offsets.start < offsets.end)]
+    }
+
+    /// Where events were left out as too old, in the stretches that hold any of `offsets`.
+    pub fn cutoffs_in(&self, offsets: &Offsets) -> Vec<Cutoff> {
+        joined_cutoffs(self.stretches_in(offsets))
     }
 
     /// The stretches that keep all others from being handed off, if these files are lost.
@@ -157,8 +188,8 @@ impl Tail {
         found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
     }
 
-    fn extend(&mut self, to: Offset, file: Option<PartFile>, at: Millis) {
-        self.stretches.push(Arc::new(Stretch { offsets: self.saved..to, files: Vec::from_iter(file), at }));
+    fn extend(&mut self, to: Offset, file: Option<PartFile>, cutoffs: Vec<Cutoff>, at: Millis) {
+        self.stretches.push(Arc::new(Stretch { offsets: self.saved..to, files: Vec::from_iter(file), at, cutoffs }));
         self.saved = to;
     }
 }
@@ -197,21 +228,28 @@ impl Table {
     }
 
     pub(crate) fn checkpoint(&mut self, checkpoint: Checkpoint, step: &mut Step) -> Result<(), Refusal> {
-        let Checkpoint { partition, epoch, offsets, file, log, columns, rejected, rejects } = checkpoint;
+        let Checkpoint { partition, epoch, offsets, file, log, columns, rejected, rejects, too_old, accepted_from } =
+            checkpoint;
+        // Promise 7: which events are too old is decided by the retention in force, not by one that has been replaced.
+        let dropped_too_many = too_old > 0 && accepted_from > self.expiry.accepted_from;
+        let dropped_too_few = file.as_ref().is_some_and(|file| self.expiry.was_outdated_by_retention(file));
         let current_columns = self.spec.columns.len();
         let tail = self.owned_tail(partition, epoch)?;
         // An overlap would count events twice, and a gap would lose them.
         require!(offsets.start == tail.saved, Stale, "a checkpoint must start at offset {}", tail.saved);
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
         require!(columns as usize == current_columns, Stale, "the table has new columns; parse the events again");
+        require!(!dropped_too_many && !dropped_too_few, Stale, "the retention has changed; parse the events again");
         step.admit(&file)?;
         raw_rows(&file)?;
         let spans = file.as_ref().map(|file| file.spans.clone());
-        tail.extend(offsets.end, file, step.at);
+        let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
+        tail.extend(offsets.end, file, Vec::from_iter(cutoff), step.at);
         tail.log = Some(log);
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets);
         }
+        self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
         self.rejects.extend(rejects.into_iter().take(Checkpoint::MAX_REJECTS));
         while self.rejects.len() > REJECTS_KEPT {
@@ -239,7 +277,8 @@ impl Table {
         require!(had == has, Invalid, "the seal has {has} rows, but its checkpoints have {had}");
         step.retired.extend(old.iter().map(|old| old.file));
         tail.sealed = offsets.end;
-        tail.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at: step.at })]);
+        let cutoffs = tail.cutoffs_in(&offsets);
+        tail.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at: step.at, cutoffs })]);
         Ok(())
     }
 
@@ -287,7 +326,7 @@ impl Table {
         let from = tail.log_offset(saved);
         if from < resume {
             require!(saved < tail.our_offset(resume), Invalid, "offset {resume} is out of range");
-            tail.extend(tail.our_offset(resume), None, step.at);
+            tail.extend(tail.our_offset(resume), None, Vec::new(), step.at);
         } else {
             let shift = saved.0.checked_signed_diff(resume.0);
             tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;

@@ -1,9 +1,12 @@
 //! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/fuzzing.md.
 
-use baton_catalog::{Catalog, Checkpoint, Commit, Draft, LogIdentity, Op, Part, Table, TableOp, decode, encode};
+use baton_catalog::{
+    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Op, Part, Right, Table, TableOp, UserOp, decode, encode,
+};
 use baton_types::{
-    Content, Epoch, FileId, FileRef, Interval, Offset, PartFile, Partition, Span, TableId, TableSpec,
-    scan::{Filter, MAX_DEPTH},
+    Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, Offset, PartFile, Partition, Span, TableId,
+    TableSpec, Value,
+    scan::{Expr, Filter, MAX_DEPTH, Operator},
 };
 use std::sync::Arc;
 
@@ -27,6 +30,8 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         columns: 1,
         rejected: u64::MAX,
         rejects: Vec::new(),
+        too_old: u64::MAX,
+        accepted_from: Interval::ALL.from,
     })
 }
 
@@ -61,6 +66,32 @@ fn a_filter_cannot_overflow_the_stack() {
     let (head, table_op, delete, not) = ((1u64, 0u64, 0i64, 1u8), 8u8, 12u8, 2u8);
     let endless = followed_by((head, table_op, TABLE, delete, Interval::ALL), &vec![not; 1 << 20]);
     assert!(decode::<Commit>(&endless).is_err());
+}
+
+#[test]
+fn a_filter_that_can_fail_is_stored_neither_as_a_deletion_nor_as_a_grant() {
+    let long = || Expr::Column(Column { name: "n".into(), kind: ColumnType::Long });
+    let constant = |value| Expr::Literal(Value::Long(value), ColumnType::Long);
+    let double = |value| Expr::ToDouble(Box::new(value));
+    let combine = |left, operator, right| Expr::Arithmetic(Box::new(left), operator, Box::new(right));
+    let quotient = || combine(long(), Operator::Divide, long());
+    for (value, is_stored) in [
+        (quotient(), false),
+        (double(quotient()), false),
+        (Expr::Case(vec![(Filter::IsNull(quotient()), long())], Box::new(long())), false),
+        (combine(long(), Operator::Add, constant(1)), false),
+        (combine(long(), Operator::Divide, constant(0)), false),
+        (combine(long(), Operator::Divide, constant(-1)), false),
+        (combine(long(), Operator::Remainder, constant(10)), true),
+        (combine(double(long()), Operator::Divide, double(long())), true),
+    ] {
+        let filter = Filter::Not(Box::new(Filter::Any(vec![Filter::IsNull(value)])));
+        let grant = Grant { rights: vec![Right::Read], rows: Some((String::new(), filter.clone())) };
+        let granting = [UserOp::Create([0; 32]), UserOp::Grant(Some(TABLE), Some(grant))];
+        assert_eq!(draft().add(granting.map(|op| Op::User("u".into(), op))).is_ok(), is_stored, "{filter:?}");
+        let deleting = Op::Table(TABLE, TableOp::Delete { interval: Interval::ALL, filter });
+        assert_eq!(draft().add([deleting]).is_ok(), is_stored);
+    }
 }
 
 #[test]

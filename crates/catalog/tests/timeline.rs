@@ -4,8 +4,8 @@ use baton_catalog::{
     Catalog, Checkpoint, Draft, FilePiece, LogIdentity, Op, Table, TableOp, TailPiece, decode, encode,
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, Offset, PartFile, Partition, SummarySection,
-    TableId, TableSpec, Version,
+    Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, Offset, PartFile, Partition, Span,
+    SummarySection, TableId, TableSpec, Version,
     scan::{Filter, Output, Scan},
     time::{DAY, HOUR},
 };
@@ -129,19 +129,34 @@ impl World {
         match (self.random.random_range(0..3), end) {
             (0, Some(end)) if end > tail.sealed => {
                 let files = tail.stretches_in(&(tail.sealed..end)).iter().flat_map(|stretch| &stretch.files);
-                let rows = files.flat_map(|file| self.files[&file.file.id].clone()).collect();
-                let files = vec![self.write(rows, None)];
+                let rows: Vec<_> = files.flat_map(|file| self.files[&file.file.id].clone()).collect();
+                let files = Vec::from_iter((!rows.is_empty()).then(|| self.write(rows, None)));
                 assert!(self.change(TableOp::Seal { partition, epoch, offsets: tail.sealed..end, files }));
             }
             (1, _) => drop(self.change(TableOp::Handoff { partition, to: tail.sealed })),
             _ => {
                 let (within, offsets) = (self.chunks(), tail.saved..Offset(tail.saved.0 + 5));
                 let rows = self.new_rows(within, Some(tail.saved));
+                let accepted_from = self.table().expiry.accepted_from;
+                let (too_old, rows): (Vec<_>, Vec<_>) = rows.into_iter().partition(|row| row.time < accepted_from);
+                let too_old = too_old.len() as u64;
                 let fact =
                     |&row| Fact { row, partition: Some(partition), hidden_by: BTreeSet::new(), brought_by: None };
                 self.facts.extend(rows.iter().map(fact));
-                let (file, log, rejects) = (Some(self.write(rows, None)), LogIdentity(0), Vec::new());
-                let checkpoint = Checkpoint { partition, epoch, offsets, file, log, columns: 1, rejected: 0, rejects };
+                let (file, log, rejects) =
+                    ((!rows.is_empty()).then(|| self.write(rows, None)), LogIdentity(0), Vec::new());
+                let checkpoint = Checkpoint {
+                    partition,
+                    epoch,
+                    offsets,
+                    file,
+                    log,
+                    columns: 1,
+                    rejected: 0,
+                    rejects,
+                    too_old,
+                    accepted_from,
+                };
                 assert!(self.change(TableOp::Checkpoint(checkpoint.clone())));
                 assert!(!self.change(TableOp::Checkpoint(checkpoint)), "rule 1");
             }
@@ -177,8 +192,10 @@ impl World {
         let (load, interval) = (LoadId(self.random.random()), self.chunks());
         let replace = self.random.random_bool(0.7).then_some(interval);
         let rows = self.new_rows(interval, None);
+        let is_retained = rows.iter().all(|row| self.table().retained().contains(row.time));
         let files = vec![self.write(rows, None)];
-        assert!(self.change(TableOp::BeginLoad { load, replace }) && self.change(TableOp::Stage { load, files }));
+        assert!(self.change(TableOp::BeginLoad { load, replace }));
+        assert_eq!(self.change(TableOp::Stage { load, files }), is_retained);
         self.pending.push(TableOp::FinishLoad { load, files: 1 });
     }
 
@@ -214,7 +231,17 @@ impl World {
             }
             (52..58, Some(version)) => _ = self.change(TableOp::Finalise(version)),
             (58..63, _) => _ = self.change(TableOp::Tidy),
-            (63, _) => _ = self.change(TableOp::Expire(table.expired_before.max(0) + 5 * HOUR + 7)),
+            (63..65, _) => {
+                let hours = self.random.random_range(HOURS / 2..2 * HOURS);
+                let retention = self.random.random_bool(0.8).then_some(Span(hours * HOUR));
+                assert!(self.change(TableOp::Update(TableSpec { retention, ..TableSpec::clone(&table.spec) }.into())));
+                assert!(self.commit(Op::StartClocks(HOURS * HOUR)));
+            }
+            (65..72, _) => {
+                let Some(clock) = table.expiry.clock else { return };
+                let wall = self.random.random_range(HOURS - 2..2 * HOURS) * HOUR;
+                assert!(self.change(TableOp::Tick(table.expiry.tick(clock.advanced(HOUR, wall), 2 * HOUR))));
+            }
             _ => self.stream(),
         }
     }
@@ -275,6 +302,8 @@ fn every_plan_has_each_visible_row_once() {
         assert!(world.commit(Op::CreateTable(Arc::new(TableSpec::from_json(SPEC).unwrap()))));
         for step in 0..250 {
             world.step();
+            let kept = world.table().kept();
+            world.facts.retain(|fact| kept.contains(fact.row.time));
             if step % 50 == 0 {
                 world.catalog = decode(&encode(&world.catalog)).expect("a snapshot reads back");
             }

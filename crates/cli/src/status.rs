@@ -28,11 +28,19 @@ fn describe(status: &Value) -> String {
     let (version, leader, epoch) = (&status["version"], terminal::cell(&status["leader"]), &status["epoch"]);
     let mut text = format!("Catalog version {version}; {leader} leads in epoch {epoch}; {work}.\n");
     text += &section("Nodes", items(&status["nodes"]), "name role state address zone segments bytes problem");
-    let columns = "name segments rows bytes lag rejected under_replicated jobs_due loads problem";
+    let columns = "name segments rows bytes lag rejected too_old under_replicated jobs_due loads problem";
     text += &section("Tables", items(&status["tables"]), columns);
     if items(&status["tables"]).any(|table| table["rejected"] != 0) {
         text += "To see why events were rejected: baton sql \"SELECT * FROM sys.rejected\"\n";
     }
+    if items(&status["tables"]).any(|table| table["too_old"] != 0) {
+        text += "Events that are too_old were older than their table's retention, as times in epoch seconds are.\n";
+    }
+    text += &section(
+        "Expiry",
+        items(&status["tables"]).filter(|it| !it["expired_before"].is_null()),
+        "name expired_before deleted_before",
+    );
     for table in items(&status["tables"]) {
         let name = terminal::cell(&table["name"]);
         let columns = "partition state leader follower offsets/cut offsets/sealed offsets/saved lag reason";

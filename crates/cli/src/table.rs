@@ -7,7 +7,7 @@ use crate::{
 };
 use anyhow::Context;
 use baton_segment::Rows;
-use baton_types::{Env, Interval, Offset, SystemEnv, TIME, TableSpec, time::DAY};
+use baton_types::{Offset, TIME, TableSpec, time::DAY};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -166,17 +166,16 @@ async fn update(client: &Client, file: &Path, yes: bool) -> anyhow::Result<Value
     let path = ["tables", next.name.as_str()];
     let current: TableSpec = serde_json::from_value(client.get(&path).await?)?;
     current.validate_change(&next).with_context(|| file.display().to_string())?;
-    if let Some(kept) = next.retention.filter(|kept| current.retention.is_none_or(|before| *kept < before)) {
-        let (from, to) = (Interval::ALL.from, SystemEnv.now() - kept.0);
-        let count = client.request(Method::POST, &["tables", &next.name, "delete"]).query(&[("dry_run", true)]);
-        let count = client.send(count.json(&json!({"interval": format!("{from}/{}", to.max(from + 1))}))).await;
-        let rows = count.ok().and_then(|count| count["rows"].as_u64());
-        if rows != Some(0) {
-            let rows = rows.map_or("all rows".into(), |rows| terminal::count(rows, "row"));
-            terminal::confirm(&format!("This expires {rows} older than {kept}, for good."), yes)?;
-        }
+    let put = || client.request(Method::PUT, &path).json(&next);
+    let Some(kept) = next.retention_if_shorter_than(&current) else { return Ok(client.change(put()).await?) };
+    let count = client.send(put().query(&[("dry_run", true)])).await;
+    let rows = count.ok().and_then(|count| count["rows"].as_u64());
+    if rows != Some(0) {
+        let rows = rows.map_or("all rows".into(), |rows| terminal::count(rows, "row"));
+        let undo = "A longer retention brings them back until --expiry-undo has passed (a day by default).";
+        terminal::confirm(&format!("This expires {rows} older than {kept}. {undo}"), yes)?;
     }
-    Ok(client.change(client.request(Method::PUT, &path).json(&next)).await?)
+    Ok(client.change(put().query(&[("confirm", true)])).await?)
 }
 
 fn read(file: &Path) -> anyhow::Result<TableSpec> {

@@ -21,6 +21,8 @@ pub struct Config {
     pub garbage_grace: Duration,
     /// How long a replacement can be undone.
     pub rollback_window: Duration,
+    /// How long, in measured time, the rows that expiry has hidden can be brought back.
+    pub expiry_undo: Duration,
     /// A load that stages nothing for this long is aborted.
     pub load_timeout: Duration,
     /// Commits between snapshots of a small catalog. A large one gets them less often.
@@ -41,6 +43,7 @@ impl Config {
             release_delay: Duration::from_secs(5),
             garbage_grace: Duration::from_secs(600),
             rollback_window: Duration::from_secs(3_600),
+            expiry_undo: Duration::from_secs(24 * 3_600),
             load_timeout: Duration::from_secs(600),
             snapshot_every: 2_000,
             job_slots: 8,

@@ -76,7 +76,7 @@ fn rules_differ(before: &Table, after: &Table) -> bool {
     before.spec != after.spec
         || before.masks != after.masks
         || !before.loads.keys().eq(after.loads.keys())
-        || before.expired_before != after.expired_before
+        || before.kept() != after.kept()
 }
 
 /// The months in which work may have become due.

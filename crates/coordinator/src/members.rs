@@ -165,7 +165,7 @@ impl Members {
         }
     }
 
-    /// A time that has passed on our own clock and on most of the others'. What cannot be undone goes by this.
+    /// A time that has passed on our own clock and on most of the others'. Tables' clocks follow this.
     pub fn agreed_time(&self, own: Millis, now: Instant) -> Option<Millis> {
         let others = self.fresh(now).filter(|it| it.beat.node.name != self.own_name);
         let mut clocks: Vec<_> = others.map(|it| it.beat.clock).collect();

@@ -1,22 +1,46 @@
 //! A client's change. However many copies of the request arrive, and at whichever leaders, they have one outcome.
 
-use crate::{loads, members::FRESH, term::Term};
+use crate::{
+    loads,
+    members::FRESH,
+    term::{TICK, Term},
+};
 use baton_catalog::{Op, Refusal, TableOp};
-use baton_types::Version;
+use baton_types::{Millis, Version};
 use baton_wire::{CallError, Propose};
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
+
+async fn agreed_time(term: &Term) -> Millis {
+    loop {
+        if let Some(time) = term.agreed_time() {
+            return time;
+        }
+        sleep(TICK).await;
+    }
+}
 
 pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op, receipt }: Propose) -> Result<Version, CallError> {
     let mut ops = vec![Op::Once { stamp, id }];
     ops.extend(receipt.map(Op::Receipt));
     ops.push(op.clone());
     let outcome = match op {
-        Op::Lead { .. } | Op::RaiseFloor(_) | Op::Once { .. } | Op::Never { .. } | Op::Receipt(_) => {
+        Op::Lead { .. }
+        | Op::RaiseFloor(_)
+        | Op::Once { .. }
+        | Op::Never { .. }
+        | Op::Receipt(_)
+        | Op::StartClocks(_)
+        | Op::Table(_, TableOp::Tick(_)) => {
             return Err(Refusal::Invalid("only a coordinator does that".into()).into());
         }
         Op::Table(table, TableOp::FinishLoad { load, files }) => {
             term.during(loads::finish(&term, ops, table, load, files)).await?
+        }
+        Op::CreateTable(_) | Op::Table(_, TableOp::Update(_)) => {
+            // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
+            ops.push(Op::StartClocks(term.during(agreed_time(&term)).await?));
+            term.committer.commit(ops).await
         }
         Op::Forget(id) => {
             // A node that is heard joins again, and one that has just stopped still counts as heard.

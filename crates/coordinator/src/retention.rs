@@ -1,59 +1,128 @@
 //! What the passing of time asks of the catalog: expiry, the end of rollback windows, tidying, and snapshots.
+//!
+//! All that cannot be undone goes by the monotonic clock. A new leader goes on from the time that its predecessors
+//! committed, so a change of leader can delay these things, and never hastens them.
 
 use crate::term::Term;
-use baton_catalog::{Table, TableOp};
-use baton_types::{EnvExt, Interval, Intervals, Millis, Version};
+use baton_catalog::{PacedClock, Table, TableOp};
+use baton_types::{
+    EnvExt, Interval, Millis, TableId, Version,
+    time::{MINUTE, SECOND},
+};
+use futures::future::join_all;
 use std::{
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 use tokio::time::{Instant, sleep, timeout};
 
 const PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// No more than this is counted between two looks at a table, in case the monotonic clock leaps, as it may in a virtual
+/// machine that was suspended or moved.
+const LONGEST_MEASUREMENT: Duration = Duration::from_secs(15);
+/// A table's clock is committed at least this often, which bounds the measured time that a change of leader loses.
+const RECORD_CLOCK_EVERY: Millis = MINUTE;
+/// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
+const NOTABLE_LAG: Millis = 5 * MINUTE;
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(120);
 /// Each this many parts add `snapshot_every` commits between snapshots.
 const PARTS_A_STEP: u64 = 500_000;
 /// A snapshot is also due when replaying would touch this many parts, and a twentieth of all.
 const REPLAY_PARTS: u64 = 20_000;
 
-/// Whole chunks expire, and only when there is something in them, so that an idle table commits nothing.
-pub(crate) fn expiry(table: &Table, now: Millis) -> Option<TableOp> {
-    let horizon = now.saturating_sub(table.spec.retention?.0).max(Interval::ALL.from);
-    let old = Interval::new(table.expired_before, horizon - horizon.rem_euclid(table.spec.chunk.0));
-    let mut stretches = table.tails.iter().flat_map(|tail| &tail.stretches);
-    let occupied = table.timeline.children(None, old).next().is_some()
-        || stretches.any(|stretch| stretch.touches(&Intervals::from(old)));
-    occupied.then_some(TableOp::Expire(old.to))
+/// What this leader has measured for one table.
+#[derive(Default)]
+struct Timers {
+    clock: Option<RunningClock>,
+    /// When it first saw each replacement that can be undone.
+    replacements: BTreeMap<Version, Instant>,
 }
 
-fn due(table: &Table, now: Option<Millis>, rollback_window: Duration) -> Vec<TableOp> {
-    let mut ops = Vec::new();
-    if let Some(now) = now {
+#[derive(Clone, Copy)]
+struct RunningClock {
+    /// The table's clock in the catalog, which `current` has run on from.
+    committed: PacedClock,
+    current: PacedClock,
+    read_at: Instant,
+}
+
+impl Timers {
+    /// Runs the table's clock up to `now`, and gives the op that commits it if that is due.
+    fn tick(&mut self, table: &Table, now: Instant, wall: Millis, undo: Duration) -> Option<TableOp> {
+        let running = self.clock.take();
+        let committed = table.expiry.clock?;
+        let current = match running {
+            // The time during which our own last tick was being committed counts too.
+            Some(running) if [running.committed, running.current].contains(&committed) => {
+                let elapsed = (now - running.read_at).min(LONGEST_MEASUREMENT);
+                running.current.advanced(elapsed.as_millis() as Millis, wall)
+            }
+            _ => committed.advanced(0, wall),
+        };
+        self.clock = Some(RunningClock { committed, current, read_at: now });
+        let tick = table.expiry.tick(current, undo.as_millis() as Millis);
+        let is_unrecorded = current.measured() - committed.measured() >= RECORD_CLOCK_EVERY;
+        (is_unrecorded || table.expiry.is_changed_by(tick, &table.spec)).then_some(TableOp::Tick(tick))
+    }
+
+    /// The ops that end the rollback windows which have run out.
+    fn finalise(&mut self, table: &Table, now: Instant, window: Duration) -> Vec<TableOp> {
         let restorable = table.masks.iter().filter(|mask| mask.is_restorable());
-        let ripe = restorable.filter(|mask| now.saturating_sub(mask.at) >= rollback_window.as_millis() as Millis);
-        ops.extend(ripe.map(|mask| TableOp::Finalise(mask.version)));
-        ops.extend(expiry(table, now));
+        let first_seen = |version| self.replacements.get(&version).copied().unwrap_or(now);
+        self.replacements = restorable.map(|mask| (mask.version, first_seen(mask.version))).collect();
+        let ripe = self.replacements.iter().filter(|(_, seen)| now - **seen >= window);
+        ripe.map(|(version, _)| TableOp::Finalise(*version)).collect()
     }
-    if table.is_untidy() {
-        ops.push(TableOp::Tidy);
+
+    fn problem(&self) -> Option<String> {
+        let lag = self.clock?.current.lag();
+        (lag >= NOTABLE_LAG).then(|| {
+            format!(
+                "expiry is {} s behind the wall clock and catching up, after an outage or a jump of the clocks; if the \
+                 clocks are right, removing the retention and setting it again with `baton table update` ends the wait",
+                lag / SECOND
+            )
+        })
     }
-    ops
+}
+
+/// Whether expiry has something to commit about stored rows that needs no more time to pass.
+pub(crate) fn is_expiry_due(table: &Table, undo: Duration) -> bool {
+    let tick = table.expiry.clock.map(|clock| table.expiry.tick(clock, undo.as_millis() as Millis));
+    let hidden = Interval::new(table.expiry.kept_from, table.expiry.visible_from);
+    tick.is_some_and(|tick| table.expiry.is_changed_by(tick, &table.spec))
+        && table.timeline.children(None, hidden).next().is_some()
 }
 
 pub(crate) async fn expire(term: Arc<Term>) {
+    let mut timers = BTreeMap::<TableId, Timers>::new();
     loop {
-        let started = Instant::now();
-        for table in term.catalog().tables.values() {
-            let (looked_at, now, window) = (table.clone(), term.agreed_time(), term.config.rollback_window);
-            let ops = term.env.compute(move || due(&looked_at, now, window)).await;
-            // Not on the strength of a retention that has been changed meanwhile.
-            let unchanged = term.catalog().tables.get(&table.id).is_some_and(|it| it.spec == table.spec);
-            if unchanged && !ops.is_empty() {
-                tracing::debug!(table = table.spec.name, ?ops, "upkeep");
-                _ = term.commit(table.id, ops).await;
+        let (started, catalog) = (Instant::now(), term.catalog());
+        timers.retain(|table, _| catalog.tables.contains_key(table));
+        let mut changes = Vec::new();
+        for table in catalog.tables.values() {
+            let (timers, looked_at) = (timers.entry(table.id).or_default(), table.clone());
+            let is_untidy = term.env.compute(move || looked_at.is_untidy()).await;
+            let now = Instant::now();
+            let mut ops = timers.finalise(table, now, term.config.rollback_window);
+            if is_untidy {
+                ops.push(TableOp::Tidy);
             }
+            if !ops.is_empty() {
+                changes.push((table.id, ops));
+            }
+            let tick = term.agreed_time().and_then(|wall| timers.tick(table, now, wall, term.config.expiry_undo));
+            if let Some(tick) = tick {
+                changes.push((table.id, vec![tick]));
+            }
+            term.report(table.id, "expiry", timers.problem());
         }
-        sleep(PAUSE.max(4 * started.elapsed()).min(20 * PAUSE)).await;
+        let pause = (4 * started.elapsed()).clamp(PAUSE, LONGEST_PAUSE);
+        // What is refused is looked at again in the next round.
+        join_all(changes.into_iter().map(|(table, ops)| term.commit(table, ops))).await;
+        sleep(pause).await;
     }
 }
 

@@ -11,7 +11,7 @@ use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, S
 
 pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
     term.placing().await?;
-    let (servers, now) = (term.members(Role::Server), term.agreed_time());
+    let servers = term.members(Role::Server);
     let mut placement = term.placement();
     placement.set_servers(&servers);
     let catalog = placement.catalog().clone();
@@ -68,7 +68,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
         table.loads.is_empty()
             && (term.config.job_slots == 0 || jobs.is_settled(table))
             && table.tails.iter().all(|tail| tail.cut == tail.sealed)
-            && now.and_then(|now| retention::expiry(table, now)).is_none()
+            && !retention::is_expiry_due(table, term.config.expiry_undo)
     };
     let settled = placement.is_settled() && catalog.tables.values().all(|it| is_quiet(it));
     Ok(Status { version: catalog.version, nodes, tables, jobs: jobs.statuses(), settled })

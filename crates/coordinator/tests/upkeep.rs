@@ -52,8 +52,18 @@ impl World {
         let (epoch, offsets) = (tail.epoch, tail.saved..Offset(tail.saved.0 + rows));
         let [small, sealed] = [(); 2].map(|()| self.file(span.into(), Content::Rows { rows, key: None }));
         let (file, log, rejects) = (Some(small), LogIdentity(0), Vec::new());
-        let checkpoint =
-            Checkpoint { partition, epoch, offsets: offsets.clone(), file, log, columns: 1, rejected: 0, rejects };
+        let checkpoint = Checkpoint {
+            partition,
+            epoch,
+            offsets: offsets.clone(),
+            file,
+            log,
+            columns: 1,
+            rejected: 0,
+            rejects,
+            too_old: 0,
+            accepted_from: 0,
+        };
         let to = offsets.end;
         let seal = TableOp::Seal { partition, epoch, offsets, files: vec![sealed] };
         self.commit(

@@ -7,7 +7,7 @@ use crate::bundle::Place;
 use baton_catalog::{Stretch, Tail};
 use baton_segment::Segment;
 use baton_types::{Epoch, FileId, Intervals, Millis, Offset, Offsets, PartFile, TableSpec};
-use baton_wire::AssignedPartition;
+use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
@@ -65,6 +65,8 @@ pub enum Lack {
 
 pub struct Held {
     pub spec: Arc<TableSpec>,
+    /// Events with an earlier time are too old for the table.
+    pub accepted_from: Millis,
     /// The newest that this node has heard of.
     pub tail: Arc<Tail>,
     /// The last epoch in which the catalog named this node the leader, unless it has since named another.
@@ -90,6 +92,7 @@ impl Held {
     pub fn new(spec: Arc<TableSpec>) -> Self {
         Self {
             spec,
+            accepted_from: Millis::MIN,
             tail: Arc::default(),
             leads_in: None,
             batches: Vec::new(),
@@ -114,10 +117,11 @@ impl Held {
     }
 
     /// Returns whether anything changed.
-    pub fn assign(&mut self, spec: &Arc<TableSpec>, assigned: &AssignedPartition, now: Clock) -> bool {
+    pub fn assign(&mut self, table: &AssignedTable, assigned: &AssignedPartition, now: Clock) -> bool {
         let leads_in = assigned.leads.then_some(assigned.tail.epoch);
-        let changed = self.leads_in != leads_in || self.spec != *spec;
-        (self.leads_in, self.spec) = (leads_in, spec.clone());
+        let changed = self.leads_in != leads_in || self.spec != table.spec;
+        (self.leads_in, self.spec) = (leads_in, table.spec.clone());
+        self.accepted_from = table.accepted_from;
         self.learn(&assigned.tail, now) || changed
     }
 

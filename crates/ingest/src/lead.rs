@@ -8,6 +8,7 @@ use crate::{
     held::{Held, Kind},
     read::Unsaved,
     slot::Slot,
+    write::Rejected,
 };
 use baton_catalog::{Checkpoint, TableOp};
 use baton_log::{LogError, Stream};
@@ -80,17 +81,29 @@ impl Ingester {
     }
 
     async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
-        let Unsaved { offsets, log, columns, file, rejected, charge: _until_saved } = unsaved;
+        let Unsaved { offsets, log, columns, accepted_from, file, rejected, charge: _until_saved } = unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
-        let (rejected, rejects) = (rejected.count, rejected.samples);
+        let Rejected { count: rejected, samples: rejects, too_old } = rejected;
         self.save(slot, Kind::Checkpoint, &offsets, Vec::from_iter(file), |mut files| {
             let (offsets, file) = (offsets.clone(), files.pop());
-            TableOp::Checkpoint(Checkpoint { partition, epoch, offsets, file, log, columns, rejected, rejects })
+            TableOp::Checkpoint(Checkpoint {
+                partition,
+                epoch,
+                offsets,
+                file,
+                log,
+                columns,
+                rejected,
+                rejects,
+                too_old,
+                accepted_from,
+            })
         })
         .await?;
         counter!("baton_ingest_checkpoints_total").increment(1);
         counter!("baton_ingest_rows_total").increment(rows);
         counter!("baton_ingest_rejected_total").increment(rejected);
+        counter!("baton_ingest_too_old_total").increment(too_old);
         Ok(())
     }
 

@@ -182,14 +182,14 @@ impl Ingester {
         self.version.store(version.0, Relaxed);
         let (mut former, mut slots) = (self.slots.read().clone(), BTreeMap::new());
         for table in tables {
-            for assigned in table.partitions {
+            for assigned in &table.partitions {
                 let key = (table.id, assigned.partition);
                 let slot = former.remove(&key).unwrap_or_else(|| {
                     let slot = Arc::new(Slot::new(table.id, assigned.partition, table.spec.clone()));
                     self.env.start(self.clone().tend(slot.clone()));
                     slot
                 });
-                slot.held.send_if_modified(|held| held.assign(&table.spec, &assigned, self.clock()));
+                slot.held.send_if_modified(|held| held.assign(&table, assigned, self.clock()));
                 slots.insert(key, slot);
             }
         }

@@ -7,7 +7,7 @@ use crate::{
     slot::Slot,
     write::{self, Rejected},
 };
-use baton_catalog::{LogIdentity, Tail};
+use baton_catalog::{Cutoff, LogIdentity, Tail};
 use baton_log::{LogError, Reader, Stream};
 use baton_segment::Segment;
 use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile};
@@ -25,6 +25,7 @@ pub struct Unsaved<'a> {
     pub offsets: Offsets,
     pub log: LogIdentity,
     pub columns: u32,
+    pub accepted_from: Millis,
     pub file: Option<(PartFile, Segment)>,
     pub rejected: Rejected,
     pub charge: Charge<'a>,
@@ -147,8 +148,10 @@ impl Ingester {
     ) -> Result<Unsaved<'a>, baton_segment::Error> {
         let (spec, partition) = (slot.held.borrow().spec.clone(), slot.partition);
         let columns = spec.columns.len() as u32;
+        let accepted_from = slot.held.borrow().accepted_from;
+        let cutoff = Cutoff { offsets: offsets.clone(), accepted_from };
         let encoded = self.env.compute(move || {
-            let (rows, rejected) = write::parse(&spec, partition, &records);
+            let (rows, rejected) = write::parse(&spec, partition, &records, &[cutoff]);
             let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
             let mut segments = write::encode(&rows, Kind::Checkpoint)?;
             assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
@@ -156,6 +159,6 @@ impl Ingester {
         });
         let (file, rejected) = encoded.await?;
         charge.set(file.as_ref().map_or(0, |(file, _)| file.file.bytes as usize));
-        Ok(Unsaved { offsets, log, columns, file, rejected, charge })
+        Ok(Unsaved { offsets, log, columns, accepted_from, file, rejected, charge })
     }
 }

@@ -100,7 +100,8 @@ impl Ingester {
             Ok::<_, String>(())
         });
         reread.await.map_err(|_| "the log is too slow")??;
-        let written = self.encode(move || write::encode(&write::parse(&spec, partition, &records).0, kind));
+        let cutoffs = tail.cutoffs_in(offsets);
+        let written = self.encode(move || write::encode(&write::parse(&spec, partition, &records, &cutoffs).0, kind));
         same(written.await?).ok_or_else(|| ANOTHER_FILE.into())
     }
 }

@@ -4,22 +4,40 @@ use crate::{
     bundle::Bundle,
     held::{Batch, Kind},
 };
-use baton_catalog::Checkpoint;
+use baton_catalog::{Checkpoint, Cutoff};
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
-use baton_types::{OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
+use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
 use bytes::Bytes;
 use std::sync::Arc;
 
+/// The events that were read and not stored.
 #[derive(Default)]
 pub struct Rejected {
+    /// Those that could not be parsed.
     pub count: u64,
     pub samples: Vec<Reject>,
+    /// Those that were valid, but before their cutoff. They are not in `count`.
+    pub too_old: u64,
 }
 
-pub fn parse(spec: &TableSpec, partition: Partition, records: &[(Offset, Bytes)]) -> (Rows, Rejected) {
+/// `cutoffs` must be in the order of their offsets.
+pub fn parse(
+    spec: &TableSpec,
+    partition: Partition,
+    records: &[(Offset, Bytes)],
+    cutoffs: &[Cutoff],
+) -> (Rows, Rejected) {
     let (mut rows, mut rejected) = (Rows::with_offsets(spec), Rejected::default());
     for (offset, record) in records {
-        let Err(error) = rows.push_json(record, *offset) else { continue };
+        let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
+        let from = cutoff.filter(|it| it.offsets.contains(offset)).map_or(Millis::MIN, |it| it.accepted_from);
+        let error = match rows.push_json_from(record, *offset, from) {
+            Ok(stored) => {
+                rejected.too_old += u64::from(!stored);
+                continue;
+            }
+            Err(error) => error,
+        };
         rejected.count += 1;
         if rejected.samples.len() < Checkpoint::MAX_REJECTS {
             let sample = String::from_utf8_lossy(&record[..record.len().min(Reject::SAMPLE_BYTES)]).into_owned();

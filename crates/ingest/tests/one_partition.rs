@@ -8,8 +8,9 @@ use baton_log::{Log, LogNode, Logs};
 use baton_scan::{Partial, Pool};
 use baton_storage::{MemoryStore, Store, StoreError};
 use baton_types::{
-    Epoch, Intervals, NodeId, Offset, Partition, QueryId, SystemEnv, TableId, TableSpec,
+    Epoch, Intervals, NodeId, Offset, Partition, QueryId, Span, SystemEnv, TableId, TableSpec,
     scan::{Aggregate, Filter, Function, Output, Scan},
+    time::DAY,
 };
 use baton_wire::*;
 use bytes::Bytes;
@@ -54,7 +55,12 @@ impl Transport for Rig {
                 let table = &catalog.tables[&TABLE];
                 let partitions =
                     vec![AssignedPartition { partition: PARTITION, leads: true, tail: table.tails[0].clone() }];
-                let tables = vec![AssignedTable { id: TABLE, spec: table.spec.clone(), partitions }];
+                let tables = vec![AssignedTable {
+                    id: TABLE,
+                    spec: table.spec.clone(),
+                    accepted_from: table.expiry.accepted_from,
+                    partitions,
+                }];
                 return answer::<WatchTails>(Assignments { version: catalog.version, tables });
             }
             (_, Request::Save(save)) => {
@@ -251,6 +257,27 @@ async fn without_deep_storage_it_gets_its_tail_from_the_log() {
     rig.saved(150).await;
     rig.start_ingester(config(), Arc::new(Unreachable));
     assert_eq!(until(async || rig.count(0..150).await.ok()).await, 150);
+}
+
+#[tokio::test]
+async fn events_that_were_too_old_are_left_out_again_when_the_tail_is_rebuilt_from_the_log() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
+    let retain = |retention| {
+        let spec = TableSpec { retention, ..TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec) };
+        rig.alter(TableOp::Update(spec.into()));
+        rig.commit(Op::StartClocks(10 * DAY)).unwrap();
+    };
+    let ages = || (0..30).flat_map(|row| [row, 5 * DAY + row, 10 * DAY + row]);
+    for (round, days) in [(1, Some(1)), (2, Some(7)), (3, None), (4, Some(1))] {
+        retain(days.map(|days| Span(days * DAY)));
+        rig.append(ages()).await;
+        rig.saved(90 * round).await;
+    }
+    until(async || (rig.tail().sealed >= Offset(180)).then_some(())).await;
+    retain(None);
+    assert_eq!(rig.catalog.lock().tables[&TABLE].too_old, 150);
+    rig.start_ingester(config(), Arc::new(Unreachable));
+    assert_eq!(until(async || rig.count(0..360).await.ok()).await, 210);
 }
 
 #[tokio::test]

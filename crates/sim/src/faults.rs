@@ -9,7 +9,10 @@ use crate::{
 };
 use baton_catalog::{Catalog, Part, Role};
 use baton_segment::Segment;
-use baton_types::{FileId, FileRef, Millis, Partition, time::HOUR};
+use baton_types::{
+    FileId, FileRef, Millis, Partition,
+    time::{DAY, HOUR, MINUTE},
+};
 use bytes::Bytes;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::time::sleep;
@@ -89,6 +92,13 @@ impl Cluster {
                 world.count("clock jumps");
                 let skew = dice.spread(10, 48 * HOUR as u64) as Millis * dice.one_of([-1, 0, 1]);
                 machine.process().skew.store(skew, Relaxed);
+            }
+            Fault::ClockJump => {
+                world.count("jumps of all clocks");
+                let jump = dice.one_of([2 * MINUTE, 2 * DAY, 365 * DAY, 365 * DAY, -365 * DAY]);
+                world.clock_error.fetch_add(jump, Relaxed);
+                world.endure(length).await;
+                world.clock_error.fetch_sub(jump, Relaxed);
             }
             Fault::PowerLoss => {
                 world.count("power losses");

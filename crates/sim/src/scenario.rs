@@ -15,6 +15,8 @@ pub enum Fault {
     Pause,
     Cut,
     Skew,
+    /// All machines' clocks are wrong together, by minutes or years, for a while.
+    ClockJump,
     PowerLoss,
     DeepStorage,
     Disk,
@@ -32,8 +34,10 @@ pub enum Change {
     Delete,
     /// A new column or sort key.
     Layout,
-    /// Summaries, retention, replicas, chunks or partitions.
+    /// Summaries, replicas, chunks or partitions.
     Settings,
+    /// The retention alone, so that it is often shortened and lengthened again within [`EXPIRY_UNDO`].
+    Retention,
     Drain,
     /// Creates another table, or drops it.
     OtherTable,
@@ -63,6 +67,8 @@ pub struct Scenario {
     pub garbage_grace: Duration,
 }
 
+pub const EXPIRY_UNDO: Duration = ms(10_000);
+
 /// The first of a month, at midnight.
 const MONTH_START: Millis = 1_798_761_600_000;
 
@@ -81,10 +87,23 @@ impl Scenario {
         let (lost, repeated, slow, late, failed, struck) =
             (rate(0.05), rate(0.05), rate(0.1), rate(0.01), rate(0.05), rate(0.02));
         let stalled = rate(0.8);
-        let all = [Kill, Pause, Cut, Skew, PowerLoss, DeepStorage, Disk, DamagedCopy, DamagedOriginal, DamagedCatalog];
+        let all = [
+            Kill,
+            Pause,
+            Cut,
+            Skew,
+            ClockJump,
+            PowerLoss,
+            DeepStorage,
+            Disk,
+            DamagedCopy,
+            DamagedOriginal,
+            DamagedCatalog,
+        ];
         let mut faults: Vec<_> = all.into_iter().filter(|_| dice.chance(0.5)).collect();
         faults.extend((kafka && dice.chance(0.25)).then_some(LogRetention));
-        let changes = [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Drain, OtherTable, RivalCompaction];
+        let changes =
+            [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Retention, Drain, OtherTable, RivalCompaction];
         Self {
             gentle,
             zone_cut,
@@ -140,6 +159,7 @@ impl Scenario {
             release_delay: dice.duration(10, 3_000),
             garbage_grace: self.garbage_grace,
             rollback_window: dice.duration(3_000, 30_000),
+            expiry_undo: EXPIRY_UNDO,
             load_timeout: ms(10_000),
             snapshot_every: dice.spread(5, 100),
             ..baton_coordinator::Config::new(node, coordinators)

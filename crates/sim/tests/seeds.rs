@@ -4,12 +4,17 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 18] = [
+const MUST_HAPPEN: [&str; 23] = [
     "answers that used a cache",
     "answers that used a sieve",
     "answers that used a summary",
+    "checkpoints with events too old",
     "deep files restored",
+    "deleted time reopened",
     "disks swapped for empty or old ones",
+    "expiries made final",
+    "expiries undone",
+    "jumps of all clocks",
     "killed at a step",
     "late by seconds or minutes",
     "ops: compactions",

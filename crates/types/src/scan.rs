@@ -202,6 +202,18 @@ impl Filter {
         }
     }
 
+    /// Whether some row could make evaluating it an error.
+    pub fn can_fail(&self) -> bool {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(Self::can_fail),
+            Self::Not(inner) => inner.can_fail(),
+            Self::IsNull(value) | Self::In(value, _) | Self::Range(value, ..) | Self::Like { value, .. } => {
+                value.can_fail()
+            }
+            Self::Equal(left, right) | Self::Less(left, right) => left.can_fail() || right.can_fail(),
+        }
+    }
+
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
@@ -228,6 +240,25 @@ impl Expr {
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
             Self::Arithmetic(..) | Self::Hash(..) => ColumnType::Long,
             Self::Case(_, otherwise) => otherwise.kind(),
+        }
+    }
+
+    /// Whether some row could make evaluating it an error.
+    pub fn can_fail(&self) -> bool {
+        match self {
+            Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => false,
+            Self::ToDouble(inner) => inner.can_fail(),
+            Self::Hash(values, _) => values.iter().any(Self::can_fail),
+            Self::Arithmetic(left, operator, right) => {
+                let divides = matches!(operator, Operator::Divide | Operator::Remainder);
+                // The least long overflows when it is divided by -1.
+                let by_safe_constant = matches!(**right, Self::Literal(Value::Long(..-1 | 1..), _));
+                let is_total = self.kind() == ColumnType::Double || divides && by_safe_constant;
+                !is_total || left.can_fail() || right.can_fail()
+            }
+            Self::Case(branches, otherwise) => {
+                otherwise.can_fail() || branches.iter().any(|(when, then)| when.can_fail() || then.can_fail())
+            }
         }
     }
 
@@ -273,6 +304,12 @@ impl Function {
 }
 
 impl Scan {
+    /// Counts the rows for which `filter` holds.
+    pub fn count(filter: Filter) -> Self {
+        let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
+        Self { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None, sieve: None }
+    }
+
     /// Whether its result is that of some of the keys followed by that of the others.
     pub fn is_divisible(&self) -> bool {
         self.top.is_none() && matches!(&self.output, Output::Groups { keys, .. } if !keys.is_empty())

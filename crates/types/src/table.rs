@@ -82,6 +82,11 @@ impl TableSpec {
         Ok(spec)
     }
 
+    /// Its retention, if that would expire rows which `earlier` keeps.
+    pub fn retention_if_shorter_than(&self, earlier: &Self) -> Option<Span> {
+        self.retention.filter(|kept| earlier.retention.is_none_or(|before| *kept < before))
+    }
+
     pub fn column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
     }

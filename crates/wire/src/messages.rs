@@ -170,6 +170,8 @@ pub struct Assignments {
 pub struct AssignedTable {
     pub id: TableId,
     pub spec: Arc<TableSpec>,
+    /// Events with an earlier time are counted as too old, and not stored.
+    pub accepted_from: Millis,
     pub partitions: Vec<AssignedPartition>,
 }
 

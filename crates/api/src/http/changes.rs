@@ -7,15 +7,19 @@ use super::{
 use crate::{ApiError, Code, Query};
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
-use baton_catalog::{Cause, Op, TableOp, Tail};
+use baton_catalog::{Cause, Op, TableOp, Tail, check_stored_filter};
 use baton_types::{
     Interval, Intervals, Partition, TableScan, Version,
-    scan::{Aggregate, Filter, Function, Output, Scan},
+    scan::{Filter, Scan},
 };
-use baton_wire::{Ingestion, PartitionReport};
+use baton_wire::{CallError, Ingestion, PartitionReport};
 use serde::Deserialize;
 use serde_json::json;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// How long the dry run of a drop tries to count exactly.
+const DROP_COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,10 +48,8 @@ pub struct OnePartition {
     partition: Partition,
 }
 
-async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
-    let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
-    let scan =
-        Arc::new(Scan { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None, sieve: None });
+pub(super) async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
+    let scan = Arc::new(Scan::count(filter));
     let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan };
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
@@ -57,7 +59,10 @@ async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter
 
 pub async fn drop(named: Ruling, Options(mode): Options<Mode>) -> Reply {
     if mode.dry_run {
-        // From the catalog, so that a table whose files are lost can still be dropped.
+        if let Ok(Ok(rows)) = timeout(DROP_COUNT_TIMEOUT, count(&named, Interval::ALL, Filter::TRUE)).await {
+            return Ok(json!({"rows": rows}).into());
+        }
+        // A table whose files are lost can still be dropped. The catalog's count includes the rows that are hidden.
         let tails = named.table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
         let rows = named.table.timeline.rows() + tails.map(|file| file.rows()).sum::<u64>();
         return Ok(json!({"rows": rows}).into());
@@ -73,6 +78,7 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
     let filter =
         what.condition.map_or(Ok(Filter::TRUE), |text| named.service.engine.filter(&text, &named.table.spec))?;
     if mode.dry_run {
+        check_stored_filter(&filter).map_err(CallError::from)?;
         return Ok(json!({"rows": count(&named, interval, filter).await?}).into());
     }
     named.change("a deletion", TableOp::Delete { interval, filter }).await
@@ -91,7 +97,7 @@ pub async fn rollback(
         let why = format!("version {version} is no replacement that can still be undone; `baton status` lists those");
         return Err(Code::NotFound.because(why));
     };
-    let rows: u64 = added.iter().filter_map(|id| named.table.timeline.get(*id)).map(|part| part.file.rows()).sum();
+    let rows = named.service.broker.count_visible(&named.caller.catalog, &named.table, added).await?;
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
 }
 

@@ -7,8 +7,8 @@ use super::{
 };
 use crate::{ApiError, Code, Service};
 use axum::http::Method;
-use baton_catalog::{Catalog, Cause, Mask, Op, Table, Tail};
-use baton_types::{Env, NodeId, SystemEnv, time};
+use baton_catalog::{Catalog, Mask, Op, Table, Tail};
+use baton_types::{Env, Interval, Millis, NodeId, SystemEnv, time};
 use baton_wire::{Ingestion, JobStatus, NodeStatus, Status, TableStatus};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -72,6 +72,9 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "bytes": table.timeline.bytes(),
         "lag": reports.iter().map(|report| report.lag).sum::<u64>(),
         "rejected": table.rejected,
+        "too_old": table.too_old,
+        "expired_before": horizon(table.expiry.visible_from),
+        "deleted_before": horizon(table.expiry.kept_from),
         "under_replicated": status.map_or(0, |status| status.under_replicated),
         "jobs_due": status.map_or(0, |status| status.jobs_due),
         "loads": table.loads.len(),
@@ -81,10 +84,15 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
     })
 }
 
+/// A time up to which rows have expired, unless none have.
+fn horizon(before: Millis) -> Option<String> {
+    (before > Interval::ALL.from).then(|| time::format(before))
+}
+
 fn mask(mask: &Mask) -> Value {
     json!({
         "version": mask.version, "at": time::format(mask.at), "interval": mask.interval.to_string(),
-        "cause": if mask.cause == Cause::Deleted { "delete" } else { "replace" }, "restorable": mask.is_restorable(),
+        "cause": mask.cause.name(), "restorable": mask.is_restorable(),
     })
 }
 
@@ -128,7 +136,7 @@ pub async fn gauges(service: Arc<Service>) -> String {
     let per_table = |value: &dyn Fn(&Value) -> u64| {
         tables.iter().map(|table| (format!("table={}", table["name"]), value(table))).collect()
     };
-    for field in ["segments", "rows", "bytes", "lag", "rejected", "under_replicated", "jobs_due"] {
+    for field in ["segments", "rows", "bytes", "lag", "rejected", "too_old", "under_replicated", "jobs_due"] {
         gauge(&format!("table_{field}"), per_table(&|table| table[field].as_u64().unwrap_or(0)));
     }
     for state in ["slowed", "stopped"] {

@@ -1,12 +1,13 @@
 //! Tables as their owners declare them.
 
 use super::{
+    changes,
     guard::{Admin, Known, Looking, Ruling},
     message::{Json, Options, Reply},
 };
 use crate::Code;
-use baton_catalog::{Op, TableOp, Tail};
-use baton_types::TableSpec;
+use baton_catalog::{Op, TableOp, Tail, retained_from};
+use baton_types::{Env, Interval, SystemEnv, TableSpec, scan::Filter};
 use serde_json::{Value, json};
 
 pub async fn list(Known { caller, .. }: Known) -> Reply {
@@ -26,10 +27,34 @@ pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
     by.commit(&format!("the creation of table {}", spec.name), Op::CreateTable(spec.into())).await
 }
 
-pub async fn update(named: Ruling, Json(spec): Json<TableSpec>) -> Reply {
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateMode {
+    /// Only answers how many rows would expire.
+    #[serde(default)]
+    dry_run: bool,
+    /// Allows a shorter retention.
+    #[serde(default)]
+    confirm: bool,
+}
+
+pub async fn update(named: Ruling, Options(mode): Options<UpdateMode>, Json(spec): Json<TableSpec>) -> Reply {
     // Nodes connect to the address that a table names, with the cluster's credentials.
     if spec.source.kafka != named.table.spec.source.kafka {
         named.caller.require_admin()?;
+    }
+    if mode.dry_run {
+        named.table.spec.validate_change(&spec)?;
+        let expiring = Interval::new(Interval::ALL.from, retained_from(&spec, SystemEnv.now()));
+        return Ok(json!({"rows": changes::count(&named, expiring, Filter::TRUE).await?}).into());
+    }
+    if let Some(retention) = spec.retention_if_shorter_than(&named.table.spec)
+        && !mode.confirm
+    {
+        return Err(Code::Conflict.because(format!(
+            "this shortens the retention, which expires all rows older than {retention}; add ?dry_run=true to count \
+             them, or ?confirm=true to go ahead"
+        )));
     }
     named.change("an update", TableOp::Update(spec.into())).await
 }

@@ -106,7 +106,15 @@ fn destroying_data_says_how_much_and_takes_a_yes() {
     let said = baton(&cluster, &["load", "t", &file(&cluster, "b.ndjson", events(0..10)), "--replace", "0/1000"]);
     count(2_010);
     assert!(baton(&cluster, &["status"]).contains("replace"));
-    asks(&["rollback", "t", said.split_whitespace().last().unwrap()], "10 rows");
+    asks(&["delete", "t", "--where", "__time = TIMESTAMP '1970-01-01 00:00:00.005'"], "1 row");
+    refused(cluster.command(), &["table", "drop", "t"], &["2,009 rows"]);
+    asks(&["rollback", "t", said.split_whitespace().last().unwrap()], "9 rows");
+    count(2_999);
+    baton(&cluster, &["load", "t", &file(&cluster, "c.ndjson", events(5..6))]);
+    for mode in ["", "?dry_run=true"] {
+        let fallible = cluster.post(&format!("/v1/tables/t/delete{mode}"), r#"{"where": "100 / n > 5"}"#);
+        assert!(fallible.0 == 400 && fallible.1.to_string().contains("DOUBLE"), "{fallible:?}");
+    }
     count(3_000);
     asks(&["delete", "t", "--where", "s = 'k0'", "--interval", "0/300"], "100 rows");
     count(2_900);

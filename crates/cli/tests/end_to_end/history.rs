@@ -211,33 +211,76 @@ fn a_dropped_table_takes_its_rows_and_its_log_with_it() {
     site.settle();
 }
 
-#[test]
-fn old_rows_expire() {
-    let mut site = Site::start(json!({}), &[]);
-    // Nothing is near the limit, so it does not matter when exactly the commit comes.
-    let ages = |site: &mut Site| {
-        site.dice.rows(1_000, |dice| now() - dice.pick(&[0, 5 * HOUR, 2 * DAY, 90 * DAY]) - dice.below(3 * MINUTE))
-    };
+/// Nothing is near a limit of a day, so it does not matter when exactly the commits come.
+fn rows_of_many_ages(site: &mut Site) -> Vec<Value> {
+    site.dice.rows(1_000, |dice| now() - dice.pick(&[0, 5 * HOUR, 2 * DAY, 90 * DAY]) - dice.below(3 * MINUTE))
+}
+
+fn site_with_old_rows(flags: &[&str]) -> Site {
+    let mut site = Site::start(json!({}), flags);
     for partition in 0..3 {
-        let [loaded, streamed] = [(); 2].map(|()| ages(&mut site));
+        let [loaded, streamed] = [(); 2].map(|()| rows_of_many_ages(&mut site));
         site.load(&loaded);
         site.append(partition, &streamed);
     }
     site.settle();
+    site
+}
+
+#[test]
+fn old_rows_expire_and_their_time_can_be_filled_again() {
+    let mut site = site_with_old_rows(&["--expiry-undo", "1s"]);
     site.update("retention", json!("1d"));
-    let old = format!("__time < @{}@", now() - DAY);
-    eventually("old rows expire", || site.number(&format!("SELECT COUNT(*) FROM t WHERE {old}")) == 0);
+    let (limit, status) = (now() - DAY, |site: &Site| site.cluster.get("/v1/status").1["tables"][0].take());
+    let old = format!("__time < @{limit}@");
     site.reference.execute(&format!("DELETE FROM log WHERE {old}"));
     site.agree();
 
-    // Neither a late event nor a longer retention brings any back.
-    let rows = ages(&mut site);
+    // Old events are counted instead of stored, and a load that has any fails whole.
+    let (rows, before) = (rows_of_many_ages(&mut site), site.number("SELECT COUNT(*) FROM t"));
     site.append(0, &rows);
     site.reference.execute(&format!("DELETE FROM log WHERE {old}"));
     site.agree();
+    let stored = site.number("SELECT COUNT(*) FROM t") - before;
+    assert_eq!(status(&site)["too_old"], 1_000 - stored);
+    let rows = rows_of_many_ages(&mut site);
+    site.refuse(&["load", "t", &site.file("old.ndjson", &ndjson(&rows))], "retention");
+    site.agree();
+
+    let deleted = rfc3339(limit - HOUR);
+    eventually("expiry is final", || status(&site)["deleted_before"].as_str() > Some(&deleted));
     site.update("retention", json!("540d"));
+    site.agree();
+    site.await_purge();
+    assert_eq!(site.segments(&format!("start_time < @{limit}@ AND origin <> 'summary'")), 0);
+    for partition in 0..2 {
+        let [loaded, streamed] = [(); 2].map(|()| rows_of_many_ages(&mut site));
+        site.load(&loaded);
+        site.append(partition, &streamed);
+        site.agree();
+    }
     site.settle();
-    eventually("their segments go", || site.segments(&format!("end_time < @{}@", now() - DAY)) == 0);
+}
+
+#[test]
+fn expired_rows_come_back_whatever_jobs_ran_meanwhile() {
+    let mut site = site_with_old_rows(&[]);
+    site.spec["retention"] = json!("1d");
+    let (status, reply) = site.cluster.request("PUT", "/v1/tables/t", &[], site.spec.to_string().as_bytes());
+    assert!(status == 409 && reply.contains("confirm=true"), "{reply}");
+    site.agree();
+
+    site.update("retention", json!("1d"));
+    let old = format!("__time < @{}@", now() - DAY);
+    site.reference.execute(&format!("CREATE TABLE hidden AS SELECT * FROM log WHERE {old}"));
+    site.reference.execute(&format!("DELETE FROM log WHERE {old}"));
+    // A new sort key and a new summary have every file written again.
+    site.update("sort_by", json!(["small"]));
+    site.update("summaries", json!([{"aggregates": ["COUNT(*)"]}]));
+    site.settle();
+    site.update("retention", Value::Null);
+    site.reference.execute("INSERT INTO log SELECT * FROM hidden");
+    site.agree();
 }
 
 #[test]

@@ -143,7 +143,12 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>) -> Assignments {
         let assigned =
             own.map(|(partition, it)| AssignedPartition { partition, leads: it.leader == node, tail: it.clone() });
         let partitions: Vec<_> = assigned.collect();
-        (!partitions.is_empty()).then(|| AssignedTable { id: table.id, spec: table.spec.clone(), partitions })
+        (!partitions.is_empty()).then(|| AssignedTable {
+            id: table.id,
+            spec: table.spec.clone(),
+            accepted_from: table.expiry.accepted_from,
+            partitions,
+        })
     });
     Assignments { version: catalog.version, tables: tables.collect() }
 }
@@ -151,7 +156,7 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>) -> Assignments {
 fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
     let identities = |assignments: &Assignments| -> Vec<_> {
         let of = |table: &AssignedTable, it: &AssignedPartition| {
-            (table.id, Arc::as_ptr(&table.spec), it.partition, Arc::as_ptr(&it.tail))
+            (table.id, Arc::as_ptr(&table.spec), table.accepted_from, it.partition, Arc::as_ptr(&it.tail))
         };
         assignments.tables.iter().flat_map(|table| table.partitions.iter().map(move |it| of(table, it))).collect()
     };

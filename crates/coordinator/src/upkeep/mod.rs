@@ -134,8 +134,8 @@ impl Task {
         let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
         let job = match &self.work {
             &Work::Compact { cut } => {
-                let retained = table.retained().into();
-                let inputs = parts.iter().filter_map(|part| table.rows_of(part, &retained)).collect();
+                let kept = table.kept().into();
+                let inputs = parts.iter().filter_map(|part| table.rows_of(part, &kept)).collect();
                 Job::Compact { inputs, cut }
             }
             Work::Summarise { absorbs, .. } => {

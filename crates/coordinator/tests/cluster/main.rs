@@ -3,7 +3,7 @@
 mod rig;
 
 use baton_catalog::{Op, Refusal, TableOp};
-use baton_types::{Interval, LoadId, NodeId, TableSpec, time::DAY};
+use baton_types::{Interval, LoadId, NodeId, Span, TableSpec, time::DAY};
 use baton_wire::{CallError, NodeState, Propose, TransportExt};
 use rig::{Rig, START, TABLE, seconds};
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
@@ -21,10 +21,18 @@ async fn drain(rig: &Rig, name: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_idle_cluster_commits_and_moves_nothing() {
+async fn an_idle_cluster_moves_nothing_and_commits_only_the_time_for_a_retention() {
     let rig = Rig::new(|config| config.job_slots = 2).await;
     rig.load(5).await;
     rig.settle().await;
+    // A retention needs measured time in the catalog: a commit a minute, and one for each chunk that expires.
+    let (version, loaded, parts) = (rig.catalog().await.version, rig.loaded(), rig.table().await.timeline.clone());
+    sleep(seconds(1_500)).await;
+    assert!(rig.catalog().await.version.0 - version.0 <= 25 + 3);
+    assert_eq!((rig.loaded(), parts.diff(&rig.table().await.timeline).count()), (loaded, 0));
+
+    let spec = TableSpec { retention: None, ..TableSpec::clone(&rig.table().await.spec) };
+    rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
     let before = (rig.catalog().await.version, rig.loaded());
     sleep(seconds(1_500)).await;
     assert_eq!((rig.catalog().await.version, rig.loaded()), before);
@@ -322,16 +330,47 @@ async fn garbage_goes_even_if_no_leader_lasts_for_the_grace() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_wrong_clock_expires_nothing() {
-    let rig = Rig::new(|_| {}).await;
+async fn wrong_clocks_expire_nothing_however_many_they_are() {
+    let rig = Rig::new(|config| config.expiry_undo = seconds(1)).await;
     rig.load(3).await;
+    let replace = Some(Interval::new(START - DAY, START));
+    rig.propose(rig.stage(1, replace).await).await.unwrap();
+    let before = rig.table().await;
     rig.process(&rig.leading().await).skew.store(1_000 * DAY, Relaxed);
     sleep(seconds(10)).await;
-    assert_eq!(rig.table().await.timeline.len(), 3);
-    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(7 * DAY, Relaxed));
-    sleep(seconds(10)).await;
+    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(365 * DAY, Relaxed));
+    for _ in 0..3 {
+        sleep(seconds(15)).await;
+        rig.cut_off(&[&rig.leading().await]);
+    }
+    sleep(seconds(15)).await;
     let table = rig.table().await;
-    assert_eq!((table.timeline.len(), table.expired_before), (0, START));
+    assert_eq!((table.timeline.len(), table.retained()), (4, before.retained()));
+    assert!(table.masks[0].is_restorable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
+    let rig = Rig::new(|config| config.expiry_undo = seconds(60)).await;
+    rig.load(3).await;
+    let retain = async |retention| {
+        let spec = TableSpec { retention, chunk: Span(1_000), ..TableSpec::clone(&rig.table().await.spec) };
+        rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
+    };
+    // The rows have 400 s left. To the cluster, an outage is time that has passed on every clock without being measured.
+    retain(Some(Span(DAY + 400_000))).await;
+    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(400_000, Relaxed));
+    let is_visible = async || rig.table().await.retained().contains(START - DAY);
+    sleep(seconds(150)).await;
+    assert!(is_visible().await);
+    sleep(seconds(200)).await;
+    assert!(!is_visible().await);
+    assert_eq!(rig.table().await.timeline.len(), 3, "measured time does not yet prove that they are old enough");
+    sleep(seconds(120)).await;
+    assert_eq!(rig.table().await.timeline.len(), 0);
+    retain(None).await;
+    rig.load(1).await;
+    assert!(is_visible().await);
 }
 
 #[tokio::test(start_paused = true)]

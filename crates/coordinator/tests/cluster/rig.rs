@@ -310,6 +310,8 @@ impl Rig {
             columns: 1,
             rejected: 0,
             rejects: Vec::new(),
+            too_old: 0,
+            accepted_from: 0,
         };
         self.leader.call(Save { table: TABLE, partition, op: TableOp::Checkpoint(checkpoint) }, seconds(10)).await
     }

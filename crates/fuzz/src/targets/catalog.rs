@@ -24,7 +24,18 @@ fn ops() -> Result<Vec<Op>> {
     let raw = |nonce| rows.describe(id(nonce));
     let checkpoint = |nonce: u64| {
         let (offsets, file, columns) = (Offset(nonce * 9 - 9)..Offset(nonce * 9), raw(nonce).ok(), 7);
-        TableOp::Checkpoint(Checkpoint { partition, epoch, offsets, file, log, columns, rejected: 1, rejects: vec![] })
+        TableOp::Checkpoint(Checkpoint {
+            partition,
+            epoch,
+            offsets,
+            file,
+            log,
+            columns,
+            rejected: 1,
+            rejects: vec![],
+            too_old: 1,
+            accepted_from: Interval::ALL.from,
+        })
     };
     let load = |nonce, replace| {
         let (load, files) = (LoadId(nonce), raw(nonce).into_iter().collect());
@@ -68,12 +79,12 @@ fn ops() -> Result<Vec<Op>> {
         TableOp::BeginLoad { load: LoadId(1), replace: None },
         TableOp::AbortLoad(LoadId(1)),
         TableOp::Tidy,
-        TableOp::Expire(DAY),
     ];
     let changes = streamed.into_iter().chain(load(11, None)).chain(rewritten);
     let changes = changes.chain(load(13, Some(hour))).chain(load(14, Some(hour))).chain(ended);
     ops.extend(changes.map(|op| Op::Table(table, op)));
     ops.extend([
+        Op::StartClocks(31 * DAY),
         Op::Drain { node, draining: true },
         Op::Forget(node),
         Op::RaiseFloor(Version(2)),

@@ -6,7 +6,7 @@ use super::{
     words::Head,
 };
 use crate::{Error, Kind, Result};
-use baton_types::{OFFSET, Offset, TIME, TableSpec};
+use baton_types::{Millis, OFFSET, Offset, TIME, TableSpec};
 
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// How deep the fields that are ignored may nest.
@@ -37,9 +37,16 @@ struct Lead {
 impl Rows {
     /// Adds one event. `offset` is kept if these rows have `__offset`. The error's text is the reason to record.
     pub fn push_json(&mut self, record: &[u8], offset: Offset) -> Result<()> {
+        self.push_json_from(record, offset, Millis::MIN).map(drop)
+    }
+
+    /// Like [`Self::push_json`], but leaves out a valid event whose time is before `from`. Returns whether it was added.
+    pub fn push_json_from(&mut self, record: &[u8], offset: Offset, from: Millis) -> Result<bool> {
         self.make_room(1)?;
         let parser = &mut self.parser;
-        parser.parse(record, &self.fields).map_err(Error::Input)?;
+        if parser.parse(record, &self.fields).map_err(Error::Input)? < from {
+            return Ok(false);
+        }
         parser.values.extend(parser.offset.map(|field| (field, Cell::Number(offset.0 as i64))));
         for (field, value) in &parser.values {
             let cells = &mut self.cells[*field];
@@ -54,7 +61,7 @@ impl Rows {
             }
         }
         self.own_rows += 1;
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -74,7 +81,8 @@ impl Parser {
         }
     }
 
-    fn parse(&mut self, record: &[u8], fields: &[Field]) -> Result<(), String> {
+    /// Returns the event's time.
+    fn parse(&mut self, record: &[u8], fields: &[Field]) -> Result<Millis, String> {
         if record.len() > MAX_RECORD_BYTES {
             return Err(format!("the record has {} bytes; the limit is {MAX_RECORD_BYTES}", record.len()));
         }
@@ -97,8 +105,11 @@ impl Parser {
                 Fault::TooDeep => format!("{place}nested more than {MAX_DEPTH} deep"),
             }
         })?;
-        let timed = self.values.iter().any(|(field, _)| Some(*field) == self.time);
-        if timed { Ok(()) } else { Err(format!("{}: missing", self.time_field)) }
+        // Of a field that is given twice, the last value is stored.
+        match self.values.iter().rfind(|(field, _)| Some(*field) == self.time) {
+            Some((_, Cell::Number(time))) => Ok(*time),
+            _ => Err(format!("{}: missing", self.time_field)),
+        }
     }
 
     /// Reads the whole record. While it reads a value, `lead` is where the bytes that lead up to it start.

@@ -1,11 +1,11 @@
 //! Every commit, from the moment that any node learns of it, and every deletion from deep storage.
 
-use super::{Violation, ensure};
-use crate::world::World;
+use super::{Violation, ensure, horizons::Horizons};
+use crate::{clients::TABLE_ID, world::World};
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Commit, Op, TableOp};
+use baton_catalog::{Catalog, Commit, Op, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
-use baton_types::{FileId, Version};
+use baton_types::{FileId, Interval, Version};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -34,6 +34,7 @@ struct State {
     /// When each file that was once in use ceased to be.
     retired: BTreeMap<FileId, Duration>,
     deleted: BTreeSet<FileId>,
+    horizons: Horizons,
 }
 
 impl Ledger {
@@ -66,10 +67,15 @@ impl Ledger {
         }
         let unusable = |why: String| Violation { checker: ONE_HISTORY, what: format!("commit {position}: {why}") };
         let commit: Commit = baton_catalog::decode(bytes).map_err(|error| unusable(error.to_string()))?;
+        let before = state.catalog.tables.get(&TABLE_ID).cloned();
         state.catalog = state.catalog.apply(commit.clone()).map_err(|error| unusable(error.to_string()))?.into();
         for op in &commit.ops {
             tracing::debug!("commit {position}: {op:?}");
             self.world.count(name(op));
+        }
+        if let Some(table) = state.catalog.tables.get(&TABLE_ID).cloned() {
+            state.horizons.check(&table, self.world.now())?;
+            before.inspect(|before| self.count_expiry(before, &table));
         }
         state.commits.push((bytes.clone(), commit));
         let in_use: BTreeSet<_> = state.catalog.files().map(|file| file.id).collect();
@@ -79,6 +85,22 @@ impl Ledger {
         retired.extend(before.difference(&in_use).map(|id| (*id, self.world.elapsed())));
         *before = in_use;
         Ok(())
+    }
+
+    fn count_expiry(&self, before: &Table, after: &Table) {
+        let has_parts = |from, to| before.timeline.children(None, Interval::new(from, to)).next().is_some();
+        let (old, new) = (&before.expiry, &after.expiry);
+        for (what, happened) in [
+            ("ops: expiries", has_parts(old.visible_from, new.visible_from)),
+            ("expiries made final", has_parts(old.kept_from, new.kept_from)),
+            ("expiries undone", has_parts(new.visible_from.max(old.kept_from), old.visible_from)),
+            ("deleted time reopened", new.kept_from < old.kept_from),
+            ("checkpoints with events too old", before.too_old < after.too_old),
+        ] {
+            if happened {
+                self.world.count(what);
+            }
+        }
     }
 
     pub fn note_deletion(&self, path: &str) {
@@ -113,7 +135,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::FinishLoad { .. } => "ops: loads and replacements",
             TableOp::Rollback(_) => "ops: rollbacks",
             TableOp::Delete { .. } => "ops: deletes",
-            TableOp::Expire(_) => "ops: expiries",
+            TableOp::Tick(_) => "ops: ticks",
             TableOp::Compact { shards: true, .. } => "ops: shardings",
             TableOp::Compact { .. } => "ops: compactions",
             TableOp::Summarise { .. } => "ops: summaries",

@@ -1,9 +1,10 @@
 //! Which rows the table has at each version. It takes from the commits only how far the log is saved and the order of
-//! the clients' changes. It knows nothing of files, seals, handoffs, compaction or summaries.
+//! the clients' changes, and from the catalog where the horizons of expiry stand, which `horizons` checks.
+//! It knows nothing of files, seals, handoffs, compaction or summaries.
 
 use super::History;
 use crate::clients::{TABLE_ID, events::Row, queries::key_is};
-use baton_catalog::{Commit, Op, TableOp};
+use baton_catalog::{Catalog, Commit, Draft, Expiry, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Partition, Version};
 use std::collections::BTreeMap;
 
@@ -24,6 +25,10 @@ pub struct Model {
     rows: Vec<Life>,
     undone_at: BTreeMap<Version, Version>,
     expired_before: BTreeMap<Version, Millis>,
+    /// Rows before this are gone for good.
+    deleted_before: Millis,
+    /// The valid events among those that were saved which were older than their checkpoint accepted.
+    pub too_old: u64,
     pub replaced: Vec<(Version, Interval)>,
     /// By partition: how far it is saved from each version on.
     saved: BTreeMap<Partition, BTreeMap<Version, Offset>>,
@@ -36,15 +41,29 @@ pub struct Model {
 
 impl Model {
     pub fn new(history: &History, commits: &[Commit]) -> Self {
-        let mut model = Self::default();
+        let (mut model, mut catalog) = (Self { deleted_before: Millis::MIN, ..Self::default() }, Catalog::default());
         for commit in commits {
+            let mut draft = Draft::new(&catalog, commit.at, commit.nonce);
             for op in &commit.ops {
+                draft.add([op.clone()]).expect("the ledger has applied it");
+                if let Some(table) = draft.catalog().tables.get(&TABLE_ID) {
+                    model.follow_expiry(commit.version, &table.expiry);
+                }
                 if let Op::Table(TABLE_ID, op) = op {
                     model.apply(history, commit.version, op);
                 }
             }
+            catalog = draft.catalog().clone();
         }
         model
+    }
+
+    fn follow_expiry(&mut self, version: Version, expiry: &Expiry) {
+        self.expired_before.insert(version, expiry.visible_from);
+        let deleted_before = std::mem::replace(&mut self.deleted_before, expiry.kept_from);
+        if expiry.kept_from < deleted_before {
+            self.hide(version, |_, row| row.time < deleted_before);
+        }
     }
 
     fn apply(&mut self, history: &History, version: Version, op: &TableOp) {
@@ -56,7 +75,9 @@ impl Model {
                 for logged in log.filter(|logged| new.contains(&logged.offset)) {
                     let row = logged.row.map(|row| Row { extra: row.extra.filter(|_| self.has_extra), ..row });
                     self.rejected += u64::from(row.is_none());
-                    self.rows.extend(row.map(|row| life(row, None)));
+                    let accepted = row.filter(|row| row.time >= checkpoint.accepted_from);
+                    self.too_old += u64::from(row.is_some() && accepted.is_none());
+                    self.rows.extend(accepted.map(|row| life(row, None)));
                 }
                 self.saved.entry(checkpoint.partition).or_default().insert(version, new.end.max(new.start));
             }
@@ -83,7 +104,6 @@ impl Model {
                 });
             }
             TableOp::Rollback(replacement) => _ = self.undone_at.insert(*replacement, version),
-            TableOp::Expire(before) => _ = self.expired_before.insert(version, *before),
             _ => {}
         }
     }

@@ -11,6 +11,7 @@ const ONE_VERSION: &str = "promise 2: one version of each chunk";
 const FRESH: &str = "promise 3: events become visible";
 const HONEST: &str = "promise 5: never silently incomplete";
 const FORWARDS: &str = "promise 6: answers never go backwards";
+const ACCOUNTED: &str = "promise 7: every record is stored or counted";
 const AVAILABLE: &str = "answers are complete when there is no excuse";
 const REQUESTS: &str = "a request is carried out at most once, and surely if acknowledged";
 
@@ -49,6 +50,8 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     }
     let rejected = cluster.table().rejected;
     ensure!(rejected == model.rejected, EXACTLY_ONCE, "{rejected} events count as rejected, not {}", model.rejected);
+    let too_old = cluster.table().too_old;
+    ensure!(too_old == model.too_old, ACCOUNTED, "{too_old} events count as too old, not {}", model.too_old);
     skips_only_what_was_lost(cluster, &commits)?;
     requests_happen_once(&history, &commits)
 }

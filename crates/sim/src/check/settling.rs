@@ -1,10 +1,11 @@
 //! After the faults and the clients have stopped: the cluster comes to rest, whole and tidy, and can lose any node.
 
-use super::{Violation, ensure};
+use super::{Violation, ensure, horizons::CLOCKS};
 use crate::{
     clients::queries::{Shape, ask},
     cluster::Cluster,
     faults::is_intact,
+    scenario::Fault,
     world::{Volume, ms},
 };
 use baton_broker::QueryOptions;
@@ -41,6 +42,11 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
             SETTLES,
             "partition {partition} is at {saved:?}: {status:?}"
         );
+    }
+    // Machines keep their own skew for good, but a jump of all clocks ends with the faults, and must leave no trace.
+    if let Some(retention) = table.spec.retention.filter(|_| !cluster.scenario.faults.contains(&Fault::Skew)) {
+        let early = table.retained().from - (cluster.world.now() - retention.0);
+        ensure!(early <= 0, CLOCKS, "rows are hidden {early} ms before their time");
     }
     let reading = status.tables.iter().flat_map(|it| &it.partitions).all(|it| it.state == Ingestion::Reading);
     let up = status.nodes.iter().all(|node| node.state == NodeState::Up);

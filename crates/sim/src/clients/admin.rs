@@ -114,6 +114,10 @@ impl Cluster {
                 }
                 self.alter(TableOp::Update(spec.into())).await
             }
+            Change::Retention => {
+                let retention = dice.one_of([None, Some(30 * DAY), Some(HOUR), Some(MINUTE)]).map(Span);
+                self.alter(TableOp::Update(TableSpec { retention, ..TableSpec::clone(&table.spec) }.into())).await
+            }
             Change::Drain => self.drain().await,
             Change::RivalCompaction => self.compact().await,
             Change::OtherTable => match self.ledger.catalog().table(OTHER_TABLE) {
@@ -167,7 +171,7 @@ impl Cluster {
         for _ in 0..2 {
             let raw = table.timeline.iter().filter(|part| !part.is_summary() && !inputs.contains(&part.id()));
             let FilePiece { file, intervals, hidden, .. } =
-                table.rows_of(self.world.dice.any(raw)?, &table.retained().into())?;
+                table.rows_of(self.world.dice.any(raw)?, &table.kept().into())?;
             let segment = Segment::open(deep.get(&file.id.path()).await.ok()?, &file).ok()?;
             let input = Input { intervals, hidden, ..Input::whole(segment, 0) };
             rows.push_section(&input.segment, 0, visible_rows(&input).ok()?).ok()?;
@@ -196,7 +200,7 @@ impl Cluster {
 
     fn change_settings(&self, spec: &mut TableSpec) {
         let dice = &self.world.dice;
-        match dice.below(5) {
+        match dice.below(4) {
             0 => {
                 let all = [
                     summary(&["key", "origin"], "value"),
@@ -206,9 +210,8 @@ impl Cluster {
                 let known = all.len() - usize::from(spec.column("extra").is_none());
                 spec.summaries = all.into_iter().take(known).filter(|_| dice.chance(0.7)).collect();
             }
-            1 => spec.retention = dice.one_of([None, Some(30 * DAY), Some(HOUR), Some(MINUTE)]).map(Span),
-            2 => spec.replicas = dice.one_of([2, 3]).min(self.scenario.servers as u8),
-            3 => spec.chunk = Span(dice.one_of([1, 2, 10]) * SECOND),
+            1 => spec.replicas = dice.one_of([2, 3]).min(self.scenario.servers as u8),
+            2 => spec.chunk = Span(dice.one_of([1, 2, 10]) * SECOND),
             _ => match &mut spec.source.partitions {
                 Some(partitions) => *partitions = MOST_PARTITIONS.min(*partitions + 1),
                 None if self.kafka.kept().len() < MOST_PARTITIONS as usize => self.kafka.add_partition(Offset(0)),

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use scheduler::Scheduler;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicI64},
     time::Duration,
 };
 use tokio::time::{Instant, sleep};
@@ -54,6 +54,8 @@ pub struct World {
     pub cuts: Mutex<BTreeSet<(&'static str, &'static str)>>,
     /// How often each thing of interest has happened, to show what the seeds cover.
     pub tally: Mutex<BTreeMap<&'static str, u64>>,
+    /// What every wall clock is wrong by, beside its own skew.
+    pub clock_error: AtomicI64,
     scheduler: Scheduler,
     /// The true time at `began`.
     pub origin: Millis,
@@ -69,6 +71,7 @@ impl World {
             flushed: CancellationToken::new(),
             cuts: Mutex::default(),
             tally: Mutex::default(),
+            clock_error: AtomicI64::default(),
             scheduler: Scheduler::default(),
             origin,
             began: Instant::now(),

@@ -132,7 +132,7 @@ impl Process {
 
 impl Env for Process {
     fn now(&self) -> Millis {
-        self.world.now() + self.skew.load(Relaxed)
+        self.world.now() + self.skew.load(Relaxed) + self.world.clock_error.load(Relaxed)
     }
 
     fn random(&self) -> u64 {

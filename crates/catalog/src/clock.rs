@@ -1,0 +1,110 @@
+//! The time by which a table's rows age. A wall clock can say anything, so it is believed only as far as the time that
+//! coordinators have measured on their monotonic clocks supports it.
+//!
+//! Nobody measures while no coordinator leads, and afterwards an outage looks the same as a wall clock that has jumped.
+//! So the clock has two hands. The one for what can be undone catches up quickly, and the one for the rest very slowly.
+
+use baton_types::{Millis, time::SECOND};
+use serde::{Deserialize, Serialize};
+
+/// The most that each hand gains on measured time, or loses, in percent of it.
+const REVERSIBLE_SLEW_PERCENT: Millis = 100;
+const IRREVERSIBLE_SLEW_PERCENT: Millis = 1;
+/// The cluster's wall time comes with heartbeats, so it wavers. A step back that is shorter than this is ignored, lest
+/// expired rows come and go.
+const WALL_JITTER: Millis = 5 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PacedClock {
+    measured: Millis,
+    wall: Millis,
+    reversible: Millis,
+    irreversible: Millis,
+}
+
+impl PacedClock {
+    /// This is the one moment at which the wall clock is believed outright.
+    pub fn starting_at(wall: Millis) -> Self {
+        Self { measured: 0, wall, reversible: wall, irreversible: wall }
+    }
+
+    /// The clock after `elapsed` more of measured time, at the end of which the wall clock reads `wall`.
+    #[must_use]
+    pub fn advanced(self, elapsed: Millis, wall: Millis) -> Self {
+        let is_jitter = (0..WALL_JITTER).contains(&self.wall.saturating_sub(wall));
+        let wall = if is_jitter { self.wall } else { wall };
+        let follow = |hand: Millis, slew_percent: Millis| {
+            let unslewed = hand.saturating_add(elapsed);
+            let slew = elapsed.saturating_mul(slew_percent) / 100;
+            wall.clamp(unslewed.saturating_sub(slew), unslewed.saturating_add(slew))
+        };
+        Self {
+            measured: self.measured.saturating_add(elapsed),
+            wall,
+            reversible: follow(self.reversible, REVERSIBLE_SLEW_PERCENT),
+            irreversible: follow(self.irreversible, IRREVERSIBLE_SLEW_PERCENT),
+        }
+    }
+
+    /// How long coordinators have watched this clock. At least this much time has really passed since it started.
+    pub fn measured(self) -> Millis {
+        self.measured
+    }
+
+    /// The time for a step that can be taken back, such as hiding rows.
+    pub fn reversible_now(self) -> Millis {
+        self.wall.min(self.reversible)
+    }
+
+    /// The time for a step that cannot be taken back, such as deleting rows or not storing them.
+    pub fn irreversible_now(self) -> Millis {
+        self.reversible_now().min(self.irreversible)
+    }
+
+    /// How far the wall clock is ahead of [`Self::reversible_now`].
+    pub fn lag(self) -> Millis {
+        self.wall.saturating_sub(self.reversible_now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::time::{DAY, HOUR};
+
+    const START: Millis = 20_000 * DAY;
+
+    /// Runs for `length`, in steps of a second, with a wall clock that reads `START + ahead` plus measured time.
+    fn run(mut clock: PacedClock, length: Millis, ahead: Millis) -> PacedClock {
+        for _ in 0..length / SECOND {
+            clock = clock.advanced(SECOND, START + clock.measured() + SECOND + ahead);
+        }
+        clock
+    }
+
+    #[test]
+    fn a_jump_either_way_gains_seconds_and_leaves_no_trace() {
+        for jump in [365 * DAY, -365 * DAY] {
+            let during = run(PacedClock::starting_at(START), 3 * SECOND, jump);
+            assert!(during.reversible_now() <= START + 6 * SECOND);
+            assert!(during.irreversible_now() <= START + 3_030);
+            let after = run(during, 3 * SECOND, 0);
+            assert_eq!(after.reversible_now(), START + 6 * SECOND);
+            assert_eq!(after.irreversible_now(), START + 6 * SECOND);
+        }
+    }
+
+    #[test]
+    fn an_outage_is_made_up_for_soon_in_hiding_and_slowly_in_deleting() {
+        let clock = run(PacedClock::starting_at(START), HOUR, HOUR);
+        assert_eq!((clock.reversible_now(), clock.lag()), (START + 2 * HOUR, 0));
+        assert_eq!(clock.irreversible_now(), START + HOUR + 36 * SECOND);
+        assert_eq!(run(clock, 99 * HOUR, HOUR).irreversible_now(), START + 101 * HOUR);
+    }
+
+    #[test]
+    fn a_wrong_start_is_over_once_the_wall_clock_is_right() {
+        let clock = run(PacedClock::starting_at(START + 365 * DAY), SECOND, 0);
+        assert_eq!(clock.reversible_now(), START + SECOND);
+    }
+}

@@ -1,0 +1,188 @@
+//! Retention: which of a table's time has expired, and which of that can still be brought back.
+//!
+//! ```text
+//! ── deleted ── kept_from ── hidden, and can be brought back ── visible_from ── visible ──►
+//!                                └─ accepted_from: an older event is counted as too old, and not stored
+//! ```
+//!
+//! Queries start at `visible_from`. Jobs and garbage collection start at `kept_from`, so no job leaves out rows that may
+//! come back. All three follow a [`PacedClock`], and move back when it does or when the retention is lengthened.
+
+use crate::{
+    Cause, Mask, PacedClock, Refusal, Table,
+    commit::{Step, require},
+};
+use baton_types::{Interval, Millis, PartFile, TableSpec, scan::Filter, time};
+use serde::{Deserialize, Serialize};
+
+/// The undo period is timed in this many steps, so rows may be kept longer than it by one of them.
+const UNDO_STEPS: Millis = 32;
+
+/// Invariant: `kept_from <= accepted_from <= visible_from`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expiry {
+    /// It runs for as long as the table has a retention.
+    pub clock: Option<PacedClock>,
+    /// Counts the changes of this state, so that a [`Tick`] is never applied to another than it was made from.
+    revision: u64,
+    pub visible_from: Millis,
+    pub accepted_from: Millis,
+    pub kept_from: Millis,
+    /// `accepted_from` as of the last change of the retention. Older rows were judged by another retention. Younger ones
+    /// that `accepted_from` has passed since merely aged on their way to a commit: they are stored, and then expire.
+    accepted_when_declared: Millis,
+    /// Oldest first. Invariant: each `before` is above `kept_from`, and at most `accepted_from`.
+    hidden: Vec<HiddenSince>,
+}
+
+/// All rows before `before` have been hidden, and too old by the slow hand of the clock, without a break since the clock had `measured` this much.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct HiddenSince {
+    before: Millis,
+    measured: Millis,
+}
+
+/// A coordinator's report that time has passed for a table.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tick {
+    revision: u64,
+    clock: PacedClock,
+    /// How long rows stay hidden before they are deleted.
+    undo: Millis,
+}
+
+impl Default for Expiry {
+    fn default() -> Self {
+        let never = Interval::ALL.from;
+        Self {
+            clock: None,
+            revision: 0,
+            visible_from: never,
+            accepted_from: never,
+            kept_from: never,
+            accepted_when_declared: never,
+            hidden: Vec::new(),
+        }
+    }
+}
+
+/// Where the retained time starts at the time `now`. Whole chunks expire.
+pub fn retained_from(spec: &TableSpec, now: Millis) -> Millis {
+    let Some(retention) = spec.retention else { return Interval::ALL.from };
+    let oldest = now.saturating_sub(retention.0).clamp(Interval::ALL.from, Interval::ALL.to);
+    (oldest - oldest.rem_euclid(spec.chunk.0)).max(Interval::ALL.from)
+}
+
+impl Expiry {
+    /// `clock` must be this state's own, advanced by time that was measured after the state was read.
+    pub fn tick(&self, clock: PacedClock, undo: Millis) -> Tick {
+        Tick { revision: self.revision, clock, undo }
+    }
+
+    /// Whether the tick would do more than record the time.
+    pub fn is_changed_by(&self, tick: Tick, spec: &TableSpec) -> bool {
+        Self { clock: self.clock, revision: self.revision, ..self.after(tick, spec) } != *self
+    }
+
+    fn after(&self, Tick { clock, undo, .. }: Tick, spec: &TableSpec) -> Self {
+        let (mut next, measured) = (self.clone(), clock.measured());
+        // What this very tick hides is timed from the next one, since its commit is later than its clock.
+        let timed_before = self.hidden.last().map_or(self.kept_from, |last| last.before);
+        let is_new_step = self.hidden.last().is_none_or(|it| measured.saturating_sub(it.measured) >= undo / UNDO_STEPS);
+        if is_new_step && timed_before < self.accepted_from {
+            next.hidden.push(HiddenSince { before: self.accepted_from, measured });
+        }
+        next.follow(Some(clock), spec);
+        let ripe = next.hidden.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
+        if let Some(newest_ripe) = next.hidden.drain(..ripe).next_back() {
+            next.kept_from = newest_ripe.before;
+        }
+        next
+    }
+
+    /// Puts the horizons where this clock and retention have them.
+    fn follow(&mut self, clock: Option<PacedClock>, spec: &TableSpec) {
+        self.revision = self.revision.wrapping_add(1);
+        self.clock = clock.filter(|_| spec.retention.is_some());
+        let horizon = |now: Option<Millis>| now.map_or(Interval::ALL.from, |now| retained_from(spec, now));
+        self.visible_from = horizon(self.clock.map(PacedClock::reversible_now));
+        self.accepted_from = horizon(self.clock.map(PacedClock::irreversible_now));
+        self.accepted_when_declared = self.accepted_when_declared.min(self.accepted_from);
+        if self.accepted_from < self.kept_from {
+            self.kept_from = Interval::ALL.from;
+        }
+        // Rows that come back get a whole undo period when they are next hidden.
+        for hidden in &mut self.hidden {
+            hidden.before = hidden.before.min(self.accepted_from);
+        }
+        self.hidden.dedup_by_key(|it| it.before);
+        self.hidden.retain(|it| it.before > self.kept_from);
+    }
+
+    /// Whether the file has rows that were let in under a longer retention than the table has now.
+    pub(crate) fn was_outdated_by_retention(&self, file: &PartFile) -> bool {
+        file.spans.hull().from < self.accepted_when_declared
+    }
+}
+
+impl Table {
+    /// The time that has not expired, which is what queries see.
+    pub fn retained(&self) -> Interval {
+        Interval::new(self.expiry.visible_from, Interval::ALL.to)
+    }
+
+    /// The time whose rows are visible or can be brought back, which is what jobs must carry over.
+    pub fn kept(&self) -> Interval {
+        Interval::new(self.expiry.kept_from, Interval::ALL.to)
+    }
+
+    pub(crate) fn start_clock(&mut self, wall: Millis, step: &mut Step) -> Result<(), Refusal> {
+        self.apply_retention(Some(PacedClock::starting_at(wall)), step)
+    }
+
+    /// After the retention, or the chunk that rounds it, has changed.
+    pub(crate) fn apply_retention(&mut self, clock: Option<PacedClock>, step: &mut Step) -> Result<(), Refusal> {
+        let mut next = self.expiry.clone();
+        next.follow(clock, &self.spec);
+        next.accepted_when_declared = next.accepted_from;
+        self.set_expiry(next, step)
+    }
+
+    pub(crate) fn tick(&mut self, tick: Tick, step: &mut Step) -> Result<(), Refusal> {
+        let is_current = self.expiry.clock.is_some() && self.expiry.revision == tick.revision;
+        require!(is_current, Stale, "the table's retention or clock has changed meanwhile");
+        self.set_expiry(self.expiry.after(tick, &self.spec), step)
+    }
+
+    fn set_expiry(&mut self, next: Expiry, step: &mut Step) -> Result<(), Refusal> {
+        let before = std::mem::replace(&mut self.expiry, next);
+        if self.expiry.kept_from < before.kept_from {
+            // Some of the deleted time's rows are gone and others are still in files. None may come back, so a mask
+            // takes over from the horizon. It spares the rows that arrive from now on.
+            self.require_own_version(step)?;
+            self.add_mask(Mask {
+                version: step.version,
+                at: step.at,
+                interval: Interval::new(Interval::ALL.from, before.kept_from),
+                filter: Filter::TRUE,
+                fence: self.fence(),
+                cause: Cause::Expired,
+            });
+        }
+        // Hiding rows is not among the `changes`, since every query leaves out the expired time before it looks at a
+        // cache. Bringing them back is, so that nothing which was computed without them is used for their time.
+        if self.expiry.visible_from < before.visible_from {
+            self.changes.rewritten(step.version, Interval::new(self.expiry.visible_from, before.visible_from).into());
+        }
+        if self.expiry.kept_from > before.kept_from { self.tidy(step) } else { Ok(()) }
+    }
+
+    /// The refusal of a load's file whose oldest rows have expired.
+    pub(crate) fn too_old_to_load(&self, file: &PartFile) -> Refusal {
+        let (oldest, horizon) = (time::format(file.spans.hull().from), time::format(self.expiry.visible_from));
+        Refusal::Invalid(format!(
+            "the load has rows from {oldest}, and the table's retention keeps none before {horizon}; leave those out or \
+             lengthen the retention, and check that times are in milliseconds, not seconds"
+        ))
+    }
+}

@@ -1,0 +1,142 @@
+//! The races between a change of the retention and the rows that are on their way to a commit.
+
+use baton_catalog::{Catalog, Checkpoint, Cutoff, Draft, LogIdentity, Op, Refusal, Table, TableOp};
+use baton_types::{
+    Content, Epoch, FileId, FileRef, Interval, LoadId, Millis, Offset, PartFile, Partition, Span, TableId, TableSpec,
+    time::{DAY, HOUR},
+};
+
+const TABLE: TableId = TableId(1);
+const NOW: Millis = 20_000 * DAY;
+
+struct Fixture(Catalog);
+
+fn spec(days: Millis) -> TableSpec {
+    let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}], "source": {"partitions": 1}}"#;
+    TableSpec { retention: Some(Span(days * DAY)), ..TableSpec::from_json(spec).unwrap() }
+}
+
+fn file(time: Millis) -> PartFile {
+    let file = FileRef { id: FileId { nonce: time as u64, ..FileId::default() }, bytes: 1, checksum: 0 };
+    PartFile {
+        file,
+        decoded_bytes: 1,
+        spans: Interval::new(time, time + 1).into(),
+        content: Content::Rows { rows: 1, key: None },
+    }
+}
+
+impl Fixture {
+    fn with_retention(days: Millis) -> Self {
+        let mut draft = Draft::new(&Catalog::default(), 0, 0);
+        draft.add([Op::CreateTable(spec(days).into()), Op::StartClocks(NOW)]).unwrap();
+        Self(draft.catalog().clone())
+    }
+
+    fn table(&self) -> &Table {
+        &self.0.tables[&TABLE]
+    }
+
+    fn change(&mut self, op: TableOp) -> Result<(), Refusal> {
+        let mut draft = Draft::new(&self.0, 0, 0);
+        draft.add([Op::Table(TABLE, op)])?;
+        self.0 = draft.catalog().clone();
+        Ok(())
+    }
+
+    fn retain(&mut self, days: Millis) {
+        self.change(TableOp::Update(spec(days).into())).unwrap();
+    }
+
+    fn tick(&self, elapsed: Millis) -> TableOp {
+        let expiry = &self.table().expiry;
+        let clock = expiry.clock.unwrap();
+        TableOp::Tick(expiry.tick(clock.advanced(elapsed, NOW + clock.measured() + elapsed), DAY))
+    }
+
+    fn pass(&mut self, elapsed: Millis) {
+        self.change(self.tick(elapsed)).unwrap();
+    }
+
+    /// One event of this time, as an ingester that knows the current version would send it.
+    fn parse(&self, time: Millis) -> TableOp {
+        let (accepted_from, saved) = (self.table().expiry.accepted_from, self.table().tails[0].saved);
+        TableOp::Checkpoint(Checkpoint {
+            partition: Partition(0),
+            epoch: Epoch(0),
+            offsets: saved..Offset(saved.0 + 1),
+            file: (time >= accepted_from).then(|| file(time)),
+            log: LogIdentity(0),
+            columns: 1,
+            rejected: 0,
+            rejects: Vec::new(),
+            too_old: u64::from(time < accepted_from),
+            accepted_from,
+        })
+    }
+
+    fn stage(&mut self, load: LoadId, time: Millis) -> Result<(), Refusal> {
+        self.change(TableOp::BeginLoad { load, replace: None })?;
+        self.change(TableOp::Stage { load, files: vec![file(time)] })
+    }
+}
+
+#[test]
+fn events_are_parsed_again_after_a_change_of_the_retention_but_not_after_a_tick() {
+    let mut fixture = Fixture::with_retention(7);
+    let dropped = fixture.parse(NOW - 30 * DAY);
+    fixture.retain(365);
+    assert!(matches!(fixture.change(dropped), Err(Refusal::Stale(_))));
+
+    let stored = fixture.parse(NOW - 30 * DAY);
+    fixture.retain(7);
+    assert!(matches!(fixture.change(stored), Err(Refusal::Stale(_))));
+
+    let at_the_edge = fixture.parse(NOW - 7 * DAY);
+    fixture.pass(HOUR);
+    fixture.change(at_the_edge).unwrap();
+    assert_eq!(fixture.table().too_old, 0);
+}
+
+#[test]
+fn a_seal_remembers_where_its_checkpoints_left_events_out() {
+    let mut fixture = Fixture::with_retention(7);
+    for elapsed in [0, HOUR, 0] {
+        fixture.change(fixture.parse(0)).unwrap();
+        fixture.pass(elapsed);
+    }
+    let offsets = Offset(0)..Offset(3);
+    let seal = TableOp::Seal { partition: Partition(0), epoch: Epoch(0), offsets: offsets.clone(), files: Vec::new() };
+    fixture.change(seal).unwrap();
+    let cutoff = |from, to, accepted_from| Cutoff { offsets: Offset(from)..Offset(to), accepted_from };
+    let expected = [cutoff(0, 2, NOW - 7 * DAY), cutoff(2, 3, NOW - 7 * DAY + HOUR)];
+    assert_eq!((fixture.table().too_old, fixture.table().tails[0].cutoffs_in(&offsets)), (3, expected.into()));
+}
+
+#[test]
+fn a_load_fails_rather_than_lose_rows() {
+    let mut fixture = Fixture::with_retention(30);
+    assert!(matches!(fixture.stage(LoadId(1), NOW - 31 * DAY), Err(Refusal::Invalid(_))));
+    fixture.stage(LoadId(2), NOW - 20 * DAY).unwrap();
+    fixture.retain(7);
+    assert!(matches!(fixture.change(TableOp::FinishLoad { load: LoadId(2), files: 1 }), Err(Refusal::Invalid(_))));
+    fixture.retain(30);
+    fixture.change(TableOp::FinishLoad { load: LoadId(2), files: 1 }).unwrap();
+}
+
+#[test]
+fn rows_go_only_after_a_whole_undo_period_without_a_break() {
+    let mut fixture = Fixture::with_retention(30);
+    fixture.stage(LoadId(1), NOW - 20 * DAY).unwrap();
+    fixture.change(TableOp::FinishLoad { load: LoadId(1), files: 1 }).unwrap();
+    for _ in 0..2 {
+        fixture.retain(30);
+        let late = fixture.tick(HOUR);
+        fixture.retain(7);
+        assert!(matches!(fixture.change(late), Err(Refusal::Stale(_))));
+        (0..24).for_each(|_| fixture.pass(HOUR));
+        assert_eq!(fixture.table().timeline.len(), 1);
+    }
+    fixture.pass(HOUR);
+    assert_eq!(fixture.table().timeline.len(), 0);
+}
