@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
 | [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |
+| [identity](identity.md) | Which cluster a deep storage belongs to, restores, and what a store must do |
 | [last-copy](last-copy.md) | Why a server looks at the original before it deletes a copy |
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |
 | **Answering** | |

@@ -2,6 +2,7 @@
 //!
 //! [`Op`]s change a [`Catalog`] (`commit`, `tail`, `history`, `expiry`); [`Table::plan`] turns one version of it into the pieces
 //! that a query must read (`plan`). All of that is pure. `replica` alone does I/O: it follows and extends the sequence.
+//! `snapshots` do I/O.
 
 mod clock;
 mod cluster;
@@ -13,6 +14,7 @@ mod mask;
 mod plan;
 mod receipt;
 mod replica;
+mod snapshots;
 mod sound;
 mod table;
 mod tail;
@@ -28,6 +30,7 @@ pub use mask::{Cause, Mask};
 pub use plan::{FilePiece, Plan, PlannedPart, TailPiece};
 pub use receipt::{Receipt, RequestKey};
 pub use replica::{CatalogError, Replica};
+pub use snapshots::Snapshots;
 pub use sound::filter as check_stored_filter;
 pub use table::{Load, Table};
 pub use tail::{Checkpoint, Cutoff, LogIdentity, Skip, Stretch, Tail};

@@ -1,7 +1,7 @@
 //! A node's copy of the catalog: it follows the sequence (rule 2) and, on the leader, extends it.
 
-use crate::{Catalog, Draft, codec};
-use baton_storage::{Appended, Read, Sequence, Store, StoreError};
+use crate::{Catalog, Draft, Snapshots, codec};
+use baton_storage::{Appended, FIRST_SNAPSHOTS, Read, Sequence, Store, StoreError};
 use baton_types::{Env, EnvExt, Version};
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -9,7 +9,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const SNAPSHOTS: &str = "catalog/snapshots";
 /// The sequence is trimmed only up to the oldest of these, so a damaged snapshot can be rebuilt from the one before.
 const SNAPSHOTS_KEPT: usize = 2;
 /// A call to the sequence that takes longer is given up and made again.
@@ -38,19 +37,23 @@ impl From<StoreError> for CatalogError {
 type Head = Result<Arc<Catalog>, CatalogError>;
 
 pub struct Replica {
-    env: Arc<dyn Env>,
     sequence: Arc<dyn Sequence>,
-    store: Arc<dyn Store>,
+    snapshots: Snapshots,
     newest: watch::Sender<Arc<Catalog>>,
     /// Bounded by the requests in flight on this node.
     askers: mpsc::UnboundedSender<oneshot::Sender<Head>>,
 }
 
 impl Replica {
+    /// For a catalog that has never taken over from another.
     pub fn start(env: Arc<dyn Env>, sequence: Arc<dyn Sequence>, store: Arc<dyn Store>) -> Arc<Self> {
+        Self::start_with(&*env, sequence, Snapshots::new(env.clone(), store, FIRST_SNAPSHOTS))
+    }
+
+    pub fn start_with(env: &dyn Env, sequence: Arc<dyn Sequence>, snapshots: Snapshots) -> Arc<Self> {
         let (askers, asked) = mpsc::unbounded_channel();
-        let replica = Arc::new(Self { env, sequence, store, newest: watch::Sender::default(), askers });
-        replica.env.start(replica.clone().follow(asked));
+        let replica = Arc::new(Self { sequence, snapshots, newest: watch::Sender::default(), askers });
+        env.start(replica.clone().follow(asked));
         replica
     }
 
@@ -89,12 +92,12 @@ impl Replica {
     async fn catch_up(&self) -> Head {
         let mut catalog = self.newest();
         if catalog.version == Version::default() {
-            catalog = self.restore(catalog.version).await?.unwrap_or(catalog);
+            catalog = self.snapshots.newest_after(catalog.version).await?.unwrap_or(catalog);
         }
         loop {
             let Read::Commits { commits, head } = patiently(self.sequence.read(catalog.version.next())).await? else {
                 let lost = || CatalogError::Damaged(format!("no snapshot after version {} is intact", catalog.version));
-                catalog = self.restore(catalog.version).await?.ok_or_else(lost)?;
+                catalog = self.snapshots.newest_after(catalog.version).await?.ok_or_else(lost)?;
                 continue;
             };
             for bytes in commits {
@@ -145,18 +148,12 @@ impl Replica {
 
     /// Stores a snapshot of a committed version, and trims what older snapshots cover. Returns its size.
     pub async fn snapshot(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
-        let path = snapshot_path(catalog.version);
-        let bytes = self.env.compute(move || codec::encode(&*catalog)).await;
-        let size = bytes.len();
-        match self.store.create(&path, bytes).await {
-            Ok(()) | Err(StoreError::Exists(_)) => {}
-            Err(error) => return Err(error.into()),
-        }
+        let size = self.snapshots.store(catalog).await?;
         let versions = self.snapshots().await?;
         if let Some(oldest_kept) = versions.len().checked_sub(SNAPSHOTS_KEPT) {
             patiently(self.sequence.trim(versions[oldest_kept])).await?;
             for version in &versions[..oldest_kept] {
-                self.store.delete(&snapshot_path(*version)).await?;
+                self.snapshots.delete(*version).await?;
             }
         }
         Ok(size)
@@ -164,39 +161,10 @@ impl Replica {
 
     /// The versions that have a snapshot, oldest first.
     pub async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
-        let paths = patiently(self.store.list(SNAPSHOTS)).await?;
-        Ok(paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok().map(Version)).collect())
-    }
-
-    /// The newest intact snapshot after `known`.
-    async fn restore(&self, known: Version) -> Result<Option<Arc<Catalog>>, CatalogError> {
-        let mut outcome = Ok(None);
-        for version in self.snapshots().await?.into_iter().rev().take_while(|version| *version > known) {
-            let path = snapshot_path(version);
-            let bytes = timeout(30 * PATIENCE, self.store.get(&path)).await;
-            let bytes =
-                match bytes.map_err(|_| CatalogError::Unreachable(format!("{path} could not be read in time")))? {
-                    Ok(bytes) => bytes,
-                    // Storage may report damage as an error, for as long as the file lives.
-                    Err(error) => {
-                        outcome = Err(error.into());
-                        continue;
-                    }
-                };
-            match self.env.compute(move || codec::decode::<Catalog>(&bytes)).await {
-                Ok(catalog) if catalog.version == version => return Ok(Some(Arc::new(catalog))),
-                Ok(_) => tracing::error!(path, "a snapshot holds another version; trying the one before"),
-                Err(error) => tracing::error!(path, %error, "a snapshot is damaged; trying the one before"),
-            }
-        }
-        outcome
+        self.snapshots.versions().await
     }
 }
 
-fn snapshot_path(version: Version) -> String {
-    format!("{SNAPSHOTS}/{:020}", version.0)
-}
-
-async fn patiently<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {
+pub(crate) async fn patiently<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {
     Ok(timeout(PATIENCE, call).await.map_err(|_| CatalogError::Unreachable("it does not answer".into()))??)
 }

@@ -2,6 +2,7 @@
 
 #[cfg(target_os = "linux")]
 mod allocator;
+mod catalog;
 mod client;
 mod demo;
 mod load;
@@ -44,6 +45,9 @@ enum Command {
     /// Runs one node, or drains one
     #[command(subcommand)]
     Node(node::Command),
+    /// Puts a restored catalog in charge of a deep storage
+    #[command(subcommand)]
+    Catalog(catalog::Command),
     /// Creates, changes and removes tables and their rows
     Table(table::Args),
     /// Loads files into a table, all or nothing, and returns once the rows are queryable
@@ -76,8 +80,8 @@ enum Command {
 }
 
 fn command_line() -> clap::Command {
-    let runs_nodes = |command: &clap::Command| ["demo", "up", "node"].contains(&command.get_name());
-    Command::command().mut_subcommands(|it| if runs_nodes(&it) { settings::add_variables(it) } else { it })
+    let takes_settings = |command: &clap::Command| ["demo", "up", "node", "catalog"].contains(&command.get_name());
+    Command::command().mut_subcommands(|it| if takes_settings(&it) { settings::add_variables(it) } else { it })
 }
 
 fn main() -> ExitCode {
@@ -105,6 +109,7 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
             Command::Demo(args) => demo::run(args, settings::given(&matches)).await,
             Command::Up(args) => up::run(args, settings::given(&matches), async |_| Ok(())).await,
             Command::Node(command) => command.run().await,
+            Command::Catalog(command) => catalog::run(command).await,
             Command::Table(args) => table::run(args).await,
             Command::Load(args) => load::run(args).await,
             Command::Produce(args) => produce::run(args).await,

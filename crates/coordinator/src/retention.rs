@@ -135,8 +135,8 @@ pub(crate) async fn snapshot(term: Arc<Term>) {
         let (version, parts) =
             (catalog.version, catalog.tables.values().map(|it| it.timeline.len() as u64).sum::<u64>());
         let commits = term.config.snapshot_every.max(1).saturating_mul(1 + parts / PARTS_A_STEP);
-        // The first is made at once. It marks deep storage as this catalog's, so that no empty one can adopt it and
-        // take all its files for garbage.
+        // The first is made at once. If the commits are lost later, it keeps the cluster from starting again with an
+        // empty catalog, which would take all its files for garbage.
         if last > Version(0) && version.0.saturating_sub(last.0) < commits && replay < REPLAY_PARTS + parts / 20 {
             continue;
         }

@@ -1,9 +1,15 @@
 //! Deep storage, local disks and the commit sequence: everything that outlives a process.
 
+mod identity;
 mod location;
 mod sequence;
 mod store;
 
+pub use identity::{
+    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, Identity, JoinError, Mismatch,
+    guard::GuardedStore,
+    join::{Applicant, Takeover},
+};
 pub use location::Location;
 pub use sequence::{Appended, Read, Sequence, etcd::EtcdSequence, files::FileSequence, memory::MemorySequence};
 pub use store::{Store, StoreError, dir::DirStore, memory::MemoryStore, probe::require_atomic_create, s3::S3Store};

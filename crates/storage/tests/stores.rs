@@ -19,6 +19,8 @@ async fn common_promises(store: &dyn Store) {
     assert_eq!(store.get_range("ab/4", 5..9).await.unwrap(), "");
     assert_eq!(store.get_range("none", 0..1).await, Err(StoreError::NotFound("none".into())));
     assert_eq!(store.list("a").await.unwrap(), ["a/1", "a/2"]);
+    assert_eq!(store.list_after("ab", "ab/3").await.unwrap(), ["ab/4"]);
+    assert!(store.list_after("ab", "ab/4").await.unwrap().is_empty());
     assert!(store.list("none").await.unwrap().is_empty());
 
     let held = store.get("a/b/3").await.unwrap();

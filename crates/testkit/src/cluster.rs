@@ -16,6 +16,7 @@ use tempfile::TempDir;
 pub struct Cluster {
     binary: PathBuf,
     flags: Vec<String>,
+    variables: Vec<(String, String)>,
     up: Option<Process>,
     /// The nodes that [`Self::start_node`] started.
     own: BTreeMap<String, Process>,
@@ -28,10 +29,16 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once it answers queries. `flags` go to `baton up`.
     pub fn start(binary: impl AsRef<Path>, flags: &[&str]) -> Self {
+        Self::start_with(binary, flags, Vec::new())
+    }
+
+    /// Every node also gets these environment variables.
+    pub fn start_with(binary: impl AsRef<Path>, flags: &[&str], variables: Vec<(String, String)>) -> Self {
         let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
         let mut cluster = Self {
             binary: binary.as_ref().into(),
             flags: flags.iter().map(|&flag| flag.into()).collect(),
+            variables,
             up: None,
             own: BTreeMap::new(),
             url: String::new(),
@@ -47,7 +54,7 @@ impl Cluster {
         self.kill_all();
         let (file, mut up) = (self.dir().join("cluster.json"), Command::new(&self.binary));
         _ = fs::remove_file(&file);
-        up.args(["up", "--port", "0", "--dir"]).arg(self.dir()).args(&self.flags);
+        up.args(["up", "--port", "0", "--dir"]).arg(self.dir()).args(&self.flags).envs(self.variables.clone());
         // Tests run side by side, and each node would otherwise start threads for every core.
         up.env("BATON_THREADS", "2");
         self.up.insert(Process::start(up, &self.dir().join("up.log"))).wait_until(|| file.exists());
@@ -115,13 +122,24 @@ impl Cluster {
     fn start_node_with(&mut self, name: &str, flags: &[String]) {
         self.own.remove(name);
         let node = self.node(name);
-        let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
-        let mut command = Command::new(&argv[0]);
-        command.args(&argv[1..]).args(flags);
+        let mut command = self.node_command(name, &[]);
+        command.args(flags);
         let mut process = Process::start(command, node["log"].as_str().unwrap().as_ref());
         let ready = format!("{}/ready", node["url"].as_str().unwrap());
         process.wait_until(|| self.agent.get(&ready).call().is_ok_and(|reply| reply.status() == 200));
         self.own.insert(name.into(), process);
+    }
+
+    /// A node's command line, with other values for some of its flags.
+    pub fn node_command(&self, name: &str, changes: &[(&str, &str)]) -> Command {
+        let mut argv: Vec<String> = serde_json::from_value(self.node(name)["argv"].take()).unwrap();
+        for (flag, value) in changes {
+            let position = argv.iter().position(|word| word == flag).unwrap_or_else(|| panic!("{name} has no {flag}"));
+            argv[position + 1] = (*value).into();
+        }
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]).envs(self.variables.clone());
+        command
     }
 
     /// `baton`, talking to this cluster.

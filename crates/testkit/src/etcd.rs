@@ -1,6 +1,7 @@
 //! A three-member etcd, from the `etcd` on the path.
 
 use crate::process::{Process, free_port, wait_for};
+use serde_json::{Value, json};
 use std::{
     io::{Read, Write},
     net::TcpStream,
@@ -11,6 +12,8 @@ use std::{
 use tempfile::TempDir;
 
 const MEMBERS: usize = 3;
+/// In base64. As both ends of a range, it stands for all keys.
+const ZERO_BYTE: &str = "AA==";
 
 pub struct Etcd {
     members: Vec<Member>,
@@ -74,7 +77,7 @@ impl Etcd {
     }
 
     pub fn pause(&self, member: usize) {
-        self.process(member).signal(libc::SIGSTOP);
+        self.process(member).pause();
     }
 
     pub fn resume(&self, member: usize) {
@@ -107,6 +110,34 @@ impl Etcd {
             // The timers that docs/catalog.md advises for a LAN.
             .args(["--heartbeat-interval=30", "--election-timeout=300", "--pre-vote"]);
         self.members[member].process = Some(Process::start(command, &self.dir.path().join(name + ".log")));
+    }
+
+    /// Every key with its value, as of one moment.
+    pub fn backup(&self) -> Value {
+        self.call("kv/range", json!({"key": ZERO_BYTE, "range_end": ZERO_BYTE}))["kvs"].take()
+    }
+
+    /// Replaces all keys with those of a backup, which may be another etcd's.
+    pub fn restore(&self, backup: &Value) {
+        self.call("kv/deleterange", json!({"key": ZERO_BYTE, "range_end": ZERO_BYTE}));
+        for entry in backup.as_array().unwrap() {
+            self.call("kv/put", json!({"key": entry["key"], "value": entry["value"]}));
+        }
+    }
+
+    /// Raises or clears the alarm with which etcd refuses writes when its quota is full.
+    pub fn set_full(&self, full: bool) {
+        let member = self.call("maintenance/status", json!({}))["header"]["member_id"].take();
+        let action = if full { "ACTIVATE" } else { "DEACTIVATE" };
+        self.call("maintenance/alarm", json!({"action": action, "memberID": member, "alarm": "NOSPACE"}));
+    }
+
+    /// Through the first member's JSON gateway. It is repeated if an election gets in the way.
+    fn call(&self, method: &str, body: Value) -> Value {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let url = format!("http://{}/v3/{method}", self.endpoints()[0]);
+        let reply = wait_for(method, || agent.post(&url).send(body.to_string()).ok()?.body_mut().read_to_string().ok());
+        serde_json::from_str(&reply).unwrap()
     }
 
     fn process(&self, member: usize) -> &Process {

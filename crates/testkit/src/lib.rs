@@ -15,4 +15,4 @@ pub use etcd::Etcd;
 pub use kafka::{Kafka, Producer};
 pub use process::{Process, cpu_time, free_port, wait_for};
 pub use proxy::{Illness, Proxy};
-pub use s3::{ConditionalPuts, S3};
+pub use s3::{ConditionalPuts, S3, S3Fault};

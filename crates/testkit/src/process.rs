@@ -63,6 +63,16 @@ impl Process {
         unsafe { libc::kill(self.pid() as i32, signal) };
     }
 
+    /// Returns once every thread has stopped. On a busy machine, some run on for a while after the signal is sent.
+    pub fn pause(&self) {
+        self.signal(libc::SIGSTOP);
+        // SAFETY: all zeros is a valid `siginfo_t`, and it outlives the call. `WNOWAIT` leaves the child unreaped.
+        unsafe {
+            let mut info = std::mem::zeroed();
+            libc::waitid(libc::P_PID, self.pid(), &mut info, libc::WSTOPPED | libc::WEXITED | libc::WNOWAIT);
+        }
+    }
+
     pub fn run_to_end(mut self) {
         assert!(self.child.wait().unwrap().success(), "a command failed:\n{}", self.log_tail());
     }

@@ -1,7 +1,7 @@
 //! S3 over HTTP: `s3s-fs`, on threads of this process.
 
 use hyper::{
-    Method, Request,
+    Method, Request, Response, StatusCode,
     body::Incoming,
     service::{Service, service_fn},
 };
@@ -9,13 +9,13 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
-use s3s::{HttpError, HttpResponse, auth::SimpleAuth, service::S3Service, service::S3ServiceBuilder};
+use s3s::{Body, HttpError, HttpResponse, auth::SimpleAuth, service::S3Service, service::S3ServiceBuilder};
 use std::{
     fs::{self, File},
     hash::{BuildHasher, RandomState},
     net::SocketAddr,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 use tempfile::TempDir;
 use tokio::{net::TcpListener, runtime::Runtime, sync::RwLock};
@@ -32,7 +32,22 @@ pub enum ConditionalPuts {
     Racy,
 }
 
+/// A way in which real object stores misbehave.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum S3Fault {
+    /// Every GET and HEAD of an object gets 404. Listings are right.
+    HidesObjects,
+    /// A PUT with `If-None-Match` gets 501.
+    LacksConditionalPuts,
+    /// The next PUT is carried out, and gets 500.
+    FailsAfterNextPut,
+    ForbidsDeletions,
+    /// Every PUT gets 507.
+    IsFull,
+}
+
 pub struct S3 {
+    fault: Arc<Mutex<Option<S3Fault>>>,
     runtime: Option<Runtime>,
     address: SocketAddr,
     _dir: Option<TempDir>,
@@ -60,12 +75,18 @@ impl S3 {
         let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(dir).unwrap());
         builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
         let locks = (0..LOCKS).map(|_| RwLock::default()).collect();
-        let server = Arc::new(Server { s3: builder.build(), dir: dir.into(), puts, locks, hasher: RandomState::new() });
+        let (fault, hasher) = (Arc::<Mutex<_>>::default(), RandomState::new());
+        let server =
+            Arc::new(Server { s3: builder.build(), dir: dir.into(), puts, locks, hasher, fault: fault.clone() });
         let listener = std::net::TcpListener::bind(address).unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, runtime) = (listener.local_addr().unwrap(), Runtime::new().unwrap());
         runtime.spawn(async move { server.serve(TcpListener::from_std(listener).unwrap()).await });
-        Self { runtime: Some(runtime), address, _dir: None }
+        Self { fault, runtime: Some(runtime), address, _dir: None }
+    }
+
+    pub fn set_fault(&self, fault: Option<S3Fault>) {
+        *self.fault.lock().unwrap() = fault;
     }
 
     /// The environment variables that lead a client here.
@@ -87,6 +108,7 @@ struct Server {
     s3: S3Service,
     dir: PathBuf,
     puts: ConditionalPuts,
+    fault: Arc<Mutex<Option<S3Fault>>>,
     /// By the hash of the object's name.
     locks: Vec<RwLock<()>>,
     hasher: RandomState,
@@ -100,13 +122,39 @@ impl Server {
             let server = self.clone();
             // A task for each request, so that a client that hangs up cannot release a lock in the middle of a write.
             let service = service_fn(move |request| {
-                let answer = tokio::spawn(server.clone().answer(request));
+                let answer = tokio::spawn(server.clone().answer_with_fault(request));
                 async { answer.await.unwrap_or_else(|error| Err(HttpError::new(error.into()))) }
             });
             tokio::spawn(async move {
                 auto::Builder::new(TokioExecutor::new()).serve_connection(TokioIo::new(socket), service).await
             });
         }
+    }
+
+    async fn answer_with_fault(self: Arc<Self>, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
+        let (fault, query) = (*self.fault.lock().unwrap(), request.uri().query().unwrap_or_default());
+        let is_conditional = request.headers().contains_key("if-none-match");
+        let (status, reason) = match (fault, request.method().clone()) {
+            (Some(S3Fault::HidesObjects), Method::GET | Method::HEAD) if query.is_empty() => {
+                (StatusCode::NOT_FOUND, "NoSuchKey")
+            }
+            (Some(S3Fault::LacksConditionalPuts), Method::PUT) if is_conditional => {
+                (StatusCode::NOT_IMPLEMENTED, "NotImplemented")
+            }
+            (Some(S3Fault::FailsAfterNextPut), Method::PUT) => {
+                *self.fault.lock().unwrap() = None;
+                self.answer(request).await?;
+                (StatusCode::INTERNAL_SERVER_ERROR, "InternalError")
+            }
+            // A deletion of several objects is a POST.
+            (Some(S3Fault::ForbidsDeletions), Method::DELETE | Method::POST) => (StatusCode::FORBIDDEN, "AccessDenied"),
+            (Some(S3Fault::IsFull), Method::PUT) => (StatusCode::INSUFFICIENT_STORAGE, "StorageFull"),
+            _ => return self.answer(request).await,
+        };
+        Ok(Response::builder()
+            .status(status)
+            .body(Body::from(format!("<Error><Code>{reason}</Code></Error>")))
+            .unwrap())
     }
 
     async fn answer(self: Arc<Self>, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {

@@ -38,6 +38,24 @@ number! {
     QueryId(u64);
 }
 
+/// A cluster, for all its life. Drawn at random when it is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterId(pub u64);
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Nodes work together only if they agree on this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub cluster: ClusterId,
+    /// Drawn anew when a restored catalog takes over, so it tells a cluster from its restored copies.
+    pub token: u64,
+}
+
 /// A half-open range of offsets.
 pub type Offsets = Range<Offset>;
 

@@ -15,7 +15,10 @@ mod value;
 pub use budget::{Budget, Reservation};
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
-pub use ids::{Epoch, FileId, LoadId, NodeId, Offset, Offsets, Partition, QueryId, SummaryId, TableId, Version};
+pub use ids::{
+    ClusterId, Epoch, FileId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId, SummaryId, TableId,
+    Version,
+};
 pub use part::{Content, FileLimits, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
 pub use snapshot::{Snapshot, TableScan};
 pub use table::{Column, ColumnType, Measure, Source, Span, SpecError, Summary, TableSpec};

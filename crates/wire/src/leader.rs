@@ -50,9 +50,16 @@ impl Leader {
     }
 
     async fn beat(&self, address: &str, heartbeat: &(impl Fn() -> Heartbeat + Sync)) {
+        let mut logged = None;
         loop {
             let next = Instant::now() + HEARTBEAT;
-            if let Ok(welcome) = self.transport.call(address, heartbeat(), HEARTBEAT_PATIENCE).await {
+            let reply = self.transport.call(address, heartbeat(), HEARTBEAT_PATIENCE).await;
+            let failure = reply.as_ref().err().filter(|error| **error != CallError::NotLeader).cloned();
+            if let Some(error) = failure.as_ref().filter(|_| failure != logged) {
+                tracing::warn!(coordinator = address, %error, "a heartbeat failed");
+            }
+            logged = failure;
+            if let Ok(welcome) = reply {
                 self.found.send_modify(|found| {
                     if found.as_ref().is_none_or(|(_, last)| last.epoch <= welcome.epoch) {
                         *found = Some((address.to_owned(), welcome));

@@ -12,4 +12,4 @@ pub use call::{Call, CallError, Handler, Transport, TransportExt, answer, decode
 pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;
 pub use messages::*;
-pub use tcp::{NODE_NAME, TcpTransport, Tls, serve, serve_with};
+pub use tcp::{Credentials, NODE_NAME, TcpTransport, Tls, serve, serve_with};

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition, TableId};
+use baton_types::{ClusterId, Membership, Offset, Partition, TableId};
 use baton_wire::*;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -187,5 +187,20 @@ async fn strangers_and_other_versions_are_refused_with_the_reason() {
             stream
         };
         assert!(unreachable(tokio::join!(transport.call(&address, Ping, PATIENCE), stranger).0).contains(reason));
+    }
+}
+
+#[tokio::test]
+async fn nodes_of_another_cluster_or_of_a_restored_copy_are_refused() {
+    let member = |cluster, token| Credentials {
+        membership: Some(Membership { cluster: ClusterId(cluster), token }),
+        ..Credentials::default()
+    };
+    let (listener, address) = listen().await;
+    tokio::spawn(serve_with(listener, member(1, 1), Arc::new(Node::default())));
+    assert_eq!(TcpTransport::new(member(1, 1)).call(&address, Ping, PATIENCE).await, Ok(()));
+    for (stranger, reason) in [(member(2, 1), "belongs to cluster 0000000000000001"), (member(1, 2), "another copy")] {
+        let told = unreachable(TcpTransport::new(stranger).call(&address, Ping, PATIENCE).await);
+        assert!(told.contains(reason) && told.contains("--coordinators"), "{told}");
     }
 }

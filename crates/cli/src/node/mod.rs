@@ -1,16 +1,18 @@
 //! `baton node`: one role, put together with the real clock, network and disks.
 
+mod admission;
 mod drain;
 mod observe;
 mod roles;
 mod storage;
 
-pub use storage::Storage;
+pub use storage::{CatalogUse, Storage};
 
 use crate::{machine, settings::Settings};
 use anyhow::Context;
 use baton_api::http::{self, Site};
 use baton_catalog::{Node, Role};
+use baton_wire::Credentials;
 use futures::future::OptionFuture;
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 use tokio::net::{TcpListener, TcpSocket};
@@ -122,9 +124,11 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
 
     let stop = CancellationToken::new();
     let serve = async {
-        let Some(started) = stop.run_until_cancelled(roles::start(node, &args, node_tls.clone())).await else {
-            return Ok(());
-        };
+        let Some(admitted) = stop.run_until_cancelled(admission::admit(&node, &args)).await else { return Ok(()) };
+        let admitted = admitted?;
+        let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
+        let start = roles::start(node, &args, credentials.clone(), &admitted);
+        let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
         let postgres = postgres.zip(service.clone());
@@ -135,10 +139,13 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             async move { own + &cluster.await.unwrap_or_default() }
         };
         let router = http::probes(move || ready(), metrics, routes);
-        tokio::spawn(baton_wire::serve_with(nodes, node_tls, handler));
+        tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
         let site = Site { router, tls, only_local_names: security.trusts_loopback() };
-        tokio::join!(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));
-        Ok(())
+        let serving = futures::future::join(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));
+        tokio::select! {
+            _ = serving => Ok(()),
+            reason = admitted.revoked(&args.storage) => Err(reason),
+        }
     };
     // Nothing needs saving on the way out: whatever was reported as saved is, and the rest is done again.
     let stopped = async {

@@ -1,23 +1,20 @@
 //! What each role is made of.
 
-use super::Args;
+use super::{Args, admission::Admitted, storage};
 use baton_api::{Door, Service};
 use baton_broker::Broker;
-use baton_catalog::{Node, Replica, Role};
+use baton_catalog::{Node, Replica, Role, Snapshots};
 use baton_coordinator::Coordinator;
 use baton_ingest::Ingester;
 use baton_log::{LogNode, Logs};
 use baton_scan::Pool;
 use baton_server::Server;
 use baton_sql::{Engine, Limits};
-use baton_storage::{DirStore, Store};
+use baton_storage::{CatalogHome, DirStore, Store};
 use baton_types::{Env, Millis, SystemEnv};
-use baton_wire::{Handler, Leader, Report, TcpTransport, Tls, Transport};
+use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
-use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
-
-/// How long a node that is starting waits for deep storage and etcd.
-const START_PATIENCE: Duration = Duration::from_secs(120);
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
 pub struct Started {
     pub handler: Arc<dyn Handler>,
@@ -30,9 +27,9 @@ fn started<H: Handler>(role: Arc<H>, ready: fn(&H) -> bool) -> Started {
     Started { handler: role.clone(), ready: Arc::new(move || ready(&role)), service: None }
 }
 
-pub async fn start(node: Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Started> {
+pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: &Admitted) -> anyhow::Result<Started> {
     let env: Arc<dyn Env> = Arc::new(CrashOnPanic);
-    let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(tls));
+    let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(credentials));
     let (settings, coordinators) = (&args.settings, args.coordinators.clone());
     let (threads, memory) = (settings.threads(), settings.memory());
     let kafka = settings.security.kafka()?;
@@ -48,14 +45,8 @@ pub async fn start(node: Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<
         }
         Role::Ingester => {
             let config = settings.ingester.apply(baton_ingest::Config::new(node, coordinators), memory);
-            let ingester = Ingester::start(
-                env,
-                config,
-                transport.clone(),
-                args.storage.deep(START_PATIENCE).await?,
-                log(),
-                pool().into(),
-            );
+            let ingester =
+                Ingester::start(env, config, transport.clone(), admitted.storage().deep.clone(), log(), pool().into());
             started(ingester, Ingester::is_ready)
         }
         Role::Server => {
@@ -64,18 +55,21 @@ pub async fn start(node: Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<
                 .apply(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) }, memory);
             let disk = Arc::new(DirStore::mapped(disk)?);
             started(
-                Server::start(env, config, transport, args.storage.deep(START_PATIENCE).await?, disk, pool().into()),
+                Server::start(env, config, transport, admitted.storage().deep.clone(), disk, pool().into()),
                 Server::is_ready,
             )
         }
         Role::Coordinator => {
             let config = settings.coordinator.apply(baton_coordinator::Config::new(node, coordinators), memory);
-            let (replica, deep) = catalog(&env, args).await?;
+            let (replica, deep) = catalog(&env, admitted);
+            if let Some((home @ CatalogHome::Etcd(_), _)) = &admitted.storage().catalog {
+                env.spawn(storage::record_progress(home.clone(), admitted.storage().deep.clone()).boxed());
+            }
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
         }
         Role::Broker => {
             let config = settings.broker.apply(baton_broker::Config::new(node, coordinators), memory);
-            let (replica, deep) = catalog(&env, args).await?;
+            let (replica, deep) = catalog(&env, admitted);
             let broker = Broker::start(env, config, transport.clone(), replica, deep);
             let engine = Engine::new(Limits { query_memory: settings.query_memory(), threads });
             let door = Door::new(settings.security.admin_token()?.as_deref());
@@ -85,10 +79,11 @@ pub async fn start(node: Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<
     })
 }
 
-async fn catalog(env: &Arc<dyn Env>, args: &Args) -> anyhow::Result<(Arc<Replica>, Arc<dyn Store>)> {
-    let deep = args.storage.deep(START_PATIENCE).await?;
-    let sequence = args.storage.sequence(&args.settings.security, START_PATIENCE).await?;
-    Ok((Replica::start(env.clone(), sequence, deep.clone()), deep))
+fn catalog(env: &Arc<dyn Env>, admitted: &Admitted) -> (Arc<Replica>, Arc<dyn Store>) {
+    let joined = admitted.storage();
+    let (_, sequence) = joined.catalog.clone().expect("coordinators and brokers open the catalog");
+    let snapshots = Snapshots::new(env.clone(), joined.deep.clone(), &joined.identity.snapshots);
+    (Replica::start_with(&**env, sequence, snapshots), joined.deep.clone())
 }
 
 /// A node that had lost one of its own tasks would look healthy and do nothing, so it stops, to be started again.

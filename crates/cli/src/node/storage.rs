@@ -1,10 +1,24 @@
-//! Opening deep storage and the catalog's sequence.
+//! Opening deep storage and the catalog's sequence, once they are known to be this cluster's.
 
 use crate::security::Security;
 use anyhow::Context;
-use baton_storage::{EtcdSequence, Location, Sequence, Store, StoreError};
-use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use baton_storage::{
+    Applicant, CatalogHome, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, Location, Mismatch, Sequence,
+    Store, StoreError,
+};
+use baton_types::Version;
+use std::{path::Path, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How often a node looks whether a coordinator has founded the cluster. All nodes of a new one start together.
+const FOUNDING_POLL: Duration = Duration::from_millis(100);
+/// How often a node that waits for that says so.
+const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
+/// An attempt to join that takes longer is made again, since a request to a store may hang for minutes.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a coordinator notes the catalog's version in deep storage.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Where a cluster's data and catalog are. All its nodes must agree, for ever.
 #[derive(Clone, clap::Args)]
@@ -20,25 +34,126 @@ pub struct Storage {
     pub etcd_prefix: Option<String>,
 }
 
+/// What a process does with the catalog.
+#[derive(Clone, Copy)]
+pub enum CatalogUse<'a> {
+    None,
+    Read,
+    /// It founds the cluster if there is none, under this name.
+    Write(&'a str),
+}
+
+/// Storage that belongs to the same cluster as the node's folder.
+pub struct Joined {
+    pub identity: Identity,
+    pub deep: Arc<GuardedStore>,
+    /// Unless the node does not use the catalog.
+    pub catalog: Option<(CatalogHome, Arc<dyn Sequence>)>,
+}
+
 impl Storage {
-    fn location(&self) -> anyhow::Result<&Location> {
+    pub fn location(&self) -> anyhow::Result<&Location> {
         self.deep_storage.as_ref().context("say where the cluster's data is, with --deep-storage")
     }
 
-    pub async fn deep(&self, patience: Duration) -> anyhow::Result<Arc<dyn Store>> {
+    /// Without any check of whose it is.
+    pub async fn open_deep(&self, patience: Duration) -> anyhow::Result<Arc<dyn Store>> {
         let location = self.location()?;
         persist(patience, || location.open_store()).await.context("cannot use --deep-storage")
     }
 
-    pub async fn sequence(&self, security: &Security, patience: Duration) -> anyhow::Result<Arc<dyn Sequence>> {
-        let (location, tls) = (self.location()?, security.etcd()?);
+    pub async fn open_home(&self, security: &Security, patience: Duration) -> anyhow::Result<CatalogHome> {
         if self.etcd.is_empty() {
-            let files = persist(patience, || location.open_sequence()).await;
-            return files.context("cannot keep the catalog in --deep-storage");
+            return Ok(CatalogHome::Files);
         }
-        let prefix = self.etcd_prefix.as_deref().unwrap_or("baton");
+        let (prefix, tls) = (self.etcd_prefix.as_deref().unwrap_or("baton"), security.etcd()?);
         let etcd = persist(patience, || EtcdSequence::connect_with(&self.etcd, prefix, tls.clone())).await;
-        Ok(Arc::new(etcd.context("cannot reach etcd; check --etcd")?))
+        Ok(CatalogHome::Etcd(Arc::new(etcd.context("cannot reach etcd; check --etcd")?)))
+    }
+
+    pub async fn open_sequence(&self, home: &CatalogHome, patience: Duration) -> anyhow::Result<Arc<dyn Sequence>> {
+        let location = self.location()?;
+        match home {
+            CatalogHome::Etcd(etcd) => Ok(etcd.clone()),
+            CatalogHome::Files => {
+                let files = persist(patience, || location.open_sequence()).await;
+                files.context("cannot keep the catalog in --deep-storage")
+            }
+        }
+    }
+
+    /// Fails at once if the places belong to different clusters, and after `patience` if one cannot be reached. A node
+    /// that cannot found a cluster waits for one without a limit.
+    pub async fn join(
+        &self,
+        dir: &Path,
+        catalog_use: CatalogUse<'_>,
+        security: &Security,
+        patience: Duration,
+    ) -> anyhow::Result<Joined> {
+        let (location, folder, deep) = (self.location()?, DirStore::shared(dir)?, self.open_deep(patience).await?);
+        let (home, founder) = match catalog_use {
+            CatalogUse::None => (None, None),
+            CatalogUse::Read => (Some(self.open_home(security, patience).await?), None),
+            CatalogUse::Write(name) => {
+                (Some(self.open_home(security, patience).await?), Some(format!("{name} on {location}")))
+            }
+        };
+        let applicant =
+            Applicant { folder: &folder, deep: &*deep, catalog: home.as_ref(), founder: founder.as_deref() };
+        let identity = admit(&applicant, patience).await;
+        let identity = identity.with_context(|| format!("cannot use {location} with the folder {}", dir.display()))?;
+        let mut catalog = None;
+        if let Some(home) = home {
+            let sequence = self.open_sequence(&home, patience).await?;
+            catalog = Some((home, sequence));
+        }
+        Ok(Joined { deep: GuardedStore::new(deep, identity.clone()), identity, catalog })
+    }
+
+    /// For a node that has started on its folder's word: returns once deep storage is seen to have another owner.
+    pub async fn taken_over(&self, identity: Identity) -> anyhow::Result<Mismatch> {
+        Ok(GuardedStore::new(self.open_deep(Duration::MAX).await?, identity).taken_over().await)
+    }
+}
+
+async fn admit(applicant: &Applicant<'_>, patience: Duration) -> Result<Identity, JoinError> {
+    let (mut answered_at, mut reminded_at) = (Instant::now(), Instant::now());
+    loop {
+        let silent = |_| Err(StoreError::Failed("it does not answer".into()).into());
+        match timeout(JOIN_TIMEOUT, applicant.join()).await.unwrap_or_else(silent) {
+            Err(error @ JoinError::NotFounded) if !patience.is_zero() => {
+                answered_at = Instant::now();
+                if reminded_at.elapsed() >= REMINDER_INTERVAL {
+                    tracing::warn!(%error, "cannot start yet; waiting");
+                    reminded_at = Instant::now();
+                }
+                sleep(FOUNDING_POLL).await;
+            }
+            Err(JoinError::Store(error)) if answered_at.elapsed() < patience => {
+                tracing::warn!(%error, "cannot start yet; trying again");
+                sleep(RETRY_PAUSE).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Keeps a recent version of a catalog in etcd on record in deep storage. Never returns.
+pub async fn record_progress(home: CatalogHome, deep: Arc<GuardedStore>) {
+    let mut recorded = Version::default();
+    loop {
+        let record = async {
+            let head = home.head(&*deep).await?;
+            if head > recorded {
+                deep.record_progress(head).await?;
+            }
+            Ok::<_, StoreError>(head)
+        };
+        if let Ok(Ok(head)) = timeout(JOIN_TIMEOUT, record).await {
+            recorded = recorded.max(head);
+        }
+        sleep(PROGRESS_INTERVAL).await;
     }
 }
 
@@ -53,6 +168,6 @@ where
             Err(error) if started.elapsed() < patience => tracing::warn!(%error, "cannot start yet; trying again"),
             outcome => return outcome,
         }
-        sleep(Duration::from_millis(500)).await;
+        sleep(RETRY_PAUSE).await;
     }
 }

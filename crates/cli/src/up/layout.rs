@@ -52,6 +52,14 @@ pub struct Member {
 }
 
 impl Layout {
+    pub fn exists(dir: &Path) -> bool {
+        dir.join(FILE).exists()
+    }
+
+    pub fn forget(dir: &Path) {
+        _ = fs::remove_file(dir.join(FILE));
+    }
+
     /// What the directory remembers, with the changes that the flags ask for.
     pub fn resume(dir: &Path, args: &Args) -> anyhow::Result<Self> {
         let deep = match args.storage.deep_storage.clone() {

@@ -7,13 +7,14 @@ mod process;
 use crate::{
     client::{Client, Connection, Failure},
     machine,
-    node::{self, Storage},
+    node::{self, CatalogUse, Storage},
     security::Security,
     settings::Settings,
     terminal,
 };
 use anyhow::{Context, bail};
 use baton_catalog::Role;
+use baton_storage::JoinError;
 use clap::value_parser;
 use layout::{Layout, Member};
 use process::Process;
@@ -87,12 +88,23 @@ pub async fn run(
     let file = dir.join("cluster.json");
     _ = fs::remove_file(&file);
     fs::create_dir_all(dir.join("logs"))?;
+    let is_new = !Layout::exists(&dir);
     let mut layout = Layout::resume(&dir, &args)?;
     // Here a wrong address is told at once. The nodes would wait for it to come right.
-    layout.storage(&dir)?.sequence(&args.settings.security, Duration::ZERO).await?;
+    let storage = layout.storage(&dir)?;
+    storage.open_deep(Duration::ZERO).await?;
+    storage.open_home(&args.settings.security, Duration::ZERO).await?;
     let first_broker = node::bind(([127, 0, 0, 1], layout.port).into(), "--port")?;
     let postgres = node::bind(([127, 0, 0, 1], layout.pg_port).into(), "--pg-port")?;
     let ports = layout.settle(&dir)?;
+    // After the layout is saved, so that a cluster is never founded under an etcd prefix that nobody remembers.
+    if let Err(error) = storage.join(&dir, CatalogUse::Write("up"), &args.settings.security, Duration::ZERO).await {
+        if is_new && matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) {
+            // Otherwise the directory would insist on the flags that were wrong.
+            Layout::forget(&dir);
+        }
+        return Err(error);
+    }
     drop((first_broker, postgres));
 
     let members = layout.members(&dir, &ports, &args, &settings)?;

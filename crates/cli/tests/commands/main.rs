@@ -3,6 +3,7 @@
 mod console;
 mod documents;
 mod files;
+mod identity;
 mod repeats;
 mod routes;
 mod secured;

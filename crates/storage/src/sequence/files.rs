@@ -8,6 +8,8 @@
 //!
 //! - Readers look for `.commit`, so they see only what is durable and seldom wait for a sync. A claim without it is an
 //!   append under way, or one whose copy has been lost. Nobody can tell which, so whoever finds it completes it.
+//! - An object store may answer 404 for a moment although it has the object. So there, a position is the head only if a
+//!   listing shows nothing from it on either.
 //! - A trim raises the floor *before* it deletes. Everybody looks at the floor *after* touching a position, and
 //!   disregards what they found or made at or below it. So a file that a paused writer re-creates there fools nobody,
 //!   and neither does the absence of one.
@@ -48,7 +50,7 @@ impl FileSequence {
 
     /// `store` must let exactly one of several racing `create`s succeed, and list what it has acknowledged.
     pub async fn in_store(store: Arc<dyn Store>) -> Result<Self, StoreError> {
-        let claimed = highest(&store.list(COMMITS).await?).0.into();
+        let claimed = highest_claim(&*store).await?.0.into();
         Ok(Self { store, dir: None, claimed, witness: RwLock::default() })
     }
 
@@ -65,10 +67,7 @@ impl FileSequence {
     }
 
     async fn file(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
-        match self.store.get(path).await {
-            Err(StoreError::NotFound(_)) => Ok(None),
-            bytes => bytes.map(Some),
-        }
+        self.store.get_if_exists(path).await
     }
 
     /// Shows a durable claim to readers. A directory need not sync this: every process that starts after a loss of
@@ -87,14 +86,23 @@ impl FileSequence {
         Ok(self.is_claimed(position) || self.file(&commit_path(position.next())).await?.is_some())
     }
 
+    /// For a position whose second copy was not found.
+    async fn is_empty(&self, position: Version) -> Result<bool, StoreError> {
+        if self.dir.is_some() {
+            return Ok(!self.was_passed(position).await? && self.file(&claim_path(position)).await?.is_none());
+        }
+        Ok(!self.is_claimed(position)
+            && self.file(&claim_path(position)).await?.is_none()
+            && highest(&self.store.list_after(COMMITS, &format!("{COMMITS}/{:016}", position.0)).await?) < position)
+    }
+
     /// The commit at `position`, or `None` at the head. Neither means anything at or below the floor.
     async fn commit(&self, position: Version) -> Result<Option<Bytes>, StoreError> {
         let published = self.file(&commit_path(position)).await?;
         if let Some(commit) = published.as_ref().and_then(|stored| checksum::verify(position, stored)) {
             return Ok(Some(commit));
         }
-        if published.is_none() && !self.was_passed(position).await? && self.file(&claim_path(position)).await?.is_none()
-        {
+        if published.is_none() && self.is_empty(position).await? {
             return Ok(None);
         }
         let stored = self.file(&claim_path(position)).await?.unwrap_or_default();
@@ -186,6 +194,11 @@ impl Sequence for FileSequence {
         }
         Ok(())
     }
+}
+
+/// The highest position that has a file, or 0.
+pub(crate) async fn highest_claim(store: &dyn Store) -> Result<Version, StoreError> {
+    Ok(highest(&store.list(COMMITS).await?))
 }
 
 /// Whether it was this call that made the file.

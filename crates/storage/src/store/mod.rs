@@ -27,7 +27,20 @@ pub trait Store: Send + Sync + 'static {
     /// Writes a new file, whole or not at all. On `Ok` it survives a loss of power.
     async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
 
+    /// Like `create`, for a name that nobody ever gives to other bytes. The store need not look whether the file
+    /// exists, so this takes no conditional write, and a request that is sent twice does not collide with itself.
+    async fn create_unique(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.create(path, bytes).await
+    }
+
     async fn get(&self, path: &str) -> Result<Bytes, StoreError>;
+
+    async fn get_if_exists(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
+        match self.get(path).await {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            bytes => bytes.map(Some),
+        }
+    }
 
     /// As much of `range` as the file has.
     async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
@@ -37,6 +50,11 @@ pub trait Store: Send + Sync + 'static {
 
     /// The paths of the files directly in `folder`, sorted.
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError>;
+
+    /// Those paths of [`Self::list`] that sort after `after`, for a folder without folders in it.
+    async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        Ok(self.list(folder).await?.into_iter().filter(|path| path.as_str() > after).collect())
+    }
 
     /// Succeeds if the file does not exist.
     async fn delete(&self, path: &str) -> Result<(), StoreError>;

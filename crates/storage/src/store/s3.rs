@@ -1,8 +1,9 @@
-//! A store in an S3 bucket. A file is one conditional put, which S3 takes up to 5 GiB; Baton's are far smaller.
+//! A store in an S3 bucket. A file is one put, which S3 takes up to 5 GiB; Baton's are far smaller.
 
 use crate::{Store, StoreError};
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::{
     ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
@@ -63,6 +64,11 @@ impl Store for S3Store {
         }
     }
 
+    async fn create_unique(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let put = self.objects.put(&path.into(), bytes.into()).await;
+        put.map(drop).map_err(|error| self.failed("write", path, error))
+    }
+
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
         match self.objects.get(&path.into()).await {
             Ok(object) => object.bytes().await.map_err(|error| self.failed("read", path, error)),
@@ -79,6 +85,16 @@ impl Store for S3Store {
         Ok(paths)
     }
 
+    async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        let objects = self.objects.list_with_offset(Some(&folder.into()), &after.into());
+        let paths = objects.map_ok(|object| String::from(object.location)).try_collect::<Vec<_>>().await;
+        let mut paths = paths.map_err(|error| self.failed("list", folder, error))?;
+        // Some stores ignore where a listing is to start.
+        paths.retain(|path| path.as_str() > after);
+        paths.sort_unstable();
+        Ok(paths)
+    }
+
     async fn delete(&self, path: &str) -> Result<(), StoreError> {
         match self.objects.delete(&path.into()).await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
@@ -87,7 +103,6 @@ impl Store for S3Store {
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
-        let put = self.objects.put(&path.into(), bytes.into()).await;
-        put.map(drop).map_err(|error| self.failed("restore", path, error))
+        self.create_unique(path, bytes).await
     }
 }

@@ -1,6 +1,6 @@
 use super::*;
 use async_trait::async_trait;
-use baton_testkit::{ConditionalPuts, S3};
+use baton_testkit::{ConditionalPuts, S3, S3Fault};
 use futures::{FutureExt, future::BoxFuture};
 use std::{fs, path::Path};
 use tempfile::tempdir;
@@ -22,6 +22,19 @@ async fn keep_the_common_promises_in_s3() {
     let s3 = S3::start(ConditionalPuts::Atomic);
     let store = Arc::new(S3Store::open(S3::BUCKET, "p", s3.variables()).await.unwrap());
     common_promises(async || Arc::new(insist(async || FileSequence::in_store(store.clone()).await).await) as _).await;
+}
+
+#[tokio::test]
+async fn a_passing_404_is_not_taken_for_the_head() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    let store = Arc::new(S3Store::open(S3::BUCKET, "p", s3.variables()).await.unwrap());
+    let open = async || FileSequence::in_store(store.clone()).await.unwrap();
+    let (reader, writer) = (open().await, open().await);
+    writer.append(Version(1), commit(1)).await.unwrap();
+    s3.set_fault(Some(S3Fault::HidesObjects));
+    assert!(reader.read(Version(1)).await.is_err());
+    s3.set_fault(None);
+    assert_eq!(reader.read(Version(1)).await, Ok(at_head([commit(1)])));
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! The calling end. A connection is made by the first call that needs it, and takes all its calls with it when it fails.
 
 use super::{
-    CALLS, Tls,
+    CALLS, Credentials,
     bulk::Intake,
     frames::{MESSAGE_BYTES, Received},
     link::Link,
@@ -35,7 +35,7 @@ pub struct TcpTransport {
     peers: Mutex<HashMap<String, Arc<Peer>>>,
     last_call: AtomicU64,
     intake: Intake,
-    tls: Option<Tls>,
+    credentials: Credentials,
 }
 
 struct Peer {
@@ -72,8 +72,8 @@ impl Caller {
 }
 
 impl TcpTransport {
-    pub fn new(tls: Option<Tls>) -> Self {
-        Self { tls, ..Self::default() }
+    pub fn new(credentials: Credentials) -> Self {
+        Self { credentials, ..Self::default() }
     }
 
     fn peer(&self, address: &str) -> Arc<Peer> {
@@ -85,7 +85,7 @@ impl TcpTransport {
         let (orders, ordered) = mpsc::unbounded_channel();
         let peer = Arc::new(Peer { orders, slots: Arc::new(Semaphore::new(CALLS)) });
         peers.insert(address.into(), peer.clone());
-        tokio::spawn(connection(address.into(), self.tls.clone(), ordered));
+        tokio::spawn(connection(address.into(), self.credentials.clone(), ordered));
         peer
     }
 }
@@ -131,9 +131,9 @@ impl Drop for CancelOnDrop<'_> {
     }
 }
 
-async fn connection(address: String, tls: Option<Tls>, mut orders: mpsc::UnboundedReceiver<Order>) {
+async fn connection(address: String, credentials: Credentials, mut orders: mpsc::UnboundedReceiver<Order>) {
     let mut callers = HashMap::new();
-    let Err(error) = converse(&address, tls, &mut orders, &mut callers).await else { return };
+    let Err(error) = converse(&address, credentials, &mut orders, &mut callers).await else { return };
     orders.close();
     while let Some(order) = orders.recv().await {
         if let Order::Call(call, _, caller) = order {
@@ -147,13 +147,13 @@ async fn connection(address: String, tls: Option<Tls>, mut orders: mpsc::Unbound
 /// Returns `Ok` when the transport is dropped.
 async fn converse(
     address: &str,
-    tls: Option<Tls>,
+    credentials: Credentials,
     orders: &mut mpsc::UnboundedReceiver<Order>,
     callers: &mut HashMap<u64, Caller>,
 ) -> io::Result<()> {
     let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await;
     let stream = stream.map_err(|_| io::Error::other("it cannot be reached"))??;
-    let (mut link, mut batch) = (Link::new(socket::establish(stream, tls, true).await?), Vec::new());
+    let (mut link, mut batch) = (Link::new(socket::establish(stream, credentials, true).await?), Vec::new());
     loop {
         tokio::select! {
             count = orders.recv_many(&mut batch, CALLS) => if count == 0 { return Ok(()) },

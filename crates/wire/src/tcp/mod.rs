@@ -14,6 +14,7 @@ mod tls;
 
 pub use client::TcpTransport;
 pub use server::{serve, serve_with};
+pub use socket::Credentials;
 pub use tls::{NODE_NAME, Tls};
 
 /// Calls in flight on one connection. Further callers wait.

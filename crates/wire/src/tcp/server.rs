@@ -1,7 +1,7 @@
 //! The listening end. Each request gets a task, which is aborted when its caller or its connection goes.
 
 use super::{
-    CALLS, Tls,
+    CALLS, Credentials,
     bulk::Offered,
     frames::{MESSAGE_BYTES, Received, invalid},
     link::Link,
@@ -24,18 +24,18 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// Never returns. Dropping it closes every connection and cancels every request.
 pub async fn serve(listener: TcpListener, handler: Arc<dyn Handler>) {
-    serve_with(listener, None, handler).await;
+    serve_with(listener, Credentials::default(), handler).await;
 }
 
-/// With `tls`, only for the nodes that its authority vouches for.
-pub async fn serve_with(listener: TcpListener, tls: Option<Tls>, handler: Arc<dyn Handler>) {
+/// Only for the nodes of one cluster, and with TLS only for those that its authority vouches for.
+pub async fn serve_with(listener: TcpListener, credentials: Credentials, handler: Arc<dyn Handler>) {
     let mut connections = JoinSet::new();
     loop {
         tokio::select! {
             Some(_) = connections.join_next() => {}
             accepted = listener.accept(), if connections.len() < CONNECTIONS => match accepted {
                 Ok((stream, peer)) => {
-                    connections.spawn(converse(stream, tls.clone(), handler.clone()).map(move |ended| {
+                    connections.spawn(converse(stream, credentials.clone(), handler.clone()).map(move |ended| {
                         if let Err(error) = ended && error.kind() == io::ErrorKind::InvalidData {
                             tracing::warn!(%peer, %error, "closed a connection");
                         }
@@ -50,8 +50,8 @@ pub async fn serve_with(listener: TcpListener, tls: Option<Tls>, handler: Arc<dy
     }
 }
 
-async fn converse(stream: TcpStream, tls: Option<Tls>, handler: Arc<dyn Handler>) -> io::Result<()> {
-    let mut link = Link::new(socket::establish(stream, tls, false).await?);
+async fn converse(stream: TcpStream, credentials: Credentials, handler: Arc<dyn Handler>) -> io::Result<()> {
+    let mut link = Link::new(socket::establish(stream, credentials, false).await?);
     let (mut tasks, mut running, mut offered) = (JoinSet::new(), HashMap::new(), Offered::default());
     loop {
         let first_done = tokio::select! {

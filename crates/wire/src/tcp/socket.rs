@@ -1,6 +1,7 @@
 //! From a TCP connection to a stream between two nodes that understand each other.
 
 use super::Tls;
+use baton_types::{ClusterId, Membership};
 use socket2::{SockRef, TcpKeepalive};
 use std::{io, time::Duration};
 use tokio::{
@@ -11,7 +12,7 @@ use tokio::{
 use tokio_util::either::Either;
 
 /// Raise it with any change to the frames or the messages.
-const PROTOCOL: u16 = 4;
+const PROTOCOL: u8 = 4;
 /// Without TLS, and with it.
 const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
@@ -23,11 +24,20 @@ const UNSENT_BYTES: u32 = 128 << 10;
 /// Only to get rid of idle connections to machines that are gone.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 
+/// What a node shows to its peers, and asks of them.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    pub tls: Option<Tls>,
+    /// A peer with another membership is refused. `None` is for tools, which may talk to any cluster.
+    pub membership: Option<Membership>,
+}
+
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
-pub async fn establish(mut stream: TcpStream, tls: Option<Tls>, dialled: bool) -> io::Result<impl Stream> {
+pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled: bool) -> io::Result<impl Stream> {
+    let Credentials { tls, membership } = credentials;
     stream.set_nodelay(true)?;
     let socket = SockRef::from(&stream);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE))?;
@@ -38,7 +48,11 @@ pub async fn establish(mut stream: TcpStream, tls: Option<Tls>, dialled: bool) -
         let _ = socket.set_tcp_notsent_lowat(UNSENT_BYTES);
     }
     let handshake = async {
-        greet(&mut stream, if tls.is_some() { MAGIC[1] } else { MAGIC[0] }).await?;
+        let magic = if tls.is_some() { MAGIC[1] } else { MAGIC[0] };
+        let peer_is_member = greet(&mut stream, magic, membership.is_some()).await?;
+        if let Some(ours) = membership.filter(|_| peer_is_member) {
+            compare_memberships(&mut stream, ours).await?;
+        }
         match tls {
             Some(tls) => Ok(Either::Right(Box::new(tls.secure(stream, dialled).await?))),
             None => Ok(Either::Left(stream)),
@@ -47,18 +61,37 @@ pub async fn establish(mut stream: TcpStream, tls: Option<Tls>, dialled: bool) -
     timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(|_| io::Error::other("it does not greet"))?
 }
 
-/// Both ends say the same, so both can tell what is wrong.
-async fn greet(stream: &mut impl Stream, ours: [u8; 6]) -> io::Result<()> {
-    stream.write_all(&[&ours[..], &PROTOCOL.to_le_bytes()].concat()).await?;
+/// Both ends say the same, so both can tell what is wrong. Returns whether the peer is a member of any cluster.
+async fn greet(stream: &mut impl Stream, ours: [u8; 6], is_member: bool) -> io::Result<bool> {
+    stream.write_all(&[&ours[..], &[PROTOCOL, is_member.into()]].concat()).await?;
     stream.flush().await?;
     let mut greeting = [0; 8];
     stream.read_exact(&mut greeting).await?;
-    let [magic @ .., low, high] = greeting;
-    let mismatch = match u16::from_le_bytes([low, high]) {
+    let [magic @ .., protocol, peer_is_member] = greeting;
+    let mismatch = match protocol {
         _ if !MAGIC.contains(&magic) => "it is not a Baton node's internal port; check the address".into(),
         _ if magic != ours => "only one of the two nodes uses TLS; give --tls to all or to none".into(),
-        PROTOCOL => return Ok(()),
+        PROTOCOL => return Ok(peer_is_member != 0),
         other => format!("it speaks protocol {other} and this node {PROTOCOL}; run the same release of Baton on both"),
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, mismatch))
+}
+
+/// This guards against a wrong address, not against an attacker, so it is outside TLS.
+async fn compare_memberships(stream: &mut impl Stream, ours: Membership) -> io::Result<()> {
+    stream.write_all(&[ours.cluster.0.to_le_bytes(), ours.token.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
+    let theirs = Membership { cluster: ClusterId(stream.read_u64_le().await?), token: stream.read_u64_le().await? };
+    if theirs == ours {
+        return Ok(());
+    }
+    let mismatch = if theirs.cluster == ours.cluster {
+        format!("it belongs to another copy of cluster {}, from before or after a restore", ours.cluster)
+    } else {
+        format!("it belongs to cluster {}, and this node to cluster {}", theirs.cluster, ours.cluster)
+    };
+    Err(io::Error::new(
+        io::ErrorKind::InvalidData,
+        format!("{mismatch}; check --coordinators, --log and --deep-storage"),
+    ))
 }

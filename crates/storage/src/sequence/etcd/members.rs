@@ -66,6 +66,11 @@ impl Members {
         Ok(members)
     }
 
+    /// etcd's own id. `None` until a member has answered.
+    pub fn cluster_id(&self) -> Option<u64> {
+        self.cluster.get().copied()
+    }
+
     pub async fn call<C: Call>(
         &self,
         request: C,

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! PREFIX/head               the newest position. An append is a compare-and-swap on it, so no trim can fool a writer
+//! PREFIX/cluster            the identity of the cluster that this catalog belongs to
 //! PREFIX/commits/N          a `Stored`, which holds the start of commit N
 //! PREFIX/parts/N/NONCE/I    the rest of a commit that is too large for one request, put before the swap
 //! ```
@@ -10,7 +11,7 @@ mod members;
 mod proto;
 
 use super::checksum;
-use crate::{Appended, Read, Sequence, StoreError};
+use crate::{Appended, CatalogAddress, Read, Sequence, StoreError};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
@@ -57,6 +58,29 @@ impl EtcdSequence {
         Ok(sequence)
     }
 
+    pub(crate) fn address(&self) -> CatalogAddress {
+        let id = self.members.cluster_id().expect("a member answered when the sequence was connected");
+        CatalogAddress::Etcd { id, prefix: self.prefix.clone() }
+    }
+
+    pub(crate) async fn identity(&self) -> Result<Option<Bytes>, StoreError> {
+        self.value(self.identity_key()).await
+    }
+
+    /// Does nothing if there is an identity already.
+    pub(crate) async fn set_first_identity(&self, value: Bytes) -> Result<(), StoreError> {
+        let then = vec![Operation { put: Some(Put { key: self.identity_key(), value }) }];
+        self.members.call(Txn { condition: Some(Equals::absent(self.identity_key())), then }, HEAVY).await.map(drop)
+    }
+
+    pub(crate) async fn set_identity(&self, value: Bytes) -> Result<(), StoreError> {
+        self.members.call(Put { key: self.identity_key(), value }, HEAVY).await.map(drop)
+    }
+
+    fn identity_key(&self) -> String {
+        format!("{}/cluster", self.prefix)
+    }
+
     fn head_key(&self) -> String {
         format!("{}/head", self.prefix)
     }
@@ -69,7 +93,7 @@ impl EtcdSequence {
         format!("{}/{nonce:016x}/{part}", self.key("parts", position.0))
     }
 
-    async fn head(&self) -> Result<u64, StoreError> {
+    pub(crate) async fn head(&self) -> Result<u64, StoreError> {
         let response = self.members.call(Range { key: self.head_key(), end: String::new() }, QUICK).await?;
         let Some(entry) = response.entries.first() else { return Ok(0) };
         let head = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());

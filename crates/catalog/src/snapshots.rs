@@ -1,0 +1,78 @@
+//! Whole versions of the catalog in deep storage, from which a replica starts instead of replaying every commit.
+
+use crate::{Catalog, CatalogError, codec, replica::patiently};
+use baton_storage::{Store, StoreError};
+use baton_types::{Env, EnvExt, Version};
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+/// The snapshot of a large catalog has hundreds of megabytes.
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct Snapshots {
+    env: Arc<dyn Env>,
+    store: Arc<dyn Store>,
+    folder: String,
+    newest_allowed: Version,
+}
+
+impl Snapshots {
+    pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>, folder: &str) -> Self {
+        Self { env, store, folder: folder.into(), newest_allowed: Version(u64::MAX) }
+    }
+
+    /// Disregards the snapshots after `version`.
+    pub fn up_to(self, version: Version) -> Self {
+        Self { newest_allowed: version, ..self }
+    }
+
+    /// Returns the snapshot's size.
+    pub async fn store(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
+        let path = self.path(catalog.version);
+        let bytes = self.env.compute(move || codec::encode(&*catalog)).await;
+        let size = bytes.len();
+        match self.store.create(&path, bytes).await {
+            Ok(()) | Err(StoreError::Exists(_)) => Ok(size),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub(crate) async fn delete(&self, version: Version) -> Result<(), StoreError> {
+        self.store.delete(&self.path(version)).await
+    }
+
+    /// The versions that have a snapshot, oldest first.
+    pub(crate) async fn versions(&self) -> Result<Vec<Version>, CatalogError> {
+        let paths = patiently(self.store.list(&self.folder)).await?;
+        let versions = paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok().map(Version));
+        Ok(versions.filter(|version| *version <= self.newest_allowed).collect())
+    }
+
+    /// The newest intact snapshot after `known`.
+    pub(crate) async fn newest_after(&self, known: Version) -> Result<Option<Arc<Catalog>>, CatalogError> {
+        let mut outcome = Ok(None);
+        for version in self.versions().await?.into_iter().rev().take_while(|version| *version > known) {
+            let path = self.path(version);
+            let bytes = timeout(READ_TIMEOUT, self.store.get(&path)).await;
+            let bytes =
+                match bytes.map_err(|_| CatalogError::Unreachable(format!("{path} could not be read in time")))? {
+                    Ok(bytes) => bytes,
+                    // Storage may report damage as an error, for as long as the file lives.
+                    Err(error) => {
+                        outcome = Err(error.into());
+                        continue;
+                    }
+                };
+            match self.env.compute(move || codec::decode::<Catalog>(&bytes)).await {
+                Ok(catalog) if catalog.version == version => return Ok(Some(Arc::new(catalog))),
+                Ok(_) => tracing::error!(path, "a snapshot holds another version; trying the one before"),
+                Err(error) => tracing::error!(path, %error, "a snapshot is damaged; trying the one before"),
+            }
+        }
+        outcome
+    }
+
+    fn path(&self, version: Version) -> String {
+        format!("{}/{:020}", self.folder, version.0)
+    }
+}

@@ -1,0 +1,82 @@
+//! `baton catalog`: commands that work on etcd and deep storage directly, while no node can run on them.
+
+use crate::{node::Storage, security::Security, terminal};
+use anyhow::{Context, ensure};
+use baton_catalog::{Catalog, Replica, Snapshots};
+use baton_storage::{Store, Takeover};
+use baton_types::{FileId, SystemEnv, time};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+/// How many missing files a message names.
+const FILES_SHOWN: usize = 5;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Makes a restored catalog the owner of a deep storage; the nodes of the former owner then stop
+    TakeOver(TakeOver),
+}
+
+#[derive(clap::Args)]
+pub struct TakeOver {
+    /// Do not ask
+    #[arg(long)]
+    yes: bool,
+    /// Go on even if deep storage lacks files that the catalog needs
+    #[arg(long)]
+    allow_missing_files: bool,
+    #[command(flatten)]
+    storage: Storage,
+    #[command(flatten)]
+    security: Security,
+}
+
+pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
+    let (storage, location) = (&args.storage, args.storage.location()?);
+    let deep = storage.open_deep(Duration::ZERO).await?;
+    let home = storage.open_home(&args.security, Duration::ZERO).await?;
+    let takeover = Takeover::plan(&*deep, &home).await?;
+    let (head, address) = (home.head(&*deep).await?, home.address());
+    ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
+
+    let sequence = storage.open_sequence(&home, Duration::ZERO).await?;
+    let snapshots = |folder: &str| Snapshots::new(Arc::new(SystemEnv), deep.clone(), folder);
+    // Later snapshots are the former owner's, from a history that this catalog does not have.
+    let replica = Replica::start_with(&SystemEnv, sequence, snapshots(&takeover.snapshots).up_to(head));
+    let catalog = replica.head().await.with_context(|| {
+        format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
+    })?;
+    if let Some(missing) = missing_files(&catalog, &*deep).await? {
+        ensure!(
+            args.allow_missing_files,
+            "{missing}\nNothing was changed. Copy them from the backup, or add --allow-missing-files"
+        );
+    }
+
+    let former = takeover.former.as_ref().map_or("no known catalog".into(), |it| format!("the catalog {}", it.catalog));
+    let (cluster, version, at) = (takeover.next.membership.cluster, catalog.version, time::format(catalog.at));
+    let effect = format!(
+        "{location} is owned by {former}. From now on the catalog {address} will own it, at version {version} of {at}. \
+         Every node of cluster {cluster} that uses it now will stop, and files that were written after that version \
+         will be deleted."
+    );
+    terminal::confirm(&effect, args.yes)?;
+    snapshots(&takeover.next.snapshots).store(catalog.clone()).await?;
+    takeover.commit(&*deep, &home).await?;
+    terminal::print(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
+    // The former owner may have been deleting files until a moment ago.
+    if let Some(missing) = missing_files(&catalog, &*deep).await? {
+        terminal::print(&format!("{missing}\nCopy them from the backup, unless servers still have them.\n"));
+    }
+    Ok(())
+}
+
+/// Describes the files that `catalog` refers to and `deep` lacks, if there are any.
+async fn missing_files(catalog: &Catalog, deep: &dyn Store) -> anyhow::Result<Option<String>> {
+    let present: BTreeSet<_> = deep.list(FileId::FOLDER).await?.into_iter().collect();
+    let missing: Vec<_> = catalog.files().map(|file| file.id.path()).filter(|path| !present.contains(path)).collect();
+    if missing.is_empty() {
+        return Ok(None);
+    }
+    let shown = missing[..missing.len().min(FILES_SHOWN)].join(", ");
+    Ok(Some(format!("Deep storage lacks {} files that this catalog needs, such as {shown}.", missing.len())))
+}

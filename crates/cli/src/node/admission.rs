@@ -1,0 +1,74 @@
+//! Whether a node may run with its settings: before its role starts, and for as long as it lives.
+
+use super::{
+    Args,
+    storage::{CatalogUse, Joined, Storage},
+};
+use baton_catalog::{Node, Role};
+use baton_storage::{DirStore, Identity, JoinError};
+use baton_types::Membership;
+use std::{future::pending, time::Duration};
+use tokio::time::timeout;
+
+/// How long a node that is starting waits for deep storage and etcd.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a log node that knows its cluster waits for deep storage, which it does not need for its work.
+const LOG_START_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub enum Admitted {
+    WithStorage(Joined),
+    /// A log node that has not seen deep storage, with what its folder remembers.
+    LogAlone(Option<Identity>),
+}
+
+pub async fn admit(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
+    let join = |catalog_use, patience| args.storage.join(&args.dir, catalog_use, &args.settings.security, patience);
+    let catalog_use = match node.role {
+        Role::Coordinator => CatalogUse::Write(&node.name),
+        Role::Broker => CatalogUse::Read,
+        Role::Ingester | Role::Server | Role::Log => CatalogUse::None,
+    };
+    if node.role == Role::Log {
+        let remembered = Identity::of_folder(&DirStore::shared(&args.dir)?).await?;
+        if args.storage.deep_storage.is_none() {
+            tracing::warn!("without --deep-storage, this log cannot learn which cluster it may serve");
+            return Ok(Admitted::LogAlone(remembered));
+        }
+        if remembered.is_some() {
+            return match timeout(LOG_START_TIMEOUT, join(catalog_use, Duration::ZERO)).await {
+                Ok(Ok(joined)) => Ok(Admitted::WithStorage(joined)),
+                Ok(Err(error)) if matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) => Err(error),
+                Ok(Err(_)) | Err(_) => Ok(Admitted::LogAlone(remembered)),
+            };
+        }
+    }
+    Ok(Admitted::WithStorage(join(catalog_use, START_TIMEOUT).await?))
+}
+
+impl Admitted {
+    pub fn membership(&self) -> Option<Membership> {
+        match self {
+            Self::WithStorage(joined) => Some(joined.identity.membership),
+            Self::LogAlone(identity) => identity.as_ref().map(|identity| identity.membership),
+        }
+    }
+
+    /// For every role but the log.
+    pub fn storage(&self) -> &Joined {
+        match self {
+            Self::WithStorage(joined) => joined,
+            Self::LogAlone(_) => unreachable!("only a log node starts without deep storage"),
+        }
+    }
+
+    /// Returns why the node must stop, if that ever happens.
+    pub async fn revoked(&self, storage: &Storage) -> anyhow::Error {
+        match self {
+            Self::WithStorage(joined) => joined.deep.taken_over().await.into(),
+            Self::LogAlone(Some(identity)) if storage.deep_storage.is_some() => {
+                storage.taken_over(identity.clone()).await.map_or_else(|error| error, Into::into)
+            }
+            Self::LogAlone(_) => pending().await,
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Founding a cluster, joining one, and handing its deep storage to another catalog.
+
+use super::{
+    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner,
+    judge::{CatalogFindings, Findings, Verdict, judge},
+};
+use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
+use baton_types::{ClusterId, FileId, Membership, Version};
+
+/// A node that is starting, with the places that its settings name.
+pub struct Applicant<'a> {
+    pub folder: &'a dyn Store,
+    pub deep: &'a dyn Store,
+    /// `None` for the roles that never open the catalog.
+    pub catalog: Option<&'a CatalogHome>,
+    /// Names the node if it may found a cluster. It must be the same after a restart.
+    pub founder: Option<&'a str>,
+}
+
+impl Applicant<'_> {
+    /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written.
+    pub async fn join(&self) -> Result<Identity, JoinError> {
+        let mut last_mismatch = None;
+        loop {
+            let found = self.survey().await?;
+            match judge(&found, self.founder) {
+                Ok(Verdict::Join(identity)) => {
+                    self.remember(&identity, &found).await;
+                    return Ok(identity);
+                }
+                Ok(Verdict::Found) => self.found().await?,
+                Ok(Verdict::Publish(identity)) => self.publish(&identity).await?,
+                Ok(Verdict::Wait) => return Err(JoinError::NotFounded),
+                // The places are read one after the other, so a founding in between looks like a mismatch, but only once.
+                Err(mismatch) if last_mismatch.as_ref() == Some(&mismatch) => return Err(mismatch.into()),
+                Err(mismatch) => last_mismatch = Some(mismatch),
+            }
+        }
+    }
+
+    async fn survey(&self) -> Result<Findings, StoreError> {
+        let owner = Owner::of(self.deep).await?;
+        let mut found = Findings { folder: Identity::of_folder(self.folder).await?, ..Findings::default() };
+        match &owner.identity {
+            Some(identity) => found.reached = progress(self.deep, identity).await?,
+            None => {
+                found.deep_is_used = owner.generation > 0
+                    || !self.deep.list(FIRST_SNAPSHOTS).await?.is_empty()
+                    || !self.deep.list(FileId::FOLDER).await?.is_empty();
+            }
+        }
+        found.deep = owner.identity;
+        if let Some(home) = self.catalog {
+            let (identity, head) = (home.identity(self.deep).await?, home.head(self.deep).await?);
+            found.catalog = Some(CatalogFindings { address: home.address(), identity, head });
+        }
+        Ok(found)
+    }
+
+    /// Of racing founders one wins, by a write to wherever the catalog is. The next survey tells who that was.
+    async fn found(&self) -> Result<(), StoreError> {
+        let (Some(home), Some(founder)) = (self.catalog, self.founder) else { unreachable!("only founders found") };
+        require_consistency(self.deep).await?;
+        let identity = Identity {
+            membership: Membership { cluster: ClusterId(rand::random()), token: rand::random() },
+            generation: 1,
+            catalog: home.address(),
+            snapshots: FIRST_SNAPSHOTS.into(),
+            made_by: founder.into(),
+        };
+        match home {
+            CatalogHome::Etcd(etcd) => etcd.set_first_identity(identity.encode()).await,
+            CatalogHome::Files => {
+                require_atomic_create(self.deep).await?;
+                add_owner(self.deep, &identity).await
+            }
+        }
+    }
+
+    async fn publish(&self, identity: &Identity) -> Result<(), JoinError> {
+        match identity.catalog {
+            CatalogAddress::Etcd { .. } => add_owner(self.deep, identity).await?,
+            CatalogAddress::Files if Owner::of(self.deep).await?.generation > identity.generation => {
+                return Err(Mismatch::UnknownOwner.into());
+            }
+            CatalogAddress::Files => self.deep.restore(&identity.owner_path(), identity.encode()).await?,
+        }
+        // The record is read back in the next survey. On a store that does not list it yet, that must not spin.
+        match Owner::of(self.deep).await?.identity {
+            Some(_) => Ok(()),
+            None => Err(StoreError::Failed(format!("{} was written but is not listed", identity.owner_path())).into()),
+        }
+    }
+
+    /// Writes the copies of the identity that are missing or old. A full disk must not keep a node from starting.
+    async fn remember(&self, identity: &Identity, found: &Findings) {
+        if found.folder.as_ref() != Some(identity)
+            && let Err(error) = self.folder.restore(IN_NODE_FOLDER, identity.encode()).await
+        {
+            tracing::warn!(%error, "cannot note the cluster's identity in this node's folder");
+        }
+        if let (Some(home @ CatalogHome::Files), Some(catalog)) = (self.catalog, &found.catalog)
+            && catalog.identity.as_ref() != Some(identity)
+            && let Err(error) = home.set_identity(self.deep, identity).await
+        {
+            tracing::warn!(%error, "cannot note the cluster's identity in the catalog");
+        }
+    }
+}
+
+/// 0 if none is recorded, or the record is damaged.
+async fn progress(deep: &dyn Store, identity: &Identity) -> Result<Version, StoreError> {
+    let bytes = deep.get_if_exists(&identity.progress_path()).await?;
+    Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default())
+}
+
+/// Succeeds also if another record has this number, so the caller must read the owner afterwards.
+async fn add_owner(deep: &dyn Store, identity: &Identity) -> Result<(), StoreError> {
+    let path = identity.owner_path();
+    if deep.get_if_exists(&path).await?.is_some() {
+        return Ok(());
+    }
+    match deep.create(&path, identity.encode()).await {
+        Ok(()) | Err(StoreError::Exists(_)) => Ok(()),
+        // With the catalog in etcd, the store need not have conditional writes.
+        Err(_) if identity.catalog != CatalogAddress::Files && deep.get_if_exists(&path).await?.is_none() => {
+            deep.create_unique(&path, identity.encode()).await
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// An operator's decision that a catalog is to own a deep storage from now on.
+pub struct Takeover {
+    /// The present owner, if an intact record names one.
+    pub former: Option<Identity>,
+    /// The folder that has the catalog's snapshots so far. One must be in `next.snapshots` before [`Self::commit`].
+    pub snapshots: String,
+    pub next: Identity,
+}
+
+impl Takeover {
+    /// Only reads.
+    pub async fn plan(deep: &dyn Store, home: &CatalogHome) -> Result<Self, JoinError> {
+        let (owner, in_catalog) = (Owner::of(deep).await?, home.identity(deep).await?);
+        if let (Some(deep), Some(catalog)) = (&owner.identity, &in_catalog)
+            && deep.membership.cluster != catalog.membership.cluster
+        {
+            let (catalog, deep) = (catalog.membership.cluster, deep.membership.cluster);
+            return Err(Mismatch::ForeignCatalog { catalog, deep }.into());
+        }
+        // A catalog without an identity was rebuilt by hand from the owner's newest snapshot.
+        let known = in_catalog.as_ref().or(owner.identity.as_ref());
+        let cluster = known.map_or_else(|| ClusterId(rand::random()), |identity| identity.membership.cluster);
+        let snapshots = known.map_or(FIRST_SNAPSHOTS, |identity| &identity.snapshots).to_owned();
+        let (token, catalog) = (rand::random(), home.address());
+        // A catalog in files that already owns its deep storage has no rival history there.
+        let stays_in_files = catalog == CatalogAddress::Files
+            && owner.identity.as_ref().is_none_or(|former| former.catalog == CatalogAddress::Files);
+        let next = Identity {
+            membership: Membership { cluster, token },
+            generation: owner.generation + 1,
+            catalog,
+            snapshots: if stays_in_files { snapshots.clone() } else { format!("{FIRST_SNAPSHOTS}-{token:016x}") },
+            made_by: "baton catalog take-over".into(),
+        };
+        Ok(Self { former: owner.identity, snapshots, next })
+    }
+
+    /// From its first write on, the former owner's nodes delete nothing. If it fails halfway, plan and commit again.
+    pub async fn commit(&self, deep: &dyn Store, home: &CatalogHome) -> Result<(), StoreError> {
+        add_owner(deep, &self.next).await?;
+        if Owner::of(deep).await?.identity.as_ref() != Some(&self.next) {
+            return Err(StoreError::Failed("another takeover of this deep storage came first".into()));
+        }
+        home.set_identity(deep, &self.next).await
+    }
+}

@@ -1,0 +1,88 @@
+//! Decides from the three identities whether a node may start. Pure: `join` does the reading and the writing.
+
+use super::{CatalogAddress, Identity, Mismatch};
+use baton_types::Version;
+
+/// What a node found in the places that its settings name.
+#[derive(Clone, Debug, Default)]
+pub struct Findings {
+    pub folder: Option<Identity>,
+    pub deep: Option<Identity>,
+    /// Deep storage has segments, snapshots or a damaged record. Looked at only if `deep` is `None`.
+    pub deep_is_used: bool,
+    /// A version that the owner of deep storage is known to have reached.
+    pub reached: Version,
+    /// `None` for the roles that never open the catalog.
+    pub catalog: Option<CatalogFindings>,
+}
+
+#[derive(Clone, Debug)]
+pub struct CatalogFindings {
+    pub address: CatalogAddress,
+    pub identity: Option<Identity>,
+    /// Read after `reached`, so it is lower only in a copy.
+    pub head: Version,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    Join(Identity),
+    /// Nothing belongs to a cluster yet.
+    Found,
+    /// Deep storage lacks the record that the catalog has, and is known to be this catalog's.
+    Publish(Identity),
+    /// Another node must found the cluster first.
+    Wait,
+}
+
+/// `founder` names this node if it may found a cluster.
+pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatch> {
+    let verdict = match (&found.deep, &found.catalog) {
+        (Some(deep), Some(catalog)) => {
+            check_catalog(deep, catalog, found.reached)?;
+            Verdict::Join(deep.clone())
+        }
+        (Some(deep), None) => Verdict::Join(deep.clone()),
+        (None, Some(catalog)) => without_owner(catalog, found.deep_is_used, founder)?,
+        (None, None) => Verdict::Wait,
+    };
+    let Some(folder) = found.folder.as_ref().map(|identity| identity.membership.cluster) else { return Ok(verdict) };
+    match &verdict {
+        Verdict::Join(identity) | Verdict::Publish(identity) if identity.membership.cluster != folder => {
+            Err(Mismatch::ForeignFolder { folder, deep: identity.membership.cluster })
+        }
+        Verdict::Join(_) | Verdict::Publish(_) => Ok(verdict),
+        Verdict::Found | Verdict::Wait if found.deep_is_used => Err(Mismatch::UnknownOwner),
+        Verdict::Found | Verdict::Wait => Err(Mismatch::FolderWithoutDeepStorage(folder)),
+    }
+}
+
+fn check_catalog(deep: &Identity, catalog: &CatalogFindings, reached: Version) -> Result<(), Mismatch> {
+    let (cluster, owner) = (deep.membership.cluster, deep.catalog.clone());
+    match &catalog.identity {
+        // A catalog in files lies inside the deep storage that it owns, so it cannot be another's.
+        _ if catalog.address == CatalogAddress::Files && owner == CatalogAddress::Files => Ok(()),
+        None => Err(Mismatch::UnknownToCatalog { cluster, owner, ours: catalog.address.clone() }),
+        Some(ours) if ours.membership.cluster != cluster => {
+            Err(Mismatch::ForeignCatalog { catalog: ours.membership.cluster, deep: cluster })
+        }
+        Some(ours) if ours != deep || catalog.address != owner => Err(Mismatch::NotTheOwner { cluster, owner }),
+        // etcd derives its id from its members' addresses, so a copy on another machine can have the same one.
+        Some(_) if catalog.head < reached => Err(Mismatch::OldCopy { head: catalog.head, reached }),
+        Some(_) => Ok(()),
+    }
+}
+
+fn without_owner(catalog: &CatalogFindings, deep_is_used: bool, founder: Option<&str>) -> Result<Verdict, Mismatch> {
+    let has_commits = catalog.head > Version(0);
+    match (&catalog.address, &catalog.identity) {
+        (CatalogAddress::Files, Some(identity)) => Ok(Verdict::Publish(identity.clone())),
+        _ if deep_is_used => Err(Mismatch::UnknownOwner),
+        (CatalogAddress::Files, None) if has_commits => Err(Mismatch::UnknownOwner),
+        _ if has_commits => Err(Mismatch::CatalogWithoutDeepStorage),
+        // Anybody else might have another deep storage, and would make a second cluster on this catalog.
+        (_, Some(identity)) if founder == Some(&identity.made_by) => Ok(Verdict::Publish(identity.clone())),
+        (_, None) if founder.is_some() => Ok(Verdict::Found),
+        _ => Ok(Verdict::Wait),
+    }
+}

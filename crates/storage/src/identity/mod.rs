@@ -1,0 +1,211 @@
+//! Which cluster a catalog, a deep storage and a node's folder belong to. All three hold the same [`Identity`].
+//!
+//! ```text
+//! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
+//!                  cluster/progress/TOKEN   a version that this catalog has reached, if it is in etcd
+//! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
+//! a node's folder  cluster
+//! ```
+//!
+//! A node that starts compares them (`join` reads and writes, `judge` decides). One that runs reaches deep storage only
+//! through a `guard`, which notices when another catalog has taken over.
+
+pub mod guard;
+pub mod join;
+mod judge;
+
+use crate::{EtcdSequence, Store, StoreError};
+use baton_types::{ClusterId, Membership, Version};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The folder of the catalog's snapshots in deep storage, until another catalog takes over.
+pub const FIRST_SNAPSHOTS: &str = "catalog/snapshots";
+const OWNERS: &str = "cluster/owners";
+const PROGRESS: &str = "cluster/progress";
+const IN_FILE_CATALOG: &str = "sequence/cluster";
+const IN_NODE_FOLDER: &str = "cluster";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub membership: Membership,
+    /// 1 for a new cluster, and one more after each takeover.
+    pub generation: u64,
+    pub catalog: CatalogAddress,
+    /// The folder of this catalog's snapshots. A catalog that takes over gets a new one, so a snapshot that the former
+    /// owner writes late is never taken for its own.
+    pub snapshots: String,
+    /// Who made this record. Only the founder of a cluster may finish a founding that was interrupted.
+    pub made_by: String,
+}
+
+/// Where a catalog is. A restored copy has the same contents as its original, but another address.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CatalogAddress {
+    /// In the deep storage itself, so the two are moved and copied together.
+    Files,
+    /// etcd keeps its id when members are replaced, and gets a new one when it is restored with a new token.
+    Etcd { id: u64, prefix: String },
+}
+
+impl fmt::Display for CatalogAddress {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Files => f.write_str("in deep storage (no --etcd)"),
+            Self::Etcd { id, prefix } => write!(f, "in the etcd with the id {id:x}, under --etcd-prefix {prefix}"),
+        }
+    }
+}
+
+/// Why a node must not use the storage that it was given. Each message names the setting to check.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum Mismatch {
+    #[error(
+        "--dir belongs to cluster {folder}, but --deep-storage to cluster {deep}; correct the one that is wrong, or \
+         empty --dir to move this node to cluster {deep}"
+    )]
+    ForeignFolder { folder: ClusterId, deep: ClusterId },
+    #[error(
+        "--dir belongs to cluster {0}, but --deep-storage holds no cluster; correct --deep-storage or mount it, or \
+         empty --dir to start a new cluster"
+    )]
+    FolderWithoutDeepStorage(ClusterId),
+    #[error(
+        "the catalog at --etcd and --etcd-prefix is in use, but --deep-storage holds no cluster; correct \
+         --deep-storage or mount it, or give a new cluster an --etcd-prefix of its own"
+    )]
+    CatalogWithoutDeepStorage,
+    #[error(
+        "the catalog at --etcd and --etcd-prefix belongs to cluster {catalog}, but --deep-storage to cluster {deep}; \
+         correct the one that is wrong"
+    )]
+    ForeignCatalog { catalog: ClusterId, deep: ClusterId },
+    #[error(
+        "--deep-storage belongs to cluster {cluster}, whose catalog is {owner}, but this node's catalog is {ours} and \
+         does not know that cluster; correct --etcd and --etcd-prefix, or give a new cluster a --deep-storage of its \
+         own. If the catalog was lost, see docs/catalog.md"
+    )]
+    UnknownToCatalog { cluster: ClusterId, owner: CatalogAddress, ours: CatalogAddress },
+    #[error(
+        "the catalog at --etcd is a copy or a former catalog of cluster {cluster}: --deep-storage is owned by the one \
+         {owner}. Correct --etcd and --etcd-prefix, or run `baton catalog take-over` if this one is to replace it"
+    )]
+    NotTheOwner { cluster: ClusterId, owner: CatalogAddress },
+    #[error(
+        "the catalog at --etcd is an old copy: it ends at version {head}, and the one that owns --deep-storage has \
+         reached {reached}. Correct --etcd, or run `baton catalog take-over` if this one is to replace it"
+    )]
+    OldCopy { head: Version, reached: Version },
+    #[error(
+        "--deep-storage holds a cluster's files, but no intact record in {OWNERS} says whose; correct --deep-storage, \
+         or run `baton catalog take-over` if they are this catalog's"
+    )]
+    UnknownOwner,
+    #[error(
+        "another catalog has taken --deep-storage over, so this node has stopped; start it again only with the --etcd \
+         and --coordinators of the cluster that owns it now"
+    )]
+    TakenOver,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum JoinError {
+    /// Trying again will not help.
+    #[error(transparent)]
+    Mismatch(#[from] Mismatch),
+    #[error("--deep-storage holds no cluster yet; start a coordinator, or correct --deep-storage if one is running")]
+    NotFounded,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Identity {
+    /// A line of JSON for people to read, and a line with its checksum.
+    fn encode(&self) -> Bytes {
+        let json = serde_json::to_string(self).expect("an identity is serialisable");
+        format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).into()
+    }
+
+    /// `None` if the bytes are damaged.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (json, checksum) = str::from_utf8(bytes).ok()?.trim_end().split_once('\n')?;
+        if u64::from_str_radix(checksum, 16).ok()? != xxh3_64(json.as_bytes()) {
+            return None;
+        }
+        serde_json::from_str(json).ok()
+    }
+
+    /// What a node's folder remembers, unless that is missing or damaged.
+    pub async fn of_folder(folder: &dyn Store) -> Result<Option<Self>, StoreError> {
+        Ok(folder.get_if_exists(IN_NODE_FOLDER).await?.and_then(|bytes| Self::decode(&bytes)))
+    }
+
+    fn owner_path(&self) -> String {
+        format!("{OWNERS}/{:010}", self.generation)
+    }
+
+    fn progress_path(&self) -> String {
+        format!("{PROGRESS}/{:016x}", self.membership.token)
+    }
+}
+
+/// The newest record in a deep storage.
+#[derive(Default)]
+struct Owner {
+    /// 0 if there is no record.
+    generation: u64,
+    /// `None` if there is no record, or it is damaged.
+    identity: Option<Identity>,
+}
+
+impl Owner {
+    async fn of(deep: &dyn Store) -> Result<Self, StoreError> {
+        let paths = deep.list(OWNERS).await?;
+        let numbered = paths.iter().filter_map(|path| Some((path.rsplit('/').next()?.parse::<u64>().ok()?, path)));
+        let Some((generation, path)) = numbered.max() else { return Ok(Self::default()) };
+        Ok(Self { generation, identity: Identity::decode(&deep.get(path).await?) })
+    }
+}
+
+/// The place where a catalog keeps its identity.
+#[derive(Clone)]
+pub enum CatalogHome {
+    /// In deep storage.
+    Files,
+    Etcd(Arc<EtcdSequence>),
+}
+
+impl CatalogHome {
+    pub fn address(&self) -> CatalogAddress {
+        match self {
+            Self::Files => CatalogAddress::Files,
+            Self::Etcd(etcd) => etcd.address(),
+        }
+    }
+
+    async fn identity(&self, deep: &dyn Store) -> Result<Option<Identity>, StoreError> {
+        let bytes = match self {
+            Self::Files => deep.get_if_exists(IN_FILE_CATALOG).await?,
+            Self::Etcd(etcd) => etcd.identity().await?,
+        };
+        Ok(bytes.and_then(|bytes| Identity::decode(&bytes)))
+    }
+
+    async fn set_identity(&self, deep: &dyn Store, identity: &Identity) -> Result<(), StoreError> {
+        match self {
+            Self::Files => deep.restore(IN_FILE_CATALOG, identity.encode()).await,
+            Self::Etcd(etcd) => etcd.set_identity(identity.encode()).await,
+        }
+    }
+
+    /// The newest position that holds a commit, or 0.
+    pub async fn head(&self, deep: &dyn Store) -> Result<Version, StoreError> {
+        match self {
+            Self::Files => crate::sequence::files::highest_claim(deep).await,
+            Self::Etcd(etcd) => etcd.head().await.map(Version),
+        }
+    }
+}

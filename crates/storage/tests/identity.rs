@@ -1,0 +1,97 @@
+//! Founding, joining and taking over, with real etcd and S3. The commands' tests do the same with whole clusters.
+
+use baton_storage::*;
+use baton_testkit::{ConditionalPuts, Etcd, S3, S3Fault};
+use futures::future::join_all;
+use std::sync::Arc;
+
+/// As a coordinator with an empty folder does.
+async fn join(deep: &dyn Store, home: &CatalogHome, name: &str) -> Result<Identity, JoinError> {
+    Applicant { folder: &MemoryStore::default(), deep, catalog: Some(home), founder: Some(name) }.join().await
+}
+
+/// Asks again after a failure that may pass, as a node does.
+async fn join_patiently(deep: &dyn Store, home: &CatalogHome, name: &str) -> Result<Identity, Mismatch> {
+    for _ in 0..1_000 {
+        match join(deep, home, name).await {
+            Ok(identity) => return Ok(identity),
+            Err(JoinError::Mismatch(mismatch)) => return Err(mismatch),
+            Err(_) => tokio::time::sleep(std::time::Duration::from_millis(20)).await,
+        }
+    }
+    panic!("{name} never joined");
+}
+
+async fn in_etcd(etcd: &Etcd) -> CatalogHome {
+    CatalogHome::Etcd(Arc::new(EtcdSequence::connect(&etcd.endpoints(), "baton").await.unwrap()))
+}
+
+async fn open(s3: &S3, prefix: &str) -> Arc<dyn Store> {
+    Arc::new(S3Store::open(S3::BUCKET, prefix, s3.variables()).await.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_coordinators_found_one_cluster() {
+    let (etcd, atomic, racy) = (Etcd::start(), S3::start(ConditionalPuts::Atomic), S3::start(ConditionalPuts::Racy));
+    for (deep, home) in [(open(&atomic, "").await, CatalogHome::Files), (open(&racy, "").await, in_etcd(&etcd).await)] {
+        let joined = join_all(["a", "b", "c"].map(|name| join_patiently(&*deep, &home, name))).await;
+        assert!(joined[0].is_ok() && joined.iter().all(|identity| *identity == joined[0]), "{joined:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_catalog_in_the_store_needs_conditional_writes() {
+    let (etcd, s3) = (Etcd::start(), S3::start(ConditionalPuts::Atomic));
+    s3.set_fault(Some(S3Fault::LacksConditionalPuts));
+    let refusal = join(&*open(&s3, "files").await, &CatalogHome::Files, "a").await.unwrap_err().to_string();
+    assert!(refusal.contains("no conditional ones") && refusal.contains("--etcd"), "{refusal}");
+
+    let store = open(&s3, "etcd").await;
+    let deep = GuardedStore::new(store.clone(), join_patiently(&*store, &in_etcd(&etcd).await, "a").await.unwrap());
+    deep.create("segments/1", "x".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_put_that_is_sent_twice_does_not_collide_with_itself() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    let store = open(&s3, "").await;
+    let deep = GuardedStore::new(store.clone(), join(&*store, &CatalogHome::Files, "a").await.unwrap());
+    s3.set_fault(Some(S3Fault::FailsAfterNextPut));
+    deep.create("segments/1", "x".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_store_that_does_not_read_its_own_writes_is_refused() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    s3.set_fault(Some(S3Fault::HidesObjects));
+    let refusal = join(&*open(&s3, "").await, &CatalogHome::Files, "a").await.unwrap_err();
+    assert!(refusal.to_string().contains("could not be read back"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_former_owner_that_wakes_from_a_pause_deletes_and_replaces_nothing() {
+    let (store, home) = (Arc::new(MemoryStore::default()), CatalogHome::Files);
+    // Nothing drives this guard's own watch, as in a process that is paused.
+    let paused = GuardedStore::new(store.clone(), join(&*store, &home, "a").await.unwrap());
+    for path in ["segments/1", "segments/2"] {
+        paused.create(path, "x".into()).await.unwrap();
+    }
+    paused.delete("segments/1").await.unwrap();
+    Takeover::plan(&*store, &home).await.unwrap().commit(&*store, &home).await.unwrap();
+    assert!(paused.delete("segments/2").await.is_err() && paused.restore("segments/2", "y".into()).await.is_err());
+    assert!(paused.create("segments/3", "x".into()).await.is_err());
+    assert_eq!(store.get("segments/2").await.unwrap(), "x");
+}
+
+#[tokio::test]
+async fn a_lost_or_damaged_record_stops_deletions_only_until_a_catalog_in_files_writes_it_again() {
+    let (store, home) = (Arc::new(MemoryStore::default()), CatalogHome::Files);
+    let identity = join(&*store, &home, "a").await.unwrap();
+    let (deep, record) = (GuardedStore::new(store.clone(), identity.clone()), "cluster/owners/0000000001");
+    store.delete(record).await.unwrap();
+    assert!(deep.delete("segments/1").await.is_err());
+    assert_eq!(join(&*store, &home, "b").await, Ok(identity.clone()));
+    store.restore(record, "rot".into()).await.unwrap();
+    deep.delete("segments/1").await.unwrap();
+    assert_eq!(join(&*store, &home, "b").await, Ok(identity));
+}
