@@ -27,6 +27,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |
 | **Answering** | |
 | [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
+| [subqueries](subqueries.md) | `IN`, `EXISTS`, `ANY` and `ALL` in linear time |
 | [clients](clients.md) | Druid's native queries and PostgreSQL's protocol, and what a real Druid answered |
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |

@@ -49,3 +49,17 @@ Passwords are sent as they are, inside TLS. SCRAM would need a second secret sto
 Ten minutes each of valid queries with parts swapped for others, without guidance by coverage, found no panic, hang or
 internal error: 520,000 in SQL (`SEEDS=300000..820000 cargo test --release -p baton-sql mangled`), and 407,000 native ones,
 most of which were refused with a reason (`crates/cli/tests/clients/druid/mangle.py URL 600`, on a cluster with that folder's table).
+
+## Weeks, rounding and written times
+
+Asking Druid 33 about edge cases showed answers that differed without a word.
+
+- **Weeks.** We had guessed that any whole number of weeks starts on Monday. In Druid only `P1W` does; `P7D` and `P2W` count from 1970.
+- **`ROUND`.** DataFusion multiplies by a power of ten, so 1.005 became 1.0, and 400 places gave NaN. We now round the shortest decimal
+  digits of the double, as Druid does. `TRUNCATE` does the same, although Druid's multiplies and so makes 0.28 of 0.29.
+- **`TIME_PARSE`.** Translating Joda's patterns to chrono's could not express short fractions, either length of a month's name, or Joda's
+  defaults, so we read and write the fields ourselves. On 4,000 generated pairs of a pattern and a time, a third of the texts with a character dropped or
+  changed, Joda-Time 2.12.7 wrote the same text every time, and never read another time than we did. It read 80 damaged texts for which we give null
+  (a year without four digits, a wrong weekday), and we read 27 that it did not (a zone in lower case). We did not follow its two-digit years, which move with the clock.
+- **A long and a decimal literal** were compared as doubles, so `id = 9007199254740993.0` matched two ids. Reading every literal as a decimal
+  would have added a sixth type. Instead, the few literals whose double can mislead carry their digits to where types are known (`sql/src/decimals.rs`), and stay in the plan cache's key.

@@ -9,7 +9,7 @@ use crate::{
     },
     pitfalls,
     pushdown::project_as,
-    values,
+    subqueries, values,
 };
 use baton_types::{ColumnType, time::DAY};
 use chrono_tz::Tz;
@@ -104,6 +104,7 @@ impl Rewriter<'_> {
         {
             **value = cast(std::mem::take(value), DataType::Int64);
         }
+        subqueries::rename_cast_column(&mut expr)?;
         Ok(decimals::exact_comparison(&expr, self.schema).unwrap_or(expr))
     }
 

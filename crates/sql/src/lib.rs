@@ -25,6 +25,7 @@ mod pushdown;
 mod rewrite;
 mod shape;
 mod shares;
+mod subqueries;
 mod template;
 mod values;
 mod windows;

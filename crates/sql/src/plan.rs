@@ -12,7 +12,7 @@ use crate::{
     pushdown::{self, Translator},
     rewrite::{self, Now},
     shape::{Argument, Shape},
-    values,
+    subqueries, values,
 };
 use baton_types::{ColumnType, Millis, Snapshot, TableSpec, scan::Filter};
 use chrono_tz::Tz;
@@ -224,7 +224,7 @@ impl Planner {
             Some((logical, direct)) => (logical, Some(direct), false),
             None => {
                 let logical = self.optimizer.optimize(logical, &self.context(), |_, _| {})?;
-                let (logical, regroups) = pushdown::push_down(logical, may_regroup)?;
+                let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, may_regroup)?;
                 let logical = exact::operators(logical)?;
                 let direct = Direct::of(&logical);
                 (logical, direct, regroups)

@@ -67,7 +67,8 @@ struct Outputs {
     aggregates: Vec<scan::Aggregate>,
 }
 
-fn place_in<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+/// The place of `item`, which is added unless it is there.
+pub fn place_in<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|it| *it == item).unwrap_or_else(|| {
         list.push(item);
         list.len() - 1

@@ -8,3 +8,4 @@ mod generated;
 mod hostile;
 mod moving;
 mod shares;
+mod subqueries;

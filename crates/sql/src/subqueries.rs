@@ -1,0 +1,210 @@
+//! Keeps `IN`, `EXISTS`, `ANY`, `ALL`, `INTERSECT` and `EXCEPT` linear in their inputs.
+//!
+//! DataFusion turns each into a join that asks whether a row has a partner in the subquery, and then visits every
+//! partner. We group the subquery by the join's keys first, so that a row has one partner at most. Null is a group like
+//! any other, so `NOT IN` still sees it. Most often the grouping is then pushed down into the subquery's scan.
+
+use crate::pushdown::place_in;
+use datafusion::{
+    common::{
+        Column, DFSchema, Dependency, NullEquality, TableReference,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    error::Result,
+    functions_aggregate::expr_fn::{max, min},
+    logical_expr::{
+        Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
+        binary_expr,
+        expr::{InSubquery, SetComparison},
+        utils::{conjunction, split_conjunction_owned},
+    },
+};
+use std::{mem, sync::Arc};
+
+/// Takes an optimised plan, whose subqueries have become joins.
+pub fn group(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let node = |node| match node {
+        LogicalPlan::Join(join) if tests_existence(&join) && !has_unique_keys(&join) => {
+            Ok(Transformed::yes(LogicalPlan::Join(group_subquery(join)?)))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    plan.transform_up_with_subqueries(node).data()
+}
+
+/// Renames the column of a correlated subquery, if DataFusion has cast it to compare it. The cast would go by the name of
+/// its input, so that a correlation on that input could not be planned.
+pub fn rename_cast_column(test: &mut Expr) -> Result<()> {
+    let (Expr::InSubquery(InSubquery { subquery, .. }) | Expr::SetComparison(SetComparison { subquery, .. })) = test
+    else {
+        return Ok(());
+    };
+    if let LogicalPlan::Projection(Projection { expr, input, .. }) = &*subquery.subquery
+        && let [cast @ Expr::Cast(_)] = &expr[..]
+        && !subquery.outer_ref_columns.is_empty()
+    {
+        let renamed = Projection::try_new(vec![cast.clone().alias("__compared")], input.clone())?;
+        subquery.subquery = Arc::new(LogicalPlan::Projection(renamed));
+    }
+    Ok(())
+}
+
+/// Whether it gives no column of its right input, and does not count that input's rows.
+fn tests_existence(join: &Join) -> bool {
+    matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark)
+}
+
+/// Whether the subquery is grouped by the keys already. Grouping it again would hold groups that can now stream past.
+fn has_unique_keys(join: &Join) -> bool {
+    let schema = join.right.schema();
+    let keys: Vec<_> = join.on.iter().filter_map(|(_, key)| schema.maybe_index_of_column(key.try_as_col()?)).collect();
+    let mut unique = schema.functional_dependencies().iter().filter(|it| it.mode == Dependency::Single);
+    !keys.is_empty() && unique.any(|it| it.source_indices.iter().all(|place| keys.contains(place)))
+}
+
+fn group_subquery(mut join: Join) -> Result<Join> {
+    let subquery = join.right.schema().clone();
+    // The column that a mark join adds goes by the subquery's name, so that must stay.
+    let name = subquery.iter().find_map(|(name, _)| name.cloned()).unwrap_or(TableReference::bare("subquery"));
+    let mut groups = Groups { name, keys: Vec::new(), aggregates: Vec::new() };
+
+    let (mut conditions, mut across) = (Vec::new(), Vec::new());
+    for condition in join.filter.take().map(split_conjunction_owned).unwrap_or_default() {
+        match Comparison::of(&condition, &subquery) {
+            Some(Comparison { outer, test: Test::Holds(Operator::Eq), inner })
+                if join.null_equality == NullEquality::NullEqualsNothing =>
+            {
+                join.on.push((outer, inner));
+            }
+            _ if reads(&condition, &subquery) => across.push(condition),
+            _ => conditions.push(condition),
+        }
+    }
+    for (_, key) in &mut join.on {
+        *key = groups.key(mem::take(key));
+    }
+    // Two conditions must hold for the same row, which a group's extremes cannot tell.
+    let by_extremes = match &across[..] {
+        [only] => Comparison::of(only, &subquery).and_then(|comparison| comparison.for_some_row(&mut groups)),
+        _ => None,
+    };
+    match by_extremes {
+        Some(condition) => conditions.push(condition),
+        None => {
+            for condition in across {
+                conditions.push(groups.by_columns_of(condition, &subquery)?);
+            }
+        }
+    }
+    join.filter = conjunction(conditions);
+    join.right = Arc::new(groups.of(join.right)?);
+    Ok(join)
+}
+
+fn reads(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.column_refs().into_iter().any(|column| schema.has_column(column))
+}
+
+/// A test of `outer OPERATOR inner`, where only `inner` reads the subquery, and reads nothing else.
+struct Comparison {
+    outer: Expr,
+    test: Test,
+    inner: Expr,
+}
+
+enum Test {
+    Holds(Operator),
+    /// The comparison is null. `ANY` and `ALL` ask this, to tell false from unknown.
+    IsUnknown,
+}
+
+impl Comparison {
+    fn of(condition: &Expr, subquery: &DFSchema) -> Option<Self> {
+        use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let (comparison, wanted) = match condition {
+            Expr::IsTrue(comparison) => (&**comparison, Some(true)),
+            Expr::IsFalse(comparison) => (&**comparison, Some(false)),
+            Expr::IsNull(comparison) => (&**comparison, None),
+            comparison => (comparison, Some(true)),
+        };
+        let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Eq | NotEq | Lt | LtEq | Gt | GtEq), right }) = comparison
+        else {
+            return None;
+        };
+        let (outer, op, inner) = if reads(left, subquery) { (right, op.swap()?, left) } else { (left, *op, right) };
+        let is_outer = outer.any_column_refs() && !reads(outer, subquery);
+        let is_inner = inner.any_column_refs() && inner.column_refs().into_iter().all(|it| subquery.has_column(it));
+        let test = match wanted {
+            Some(true) => Test::Holds(op),
+            Some(false) => Test::Holds(op.negate()?),
+            None => Test::IsUnknown,
+        };
+        (is_outer && is_inner).then(|| Self { outer: (**outer).clone(), test, inner: (**inner).clone() })
+    }
+
+    /// A condition on a group that is true if the test passes for some row of it.
+    fn for_some_row(self, groups: &mut Groups) -> Option<Expr> {
+        let Self { outer, test, inner } = self;
+        Some(match test {
+            Test::Holds(op @ (Operator::Lt | Operator::LtEq)) => binary_expr(outer, op, groups.aggregate(max(inner))),
+            Test::Holds(op @ (Operator::Gt | Operator::GtEq)) => binary_expr(outer, op, groups.aggregate(min(inner))),
+            Test::Holds(Operator::NotEq) => {
+                let (least, greatest) = (groups.aggregate(min(inner.clone())), groups.aggregate(max(inner)));
+                outer.clone().not_eq(least).or(outer.not_eq(greatest))
+            }
+            Test::Holds(_) => return None,
+            Test::IsUnknown => {
+                // Without keys there is a group even of no rows. Its aggregate is null.
+                let has_null = groups.aggregate(max(inner.is_null()));
+                has_null.clone().or(outer.is_null().and(has_null.is_not_null()))
+            }
+        })
+    }
+}
+
+/// The group-by that is put above a subquery.
+struct Groups {
+    name: TableReference,
+    keys: Vec<Expr>,
+    aggregates: Vec<Expr>,
+}
+
+impl Groups {
+    fn key(&mut self, key: Expr) -> Expr {
+        let place = place_in(&mut self.keys, key);
+        Expr::Column(Column::new(Some(self.name.clone()), key_name(place)))
+    }
+
+    fn aggregate(&mut self, call: Expr) -> Expr {
+        let place = place_in(&mut self.aggregates, call);
+        Expr::Column(Column::new(Some(self.name.clone()), aggregate_name(place)))
+    }
+
+    /// Makes keys of the subquery's columns in `condition`, and refers to those.
+    fn by_columns_of(&mut self, condition: Expr, subquery: &DFSchema) -> Result<Expr> {
+        let replace = |expr: Expr| match &expr {
+            Expr::Column(column) if subquery.has_column(column) => Ok(Transformed::yes(self.key(expr))),
+            _ => Ok(Transformed::no(expr)),
+        };
+        condition.transform_up(replace).data()
+    }
+
+    fn of(self, subquery: Arc<LogicalPlan>) -> Result<LogicalPlan> {
+        let rows = LogicalPlanBuilder::from(subquery);
+        if self.keys.is_empty() && self.aggregates.is_empty() {
+            return rows.limit(0, Some(1))?.build();
+        }
+        let keys = self.keys.into_iter().enumerate().map(|(place, key)| key.alias(key_name(place)));
+        let calls = self.aggregates.into_iter().enumerate().map(|(place, call)| call.alias(aggregate_name(place)));
+        let groups = Aggregate::try_new(Arc::new(rows.build()?), keys.collect(), calls.collect())?;
+        LogicalPlanBuilder::from(LogicalPlan::Aggregate(groups)).alias(self.name)?.build()
+    }
+}
+
+fn key_name(place: usize) -> String {
+    format!("__key{place}")
+}
+
+fn aggregate_name(place: usize) -> String {
+    format!("__aggregate{place}")
+}
