@@ -5,6 +5,7 @@
 
 use crate::{
     Broker, QueryOptions,
+    memory::{OwnedReservation, Reservation},
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
     route::{Errand, Target, mix, route},
@@ -22,7 +23,7 @@ use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, Summary,
     scan::{Scan, Standing},
 };
-use baton_wire::{CallError, Piece, RowsRead, RunScan, Scanned, TransportExt};
+use baton_wire::{CallError, Piece, Ping, RunScan, Scanned};
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -33,7 +34,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -54,8 +55,6 @@ const LONG_SILENCE: Duration = Duration::from_millis(400);
 const HOPELESS_SILENCE: Duration = Duration::from_secs(3);
 /// Work on fewer bytes of partials than this is done on the spot.
 const LIGHT_BYTES: usize = 128 << 10;
-/// A partial in memory, and its share of the merged one, for each byte on the wire.
-const EXPANSION: u64 = 4;
 
 /// Reads one scan from one version of one table.
 pub(crate) struct Reader<'a> {
@@ -69,7 +68,7 @@ pub(crate) struct Reader<'a> {
     /// That of its next read.
     pub standing: Mutex<Standing>,
     pub trace: Mutex<Trace>,
-    reserved: Reservation<'a>,
+    reserved: OwnedReservation,
     /// The nodes that have a request of over [`LIGHT_ROWS`], once for each.
     busy: Mutex<Vec<NodeId>>,
 }
@@ -99,7 +98,7 @@ impl<'a> Reader<'a> {
         scan: &'a Arc<Scan>,
         options: QueryOptions,
     ) -> Self {
-        let reserved = Reservation { memory: &broker.merging, bytes: AtomicU64::new(0) };
+        let reserved = OwnedReservation::new(&broker.merging);
         let (affinity, node_bytes) = (mix(scan), broker.node_bytes);
         let (standing, trace, busy) = Default::default();
         Self { broker, catalog, table, scan, options, affinity, node_bytes, standing, trace, reserved, busy }
@@ -109,6 +108,10 @@ impl<'a> Reader<'a> {
     pub fn for_part(&self, scan: &'a Arc<Scan>, node_bytes: usize) -> Self {
         let standing = Standing::Continued.into();
         Self { node_bytes, standing, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+    }
+
+    pub fn reservation(&self) -> Arc<Reservation> {
+        self.reserved.0.clone()
     }
 
     pub fn uses_summaries(&self) -> bool {
@@ -128,7 +131,12 @@ impl<'a> Reader<'a> {
         let mut way = Way::first(self.scan);
         loop {
             let (replies, scan) = (self.read(self.plan(intervals), &way).await?, way.scan.clone());
-            match self.work(replies.bytes(), move || sieve::conclude(&replies.merge_into(None, &scan)?, &scan)).await? {
+            let (bytes, reserved) = (replies.bytes(), self.reservation());
+            let conclude = move || {
+                let merged = replies.merge_into(None, &scan, &reserved)?;
+                sieve::conclude(&merged, &scan, &|bytes| reserved.grow(bytes))
+            };
+            match self.work(bytes, conclude).await? {
                 Verdict::Exact(rows) => return Ok(rows),
                 Verdict::Again(sieve) => way = way.next(sieve),
             }
@@ -148,6 +156,7 @@ impl<'a> Reader<'a> {
         if plan.is_empty() {
             return Ok(Replies::default());
         }
+        self.broker.quarantine.check(self.affinity)?;
         let errands = self.errands(plan);
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
@@ -252,12 +261,18 @@ impl<'a> Round<'_, 'a> {
     async fn ask(&self, target: Target, errands: Vec<Errand<'a>>) -> Gathering<'a> {
         let peers = &self.reader.broker.peers;
         let peer = peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
-        let elsewhere = |why: &str| {
+        let retry = |why: &str, has_gone: bool| {
             self.reader.trace.lock().second_tries += 1;
             metrics::counter!("baton_broker_second_tries_total").increment(1);
             let why: Arc<str> = format!("{}: {why}", peer.name).into();
-            self.gather(errands.iter().map(|errand| errand.clone().tried(target, false, why.clone())).collect())
+            let again = |errand: &Errand<'a>| {
+                let mut errand = errand.clone().tried(target, false, why.clone());
+                errand.outlived_a_node |= has_gone;
+                errand
+            };
+            self.gather(errands.iter().map(again).collect())
         };
+        let (elsewhere, seemed_alive) = (|why: &str| retry(why, false), !peer.has_failed());
         let mut reply = std::pin::pin!(self.request(&peer, target, &errands));
         let early = tokio::select! {
             biased;
@@ -297,7 +312,7 @@ impl<'a> Round<'_, 'a> {
                 }
             }
         };
-        let Scanned { partial, declined, read, .. } = match reply {
+        let Scanned { partial, decoded_bytes, declined, read, .. } = match reply {
             Ok(scanned) => scanned,
             // A node that has become slow falls behind while the others have room.
             Err(CallError::Query(QueryError::Overloaded(why))) if is_easily_repeated(&errands) => {
@@ -306,28 +321,26 @@ impl<'a> Round<'_, 'a> {
                 return if second.lost.is_empty() { Ok(second) } else { Err(QueryError::Overloaded(why)) };
             }
             Err(CallError::Query(error)) => return Err(error),
+            Err(CallError::Unreachable(why)) => return retry(&why, seemed_alive).await,
             Err(error) => return elsewhere(&error.to_string()).await,
         };
-        self.accept(target, &partial, read)?;
+        self.reader.trace.lock().answered(target.node, read);
+        // The reply, what it decodes to, and as much again for its share of the merged partial and of that one's indexes.
+        self.reader.reserved.0.grow(partial.len().saturating_add((decoded_bytes as usize).saturating_mul(2)))?;
         let mine = Gathered { replies: vec![partial], lost: Vec::new() };
         if declined.is_empty() {
             return Ok(mine);
         }
         self.reader.trace.lock().second_tries += 1;
-        let retry = |(index, why): (u32, String)| {
+        let again = |(index, why): (u32, String)| {
             errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
-        let rest = self.gather(declined.into_iter().map(retry).collect()).await?;
+        let rest = self.gather(declined.into_iter().map(again).collect()).await?;
         // If nobody can read a file, that says nothing of this server.
         if target.read_through && rest.lost.is_empty() {
             peer.read_poorly();
         }
         Ok(rest.with(mine))
-    }
-
-    fn accept(&self, target: Target, partial: &Bytes, read: RowsRead) -> Result<(), QueryError> {
-        self.reader.trace.lock().answered(target.node, read);
-        if partial.len() < LIGHT_BYTES { Ok(()) } else { self.reader.reserved.grow(partial.len() as u64 * EXPANSION) }
     }
 
     /// A reply that accounts for every piece, or an error.
@@ -346,11 +359,13 @@ impl<'a> Round<'_, 'a> {
         };
         peers.earn_hedge(rows(errands));
         let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));
-        let reply = peers.transport.call(&peer.address, request, QueryOptions::LONGEST).await;
-        if matches!(reply, Err(CallError::Unreachable(_))) {
-            peer.failed()
-        } else {
-            peer.heard()
+        let is_suspect = errands.iter().any(|errand| errand.outlived_a_node);
+        if is_suspect {
+            peers.call(peer, Ping).await?;
+        }
+        let reply = peers.call(peer, request).await;
+        if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
+            return Err(self.reader.broker.quarantine.add(self.reader.affinity).into());
         }
         let mut scanned = reply?;
         scanned.declined.sort();
@@ -435,8 +450,15 @@ impl Replies {
         self.0.iter().map(Bytes::len).sum()
     }
 
-    pub fn merge_into(self, mut total: Option<Partial>, scan: &Scan) -> Result<Partial, QueryError> {
+    pub fn merge_into(
+        self,
+        mut total: Option<Partial>,
+        scan: &Scan,
+        reserved: &Reservation,
+    ) -> Result<Partial, QueryError> {
         for reply in self.0 {
+            // The replies' memory was reserved as they arrived, so this only stops a scan that has been cancelled.
+            reserved.grow(0)?;
             let partial = Partial::decode(scan, reply).map_err(|error| QueryError::Internal(error.to_string()))?;
             match &mut total {
                 Some(total) => total.absorb(scan, partial),
@@ -444,44 +466,5 @@ impl Replies {
             }
         }
         Ok(total.unwrap_or_else(|| Partial::empty(scan)))
-    }
-}
-
-/// The memory for large partials. Small ones are bounded by the number of queries, and never wait for large ones.
-pub(crate) struct Memory {
-    limit: u64,
-    used: AtomicU64,
-}
-
-impl Memory {
-    pub fn new(limit: u64) -> Self {
-        Self { limit, used: AtomicU64::new(0) }
-    }
-}
-
-struct Reservation<'a> {
-    memory: &'a Memory,
-    bytes: AtomicU64,
-}
-
-impl Reservation<'_> {
-    fn grow(&self, bytes: u64) -> Result<(), QueryError> {
-        let mine = self.bytes.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let all = self.memory.used.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        let most = self.memory.limit / 2;
-        if mine > most {
-            let mib = most >> 20;
-            Err(QueryError::TooLarge(format!("merging needs over {mib} MiB; group by less, filter, or approximate")))
-        } else if all > self.memory.limit {
-            Err(QueryError::Overloaded("other large queries have this broker's memory; try again".into()))
-        } else {
-            Ok(())
-        }
-    }
-}
-
-impl Drop for Reservation<'_> {
-    fn drop(&mut self) {
-        self.memory.used.fetch_sub(*self.bytes.get_mut(), Ordering::Relaxed);
     }
 }

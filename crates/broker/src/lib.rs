@@ -7,10 +7,12 @@
 
 mod advise;
 mod gather;
+mod memory;
 mod openings;
 mod overload;
 mod peers;
 mod pinned;
+mod quarantine;
 mod reuse;
 mod route;
 mod split;
@@ -129,7 +131,8 @@ pub struct Broker {
     deep: Arc<dyn Store>,
     peers: Peers,
     windows: Windows,
-    merging: gather::Memory,
+    merging: Arc<memory::MergeMemory>,
+    quarantine: quarantine::Quarantine,
     /// See [`Config::upload_bytes`].
     pub uploads: Budget,
     node_bytes: usize,
@@ -153,7 +156,8 @@ impl Broker {
             peers: Peers::new(env.clone(), transport),
             uploads: Budget::new(config.upload_bytes),
             windows: Windows::new(config.cache_bytes, config.tending, env.random()),
-            merging: gather::Memory::new(config.merge_bytes),
+            merging: memory::MergeMemory::new(config.merge_bytes),
+            quarantine: quarantine::Quarantine::default(),
             node_bytes: config.node_bytes as usize,
             sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
@@ -252,7 +256,7 @@ impl Broker {
         let way = Way::first(&scan);
         let replies =
             timeout(QueryOptions::LONGEST, reader.read(plan, &way)).await.map_err(|_| QueryError::Deadline)??;
-        let counted = replies.merge_into(None, &scan)?.finish(&scan)?;
+        let counted = replies.merge_into(None, &scan, &reader.reservation())?.finish(&scan)?;
         Ok(counted.column(0).as_primitive::<Int64Type>().value(0))
     }
 

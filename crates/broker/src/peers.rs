@@ -1,8 +1,9 @@
 //! What this broker has noticed about the nodes that it asks. It decides who is asked first, never what counts.
 
+use crate::QueryOptions;
 use baton_catalog::Catalog;
 use baton_types::{Env, EnvExt, NodeId};
-use baton_wire::{Ping, Transport, TransportExt};
+use baton_wire::{Call, CallError, Ping, Transport, TransportExt};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
@@ -32,7 +33,7 @@ const SIZES: [(u64, u32); 4] = [(1 << 19, 400), (1 << 22, 100), (1 << 25, 25), (
 
 pub(crate) struct Peers {
     env: Arc<dyn Env>,
-    pub transport: Arc<dyn Transport>,
+    transport: Arc<dyn Transport>,
     /// Bounded by the nodes that the catalog has ever had.
     known: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     hedge_credits: [AtomicU32; SIZES.len()],
@@ -70,6 +71,17 @@ impl Peers {
             self.known.write().insert(id, peer.clone());
             Some(peer)
         })
+    }
+
+    /// Makes a call on behalf of a query, and notes whether the node could be reached.
+    pub async fn call<C: Call>(&self, peer: &Peer, call: C) -> Result<C::Reply, CallError> {
+        let reply = self.transport.call(&peer.address, call, QueryOptions::LONGEST).await;
+        if matches!(reply, Err(CallError::Unreachable(_))) {
+            peer.health.lock().failed = true;
+        } else {
+            peer.heard();
+        }
+        reply
     }
 
     /// 0 for a healthy node, more for a worse one. Pings those that are out of favour, so that they can come back.
@@ -136,13 +148,14 @@ impl Peers {
 }
 
 impl Peer {
-    pub fn heard(&self) {
+    fn heard(&self) {
         let mut health = self.health.lock();
         (health.unanswered_since, health.failed) = (None, false);
     }
 
-    pub fn failed(&self) {
-        self.health.lock().failed = true;
+    /// Whether the last call did not reach it.
+    pub fn has_failed(&self) -> bool {
+        self.health.lock().failed
     }
 
     pub fn read_poorly(&self) {

@@ -33,6 +33,8 @@ pub(crate) struct Errand<'a> {
     hopeless: SmallVec<[NodeId; 2]>,
     read_throughs: u8,
     pub last_failure: Option<Arc<str>>,
+    /// Whether a node has gone while it had this piece. See [`crate::quarantine`].
+    pub outlived_a_node: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +61,7 @@ impl<'a> Errand<'a> {
             hopeless,
             read_throughs: 0,
             last_failure,
+            outlived_a_node: false,
         }
     }
 
@@ -89,6 +92,7 @@ impl<'a> Errand<'a> {
     pub fn of_tail_file(piece: FilePiece, spans: &'a Intervals, tail: &Self) -> Self {
         Self {
             last_failure: tail.last_failure.clone(),
+            outlived_a_node: tail.outlived_a_node,
             ..Self::new(Piece::File(piece), Some(spans), 0, SmallVec::new())
         }
     }

@@ -74,7 +74,8 @@ impl split::Source for Rows<'_> {
         let reader = self.whole.for_part(&scan, memory_bytes);
         let (replies, scan) = (reader.read(reader.plan(self.intervals), &Way::as_it_is(&scan)).await?, scan.clone());
         self.whole.trace.lock().add_part(&reader.trace.lock());
-        self.work(move || reduce(replies.merge_into(None, &scan)?)).await
+        let reserved = reader.reservation();
+        self.work(move || reduce(replies.merge_into(None, &scan, &reserved)?)).await
     }
 
     async fn work<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

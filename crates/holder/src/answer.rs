@@ -7,8 +7,8 @@ use bytes::Bytes;
 use metrics::counter;
 use std::sync::Arc;
 
-/// More groups or rows than this are merged and encoded off the threads that answer requests.
-const LARGE: usize = 20_000;
+/// A larger partial is encoded off the threads that answer requests, and counts in the pool's memory meanwhile.
+const LARGE_BYTES: usize = 1 << 20;
 
 /// Its user either adds all the rows of a piece, or none and declines it.
 pub struct Answer {
@@ -63,11 +63,13 @@ impl Answer {
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
         let read = RowsRead { raw: stats.raw, summarised: stats.summarised, indexed: stats.indexed };
-        let reply = move |partial| answer::<RunScan>(Scanned { partial, covered, declined, read });
-        if partial.len() <= LARGE {
+        let decoded_bytes = partial.decoded_bytes() as u64;
+        let reply = move |partial| answer::<RunScan>(Scanned { partial, decoded_bytes, covered, declined, read });
+        if partial.heap_bytes() <= LARGE_BYTES {
             return reply(partial.encode());
         }
-        let held = pool.hold(partial.heap_bytes());
+        // The encoded partial is made beside it, and the reply beside that.
+        let held = pool.hold(partial.heap_bytes() + partial.decoded_bytes());
         let encode = move || {
             let (encoded, _until_done) = (partial.encode(), held);
             drop(partial);

@@ -12,6 +12,9 @@ pub enum ScanError {
     /// It needs more memory than one query may have.
     #[error("{0}")]
     TooLarge(String),
+    /// A single row could take more time or memory than a scan may, so no other way of running it would help.
+    #[error("the query could take too much time or memory for a single row; use shorter strings or patterns, or fewer")]
+    TooCostly,
     /// Ask another node, or again later.
     #[error("{0}")]
     Overloaded(String),
@@ -44,6 +47,7 @@ impl From<ScanError> for QueryError {
         match error {
             ScanError::Invalid(message) => Self::Invalid(message),
             ScanError::TooLarge(message) => Self::TooLarge(message),
+            ScanError::TooCostly => Self::TooLarge(error.to_string()),
             ScanError::Overloaded(message) => Self::Overloaded(message),
             ScanError::Corrupt { reason: message, .. }
             | ScanError::Panicked(message)

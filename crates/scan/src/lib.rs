@@ -19,6 +19,6 @@ mod vector;
 pub use codec::Malformed;
 pub use error::ScanError;
 pub use fold::Stats;
-pub use partial::Partial;
+pub use partial::{Partial, Reserve};
 pub use pool::{Held, Limits, Pool, run_here};
 pub use select::{Input, visible_rows};

@@ -11,7 +11,7 @@
 //! ```
 
 use crate::{
-    Input, Partial,
+    Input, Partial, Reserve,
     partial::{Body, ceilings::Ceilings},
     select::time_column,
 };
@@ -112,13 +112,13 @@ pub enum Verdict {
 }
 
 /// The scan's result if the partial proves it, whichever way its rows were read.
-pub fn conclude(partial: &Partial, scan: &Scan) -> Result<Verdict, QueryError> {
-    let Some(ceilings) = partial.ceilings() else { return partial.finish(scan).map(Verdict::Exact) };
+pub fn conclude(partial: &Partial, scan: &Scan, reserve: Reserve) -> Result<Verdict, QueryError> {
+    let Some(ceilings) = partial.ceilings() else { return partial.finish_within(scan, reserve).map(Verdict::Exact) };
     let ranking = Ranking::of(scan).ok_or_else(|| QueryError::Internal("a scan was sifted that cannot be".into()))?;
     let Some(sieve) = scan.sieve.as_ref().filter(|sieve| ceilings.went_through(sieve)) else {
         return Ok(Verdict::Again(choose(&ceilings.totals, ranking.limit, 0.0, LEAST_MARGIN)));
     };
-    let result = partial.finish_groups(scan)?;
+    let result = partial.finish_groups(scan, reserve)?;
     let mut closed = ceilings.totals.clone();
     sieve.open.iter().for_each(|&bucket| closed[bucket as usize] = 0.0);
     // Floats that are not negative order as their bits do.

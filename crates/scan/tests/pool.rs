@@ -4,11 +4,12 @@ use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, cast::AsArray,
 use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    TableSpec, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+    ColumnType, TableSpec, Value,
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Standing, Top},
 };
 use futures::future::join_all;
 use std::{
+    ops::Bound,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -166,4 +167,78 @@ async fn a_damaged_input_is_named() {
         let outcome = pool.run(grouped(&["name"], Filter::TRUE), inputs.clone(), Limits::default()).await;
         assert!(matches!(outcome, Err(ScanError::Corrupt { input: 4, .. })));
     }
+}
+
+fn rows_of(values: Vec<Expr>, filter: Filter) -> Arc<Scan> {
+    Arc::new(Scan { filter, output: Output::Rows(values), top: None, sieve: None })
+}
+
+fn text(bytes: usize) -> Expr {
+    Expr::Literal(Value::String("a".repeat(bytes)), ColumnType::String)
+}
+
+/// Each of these would take tens of gigabytes in the first 65,536 rows.
+#[tokio::test]
+async fn long_strings_are_counted_before_they_are_made() {
+    let first = Filter::Range(column("id"), Bound::Included(Value::Long(0)), Bound::Unbounded);
+    let case = Expr::Case(vec![(first, text(MIB))], Box::new(text(0)));
+    let greatest = vec![Aggregate { function: Function::Max(case.clone()), filter: Filter::TRUE }];
+    let output = Output::Groups { keys: vec![column("id")], aggregates: greatest };
+    let scans = [
+        rows_of(vec![case], Filter::TRUE),
+        rows_of(vec![text(1_000); 1_000], Filter::TRUE),
+        Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None }),
+    ];
+    for pool in [Pool::inline(), Pool::new(8, 64 * MIB)] {
+        for (scan, standing) in scans.iter().zip([Standing::Refresh, Standing::New, Standing::Refresh]) {
+            let limits = Limits { standing, ..Limits::of(32 * MIB) };
+            let outcome = pool.run(scan.clone(), INPUTS.clone(), limits).await;
+            assert!(matches!(outcome, Err(ScanError::TooLarge(_) | ScanError::Overloaded(_))), "{:?}", outcome.err());
+            until_released(scan).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn costly_rows_are_read_in_short_steps_and_each_once() {
+    let wanted = 999..5_000;
+    let [low, high] = [wanted.start, wanted.end].map(Value::Long);
+    let few = Filter::Range(column("id"), Bound::Included(low), Bound::Excluded(high));
+    let long = Expr::Case(vec![(few.clone(), text(20_000))], Box::new(text(0)));
+    let costly = Filter::Like { value: long.clone(), pattern: "%a_a%".into(), ignore_case: true };
+    let indexed = Filter::In(column("name"), vec![Value::String("n1234".into())]);
+    for pool in [Pool::inline(), Pool::new(4, 256 * MIB)] {
+        for (filter, sum) in [(few.clone(), wanted.clone().sum()), (indexed.clone(), 1_234)] {
+            let mut scan = Scan::clone(&grouped(&[], Filter::All(vec![filter, costly.clone()])));
+            let Output::Groups { aggregates, .. } = &mut scan.output else { unreachable!() };
+            aggregates.push(Aggregate { function: Function::Max(long.clone()), filter: Filter::TRUE });
+            let (partial, _) = pool.run(Arc::new(scan.clone()), INPUTS[..1].to_vec(), Limits::default()).await.unwrap();
+            assert_eq!(longs(&partial, &scan, 1), [sum]);
+        }
+    }
+}
+
+#[test]
+fn a_pattern_is_refused_only_if_one_row_could_outlast_a_deadline() {
+    let like = |pattern: String| {
+        let first = Filter::In(column("id"), vec![Value::Long(0)]);
+        let filter = Filter::All(vec![first, Filter::Like { value: text(MIB), pattern, ignore_case: false }]);
+        run_here(&grouped(&[], filter), &INPUTS[..1], Limits::default()).map(|(_, stats)| stats.selected)
+    };
+    assert_eq!(like(format!("%{}b%", "a".repeat(100_000))), Ok(0));
+    assert_eq!(like(format!("%{}b%", "a_".repeat(50_000))), Err(ScanError::TooCostly));
+}
+
+#[test]
+fn a_result_asks_for_memory_before_it_repeats_a_string() {
+    let output = Output::Groups { keys: vec![column("tenant"), text(10_000)], aggregates: Vec::new() };
+    let filter = Filter::Range(column("id"), Bound::Unbounded, Bound::Excluded(Value::Long(500)));
+    let scan = Scan { filter, output, top: None, sieve: None };
+    let (partial, _) = run_here(&scan, &INPUTS, Limits::default()).unwrap();
+    let asked = std::cell::Cell::new(0);
+    let reserve = |bytes| {
+        asked.set(asked.get() + bytes);
+        Ok(())
+    };
+    assert_eq!((partial.finish_within(&scan, &reserve).unwrap().num_rows(), asked.get()), (97, 97 * 10_000));
 }

@@ -54,7 +54,7 @@ pub struct Cluster {
     pub history: Mutex<History>,
     /// The files that faults have damaged in deep storage, with the fingerprint that this left.
     pub damaged: Mutex<BTreeSet<(FileId, Option<u64>)>>,
-    network: Arc<Network>,
+    pub network: Arc<Network>,
 }
 
 impl Cluster {

@@ -7,10 +7,12 @@
 mod check;
 mod clients;
 mod cluster;
+mod deadly;
 mod faults;
 mod scenario;
 mod world;
 
+pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use world::Whereabouts;
 
 use check::{Violation, promises, settling};
@@ -56,9 +58,14 @@ impl fmt::Display for Outcome {
     }
 }
 
-pub fn run(seed: u64) -> Outcome {
+/// One whose clock moves only when every task is waiting.
+fn runtime() -> tokio::runtime::Runtime {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    let runtime = runtime.expect("a runtime without threads or sockets");
+    runtime.expect("a runtime without threads or sockets")
+}
+
+pub fn run(seed: u64) -> Outcome {
+    let runtime = runtime();
     let _inside = runtime.enter();
     let dice = Dice::new(seed);
     let (scenario, origin) = (Scenario::draw(&dice), scenario::start_time(&dice));

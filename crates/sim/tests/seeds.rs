@@ -51,3 +51,10 @@ fn a_seed_gives_the_same_run_every_time() {
     }
     assert_ne!(run(0).digest, run(1).digest);
 }
+
+#[test]
+fn a_scan_that_has_killed_two_nodes_is_not_handed_to_a_third() {
+    for seed in 0..12 {
+        assert_eq!(baton_sim::nodes_killed_by_a_deadly_scan(seed), 2, "seed {seed}");
+    }
+}

@@ -293,6 +293,8 @@ pub enum Piece {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scanned {
     pub partial: Bytes,
+    /// What `partial` takes in memory once it has been decoded.
+    pub decoded_bytes: u64,
     /// How many pieces it has. With the declined, they must add up to those asked for.
     pub covered: u32,
     /// Which pieces, by position, and why.

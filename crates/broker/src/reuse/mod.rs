@@ -162,7 +162,8 @@ impl Windows {
             let kept = if is_opening { 0 } else { window.credit.worth };
             window.credit.worth = kept + reader.trace.lock().effort() - before;
             let effort = window.partial_bytes() + edge.bytes() + body.bytes();
-            let advance = move || window.advance(edge, body, largest).map(|rows| (window, rows));
+            let reserved = reader.reservation();
+            let advance = move || window.advance(edge, body, largest, &reserved).map(|rows| (window, rows));
             let rows;
             (window, rows) = reader.work(effort, advance).await?;
             if let Some(rows) = rows {

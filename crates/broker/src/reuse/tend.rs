@@ -120,8 +120,9 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
     let reads = u64::from(update.bytes() > 0);
     metrics::counter!("baton_broker_tended_total").increment(reads);
     let effort = reads as usize * (window.partial_bytes() + update.bytes());
+    let reserved = reader.reservation();
     let merge = move || {
-        window.extend_body(update);
+        window.extend_body(update, &reserved);
         window
     };
     let credit = &mut reader.work(effort, merge).await.credit;

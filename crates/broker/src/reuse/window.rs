@@ -3,6 +3,7 @@
 use super::tend::Credit;
 use crate::{
     gather::{Reader, Replies},
+    memory::Reservation,
     way::Way,
 };
 use arrow_array::RecordBatch;
@@ -76,7 +77,12 @@ impl Update<Replies> {
     }
 
     /// Takes the cached partial, so that after an error none is left half merged.
-    fn apply(self, cached: Option<Covered<Partial>>, scan: &Scan) -> Result<Covered<Partial>, QueryError> {
+    fn apply(
+        self,
+        cached: Option<Covered<Partial>>,
+        scan: &Scan,
+        reserved: &Reservation,
+    ) -> Result<Covered<Partial>, QueryError> {
         let (cached, Self { rows, interval, version, .. }) = (cached.filter(|_| self.adds), self);
         let versions = match &cached {
             Some(same) if same.interval == interval && rows.is_empty() => {
@@ -84,7 +90,7 @@ impl Update<Replies> {
             }
             _ => version..=version,
         };
-        Ok(Covered { interval, versions, value: rows.merge_into(cached.map(|it| it.value), scan)? })
+        Ok(Covered { interval, versions, value: rows.merge_into(cached.map(|it| it.value), scan, reserved)? })
     }
 }
 
@@ -132,28 +138,31 @@ impl Window {
         edge: Update<Replies>,
         body: Update<Replies>,
         largest: usize,
+        reserved: &Reservation,
     ) -> Result<Option<RecordBatch>, QueryError> {
         let (scan, interval, version) =
             (self.way.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
-        let (edge, mut body) = (edge.apply(self.edge.take(), &scan)?, body.apply(self.body.take(), &scan)?);
+        let edge = edge.apply(self.edge.take(), &scan, reserved)?;
+        let mut body = body.apply(self.body.take(), &scan, reserved)?;
+        let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
         let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
         let is_dear = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
         let verdict = if bytes > largest || bytes > SMALL_BYTES && is_first && !is_dear {
             self.credit.worth = 0;
             body.value.absorb(&scan, edge.value);
-            sieve::conclude(&body.value, &scan)?
+            conclude(&body.value)?
         } else if bytes > SMALL_BYTES {
             // The copy is the one that stays, and has neither indexes nor room to grow.
             let lean = |it: &Covered<Partial>| Covered { value: it.value.lean(), versions: it.versions.clone(), ..*it };
             (self.edge, self.body) = ((!is_first).then(|| lean(&edge)), Some(lean(&body)));
             body.value.absorb(&scan, edge.value);
-            sieve::conclude(&body.value, &scan)?
+            conclude(&body.value)?
         } else {
             let (edge, mut whole) = (&self.edge.insert(edge).value, Cow::Borrowed(&self.body.insert(body).value));
             if !edge.is_empty() {
                 whole.to_mut().merge(&scan, edge);
             }
-            sieve::conclude(&whole, &scan)?
+            conclude(&whole)?
         };
         let rows = match verdict {
             Verdict::Exact(rows) => rows,
@@ -172,8 +181,8 @@ impl Window {
     }
 
     /// Adds to the body alone, or loses it.
-    pub fn extend_body(&mut self, update: Update<Replies>) {
-        let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.way.scan));
+    pub fn extend_body(&mut self, update: Update<Replies>, reserved: &Reservation) {
+        let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.way.scan, reserved));
         self.body = body.ok().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
             true => Covered { value: body.value.lean(), ..body },
             false => body,

@@ -9,6 +9,7 @@ use crate::{
     },
     select::{
         batch::{Batch, take},
+        cost::RowCost,
         find_column, full_column,
         term::Term,
         test::Test,
@@ -21,6 +22,14 @@ use baton_types::{
     ColumnType,
     scan::{Aggregate, Expr, Filter, Function},
 };
+
+/// The most that one row takes for each aggregate, apart from its text, if it starts a group.
+const AGGREGATE_NANOS: usize = 5;
+const AGGREGATE_BYTES: usize = 32;
+/// Sets and sketches take this much longer.
+const SKETCH_NANOS: usize = 50;
+/// A stored sketch is up to this many times larger once it has been read.
+const SKETCH_GROWTH: usize = 4;
 
 pub(super) struct Feed<'a> {
     filter: Option<Test<'a>>,
@@ -123,6 +132,31 @@ impl<'a> Feed<'a> {
             },
         };
         Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, section)).transpose()?, source })
+    }
+
+    /// Adds the most that one row can cost, in the aggregate of `function`.
+    pub fn add_cost(&mut self, function: &Function, section: &Section, cost: &mut RowCost) -> Result<()> {
+        cost.add(AGGREGATE_NANOS, AGGREGATE_BYTES);
+        if matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..)) {
+            cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
+        }
+        if let Some(filter) = &mut self.filter {
+            filter.add_cost(cost);
+        }
+        match (&mut self.source, operand(function)) {
+            (Source::Values(term), _) => {
+                term.add_cost(cost);
+                cost.add_text(term.longest());
+            }
+            (Source::Again, Some(value)) if value.kind() == ColumnType::String => {
+                cost.add_text(Term::bind(value, section)?.longest());
+            }
+            (Source::Stored { state: Some(state), .. }, _) => {
+                cost.add_text(SKETCH_GROWTH * state.dictionary().longest());
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     pub fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {

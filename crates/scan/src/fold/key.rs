@@ -6,6 +6,7 @@ use crate::{
     partial::dictionary::{Dictionary, UNKNOWN, look_up},
     select::{
         batch::{Batch, cell},
+        cost::RowCost,
         term::Term,
     },
     vector::{Cell, Vector},
@@ -17,6 +18,9 @@ use baton_types::{
     time::{HOUR, MINUTE, Period},
 };
 
+/// The most that one row takes for each key, apart from its text: if it starts a group, and the tables are large.
+const KEY_NANOS: usize = 15;
+const KEY_BYTES: usize = 48;
 const PENDING: u32 = UNKNOWN - 1;
 /// Numbers and times get a table only if it is at most this long. Strings always may.
 const MAX_SLOTS: u64 = 1 << 20;
@@ -40,6 +44,7 @@ pub(super) struct Key<'a> {
     slots: Option<(Slots<'a>, usize)>,
     /// Each slot's id. Empty until enough rows have come for it to pay.
     ids: Vec<u32>,
+    has_room_for_ids: bool,
     rows_seen: usize,
 }
 
@@ -128,7 +133,17 @@ impl<'a> Slots<'a> {
 impl<'a> Key<'a> {
     pub fn bind(expr: &'a Expr, section: &'a Section) -> Result<Self> {
         let term = Term::bind(expr, section)?;
-        Ok(Self { slots: Slots::of(&term), term, ids: Vec::new(), rows_seen: 0 })
+        Ok(Self { slots: Slots::of(&term), term, ids: Vec::new(), has_room_for_ids: true, rows_seen: 0 })
+    }
+
+    /// Adds the most that one row can cost.
+    pub fn add_cost(&mut self, cost: &mut RowCost) {
+        match &self.slots {
+            Some((_, count)) => self.has_room_for_ids = cost.grant_table(count * size_of::<u32>()),
+            None => self.term.add_cost(cost),
+        }
+        cost.add(KEY_NANOS, KEY_BYTES);
+        cost.add_text(self.term.longest());
     }
 
     /// Replaces `ids` with each row's. Only values that a row has enter the dictionary: their numbers, if the
@@ -156,7 +171,7 @@ impl<'a> Key<'a> {
             (Some(numbering), Slots::Keys(column)) => numbering.ids_of_slots(column, wanted, dictionary, ids),
             _ => dictionary.intern_cells(wanted.len(), |row| slots.value(wanted[row]), ids),
         };
-        if self.rows_seen < rows_needed {
+        if self.rows_seen < rows_needed || !self.has_room_for_ids {
             find(wanted, ids);
             return Ok(());
         }

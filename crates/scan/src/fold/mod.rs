@@ -10,7 +10,14 @@ use crate::{
     Input, Partial,
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
-    select::{Effort, Selector, batch::Batch, find_column, full_column, term::Term, test::Test},
+    select::{
+        Effort, Selector,
+        batch::Batch,
+        cost::{RowCost, StepBudget},
+        find_column, full_column,
+        term::Term,
+        test::Test,
+    },
     sieve::Ranking,
     summary,
     vector::{Cell, Vector},
@@ -27,6 +34,7 @@ use sift::{Sifted, Sifter};
 use std::{
     ops::{AddAssign, Range},
     sync::Arc,
+    time::Duration,
 };
 use tables::CodeTables;
 use vocabulary::{Numbering, Vocabulary};
@@ -58,6 +66,10 @@ pub(crate) struct Reading<'a> {
     pub selector: Selector<'a>,
     /// Bound only once a row is selected, so that other columns are not even opened before.
     outputs: Option<Outputs<'a>>,
+    /// The most that a selected row can cost, once the outputs are bound.
+    output_cost: RowCost,
+    /// How many rows the next step may select from: a power of two. It follows how many of them are selected.
+    pub step: usize,
     sifted: Option<Sifted<'a>>,
     /// The [`Folder::bar`] that the selector knows.
     bar: i64,
@@ -68,13 +80,39 @@ enum Outputs<'a> {
     Rows(Vec<Term<'a>>),
 }
 
-impl<'a> Reading<'a> {
-    pub fn new(scan: &'a Scan, input: &'a Input) -> Result<Self> {
-        Ok(Self { selector: Selector::new(input, &scan.filter)?, outputs: None, sifted: None, bar: i64::MAX })
+impl Reading<'_> {
+    /// Some costs cannot be foreseen, such as that of a sketch that has grown large. They show in how long a slice took.
+    pub fn shorten_step_after(&mut self, slice: Duration) {
+        const LONG_SLICE: Duration = Duration::from_millis(100);
+        const SHORTER_BY: usize = 16;
+        if slice > LONG_SLICE {
+            self.step = (self.step / SHORTER_BY).max(1);
+        }
     }
 }
 
 impl<'a> Outputs<'a> {
+    /// Adds the most that one row can cost.
+    fn add_cost(&mut self, scan: &Scan, section: &Section, cost: &mut RowCost) -> Result<()> {
+        match (self, &scan.output) {
+            (Self::Groups { keys, feeds, .. }, Output::Groups { aggregates, .. }) => {
+                keys.iter_mut().for_each(|key| key.add_cost(cost));
+                for (feed, aggregate) in feeds.iter_mut().zip(aggregates) {
+                    feed.add_cost(&aggregate.function, section, cost)?;
+                }
+            }
+            (Self::Rows(terms), _) => {
+                for term in terms {
+                    term.add_cost(cost);
+                    // The partial keeps a copy, and makes another when it prunes.
+                    cost.add_text(2 * (term.longest() + size_of::<i64>()));
+                }
+            }
+            _ => unreachable!("they were bound for this scan"),
+        }
+        Ok(())
+    }
+
     fn bind(scan: &'a Scan, section: &'a Section) -> Result<Self> {
         Ok(match &scan.output {
             Output::Groups { keys, aggregates } => {
@@ -128,6 +166,11 @@ pub(crate) struct Folder<'a> {
     /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
     pub bar: i64,
     pub patience: Patience,
+    /// The most that the rows so far can have cost, in nanoseconds.
+    pub worst_nanos: usize,
+    budget: StepBudget,
+    /// What the whole scan may hold.
+    memory_bytes: usize,
     sifter: Option<Sifter<'a>>,
     /// For each key, or for none.
     numberings: Vec<Option<Numbering<'a>>>,
@@ -146,7 +189,7 @@ struct Scratch {
 }
 
 impl<'a> Folder<'a> {
-    pub fn new(scan: &'a Scan, hashes: &'a CodeTables<u32>) -> Self {
+    pub fn new(scan: &'a Scan, hashes: &'a CodeTables<u32>, budget: StepBudget, memory_bytes: usize) -> Self {
         let sifter = scan.sieve.as_ref().and_then(|sieve| Some(Sifter::new(sieve, Ranking::of(scan)?, hashes)));
         let (numberings, batch, scratch) = Default::default();
         Self {
@@ -155,6 +198,9 @@ impl<'a> Folder<'a> {
             stats: Stats::default(),
             bar: i64::MAX,
             patience: Patience::ENDLESS,
+            worst_nanos: 0,
+            budget,
+            memory_bytes,
             sifter,
             numberings,
             batch,
@@ -168,6 +214,19 @@ impl<'a> Folder<'a> {
         let mut folder = Self { numberings, ..self };
         replace_dictionaries(&mut folder.partial, vocabularies, |_, _| Dictionary::new(ColumnType::Long));
         folder
+    }
+
+    /// Binds the scan to an input.
+    pub fn open(&self, input: &'a Input) -> Result<Reading<'a>> {
+        let selector = Selector::new(input, &self.scan.filter, self.budget)?;
+        selector.cost.check(self.memory_bytes)?;
+        let (step, output_cost) = (selector.step(), RowCost::within(self.budget));
+        Ok(Reading { selector, outputs: None, output_cost, step, sifted: None, bar: i64::MAX })
+    }
+
+    /// What reading an input holds between steps, beside the folder's own memory.
+    pub fn bytes_to_read(&self, reading: &Reading) -> usize {
+        reading.selector.cost.held_bytes(self.budget) + reading.output_cost.held_bytes(self.budget)
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -192,18 +251,23 @@ impl<'a> Folder<'a> {
         matches!(self.scan.output, Output::Rows(_)) && self.scan.top.as_ref().is_some_and(enough)
     }
 
-    /// Adds the selected rows of some blocks.
-    pub fn fold(&mut self, reading: &mut Reading<'a>, blocks: Range<usize>) -> Result<()> {
+    /// Adds the selected ones among some rows, and returns true. If so many are selected that they could cost more than
+    /// a step may, it adds none, shortens the reading's step and returns false.
+    pub fn fold(&mut self, reading: &mut Reading<'a>, rows: Range<usize>) -> Result<bool> {
         if self.bar < reading.bar {
             reading.bar = self.bar;
             self.apply_bar(&mut reading.selector)?;
         }
         if reading.selector.is_hopeless() || self.is_satisfied() {
-            return Ok(());
+            return Ok(true);
         }
-        let Reading { selector, outputs, sifted, .. } = reading;
-        let section = selector.section;
-        let Effort { blocks, rows, indexed } = selector.select(blocks, &mut self.batch)?;
+        let (section, asked) = (reading.selector.section, rows.len());
+        let Effort { blocks, rows, indexed } = reading.selector.select(rows, &mut self.batch)?;
+        self.worst_nanos += rows as usize * reading.selector.cost.nanos;
+        if !self.can_afford(reading, asked)? {
+            return Ok(false);
+        }
+        let Reading { outputs, sifted, .. } = reading;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
         if let Some(sifter) = &mut self.sifter {
@@ -211,9 +275,31 @@ impl<'a> Folder<'a> {
             self.batch.retain(|batch| sifter.sift(sifted, section, batch))?;
         }
         while !self.is_satisfied() && self.batch.advance() {
-            self.add_batch(outputs, section)?;
+            self.add_batch(outputs.as_mut().expect("bound once a row is selected"))?;
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Whether the rows that were selected, out of `asked`, fit into one step. Sets the length of the next.
+    fn can_afford(&mut self, reading: &mut Reading<'a>, asked: usize) -> Result<bool> {
+        let (selected, section) = (self.batch.selected(), reading.selector.section);
+        let is_new = selected > 0 && reading.outputs.is_none();
+        if is_new {
+            let outputs = reading.outputs.insert(Outputs::bind(self.scan, section)?);
+            outputs.add_cost(self.scan, section, &mut reading.output_cost)?;
+            reading.output_cost.check(self.memory_bytes)?;
+        }
+        let affordable = reading.output_cost.rows_within(self.budget);
+        // Even a single row is put off once if it is too costly for a step, so that its memory is counted first.
+        if selected > affordable || is_new && affordable == 1 {
+            reading.step = 1 << (asked * affordable / selected).ilog2();
+            return Ok(false);
+        }
+        if selected <= affordable / 2 {
+            reading.step = reading.selector.step().min(2 * reading.step);
+        }
+        self.worst_nanos += selected * reading.output_cost.nanos;
+        Ok(true)
     }
 
     fn apply_bar(&self, selector: &mut Selector<'a>) -> Result<()> {
@@ -227,12 +313,8 @@ impl<'a> Folder<'a> {
         }
     }
 
-    fn add_batch(&mut self, outputs: &mut Option<Outputs<'a>>, section: &'a Section) -> Result<()> {
+    fn add_batch(&mut self, outputs: &mut Outputs<'a>) -> Result<()> {
         let Self { scan, batch, scratch, .. } = self;
-        let outputs = match outputs {
-            Some(outputs) => outputs,
-            None => outputs.insert(Outputs::bind(scan, section)?),
-        };
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, scratch)?;

@@ -170,7 +170,11 @@ impl Dictionary {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.values.heap_bytes() + self.index.slots.capacity() * 8
+        self.values.heap_bytes() + self.index_bytes()
+    }
+
+    pub fn index_bytes(&self) -> usize {
+        self.index.slots.capacity() * 8
     }
 
     /// Gives an id to a word that it is known not to have.
@@ -263,12 +267,15 @@ impl Pairs {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let index = match &self.index {
+        self.pairs.capacity() * 8 + self.index_bytes()
+    }
+
+    pub fn index_bytes(&self) -> usize {
+        match &self.index {
             PairIndex::Unbuilt => 0,
             PairIndex::Grid { cells, .. } => cells.capacity() * 4,
             PairIndex::Hashed(index, _) => index.slots.capacity() * 8,
-        };
-        self.pairs.capacity() * 8 + index
+        }
     }
 
     /// Replaces each of `left` with the id of its pair with `right`. All ids ever given are below `counts`.

@@ -66,8 +66,19 @@ impl Keys {
         if column == 0 { combined } else { self.pairs[column - 1].as_slice()[combined as usize][1] }
     }
 
+    /// The bytes of the strings that some groups have in a column of the result, if that is a key.
+    pub fn text_bytes(&self, column: usize, groups: impl Iterator<Item = u32>) -> usize {
+        let Some(values) = self.columns.get(column).map(Dictionary::values).filter(|it| it.is_text) else { return 0 };
+        groups.map(|group| values.text(self.id(column, group) as usize).len()).sum()
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.columns.iter().map(Dictionary::heap_bytes).chain(self.pairs.iter().map(Pairs::heap_bytes)).sum()
+    }
+
+    /// The part of [`Self::heap_bytes`] that only serves to find keys.
+    pub fn index_bytes(&self) -> usize {
+        self.columns.iter().map(Dictionary::index_bytes).chain(self.pairs.iter().map(Pairs::index_bytes)).sum()
     }
 
     pub fn lean(&self) -> Self {

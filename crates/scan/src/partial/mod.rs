@@ -24,6 +24,10 @@ use std::sync::Arc;
 use totals::Counts;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Is asked before a result takes so many bytes more. A partial keeps each string once, but its result repeats it for
+/// every group that has it, and so can be far larger.
+pub type Reserve<'a> = &'a dyn Fn(usize) -> Result<(), QueryError>;
+
 /// Every method must be given the scan that it was made for. Its `top` may differ if it has groups.
 #[derive(Clone, Debug)]
 pub struct Partial(pub(crate) Body);
@@ -91,6 +95,14 @@ impl Partial {
                 keys.heap_bytes() + rows.heap_bytes() + ceilings + states.iter().map(State::heap_bytes).sum::<usize>()
             }
             Body::Rows(rows) => rows.columns.iter().map(Vector::heap_bytes).sum(),
+        }
+    }
+
+    /// At least what it takes after [`Self::encode`] and [`Self::decode`], which leave out its indexes.
+    pub fn decoded_bytes(&self) -> usize {
+        match &self.0 {
+            Body::Groups(groups) => self.heap_bytes() - groups.keys.index_bytes(),
+            Body::Rows(_) => self.heap_bytes(),
         }
     }
 
@@ -166,18 +178,23 @@ impl Partial {
         if let Body::Groups(groups) = &self.0 { groups.ceilings.as_ref() } else { None }
     }
 
-    /// The scan's result, with the columns of [`Scan::schema`]. After a trial or a sieve use [`crate::sieve::conclude`].
+    /// The scan's result, with the columns of [`Scan::schema`], however large it is.
     pub fn finish(&self, scan: &Scan) -> Result<RecordBatch, QueryError> {
+        self.finish_within(scan, &|_| Ok(()))
+    }
+
+    /// The scan's result. After a trial or a sieve use [`crate::sieve::conclude`].
+    pub fn finish_within(&self, scan: &Scan, reserve: Reserve) -> Result<RecordBatch, QueryError> {
         match self.ceilings() {
             Some(_) => Err(QueryError::Internal("a partial lacks some of its groups".into())),
-            None => self.finish_groups(scan),
+            None => self.finish_groups(scan, reserve),
         }
     }
 
     /// The result of the groups or rows that it has.
-    pub(crate) fn finish_groups(&self, scan: &Scan) -> Result<RecordBatch, QueryError> {
+    pub(crate) fn finish_groups(&self, scan: &Scan, reserve: Reserve) -> Result<RecordBatch, QueryError> {
         let mut columns = match (&self.0, &scan.output) {
-            (Body::Groups(groups), Output::Groups { aggregates, .. }) => groups.finish(scan, aggregates)?,
+            (Body::Groups(groups), Output::Groups { aggregates, .. }) => groups.finish(scan, aggregates, reserve)?,
             (Body::Rows(rows), Output::Rows(_)) => rows.columns.clone(),
             _ => panic!("finished with another scan"),
         };
@@ -230,17 +247,24 @@ impl Groups {
     }
 
     /// The result's columns, for at least the groups that the scan's `top` keeps.
-    pub fn finish(&self, scan: &Scan, aggregates: &[Aggregate]) -> Result<Vec<Vector>, QueryError> {
+    pub fn finish(&self, scan: &Scan, aggregates: &[Aggregate], reserve: Reserve) -> Result<Vec<Vector>, QueryError> {
         let (all, columns) = (0..self.keys.len() as u32, 0..self.keys.columns.len() + aggregates.len());
-        let groups = match &scan.top {
-            None => all.collect(),
-            Some(top) if top.order.is_empty() => all.take(top::limit(top)).collect(),
-            Some(top) => top::candidates(top, (all.len(), columns.len()), |column, groups| match groups {
-                None => self.column(aggregates, column, all.clone()),
-                Some(groups) => self.column(aggregates, column, groups.iter().copied()),
-            })?,
+        let column = |column: usize, groups: Option<&[u32]>| match groups {
+            None => {
+                reserve(self.keys.text_bytes(column, all.clone()))?;
+                self.column(aggregates, column, all.clone())
+            }
+            Some(groups) => {
+                reserve(self.keys.text_bytes(column, groups.iter().copied()))?;
+                self.column(aggregates, column, groups.iter().copied())
+            }
         };
-        columns.map(|column| self.column(aggregates, column, groups.iter().copied())).collect()
+        let groups = match &scan.top {
+            None => None,
+            Some(top) if top.order.is_empty() => Some(all.clone().take(top::limit(top)).collect()),
+            Some(top) => Some(top::candidates(top, (all.len(), columns.len()), column)?),
+        };
+        columns.map(|index| column(index, groups.as_deref())).collect()
     }
 }
 

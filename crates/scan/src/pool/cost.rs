@@ -4,17 +4,19 @@ use crate::{
     Input, Stats,
     error::Result,
     fold::Reading,
-    select::{Selector, batch::Batch},
+    select::{STEP_ROWS, Selector, batch::Batch, cost::StepBudget},
 };
 use baton_segment::{BLOCK, Section, ZONE};
 use baton_types::{
     OFFSET, TIME,
-    scan::{Expr, Function, Output, Scan},
+    scan::{Expr, Filter, Function, Output, Scan},
 };
 use std::time::Duration;
 
 /// In nanoseconds of one core, roughly as `examples/shapes.rs` measures them.
 const PER_INPUT: f64 = 2_000.0;
+/// To find one value of an `IN` in an input's dictionary, or to bind one condition.
+const PER_CONDITION: f64 = 100.0;
 const PER_BLOCK: f64 = 350.0;
 const PER_VALUE: f64 = 1.5;
 /// For sketches and sets, and for each value that is returned as it is.
@@ -39,6 +41,7 @@ const BLIND_SHARE: f64 = 0.05;
 #[derive(Clone, Copy)]
 pub(super) struct Tariff<'a> {
     scan: &'a Scan,
+    per_input: f64,
     per_row: f64,
 }
 
@@ -55,6 +58,16 @@ impl Estimate {
     pub fn lanes(&self) -> usize {
         let [least, most] = LANE_WORK;
         1 + self.cost.div_duration_f64((least + 2 * self.per_lane).min(most)) as usize
+    }
+}
+
+/// How many conditions a filter has, counting each value of an `IN` as one.
+fn conditions(filter: &Filter) -> usize {
+    match filter {
+        Filter::All(parts) | Filter::Any(parts) => parts.iter().map(conditions).sum(),
+        Filter::Not(inner) => conditions(inner),
+        Filter::In(_, values) => values.len(),
+        _ => 1,
     }
 }
 
@@ -75,11 +88,16 @@ impl<'a> Tariff<'a> {
             }
             Output::Rows(values) => values.len() as f64 * PER_SLOW_VALUE,
         };
-        Self { scan, per_row }
+        let filters = match &scan.output {
+            Output::Groups { aggregates, .. } => aggregates.iter().map(|it| conditions(&it.filter)).sum(),
+            Output::Rows(_) => 0,
+        };
+        let per_input = PER_INPUT + (conditions(&scan.filter) + filters) as f64 * PER_CONDITION;
+        Self { scan, per_input, per_row }
     }
 
     fn price(&self, inputs: usize, blocks: f64, selected: f64) -> f64 {
-        inputs as f64 * PER_INPUT + blocks * PER_BLOCK + selected * self.per_row
+        inputs as f64 * self.per_input + blocks * PER_BLOCK + selected * self.per_row
     }
 
     pub fn spent(&self, inputs: usize, stats: &Stats) -> Duration {
@@ -105,11 +123,14 @@ impl<'a> Tariff<'a> {
         are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }
 
-    /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected.
-    pub fn fits(&self, reading: &Reading, budget: Duration) -> bool {
+    /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected, and
+    /// whether selecting them is within one `step`.
+    pub fn fits(&self, reading: &Reading, budget: Duration, step: StepBudget) -> bool {
         let selector = &reading.selector;
         let rows = selector.indexed_share().unwrap_or(1.0) * BLOCK as f64;
         let most = (budget.as_nanos() as f64 / self.price(0, rows.min(1.0), rows)) as usize;
+        let tested = selector.cost.rows_within(step);
+        let most = if tested >= selector.section.rows() { most } else { most.min((tested as f64 / rows) as usize) };
         let blocks = selector.section.blocks();
         blocks <= most || selector.candidates(0..blocks).nth(most).is_none()
     }
@@ -127,7 +148,7 @@ impl<'a> Tariff<'a> {
                 continue;
             }
             let (left, rows) = match self.can_select(input) {
-                true => sample(&mut Selector::new(input, &self.scan.filter)?),
+                true => sample(&mut Selector::new(input, &self.scan.filter, StepBudget::of(0))?),
                 false => (1.0, BLIND_SHARE * BLOCK as f64),
             };
             blocks += weight * left;
@@ -177,11 +198,16 @@ fn sample(selector: &mut Selector) -> (f64, f64) {
     if let Some(listed) = selector.indexed_share().map(|share| share * BLOCK as f64) {
         return (share * listed.min(1.0), listed.max(1.0));
     }
+    if selector.step() < STEP_ROWS / 8 {
+        // The filter is too costly to be tried out here, where the scan cannot be stopped.
+        return (share, BLIND_SHARE * BLOCK as f64);
+    }
     let sampled = left.iter().step_by(left.len().div_ceil(SAMPLED_BLOCKS).max(1));
     let (samples, mut selected, mut batch) = (sampled.len().max(1), 0, Batch::default());
     for &block in sampled {
         // An error will be met again, by the lane that reads this block.
-        selected += selector.select(block..block + 1, &mut batch).map_or(0, |_| batch.selected());
+        let rows = block * BLOCK..selector.section.rows().min((block + 1) * BLOCK);
+        selected += selector.select(rows, &mut batch).map_or(0, |_| batch.selected());
     }
     (share, selected as f64 / samples as f64)
 }

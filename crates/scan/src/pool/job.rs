@@ -1,4 +1,4 @@
-//! One scan on the pool's threads. Its lanes claim stretches of blocks, each folds them into a partial of its own, and
+//! One scan on the pool's threads. Its lanes claim stretches of rows, each folds them into a partial of its own, and
 //! as they run out of work they merge in pairs, so that merging is parallel too.
 
 use super::{
@@ -10,7 +10,7 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{Folder, Patience, Reading, leading_column, spell, tables::CodeTables, vocabulary::Vocabulary},
-    select::STEP,
+    select::{STEP_ROWS, cost::StepBudget},
 };
 use baton_segment::Section;
 use baton_types::{panics::contain, scan::Scan};
@@ -26,40 +26,51 @@ use std::{
 };
 use tokio::sync::oneshot;
 
-/// A scan that holds less is never refused because others hold too much.
+/// A scan that holds less is not refused because others hold too much, until all hold a quarter more than they should.
+/// Then only scans that hold no more than the second are spared.
 const FREE_BYTES: usize = 4 << 20;
+const ALWAYS_FREE_BYTES: usize = 256 << 10;
+/// A lane accounts for its memory at the end of each slice, and as soon as it has grown by this much.
+const UNREPORTED_BYTES: usize = 1 << 20;
 /// The last lane goes on until it has this part of the limit, however little the others have left of it.
 const LEAST_SHARE: usize = 8;
 
 pub(super) type Outcome = Result<(Partial, Stats)>;
 
-/// Some blocks of an input.
+/// Some rows of an input.
 #[derive(Clone)]
 pub(super) struct Claim {
     pub input: usize,
-    pub blocks: Range<usize>,
+    pub rows: Range<usize>,
 }
 
 impl Claim {
     /// The whole of each input from `first` on.
     pub fn all(inputs: &[Input], first: usize, backwards: bool) -> VecDeque<Self> {
-        let whole = |(input, it): (usize, &Input)| Self { input, blocks: 0..it.section().map_or(1, Section::blocks) };
+        let whole = |(input, it): (usize, &Input)| Self { input, rows: 0..it.section().map_or(1, Section::rows) };
         let claims = inputs.iter().enumerate().skip(first).map(whole);
         if backwards { claims.rev().collect() } else { claims.collect() }
     }
 
-    /// Cuts up to `most` blocks off the start, or off the end.
-    fn cut(&mut self, most: usize, backwards: bool) -> Self {
-        let Range { start, end } = self.blocks;
-        let count = most.min(end - start);
-        let taken = if backwards { end - count..end } else { start..start + count };
-        self.blocks = if backwards { start..taken.start } else { taken.end..end };
-        Self { input: self.input, blocks: taken }
+    /// Cuts up to `most` rows off the start, or off the end. The cut is at a multiple of `unit`, which divides `most`.
+    fn cut(&mut self, most: usize, unit: usize, backwards: bool) -> Self {
+        let Range { start, end } = self.rows;
+        let taken = match backwards {
+            true => start.max(end.next_multiple_of(unit).saturating_sub(most))..end,
+            false => start..end.min(start / unit * unit + most),
+        };
+        self.rows = if backwards { start..taken.start } else { taken.end..end };
+        Self { input: self.input, rows: taken }
     }
 
-    /// Lanes look at the clock after each.
-    pub fn step(&mut self, reading: &Reading, backwards: bool) -> Option<Range<usize>> {
-        Some(self.cut(reading.selector.step(), backwards).blocks).filter(|blocks| !blocks.is_empty())
+    /// Folds the rows of one step and takes them off the claim, unless the step turns out to be too long.
+    pub fn step<'a>(&mut self, folder: &mut Folder<'a>, reading: &mut Reading<'a>, backwards: bool) -> Result<()> {
+        let mut rest = self.clone();
+        let Self { input, rows } = rest.cut(reading.step, reading.step, backwards);
+        if folder.fold(reading, rows).map_err(|error| error.at(input))? {
+            *self = rest;
+        }
+        Ok(())
     }
 }
 
@@ -79,6 +90,7 @@ pub(super) struct Plan {
     pub hashes: Arc<CodeTables<u32>>,
     pub patience: Patience,
     pub limits: Limits,
+    pub step: StepBudget,
     pub lanes: usize,
 }
 
@@ -89,11 +101,11 @@ pub(super) struct Job {
     shared: Mutex<Shared>,
 }
 
-/// Invariant: every block is in `claims`, or with a lane that is `seated`, or in `spare`. The last seated lane leaves
+/// Invariant: every row is in `claims`, or with a lane that is `seated`, or in `spare`. The last seated lane leaves
 /// only when there are no claims, so the scan is then complete.
 struct Shared {
     claims: VecDeque<Claim>,
-    unclaimed_blocks: usize,
+    unclaimed_rows: usize,
     seated: usize,
     claiming: usize,
     /// With the bytes that it counts for.
@@ -134,15 +146,17 @@ impl Job {
     ) -> (Arc<Self>, oneshot::Receiver<Outcome>) {
         let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
+        let bytes = plan.done.heap_bytes();
+        memory.used.fetch_add(bytes, Relaxed);
         let shared = Shared {
-            unclaimed_blocks: claims.iter().map(|claim| claim.blocks.len()).sum(),
+            unclaimed_rows: claims.iter().map(|claim| claim.rows.len()).sum(),
             claims,
             seated: 0,
             claiming: 0,
             spare: None,
             stats,
             bar: i64::MAX,
-            bytes: 0,
+            bytes,
             crowded: false,
             served: Duration::ZERO,
             turn,
@@ -164,7 +178,8 @@ impl Job {
     async fn work(&self) {
         let Some(mut seat) = self.join() else { return };
         while !seat.left {
-            let mut folder = Folder::new(&self.plan.scan, &self.plan.hashes).numbered(&self.plan.vocabularies);
+            let Plan { scan, hashes, step, limits, vocabularies, .. } = &self.plan;
+            let mut folder = Folder::new(scan, hashes, *step, limits.memory_bytes).numbered(vocabularies);
             folder.patience = self.plan.patience;
             if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.end())) {
                 return self.end(Err(error));
@@ -184,16 +199,16 @@ impl Job {
     /// Whole inputs at first, since a lane pays for each dictionary that it meets; then less, so that all end together.
     fn claim(&self, backwards: bool) -> Option<Claim> {
         let mut shared = self.shared.lock();
-        let most = shared.unclaimed_blocks.div_ceil(self.plan.lanes).next_multiple_of(STEP);
+        let most = shared.unclaimed_rows.div_ceil(self.plan.lanes).next_multiple_of(STEP_ROWS);
         let Some(next) = shared.claims.front_mut() else {
             shared.claiming -= 1;
             return None;
         };
-        let claim = next.cut(most, backwards);
-        if next.blocks.is_empty() {
+        let claim = next.cut(most, STEP_ROWS, backwards);
+        if next.rows.is_empty() {
             shared.claims.pop_front();
         }
-        shared.unclaimed_blocks -= claim.blocks.len();
+        shared.unclaimed_rows -= claim.rows.len();
         Some(claim)
     }
 
@@ -229,20 +244,25 @@ impl<'a> Seat<'a> {
             let input = claim.input;
             let mut reading = match current.take() {
                 Some((same, reading)) if same == input => reading,
-                _ => Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?,
+                _ => folder.open(&inputs[input]).map_err(|error| error.at(input))?,
             };
-            while let Some(blocks) = claim.step(&reading, backwards) {
-                folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
-                if let Some(lasted) = slice.over() {
+            loop {
+                let (lasted, bytes) = (slice.over(), folder.heap_bytes() + folder.bytes_to_read(&reading));
+                if let Some(lasted) = lasted {
                     self.job.charge(lasted)?;
-                    if !self.report(folder, &claim)? {
-                        return Ok(());
-                    }
+                }
+                let must_report = lasted.is_some() || bytes > self.bytes + UNREPORTED_BYTES;
+                if must_report && !self.report(folder, bytes, &claim)? {
+                    return Ok(());
+                }
+                if let Some(lasted) = lasted {
+                    reading.shorten_step_after(lasted);
                     slice.renew().await;
                 }
-                if reading.selector.is_hopeless() || folder.is_satisfied() {
+                if claim.rows.is_empty() || reading.selector.is_hopeless() || folder.is_satisfied() {
                     break;
                 }
+                claim.step(folder, &mut reading, backwards)?;
             }
             current = Some((input, reading));
         }
@@ -256,9 +276,9 @@ impl<'a> Seat<'a> {
     }
 
     /// Accounts for the lane's memory. Returns whether to go on; if not, `rest` has been given back.
-    fn report(&mut self, folder: &mut Folder, rest: &Claim) -> Result<bool> {
-        let Job { plan: Plan { limits, .. }, memory, .. } = self.job;
-        let (bytes, mut shared) = (folder.heap_bytes(), self.job.shared.lock());
+    fn report(&mut self, folder: &mut Folder, bytes: usize, rest: &Claim) -> Result<bool> {
+        let Job { plan: Plan { limits, done, .. }, memory, .. } = self.job;
+        let mut shared = self.job.shared.lock();
         let grew = bytes > self.bytes;
         self.hold(&mut shared, bytes);
         shared.bar = shared.bar.min(folder.bar);
@@ -267,7 +287,9 @@ impl<'a> Seat<'a> {
             return Err(ScanError::Internal("nobody is waiting".into()));
         }
         limits.check(folder.partial_bytes())?;
-        let pool_is_full = grew && shared.bytes > FREE_BYTES && memory.used.load(Relaxed) > memory.budget;
+        let used = memory.used.load(Relaxed);
+        let free = if used > memory.budget + memory.budget / 4 { ALWAYS_FREE_BYTES } else { FREE_BYTES };
+        let pool_is_full = grew && shared.bytes > free && used > memory.budget;
         // Lanes grow alike, so their tables all double at about the same moment.
         if shared.bytes <= limits.memory_bytes / 2 && !pool_is_full {
             return Ok(true);
@@ -275,14 +297,17 @@ impl<'a> Seat<'a> {
         // Lanes mostly hold the same groups, so fewer of them need less. Only merging shows how much less.
         shared.crowded = true;
         let is_over = shared.bytes > limits.memory_bytes;
-        if shared.claiming > 1 || is_over && (limits.memory_bytes / LEAST_SHARE..shared.bytes).contains(&bytes) {
+        let others = shared.bytes - bytes - done.heap_bytes();
+        let is_worth_merging = others > 0 && folder.heap_bytes() >= limits.memory_bytes / LEAST_SHARE;
+        if shared.claiming > 1 || is_over && is_worth_merging {
             shared.claiming -= 1;
-            shared.unclaimed_blocks += rest.blocks.len();
-            shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.blocks.is_empty()));
+            shared.unclaimed_rows += rest.rows.len();
+            shared.claims.extend(Some(rest.clone()).filter(|rest| !rest.rows.is_empty()));
             return Ok(false);
         }
         // What it adds to a vocabulary is not its own, but must be bounded too.
-        limits.check(bytes / 2)?;
+        limits.check(folder.heap_bytes() / 2)?;
+        limits.check((bytes - folder.heap_bytes()) / 2)?;
         if pool_is_full && !is_over {
             return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
         }

@@ -13,11 +13,12 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Folder, Patience, Reading, leading_column,
+        Folder, Patience, leading_column,
         tables::CodeTables,
         vocabulary::{Vocabularies, Vocabulary},
     },
     partial::Body,
+    select::cost::StepBudget,
     sieve,
 };
 use admission::Backlog;
@@ -37,6 +38,12 @@ use tokio::sync::oneshot;
 
 /// A scan runs on its caller for about this long at most: a few times what handing it to a thread and back costs.
 const ON_CALLER: Duration = Duration::from_micros(250);
+/// At worst, that is, with every string as long as the longest, it may run there this many times as long.
+const WORST_ON_CALLER: u32 = 16;
+/// All threads' steps together, before their memory has been counted, take at most this part of the pool's memory.
+/// One step takes at most the second part of its scan's.
+const STEPS_IN_POOL: usize = 4;
+const STEPS_IN_SCAN: usize = 8;
 /// With fewer selected rows, or fewer strings in a file, a vocabulary saves too little.
 const NUMBERED_ROWS: usize = 4_096;
 const NUMBERED_STRINGS: usize = 1_024;
@@ -191,11 +198,13 @@ impl Pool {
         check(&scan)?;
         limits.memory_bytes = limits.memory_bytes.min(threads.memory.budget);
         let (hashes, disk) = (threads.vocabularies.hashes(), threads.disk.clone());
+        let step_bytes = threads.memory.budget / STEPS_IN_POOL / threads.count;
+        let step = StepBudget::of(step_bytes.min(limits.memory_bytes / STEPS_IN_SCAN));
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
                 let tariff = Tariff::new(&scan);
-                let (first, done) = start(Folder::new(&scan, &hashes), &scan, &inputs, tariff)?;
+                let (first, done) = start(&scan, &inputs, &hashes, tariff, step, limits)?;
                 Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default()))
             }
         };
@@ -221,6 +230,7 @@ impl Pool {
             hashes,
             patience: limits.patience(estimate.selected / lanes),
             limits,
+            step,
             lanes,
         };
         let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, turn);
@@ -256,13 +266,13 @@ impl Threads {
 pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats)> {
     check(scan)?;
     let hashes = CodeTables::default();
-    let (mut folder, backwards) = (Folder::new(scan, &hashes), goes_backwards(scan));
+    let step = StepBudget::of(limits.memory_bytes / STEPS_IN_SCAN);
+    let (mut folder, backwards) = (Folder::new(scan, &hashes, step, limits.memory_bytes), goes_backwards(scan));
     folder.patience = limits.patience(0);
     for mut claim in Claim::all(inputs, 0, backwards) {
-        let input = claim.input;
-        let mut reading = Reading::new(scan, &inputs[input]).map_err(|error| error.at(input))?;
-        while let Some(blocks) = claim.step(&reading, backwards) {
-            folder.fold(&mut reading, blocks).map_err(|error| error.at(input))?;
+        let mut reading = folder.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
+        while !claim.rows.is_empty() {
+            claim.step(&mut folder, &mut reading, backwards)?;
             limits.check(folder.partial_bytes())?;
         }
     }
@@ -270,22 +280,28 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
 }
 
 /// Folds the first inputs, for as long as that is cheap. Returns how many.
-fn start<'a>(
-    mut folder: Folder<'a>,
-    scan: &'a Scan,
-    inputs: &'a [Input],
+fn start(
+    scan: &Scan,
+    inputs: &[Input],
+    hashes: &CodeTables<u32>,
     tariff: Tariff,
+    step: StepBudget,
+    limits: Limits,
 ) -> Result<(usize, (Partial, Stats))> {
-    let mut done = 0;
+    let step = StepBudget { nanos: (ON_CALLER * WORST_ON_CALLER).as_nanos() as usize, ..step };
+    let (mut folder, mut done) = (Folder::new(scan, hashes, step, limits.memory_bytes), 0);
     for input in inputs {
-        let left = ON_CALLER.checked_sub(tariff.spent(done, &folder.stats));
-        let Some(left) = left.filter(|_| tariff.is_ready(input)) else { break };
-        let mut reading = Reading::new(scan, input).map_err(|error| error.at(done))?;
-        if !tariff.fits(&reading, left) {
+        let is_light = folder.worst_nanos < step.nanos && folder.partial_bytes() < step.bytes;
+        let left = ON_CALLER.checked_sub(tariff.spent(done + 1, &folder.stats));
+        let Some(left) = left.filter(|_| is_light && tariff.is_ready(input)) else { break };
+        let mut reading = folder.open(input).map_err(|error| error.at(done))?;
+        if !tariff.fits(&reading, left, step) {
             break;
         }
-        let blocks = 0..reading.selector.section.blocks();
-        folder.fold(&mut reading, blocks).map_err(|error| error.at(done))?;
+        let rows = 0..reading.selector.section.rows();
+        if !folder.fold(&mut reading, rows).map_err(|error| error.at(done))? {
+            break;
+        }
         done += 1;
     }
     Ok((done, folder.end()))

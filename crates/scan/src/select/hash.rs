@@ -34,6 +34,10 @@ impl<'a> Hash<'a> {
         Self { parts, bits: bits.clamp(1, 63).into(), rows_seen: 0, part: Vector::default() }
     }
 
+    pub fn terms(&mut self) -> impl Iterator<Item = &mut Term<'a>> {
+        self.parts.iter_mut().map(|(term, _)| term)
+    }
+
     pub fn eval(&mut self, batch: &Batch, to: &mut Vector) -> Result<()> {
         let Self { parts, bits, rows_seen, part } = self;
         *rows_seen += batch.len();

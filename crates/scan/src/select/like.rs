@@ -1,15 +1,29 @@
 //! SQL's LIKE.
+//!
+//! A pattern is the parts between its `%`s. Taking the first match of each part in turn never needs to be undone, so a
+//! pattern without `_` takes time that follows the length of the text alone.
 
-#[derive(Clone, Copy, PartialEq)]
-enum Token {
-    Exactly(char),
-    One,
-    Many,
-}
+use memchr::memmem::Finder;
+
+/// Folding the case of a string costs about as much as searching it this many times.
+const PASSES_TO_FOLD: usize = 16;
 
 pub(crate) struct Pattern {
-    tokens: Vec<Token>,
+    /// What the text must start with.
+    head: Part,
+    /// What must be found after that, in order.
+    middle: Vec<Part>,
+    /// What the text must end with. Without one the pattern has no `%`, and the head must be the whole text.
+    tail: Option<Part>,
     ignore_case: bool,
+    folded: String,
+}
+
+/// A stretch of a pattern that has no `%`.
+enum Part {
+    Literal(Box<Finder<'static>>),
+    /// `None` stands for `_`.
+    WithWildcards(Vec<Option<char>>),
 }
 
 /// One character for all its cases. Mappings to several characters are left out.
@@ -24,49 +38,115 @@ fn fold(c: char) -> char {
     single(upper.to_lowercase()).unwrap_or(upper)
 }
 
+/// Takes as many characters from `text` as are `wanted`. Returns whether they all matched.
+fn take_matching<'a>(mut wanted: impl Iterator<Item = &'a Option<char>>, mut text: impl Iterator<Item = char>) -> bool {
+    wanted.all(|wanted| text.next().is_some_and(|c| wanted.is_none_or(|wanted| wanted == c)))
+}
+
+impl Part {
+    fn new(chars: Vec<Option<char>>) -> Self {
+        match chars.iter().copied().collect::<Option<String>>() {
+            Some(literal) => Self::Literal(Box::new(Finder::new(&literal).into_owned())),
+            None => Self::WithWildcards(chars),
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        matches!(self, Self::Literal(finder) if finder.needle().is_empty())
+    }
+
+    /// The rest of `text`, if it starts with this part.
+    fn strip_from_start<'a>(&self, text: &'a str) -> Option<&'a str> {
+        match self {
+            Self::Literal(finder) => {
+                text.as_bytes().starts_with(finder.needle()).then(|| &text[finder.needle().len()..])
+            }
+            Self::WithWildcards(wanted) => {
+                let mut rest = text.chars();
+                take_matching(wanted.iter(), &mut rest).then_some(rest.as_str())
+            }
+        }
+    }
+
+    fn ends(&self, text: &str) -> bool {
+        match self {
+            Self::Literal(finder) => text.as_bytes().ends_with(finder.needle()),
+            Self::WithWildcards(wanted) => take_matching(wanted.iter().rev(), text.chars().rev()),
+        }
+    }
+
+    /// What follows the first match of this part in `text`.
+    fn find_in<'a>(&self, text: &'a str) -> Option<&'a str> {
+        match self {
+            Self::Literal(finder) => finder.find(text.as_bytes()).map(|start| &text[start + finder.needle().len()..]),
+            Self::WithWildcards(_) => text.char_indices().find_map(|(start, _)| self.strip_from_start(&text[start..])),
+        }
+    }
+}
+
 impl Pattern {
     pub fn new(pattern: &str, ignore_case: bool) -> Self {
-        let exactly = |c| Token::Exactly(if ignore_case { fold(c) } else { c });
+        let exactly = |c| Some(if ignore_case { fold(c) } else { c });
+        let (mut parts, mut current) = (Vec::new(), Vec::new());
         let mut chars = pattern.chars();
-        let tokens = std::iter::from_fn(|| {
-            Some(match chars.next()? {
-                '%' => Token::Many,
-                '_' => Token::One,
-                '\\' => exactly(chars.next().unwrap_or('\\')),
-                c => exactly(c),
-            })
-        });
-        Self { tokens: tokens.collect(), ignore_case }
+        while let Some(c) = chars.next() {
+            match c {
+                '%' if current.is_empty() && !parts.is_empty() => {}
+                '%' => parts.push(Part::new(std::mem::take(&mut current))),
+                '_' => current.push(None),
+                '\\' => current.push(exactly(chars.next().unwrap_or('\\'))),
+                c => current.push(exactly(c)),
+            }
+        }
+        let last = Part::new(current);
+        let (head, tail) = if parts.is_empty() { (last, None) } else { (parts.remove(0), Some(last)) };
+        Self { head, middle: parts, tail, ignore_case, folded: String::new() }
     }
 
     /// What every match starts with, and whether all that starts so is a match.
     pub fn prefix(&self) -> (String, bool) {
-        let literal =
-            |token: &Token| if let (Token::Exactly(c), false) = (token, self.ignore_case) { Some(*c) } else { None };
-        let prefix: String = self.tokens.iter().map_while(literal).collect();
-        let suffices = self.tokens[prefix.chars().count()..] == [Token::Many];
-        (prefix, suffices)
+        let is_open_ended = self.middle.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
+        match &self.head {
+            head if self.ignore_case => (String::new(), head.is_empty() && is_open_ended),
+            Part::Literal(finder) => (String::from_utf8_lossy(finder.needle()).into_owned(), is_open_ended),
+            Part::WithWildcards(chars) => (chars.iter().map_while(|c| *c).collect(), false),
+        }
     }
 
-    /// Backtracks only to the last `%`, so it takes at most the product of the two lengths.
-    pub fn matches(&self, text: &str) -> bool {
-        let (mut tokens, mut rest) = (self.tokens.as_slice(), text.chars());
-        let mut retry: Option<(&[Token], std::str::Chars)> = None;
-        loop {
-            if let [Token::Many, after @ ..] = tokens {
-                (tokens, retry) = (after, Some((after, rest.clone())));
-                continue;
-            }
-            let Some(c) = rest.next() else { return tokens.is_empty() };
-            let c = Token::Exactly(if self.ignore_case { fold(c) } else { c });
-            match (tokens, &mut retry) {
-                ([token, after @ ..], _) if *token == c || *token == Token::One => tokens = after,
-                (_, Some((after, from))) => {
-                    from.next();
-                    (tokens, rest) = (after, from.clone());
-                }
-                (_, None) => return false,
-            }
+    /// The most times that matching goes over each byte of a text.
+    pub fn passes(&self) -> usize {
+        /// Comparing characters one by one is this many times slower than searching bytes.
+        const PASSES_PER_CHAR: usize = 4;
+        let passes = |part: &Part| match part {
+            Part::Literal(_) => 1,
+            Part::WithWildcards(chars) => PASSES_PER_CHAR * chars.len(),
+        };
+        let folding = if self.ignore_case { PASSES_TO_FOLD } else { 0 };
+        self.middle.iter().map(passes).max().unwrap_or(1) + folding
+    }
+
+    /// Roughly what its parts take in memory, apart from their characters.
+    pub fn heap_bytes(&self) -> usize {
+        (self.middle.len() + 2) * size_of::<Finder>()
+    }
+
+    pub fn matches(&mut self, text: &str) -> bool {
+        if !self.ignore_case {
+            return self.matches_exactly(text);
         }
+        self.folded.clear();
+        if text.is_ascii() {
+            self.folded.push_str(text);
+            self.folded.make_ascii_lowercase();
+        } else {
+            self.folded.extend(text.chars().map(fold));
+        }
+        self.matches_exactly(&self.folded)
+    }
+
+    fn matches_exactly(&self, text: &str) -> bool {
+        let rest = self.head.strip_from_start(text);
+        let rest = rest.and_then(|rest| self.middle.iter().try_fold(rest, |rest, part| part.find_in(rest)));
+        rest.is_some_and(|rest| self.tail.as_ref().map_or(rest.is_empty(), |tail| tail.ends(rest)))
     }
 }

@@ -1,6 +1,7 @@
 //! Finds an input's rows that pass a filter: by the bounds of zones and blocks, by an index, then on packed keys.
 
 pub(crate) mod batch;
+pub(crate) mod cost;
 mod hash;
 mod like;
 pub(crate) mod term;
@@ -10,13 +11,15 @@ use crate::{ScanError, error::Result};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME, scan::Filter};
+use cost::{RowCost, StepBudget};
 use smallvec::SmallVec;
 use std::{iter::once_with, ops::Range};
 use test::Test;
 
-/// The blocks that are selected from at a time. With an index, at least as many as have the second number of its rows.
-pub(crate) const STEP: usize = 2 * ZONE;
-const LISTED_STEP: f64 = 4_096.0;
+/// The rows that are selected from at a time, unless they are costly.
+pub(crate) const STEP_ROWS: usize = 2 * ZONE * BLOCK;
+/// With an index, a step is longer: enough for about this many of its rows.
+const LISTED_STEP_ROWS: f64 = 4_096.0;
 
 /// The rows of a section whose `__time` is in `intervals`, whose `__offset` is in `offsets`, and that are not `hidden`.
 ///
@@ -45,13 +48,14 @@ impl Input {
 /// The input's rows, in order, or `None` if that is all of its section: what [`baton_segment::Rows::push_section`] takes.
 pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     static EVERYTHING: Filter = Filter::TRUE;
-    let mut selector = Selector::new(input, &EVERYTHING)?;
+    let mut selector = Selector::new(input, &EVERYTHING, StepBudget::of(0))?;
     if matches!(selector.test, Test::Always(true)) {
         return Ok(None);
     }
-    let (mut visible, mut batch, blocks) = (Vec::new(), Batch::default(), selector.section.blocks());
-    for start in (0..blocks).step_by(STEP) {
-        selector.select(start..blocks.min(start + STEP), &mut batch)?;
+    let (mut visible, mut batch) = (Vec::new(), Batch::default());
+    let (rows, step) = (selector.section.rows(), selector.step());
+    for start in (0..rows).step_by(step) {
+        selector.select(start..rows.min(start + step), &mut batch)?;
         while batch.advance() {
             for (block, rows, _) in batch.blocks() {
                 visible.extend(rows.iter().map(|&row| (block * BLOCK) as u32 + u32::from(row)));
@@ -112,6 +116,9 @@ pub(crate) struct Effort {
 pub(crate) struct Selector<'a> {
     pub section: &'a Section,
     test: Test<'a>,
+    /// The most that the test can cost.
+    pub cost: RowCost,
+    budget: StepBudget,
     /// If there are any, their rows stand in for a part of the test.
     listings: SmallVec<[Listing<'a>; 1]>,
     listed: Vec<u32>,
@@ -119,7 +126,7 @@ pub(crate) struct Selector<'a> {
 }
 
 impl<'a> Selector<'a> {
-    pub fn new(input: &'a Input, filter: &'a Filter) -> Result<Self> {
+    pub fn new(input: &'a Input, filter: &'a Filter, budget: StepBudget) -> Result<Self> {
         let section = input.section()?;
         let time = time_column(section)?;
         let times = Test::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))));
@@ -129,8 +136,10 @@ impl<'a> Selector<'a> {
         let test = Test::all(
             [times].into_iter().chain(offsets).chain(shown).chain(once_with(|| Test::bind(filter, section))),
         )?;
-        let mut selector = Self { section, test, listings: SmallVec::new(), listed: Vec::new(), picked: Vec::new() };
+        let (listings, listed, picked) = Default::default();
+        let mut selector = Self { section, test, cost: RowCost::within(budget), budget, listings, listed, picked };
         selector.choose_index()?;
+        selector.test.add_cost(&mut selector.cost);
         Ok(selector)
     }
 
@@ -182,9 +191,18 @@ impl<'a> Selector<'a> {
         Some(rows as f64 / self.section.rows() as f64)
     }
 
-    /// How many blocks to select from at a time.
+    /// How many rows to select from at a time: a power of two.
     pub fn step(&self) -> usize {
-        self.indexed_share().map_or(STEP, |share| STEP.max((LISTED_STEP / (share * BLOCK as f64)) as usize))
+        let affordable = self.cost.rows_within(self.budget);
+        let step = match self.indexed_share() {
+            // The listed rows may all be close together, so only a cheap test may rely on how few they are.
+            Some(share) if affordable >= STEP_ROWS => {
+                let step = ((LISTED_STEP_ROWS / share) as usize).min(self.section.rows());
+                step.max(STEP_ROWS).next_power_of_two()
+            }
+            _ => STEP_ROWS.min(affordable),
+        };
+        1 << step.ilog2()
     }
 
     /// Those of `blocks` that the bounds do not rule out.
@@ -198,18 +216,21 @@ impl<'a> Selector<'a> {
         })
     }
 
-    /// Replaces the rows that `batch` goes through with those selected in `blocks`.
-    pub fn select(&mut self, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
+    /// Replaces the rows that `batch` goes through with those selected among `rows`.
+    pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<Effort> {
+        let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
         if !self.listings.is_empty() {
-            return self.look_up(blocks, batch);
+            return self.look_up(rows, blocks, batch);
         }
         let (mut picked, mut effort) = (std::mem::take(&mut self.picked), Effort::default());
         picked.clear();
         picked.reserve(blocks.len().min(ZONE));
         self.candidates(blocks).for_each(|block| {
-            let rows = (self.section.rows() - block * BLOCK).min(BLOCK);
-            (effort.blocks, effort.rows) = (effort.blocks + 1, effort.rows + rows as u64);
-            picked.push(Picked { block, rows: Mask::first(rows) });
+            let (from, to) = (rows.start.saturating_sub(block * BLOCK), (rows.end - block * BLOCK).min(BLOCK));
+            effort.blocks += 1;
+            effort.rows += (to - from) as u64;
+            let rows = if from == 0 { Mask::first(to) } else { Mask::first(to).without(&Mask::first(from)) };
+            picked.push(Picked { block, rows });
         });
         self.test.narrow(&mut picked)?;
         batch.select(&picked);
@@ -218,13 +239,14 @@ impl<'a> Selector<'a> {
     }
 
     /// Tests only the listed rows, a batch at a time: most blocks have too few of them to be compared whole.
-    fn look_up(&mut self, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
+    fn look_up(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<Effort> {
         let mut candidates = self.candidates(blocks);
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
         let Self { listings, listed, test, .. } = self;
         listed.clear();
         if let Some(near) = near {
+            let near = near.start.max(rows.start)..near.end.min(rows.end);
             listings.iter_mut().for_each(|listing| listing.rows(near.clone(), listed));
         }
         if listings.len() > 1 {

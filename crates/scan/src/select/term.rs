@@ -1,6 +1,6 @@
 //! An expression bound to one section's columns.
 
-use super::{batch::Batch, find_column, hash::Hash, test::Test, time_column};
+use super::{batch::Batch, cost::RowCost, find_column, hash::Hash, test::Test, time_column};
 use crate::{
     ScanError,
     error::Result,
@@ -11,6 +11,11 @@ use baton_types::{
     ColumnType, Grain, Interval, TIME,
     scan::{Expr, Operator},
 };
+
+/// The most that one row takes, in nanoseconds: for any value, for a bucket of time, and for one in a time zone.
+const VALUE_NANOS: usize = 3;
+const TIME_NANOS: usize = 30;
+const ZONED_TIME_NANOS: usize = 200;
 
 pub(crate) enum Term<'a> {
     Constant(Cell<'a>, ColumnType),
@@ -78,6 +83,37 @@ impl<'a> Term<'a> {
                 Self::Case(bound, expr.kind())
             }
         })
+    }
+
+    /// The bytes of the longest string that it can give.
+    pub fn longest(&self) -> usize {
+        match self {
+            Self::Constant(Cell::Text(text), _) => text.len(),
+            Self::Column(column) => column.dictionary().longest(),
+            Self::Case(branches, _) => branches.iter().map(|(_, then)| then.longest()).max().unwrap_or(0),
+            Self::Constant(..) | Self::TimeFloor(..) | Self::ToDouble(_) | Self::Arithmetic { .. } | Self::Hash(_) => 0,
+        }
+    }
+
+    /// Adds the most that [`Self::eval`] can cost for one row.
+    pub fn add_cost(&mut self, cost: &mut RowCost) {
+        cost.add(VALUE_NANOS, size_of::<i64>());
+        match self {
+            Self::Constant(..) | Self::Column(_) => cost.add_text(self.longest()),
+            Self::TimeFloor(_, grain) if grain.zone.is_some() => cost.add(ZONED_TIME_NANOS, 0),
+            Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
+            Self::ToDouble(inner) => inner.add_cost(cost),
+            Self::Arithmetic { sides, .. } => sides.iter_mut().for_each(|side| side.add_cost(cost)),
+            Self::Case(branches, _) => {
+                for (when, then) in branches {
+                    when.add_cost(cost);
+                    then.add_cost(cost);
+                }
+                // The branches' values are put end to end, and then into the order of the rows.
+                cost.add_text(2 * self.longest());
+            }
+            Self::Hash(hash) => hash.terms().for_each(|term| term.add_cost(cost)),
+        }
     }
 
     /// Replaces `to` with its value in each row.

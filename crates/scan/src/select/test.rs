@@ -2,6 +2,7 @@
 
 use super::{
     batch::{Batch, Picked, cell, is_cached},
+    cost::RowCost,
     like::Pattern,
     term::{Term, can_fail, same_kind},
 };
@@ -23,6 +24,11 @@ use std::{
 /// Up to this many keys are each compared with the packed block; more are looked up row by row.
 const FEW_KEYS: usize = 12;
 const BLOCKS_AHEAD: usize = 4;
+/// The most that one row takes, in nanoseconds, where its key is looked up and where its value is.
+const LOOKUP_NANOS: usize = 20;
+const CHECK_NANOS: usize = 50;
+/// What a [`Computed`] test holds whatever its rows: its batch, and the sieve of an `IN`.
+const COMPUTED_BYTES: usize = 12 << 10;
 
 pub(crate) enum Test<'a> {
     Always(bool),
@@ -32,7 +38,7 @@ pub(crate) enum Test<'a> {
     Between(&'a Column, RangeInclusive<i64>),
     /// Sorted keys, and what is known of each code if the column is coded.
     AnyOf(&'a Column, SmallVec<[i64; 4]>, Verdicts),
-    Like(&'a Column, Pattern, Verdicts),
+    Like(&'a Column, Box<Pattern>, Verdicts),
     /// All that cannot be told from one column's keys.
     Computed(Box<Computed<'a>>),
 }
@@ -50,18 +56,30 @@ enum Check<'a> {
     /// With a sieve, made when first needed, that has a bit for the last 16 of each word among them.
     In(&'a [Value], Vec<u64>),
     Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
-    Like(Pattern),
+    Like(Box<Pattern>),
     Compare(Ordering, Term<'a>),
 }
 
 /// For each code of a dictionary, whether it passes. Filled in as codes are met.
 #[derive(Default)]
-pub(crate) struct Verdicts(Vec<Option<bool>>);
+pub(crate) struct Verdicts {
+    known: Vec<Option<bool>>,
+    /// Set if there is no room for them. Then each row is decided anew.
+    is_off: bool,
+}
 
 impl Verdicts {
+    fn add_cost(&mut self, column: &Column, cost: &mut RowCost) {
+        self.is_off = !cost.grant_table(column.dictionary().len());
+        cost.add(LOOKUP_NANOS, 0);
+    }
+
     fn of(&mut self, column: &Column, code: i64, decide: impl FnOnce() -> bool) -> bool {
-        self.0.resize(column.dictionary().len() + 1, None);
-        *self.0[code as usize].get_or_insert_with(decide)
+        if self.is_off {
+            return decide();
+        }
+        self.known.resize(column.dictionary().len() + 1, None);
+        *self.known[code as usize].get_or_insert_with(decide)
     }
 }
 
@@ -80,7 +98,9 @@ impl<'a> Test<'a> {
                 }
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
             }
-            Filter::Like { value, pattern, ignore_case } => (value, Check::Like(Pattern::new(pattern, *ignore_case))),
+            Filter::Like { value, pattern, ignore_case } => {
+                (value, Check::Like(Box::new(Pattern::new(pattern, *ignore_case))))
+            }
             Filter::Equal(left, right) | Filter::Less(left, right) => {
                 same_kind(left, right)?;
                 let wanted = if matches!(filter, Filter::Less(..)) { Ordering::Less } else { Ordering::Equal };
@@ -176,6 +196,34 @@ impl<'a> Test<'a> {
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::turn).fold(0.0, f64::max),
             Self::Like(..) => 2.0,
             Self::Computed(computed) => 3.0 + f64::from(computed.can_fail),
+        }
+    }
+
+    /// Adds the most that testing one row can cost.
+    pub fn add_cost(&mut self, cost: &mut RowCost) {
+        match self {
+            Self::Always(_) => {}
+            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(|part| part.add_cost(cost)),
+            Self::Not(inner) => inner.add_cost(cost),
+            Self::Between(..) => cost.add(1, 0),
+            Self::AnyOf(_, keys, _) if keys.len() <= FEW_KEYS => cost.add(keys.len(), 0),
+            Self::AnyOf(column, _, verdicts) => verdicts.add_cost(column, cost),
+            Self::Like(column, pattern, verdicts) => {
+                verdicts.add_cost(column, cost);
+                add_cost_of_like(pattern, column.dictionary().longest(), cost);
+            }
+            Self::Computed(computed) => {
+                let Computed { left, check, .. } = &mut **computed;
+                left.add_cost(cost);
+                cost.add(CHECK_NANOS, 0);
+                cost.add_fixed(COMPUTED_BYTES);
+                match check {
+                    Check::IsNull | Check::Range(..) => {}
+                    Check::In(values, _) => cost.add_search(left.longest(), values.len().max(1).ilog2() as usize),
+                    Check::Like(pattern) => add_cost_of_like(pattern, left.longest(), cost),
+                    Check::Compare(_, right) => right.add_cost(cost),
+                }
+            }
         }
     }
 
@@ -336,7 +384,13 @@ fn within(keys: &[i64], (min, max): (i64, i64)) -> &[i64] {
     &keys[..keys.partition_point(|&key| key <= max)]
 }
 
-fn is_like(pattern: &Pattern, cell: Cell) -> bool {
+fn add_cost_of_like(pattern: &Pattern, longest: usize, cost: &mut RowCost) {
+    cost.add_search(longest, pattern.passes());
+    // It may keep a copy of the last string, with its case folded.
+    cost.add_fixed(pattern.heap_bytes() + longest);
+}
+
+fn is_like(pattern: &mut Pattern, cell: Cell) -> bool {
     matches!(cell, Cell::Text(text) if str::from_utf8(text).is_ok_and(|text| pattern.matches(text)))
 }
 
@@ -424,7 +478,7 @@ impl Check<'_> {
         }
     }
 
-    fn passes(&self, left: &Vector, right: &Vector, position: usize) -> bool {
+    fn passes(&mut self, left: &Vector, right: &Vector, position: usize) -> bool {
         match (left.get(position), self) {
             (Cell::Null, check) => matches!(check, Check::IsNull),
             (_, Check::IsNull) => false,

@@ -58,7 +58,10 @@ async fn sift(source: &impl Source, scan: &Scan, memory_bytes: usize) -> Result<
     for _ in 0..2 {
         let Some(sieve) = next else { break };
         let scan = Arc::new(Scan { sieve: Some(sieve), ..scan.clone() });
-        next = match source.read(scan.clone(), memory_bytes, move |partial| sieve::conclude(&partial, &scan)).await? {
+        next = match source
+            .read(scan.clone(), memory_bytes, move |partial| sieve::conclude(&partial, &scan, &within(memory_bytes)))
+            .await?
+        {
             Verdict::Exact(result) => return Ok(Some(result)),
             Verdict::Again(sieve) => sieve,
         };
@@ -72,7 +75,17 @@ fn limit(scan: &Scan) -> Option<u64> {
 
 async fn finish(source: &impl Source, scan: Scan, memory_bytes: usize) -> Result<RecordBatch, QueryError> {
     let scan = Arc::new(scan);
-    source.read(scan.clone(), memory_bytes, move |partial| partial.finish(&scan)).await
+    source.read(scan.clone(), memory_bytes, move |partial| partial.finish_within(&scan, &within(memory_bytes))).await
+}
+
+/// Lets a result take up to `memory_bytes`.
+fn within(memory_bytes: usize) -> impl Fn(usize) -> Result<(), QueryError> {
+    let left = std::cell::Cell::new(memory_bytes);
+    move |bytes| {
+        let too_large = || QueryError::TooLarge("the strings of the query's result are too large".into());
+        left.set(left.get().checked_sub(bytes).ok_or_else(too_large)?);
+        Ok(())
+    }
 }
 
 fn hash<'a>(values: impl IntoIterator<Item = &'a Expr>, bits: u32) -> Expr {

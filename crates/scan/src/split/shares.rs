@@ -6,7 +6,7 @@
 use super::{
     Source,
     cuts::{Cuts, HASH_BITS, STEPS},
-    finish, hash, limit,
+    finish, hash, limit, within,
 };
 use crate::{
     Partial,
@@ -81,7 +81,7 @@ impl Plan {
             unreachable!("rows are not split");
         };
         if self.by_keys {
-            let columns = groups.finish(share, aggregates)?;
+            let columns = groups.finish(share, aggregates, &within(self.memory))?;
             let (scan, mut rows) = (self.total_scan(), Rows { len: columns[0].len(), columns });
             rows.prune(&scan);
             self.total.lock().get_or_insert_with(|| Partial::empty(&scan)).absorb(&scan, Partial(Body::Rows(rows)));
@@ -162,7 +162,7 @@ pub(super) async fn answer(source: &impl Source, scan: &Scan, memory: usize) -> 
     };
     read_all(&plan, add).await?;
     let (total, scan) = (plan.total.lock().take().expect("there is at least one share"), plan.total_scan());
-    source.work(move || total.finish(&scan)).await
+    source.work(move || total.finish_within(&scan, &within(memory))).await
 }
 
 /// Sends the result of a scan that [`Scan::is_divisible`] a share at a time, within `memory` on each node, until all is

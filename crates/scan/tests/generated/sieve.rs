@@ -38,7 +38,7 @@ fn try_sieves(draw: &mut Draw, pool: &Pool, scan: &Scan, inputs: &[Input], tally
     else {
         return;
     };
-    let judge = |scan: &Scan, partial: Partial| match conclude(&partial, scan).unwrap() {
+    let judge = |scan: &Scan, partial: Partial| match conclude(&partial, scan, &|_| Ok(())).unwrap() {
         Verdict::Exact(result) => {
             assert_same_winners(scan, &whole, &result);
             tally.proved.fetch_add(usize::from(partial.finish(scan).is_err()), Relaxed);
@@ -138,7 +138,8 @@ fn ceilings_hold_for_sums_that_cancel_and_for_close_calls() {
                 for open in 0..16 {
                     let open = (0..4).filter(|bucket| open >> bucket & 1 == 1).collect();
                     let sifted = Scan { sieve: Some(Sieve { bits: 2, open }), ..scan.clone() };
-                    let verdict = conclude(&run_apart(&mut draw, &sifted, inputs).unwrap(), &sifted).unwrap();
+                    let verdict =
+                        conclude(&run_apart(&mut draw, &sifted, inputs).unwrap(), &sifted, &|_| Ok(())).unwrap();
                     assert!(!matches!(verdict, Verdict::Exact(result) if result != whole), "seed {seed}: {sifted:?}");
                 }
             }

@@ -16,6 +16,7 @@ pub struct Dictionary {
     /// Packed: where the value of each code starts, from code 0, and where the last ends.
     starts: Bytes,
     values: Bytes,
+    longest: usize,
     /// Invariant: if set, every value is UTF-8.
     is_text: bool,
 }
@@ -30,14 +31,15 @@ impl Dictionary {
         let is_text = kind == Kind::String;
         let text = if is_text { str::from_utf8(&values).ok() } else { None };
         check!(is_text == text.is_some() && starts.get(0) == 0 && starts.get(1) == 0, "its dictionary is malformed");
-        let (mut start, mut previous) = (0, None);
+        let (mut start, mut previous, mut longest) = (0, None, 0);
         for code in 1..=len as usize {
             let end = starts.get(code + 1) as usize;
             let value = values.get(start..end).filter(|_| text.is_none_or(|text| text.is_char_boundary(end)));
             check!(value > previous, "its dictionary is out of order");
+            longest = longest.max(end - start);
             (start, previous) = (end, value);
         }
-        Ok(Self { len, width, starts: bytes.slice(5..), values, is_text })
+        Ok(Self { len, width, starts: bytes.slice(5..), values, longest, is_text })
     }
 
     #[inline]
@@ -48,6 +50,12 @@ impl Dictionary {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    /// The bytes of its longest value.
+    #[inline]
+    pub fn longest(&self) -> usize {
+        self.longest
     }
 
     #[inline]

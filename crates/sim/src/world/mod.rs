@@ -8,7 +8,7 @@ mod storage;
 
 pub use dice::Dice;
 pub use kafka::{Kafka, KafkaClient};
-pub use network::Network;
+pub use network::{KILLED_BY_A_SCAN, Network};
 pub use scheduler::{Process, Whereabouts};
 pub use storage::{Files, Volume};
 

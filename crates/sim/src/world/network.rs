@@ -5,27 +5,43 @@ use async_trait::async_trait;
 use baton_wire::{CallError, Handler, Request, Transport, decode_request};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
 
+pub const KILLED_BY_A_SCAN: &str = "nodes killed by a scan";
+
 type Listener = (Arc<Process>, Arc<dyn Handler>);
 
 /// A node's address is its name.
 #[derive(Default)]
-pub struct Network(Mutex<BTreeMap<&'static str, Listener>>);
+pub struct Network {
+    listeners: Mutex<BTreeMap<&'static str, Listener>>,
+    scans_are_deadly: AtomicBool,
+}
 
 impl Network {
     pub fn listen(&self, process: Arc<Process>, handler: Arc<dyn Handler>) {
-        let former = self.0.lock().insert(process.name, (process, handler));
+        let former = self.listeners.lock().insert(process.name, (process, handler));
         drop(former);
     }
 
+    /// From now on, a node dies as soon as it is asked for a scan.
+    pub fn make_scans_deadly(&self) {
+        self.scans_are_deadly.store(true, Relaxed);
+    }
+
     pub fn close(&self) {
-        drop(std::mem::take(&mut *self.0.lock()));
+        drop(std::mem::take(&mut *self.listeners.lock()));
     }
 
     pub fn socket(self: &Arc<Self>, process: &Arc<Process>) -> Arc<dyn Transport> {
@@ -70,9 +86,14 @@ async fn cross(world: &World, from: &'static str, to: &'static str) -> Result<()
 impl Socket {
     async fn deliver(self, address: String, request: Bytes, left: CancellationToken) -> Result<Bytes, CallError> {
         let (world, from) = (&self.process.world, self.process.name);
-        let to = self.network.0.lock().get_key_value(&*address).map(|(name, _)| *name).ok_or_else(broken)?;
+        let to = self.network.listeners.lock().get_key_value(&*address).map(|(name, _)| *name).ok_or_else(broken)?;
         cross(world, from, to).await?;
-        let (callee, handler) = self.network.0.lock().get(to).cloned().ok_or_else(broken)?;
+        let (callee, handler) = self.network.listeners.lock().get(to).cloned().ok_or_else(broken)?;
+        let is_scan = || matches!(decode_request(&request), Ok(Request::RunScan(_)));
+        if self.network.scans_are_deadly.load(Relaxed) && callee.is_alive() && is_scan() {
+            world.count(KILLED_BY_A_SCAN);
+            callee.kill();
+        }
         let (sent, stops) = (request.clone(), world.dice.chance(0.7));
         let work = async move {
             tokio::select! {

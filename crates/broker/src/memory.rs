@@ -1,0 +1,101 @@
+//! The broker's memory for the partials that queries are merging, and for the results that are made from them.
+
+use baton_types::QueryError;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+};
+
+/// A scan that holds no more than this may use the last quarter of the memory, so large scans never crowd it out.
+const SMALL_BYTES: u64 = 4 << 20;
+
+pub(crate) struct MergeMemory {
+    limit: u64,
+    used: AtomicU64,
+}
+
+impl MergeMemory {
+    pub fn new(limit: u64) -> Arc<Self> {
+        Arc::new(Self { limit, used: AtomicU64::new(0) })
+    }
+}
+
+/// What one scan holds. Merging on another thread shares it, so it is released only once that has ended too.
+pub(crate) struct Reservation {
+    memory: Arc<MergeMemory>,
+    bytes: AtomicU64,
+    is_cancelled: AtomicBool,
+}
+
+impl Reservation {
+    /// Fails if the memory is not to be had, or if the scan has been cancelled.
+    pub fn grow(&self, bytes: usize) -> Result<(), QueryError> {
+        if self.is_cancelled.load(Relaxed) {
+            return Err(QueryError::Cancelled);
+        }
+        if bytes == 0 {
+            return Ok(());
+        }
+        let (bytes, limit) = (bytes as u64, self.memory.limit);
+        let mine = self.bytes.load(Relaxed).saturating_add(bytes);
+        if mine > limit / 2 {
+            let mib = (limit / 2) >> 20;
+            let advice = "group by less, filter, or approximate";
+            return Err(QueryError::TooLarge(format!("merging needs over {mib} MiB; {advice}")));
+        }
+        let available = if mine <= SMALL_BYTES { limit } else { limit - limit / 4 };
+        let take = |used: u64| Some(used + bytes).filter(|used| *used <= available);
+        if self.memory.used.fetch_update(Relaxed, Relaxed, take).is_err() {
+            return Err(QueryError::Overloaded("other large queries have this broker's memory; try again".into()));
+        }
+        self.bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.memory.used.fetch_sub(*self.bytes.get_mut(), Relaxed);
+    }
+}
+
+/// A scan's own handle on its reservation. Dropping it makes any merging that is still under way stop.
+pub(crate) struct OwnedReservation(pub Arc<Reservation>);
+
+impl OwnedReservation {
+    pub fn new(memory: &Arc<MergeMemory>) -> Self {
+        let (bytes, is_cancelled) = Default::default();
+        Self(Arc::new(Reservation { memory: memory.clone(), bytes, is_cancelled }))
+    }
+}
+
+impl Drop for OwnedReservation {
+    fn drop(&mut self) {
+        self.0.is_cancelled.store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn large_scans_leave_room_for_small_ones_and_hold_memory_until_their_merging_has_stopped() {
+        let memory = MergeMemory::new(100 << 20);
+        let [first, second, small] = [(); 3].map(|()| OwnedReservation::new(&memory));
+        assert!(matches!(first.0.grow(51 * MIB), Err(QueryError::TooLarge(_))));
+        first.0.grow(50 * MIB).unwrap();
+        second.0.grow(25 * MIB).unwrap();
+        assert!(matches!(second.0.grow(1), Err(QueryError::Overloaded(_))));
+        small.0.grow(MIB).unwrap();
+
+        let merging = first.0.clone();
+        drop(first);
+        assert_eq!(merging.grow(0), Err(QueryError::Cancelled));
+        assert!(second.0.grow(1).is_err());
+        drop(merging);
+        second.0.grow(20 * MIB).unwrap();
+    }
+}

@@ -1,0 +1,98 @@
+//! The most that one row can cost, so that a step of a scan is bounded in time and in memory before it is taken.
+//!
+//! A scan looks at its deadline and at its memory only between steps. An ordinary step has 65,536 rows, but a single row
+//! can take megabytes, or a long time, if its strings are long or the query is large. So each bound filter and
+//! expression says what it can cost at worst, and steps get as few rows as it takes. See journal/scan-bounds.md.
+
+use crate::{ScanError, error::Result};
+use baton_segment::BLOCK;
+
+/// Copying, hashing or searching text handles about this many bytes in a nanosecond, at worst.
+const TEXT_BYTES_PER_NANO: usize = 2;
+/// A scan is refused if one row can take longer, since it could not be stopped within a second of its deadline.
+const LONGEST_ROW_NANOS: usize = 250_000_000;
+/// The tables that speed up one input's scan may together take this many times the bytes of a step.
+const TABLE_STEPS: usize = 2;
+
+/// What one step may take.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StepBudget {
+    pub bytes: usize,
+    pub nanos: usize,
+}
+
+impl StepBudget {
+    /// Ordinary scans stay below both with a whole step of rows, and so are never slowed down.
+    const MOST_BYTES: usize = 32 << 20;
+    const MOST_NANOS: usize = 20_000_000;
+    /// Below this, ordinary scans would be cut into steps that cost more than their rows.
+    const LEAST_BYTES: usize = 1 << 20;
+
+    /// For a thread that may use about `bytes` in a step.
+    pub fn of(bytes: usize) -> Self {
+        Self { bytes: bytes.clamp(Self::LEAST_BYTES, Self::MOST_BYTES), nanos: Self::MOST_NANOS }
+    }
+}
+
+/// The worst case of some bound filters or expressions, added up as they are visited.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RowCost {
+    pub nanos: usize,
+    bytes: usize,
+    /// What is held however few the rows are, tables included.
+    fixed_bytes: usize,
+    /// What is left for tables with an entry for each code of a dictionary.
+    table_allowance: usize,
+}
+
+impl RowCost {
+    pub fn within(budget: StepBudget) -> Self {
+        Self { table_allowance: TABLE_STEPS * budget.bytes, ..Self::default() }
+    }
+
+    /// Adds what is spent on each row.
+    pub fn add(&mut self, nanos: usize, bytes: usize) {
+        self.nanos = self.nanos.saturating_add(nanos);
+        self.bytes = self.bytes.saturating_add(bytes);
+    }
+
+    /// Adds one copy of a string of up to `bytes` for each row.
+    pub fn add_text(&mut self, bytes: usize) {
+        self.add(bytes / TEXT_BYTES_PER_NANO, bytes);
+    }
+
+    /// Adds `passes` over a string of up to `bytes` for each row.
+    pub fn add_search(&mut self, bytes: usize, passes: usize) {
+        self.add(bytes.saturating_mul(passes) / TEXT_BYTES_PER_NANO, 0);
+    }
+
+    pub fn add_fixed(&mut self, bytes: usize) {
+        self.fixed_bytes = self.fixed_bytes.saturating_add(bytes);
+    }
+
+    /// Returns whether there is room for a table that only saves time. If not, the caller must do without it.
+    pub fn grant_table(&mut self, bytes: usize) -> bool {
+        let Some(left) = self.table_allowance.checked_sub(bytes) else { return false };
+        self.table_allowance = left;
+        self.add_fixed(bytes);
+        true
+    }
+
+    /// How many rows a step may have. It is at least one, or nothing could be scanned.
+    pub fn rows_within(&self, budget: StepBudget) -> usize {
+        (budget.nanos / self.nanos.max(1)).min(budget.bytes / self.bytes.max(1)).max(1)
+    }
+
+    /// What stays allocated between steps: the tables, and the buffers for one batch of rows.
+    pub fn held_bytes(&self, budget: StepBudget) -> usize {
+        self.fixed_bytes.saturating_add(self.bytes.saturating_mul(self.rows_within(budget).min(BLOCK)))
+    }
+
+    /// Refuses what even a step of one row could not bound.
+    pub fn check(&self, memory_bytes: usize) -> Result<()> {
+        if self.nanos > LONGEST_ROW_NANOS || self.bytes > memory_bytes.max(StepBudget::LEAST_BYTES) {
+            return Err(ScanError::TooCostly);
+        }
+        Ok(())
+    }
+}
