@@ -260,7 +260,7 @@ paths:
   /v1/users/{user}/grants:
     parameters: *user
     post:
-      summary: Sets a user's rights on a table; none take the grant away
+      summary: Sets a user's rights on a table; an empty list leaves it with none there
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}}
       responses: *committed
 
@@ -314,7 +314,10 @@ components:
             version: *integer
             now: *string
             offsets: {type: object, additionalProperties: {type: object, additionalProperties: *integer}}
-        stats: {type: object, properties: {rows_read: *integer, pieces: *integer, nodes: *integer}}
+        stats:
+          description: All are null if a row filter applied
+          type: object
+          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic}
         query_id: *string
     Table:
       type: object
@@ -336,6 +339,7 @@ components:
         table: *string
         rights: {type: array, items: {enum: [read, write, admin]}}
         where: &optional {type: [string, "null"]}
+        inherit: {type: boolean, description: "With no rights: lets the grant on * hold for the table again"}
     Status:
       type: object
       required: [version, settled, nodes, tables, jobs]

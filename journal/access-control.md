@@ -23,3 +23,19 @@ that name: a column that is absent reads as null, and the complement of a test o
 **One name in all nodes' certificates.** Checking addresses would tie certificates to machines and forbid proxies, and buy
 nothing, because all nodes are trusted alike. The greeting before the handshake says whether TLS follows, so that a node
 with it and one without tell each other so, in place of a TLS error about a corrupt record.
+
+## What a review found, and what changed
+
+**Rights widened when an entry went.** Grants were kept by table id, and `*` held wherever there was no entry. Dropping a table and creating it
+again thus lifted a row filter. The same rule had two more victims: `revoke` on the filtered table gave the user all of its rows, and made
+a cluster admin of a user with `admin` on `*`. Now grants are kept by name, and an entry that ends leaves an empty one behind if there is a `*` to
+keep away. We considered carrying the filter over to the new table, but its columns may differ, and a filter that no longer fits would
+have to fail open or closed anyway. Closed is the only safe choice, so it is the only one.
+
+**Statistics were an oracle.** `stats.rows_read` is 0 or not as a prefix is in a file's dictionary, and a reviewer spelled out another tenant's
+address in 980 queries. Rounding the figure would not help, since it is the difference between nothing and something that tells. Turning off
+pruning for filtered users would close timing too, but they are the dashboards that need it most. So the figures are withheld, in the one
+view that every protocol reads through, and SECURITY.md says what timing still shows. A broker's `/metrics` were the same oracle on the
+same port (the choice of a sieve follows the rows read), and named hidden tables, so they now need a token. We refuse the scrape instead of leaving
+series out, since alerts on absent series fall silent. System tables are now built from a catalog that has only the caller's tables, where they were
+built whole and then filtered.

@@ -12,7 +12,8 @@ export type Answer = {
   complete: boolean;
   missing: Missing[];
   as_of: { version: number; now: string; offsets: Record<string, Record<string, number>> };
-  stats: { rows_read: number; pieces: number; nodes: number };
+  /** All are null if a row filter applied. */
+  stats: Record<"rows_read" | "pieces" | "nodes", number | null>;
 };
 
 export type Table = { name: string; columns: Column[]; source: { kafka?: string }; chunk: string; replicas: number };

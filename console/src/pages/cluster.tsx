@@ -86,7 +86,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
           ["Rejected", (it) => format.number(it.rejected), "number"],
           ["Too old", (it) => format.number(it.too_old), "number"],
           ["Segments", (it) => format.number(it.segments), "number"],
-          ["Rows in segments", (it) => format.number(it.rows), "number"],
+          ["Stored rows", (it) => format.number(it.rows), "number"],
           ["Size", (it) => format.bytes(it.bytes), "number"],
           ["To repair", (it) => format.number(it.under_replicated), "number"],
           ["Jobs due", (it) => format.number(it.jobs_due), "number"],

@@ -164,9 +164,11 @@ function Answered({ text, answer, ms, stale }: Result & { stale: boolean }) {
         <span>
           <b>{format.count(rows.length, "row")}</b> in {format.duration(ms)}
         </span>
-        <span>
-          read {format.count(stats.rows_read, "row")} on {format.count(stats.nodes, "node")}
-        </span>
+        {stats.rows_read !== null && stats.nodes !== null && (
+          <span>
+            read {format.count(stats.rows_read, "row")} on {format.count(stats.nodes, "node")}
+          </span>
+        )}
         <span>
           as of {format.time(as_of.now)}, version {as_of.version}
         </span>

@@ -5,7 +5,7 @@
 
 use crate::{ApiError, Code};
 use aws_lc_rs::{constant_time, digest};
-use baton_catalog::{Catalog, Right, User};
+use baton_catalog::{Catalog, Grant, Right, User};
 use baton_types::{QueryError, scan::Filter};
 use std::sync::Arc;
 
@@ -54,6 +54,11 @@ impl Door {
         self.admin.is_none() && catalog.users.is_empty()
     }
 
+    /// Whether dropping `user` would leave this broker open to everyone.
+    pub fn opens_without(&self, user: &str, catalog: &Catalog) -> bool {
+        self.admin.is_none() && catalog.users.len() == 1 && catalog.users.contains_key(user)
+    }
+
     pub fn identify(&self, credential: &Credential, catalog: Arc<Catalog>) -> Result<Caller, ApiError> {
         if self.is_open(&catalog) {
             return Ok(Caller { user: None, catalog });
@@ -65,8 +70,7 @@ impl Door {
             return Ok(Caller { user: None, catalog });
         }
         let user = catalog.users.get(&**name).filter(|user| matches(&user.token_hash)).ok_or_else(refusal)?.clone();
-        let rules_all = user.grants.len() == 1 && user.grants.get(&None).is_some_and(|it| it.allows(Right::Admin));
-        Ok(Caller { user: (!rules_all).then(|| (name.clone(), user)), catalog })
+        Ok(Caller { user: (!user.is_cluster_admin()).then(|| (name.clone(), user)), catalog })
     }
 }
 
@@ -87,15 +91,29 @@ impl Caller {
         self.is_admin().then_some(()).ok_or_else(|| Code::Forbidden.because("only an admin of the cluster may do this"))
     }
 
-    /// Whether it may see and cancel the queries of `user`.
-    pub fn oversees(&self, user: Option<&Arc<str>>) -> bool {
-        self.user.as_ref().is_none_or(|(name, _)| Some(name) == user)
+    /// Whether it may see and cancel the queries that were sent with `credential`. The token is compared, and not the
+    /// name, since a new user can be given the name of a dropped one.
+    pub fn oversees(&self, credential: &Credential) -> bool {
+        let Some((_, user)) = &self.user else { return true };
+        credential.0.as_ref().is_some_and(|(_, token_hash)| *token_hash == user.token_hash)
+    }
+
+    /// Whether it may read every row of `table`, and so may know how they are stored and how many a query read.
+    pub fn reads_whole(&self, table: &str) -> bool {
+        matches!(self.rows(table, Right::Read), Ok(None))
+    }
+
+    /// Whether no table is hidden from it, in whole or in part.
+    pub fn reads_everything(&self) -> bool {
+        let Some((_, user)) = &self.user else { return true };
+        let is_whole = |grant: &Grant| grant.allows(Right::Read) && grant.rows.is_none();
+        user.wildcard.as_ref().is_some_and(is_whole) && user.tables.values().all(is_whole)
     }
 
     /// The rows of `table` that `right` extends to: `None` for all. It does not tell whether the table exists.
     pub fn rows(&self, table: &str, right: Right) -> Result<Option<&Filter>, QueryError> {
         let Some((name, user)) = &self.user else { return Ok(None) };
-        let grant = self.catalog.table(table).and_then(|table| user.grant(table.id));
+        let grant = self.catalog.table(table).and(user.grant(table));
         let refusal = || {
             let right = format!("{right:?}").to_lowercase();
             QueryError::Forbidden(format!("{name} has no {right} right on {table}; an admin can `baton user grant` it"))

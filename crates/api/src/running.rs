@@ -1,6 +1,6 @@
 //! The queries that this broker is running, so that they can be seen and cancelled, and the last few that ended.
 
-use crate::{Caller, Code};
+use crate::{Caller, Code, Credential};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use baton_types::{Millis, QueryId};
 use futures::future::{AbortHandle, AbortRegistration};
@@ -19,7 +19,7 @@ pub struct Record {
     pub id: QueryId,
     /// The client's own name for it.
     pub label: Option<Arc<str>>,
-    pub user: Option<Arc<str>>,
+    pub user: Credential,
     pub text: Arc<str>,
     pub at: Millis,
     pub started: Instant,
@@ -30,8 +30,8 @@ pub struct Record {
 #[derive(Clone, Copy)]
 pub struct End {
     pub took: Duration,
-    /// The rows that it read.
-    pub outcome: Result<u64, Code>,
+    /// The rows that it read, unless a row filter hides their number.
+    pub outcome: Result<Option<u64>, Code>,
 }
 
 impl Record {
@@ -54,7 +54,7 @@ struct Queries {
 pub struct Entry<'a> {
     registry: &'a Registry,
     id: QueryId,
-    pub outcome: Result<u64, Code>,
+    pub outcome: Result<Option<u64>, Code>,
 }
 
 impl Registry {
@@ -75,7 +75,7 @@ impl Registry {
     pub fn records(&self, by: &Caller) -> Vec<Record> {
         let queries = self.0.lock();
         let all = queries.running.values().map(|(record, _)| record).chain(&queries.ended);
-        all.filter(|record| by.oversees(record.user.as_ref())).cloned().collect()
+        all.filter(|record| by.oversees(&record.user)).cloned().collect()
     }
 }
 
@@ -102,11 +102,11 @@ pub fn table(records: &[Record]) -> RecordBatch {
     let columns = [
         ("query_id", column::<StringArray, _>(records, |it| Some(it.id.to_string()))),
         ("label", column::<StringArray, _>(records, |it| it.label.clone())),
-        ("user_name", column::<StringArray, _>(records, |it| it.user.clone())),
+        ("user_name", column::<StringArray, _>(records, |it| it.user.name().cloned())),
         ("state", column::<StringArray, _>(records, |it| Some(state(it)))),
         ("started", column::<TimestampMillisecondArray, _>(records, |it| Some(it.at))),
         ("duration_ms", column::<Float64Array, _>(records, |it| Some(took(it).as_micros() as f64 / 1e3))),
-        ("rows_read", column::<Int64Array, _>(records, |it| Some(it.end?.outcome.ok()? as i64))),
+        ("rows_read", column::<Int64Array, _>(records, |it| Some(it.end?.outcome.ok()?? as i64))),
         ("query", column::<StringArray, _>(records, |it| Some(it.text.clone()))),
     ];
     RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true))).expect("equally long")

@@ -12,12 +12,17 @@ use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
 use chrono_tz::Tz;
 use futures::future::{Abortable, Either};
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
 /// A query that takes longer is logged.
 const SLOW: Duration = Duration::from_secs(2);
+/// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
+const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Service {
     pub broker: Arc<Broker>,
@@ -66,6 +71,19 @@ impl Service {
         }
     }
 
+    /// Metrics name every table, and some count what queries found in files. While the catalog is out of reach,
+    /// the newest version that the broker has decides, since that is when metrics are needed most.
+    pub(crate) async fn require_metrics_right(&self, credential: &Credential) -> Result<(), ApiError> {
+        let catalog = match tokio::time::timeout(SCRAPE_CATALOG_TIMEOUT, self.broker.head()).await {
+            Ok(Ok(head)) => head,
+            _ => self.broker.newest(),
+        };
+        if self.door.identify(credential, catalog)?.reads_everything() {
+            return Ok(());
+        }
+        Err(Code::Forbidden.because("a broker's metrics are for users who may read all of every table"))
+    }
+
     pub async fn sql(&self, query: &Query<'_>, parameters: &[Parameter]) -> Result<Answer<Rows>, ApiError> {
         let options = baton_sql::Options { time_zone: query.time_zone, plan_cache: query.options.cache };
         self.run(query, |snapshot| self.engine.run(query.text, parameters, options, snapshot)).await
@@ -78,21 +96,33 @@ impl Service {
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
         let (id, started, text) = (query.options.id, Instant::now(), Record::shorten(query.text));
-        let (label, user, at) = (query.label.map(Record::shorten), query.by.name().cloned(), SystemEnv.now());
+        let (label, user, at) = (query.label.map(Record::shorten), query.by.clone(), SystemEnv.now());
         let (mut entry, cancelled) =
             self.registry.enter(Record { id, label, user, text: text.clone(), at, started, end: None });
         // By now the broker has read the head, so its newest version has every change of rights before this query.
         let identify = || self.door.identify(query.by, self.broker.newest());
+        let filtered = Arc::new(AtomicBool::new(false));
         let work = |pinned| match identify() {
-            Ok(caller) => Either::Left(work(Arc::new(View { pinned, caller, registry: self.registry.clone() }))),
+            Ok(caller) => Either::Left(work(Arc::new(View {
+                pinned,
+                caller,
+                registry: self.registry.clone(),
+                filtered: filtered.clone(),
+            }))),
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
         let answer = Abortable::new(self.broker.query(query.options, work), cancelled).await;
-        let answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
+        let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
             QueryError::Forbidden(_) => identify().err().unwrap_or_else(|| error.into()),
             other => other.into(),
         });
-        entry.outcome = answer.as_ref().map(|answer| answer.stats.rows_read).map_err(|error| error.code);
+        if let Ok(answer) = &mut answer
+            && filtered.load(Ordering::Relaxed)
+        {
+            answer.stats = None;
+        }
+        entry.outcome =
+            answer.as_ref().map(|answer| answer.stats.map(|stats| stats.rows_read)).map_err(|error| error.code);
 
         let took = started.elapsed();
         self.seconds.record(took);
@@ -114,7 +144,7 @@ impl Service {
     /// By its id or its label.
     pub fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
         let unknown = || Code::NotFound.because(format!("this broker is running no query {name:?}; see sys.queries"));
-        self.registry.cancel(name, |it| by.oversees(it.user.as_ref())).then_some(()).ok_or_else(unknown)
+        self.registry.cancel(name, |it| by.oversees(&it.user)).then_some(()).ok_or_else(unknown)
     }
 
     /// For a label that cannot be guessed, so that knowing it is the right to cancel.

@@ -2,12 +2,15 @@
 //!
 //! Every query of every protocol reads through this. A row filter becomes part of the [`Scan`] itself, which is what
 //! caches are keyed by and what summaries are matched against, so neither can give a row that the filter leaves out.
+//!
+//! How much a scan reads depends on the values in hidden rows, since whole files and blocks are skipped by what they
+//! hold. So nothing that tells how a filtered scan was answered may leave the broker.
 
 use crate::{
     access::Caller,
     running::{self, Registry},
 };
-use arrow_array::{BooleanArray, RecordBatch, cast::AsArray};
+use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
@@ -17,7 +20,10 @@ use baton_types::{
 };
 use std::{
     borrow::Cow,
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 use tokio::sync::mpsc::Sender;
 
@@ -25,6 +31,8 @@ pub struct View {
     pub pinned: Arc<dyn Snapshot>,
     pub caller: Caller,
     pub registry: Arc<Registry>,
+    /// Set once a row filter has been applied. The query's statistics must then be withheld.
+    pub filtered: Arc<AtomicBool>,
 }
 
 impl View {
@@ -34,6 +42,7 @@ impl View {
 
     fn restrict<'a>(&self, asked: &'a TableScan) -> Result<Cow<'a, TableScan>, QueryError> {
         let Some(rows) = self.caller.rows(&asked.table, Right::Read)? else { return Ok(Cow::Borrowed(asked)) };
+        self.filtered.store(true, Ordering::Relaxed);
         // First, so that arithmetic in the query's own filter cannot fail on a hidden row, and so tell of it.
         let filter = Filter::All([rows, &asked.scan.filter].iter().flat_map(|it| it.conjuncts()).cloned().collect());
         Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
@@ -51,7 +60,8 @@ impl Snapshot for View {
     }
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
-        self.pinned.table(name).filter(|_| self.may_read(name))
+        // The right comes first: a table that is looked up has its offsets listed in the answer.
+        if self.may_read(name) { self.pinned.table(name) } else { None }
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
@@ -63,7 +73,11 @@ impl Snapshot for View {
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {
-        self.restrict(scan).map(|scan| self.pinned.explain(&scan)).unwrap_or_default()
+        if self.caller.reads_whole(&scan.table) {
+            self.pinned.explain(scan)
+        } else {
+            vec!["a row filter applies, so the files and rows that are read are not shown".into()]
+        }
     }
 
     fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
@@ -76,14 +90,10 @@ impl Snapshot for View {
         if name == "queries" {
             return Ok(running::table(&self.registry.records(&self.caller)));
         }
-        let all = self.pinned.system_table(name).await?;
         if self.caller.is_admin() {
-            return Ok(all);
+            return self.pinned.system_table(name).await;
         }
-        let refusal = || QueryError::Forbidden(format!("only an admin of the cluster may read sys.{name}"));
-        let tables = all.column_by_name("table_name").and_then(|it| it.as_string_opt::<i32>()).ok_or_else(refusal)?;
-        let whole = |table: &str| matches!(self.caller.rows(table, Right::Read), Ok(None));
-        let shown: BooleanArray = tables.iter().map(|table| table.map(whole)).collect();
-        arrow_select::filter::filter_record_batch(&all, &shown).map_err(|error| QueryError::Internal(error.to_string()))
+        let tables = self.pinned.tables().into_iter().map(|table| table.name.clone());
+        self.pinned.system_table_about(name, &tables.filter(|table| self.caller.reads_whole(table)).collect()).await
     }
 }

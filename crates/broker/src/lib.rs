@@ -101,7 +101,8 @@ pub struct Answer<T> {
     /// Empty unless a partial answer was allowed. `value` is the complete answer with exactly these intervals taken out.
     pub missing: Vec<Missing>,
     pub as_of: AsOf,
-    pub stats: Stats,
+    /// `None` once they have been withheld from a user who may not see every row.
+    pub stats: Option<Stats>,
 }
 
 #[derive(Debug)]
@@ -216,7 +217,7 @@ impl Broker {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
                         let (tables, stats) = pinned.outcome();
-                        return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats });
+                        return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats: Some(stats) });
                     }
                     Err(QueryError::Missing(more)) if options.allow_partial && round < PARTIAL_ROUNDS => {
                         missing.extend(more);

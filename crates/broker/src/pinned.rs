@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use baton_catalog::{Catalog, Table};
 use baton_types::{Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec};
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tokio::{sync::mpsc::Sender, time::Instant};
 
 pub(crate) struct Pinned {
@@ -113,5 +113,9 @@ impl Snapshot for Pinned {
 
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
         system::read(name, &self.broker, self.catalog.clone()).await
+    }
+
+    async fn system_table_about(&self, name: &str, tables: &BTreeSet<String>) -> Result<RecordBatch, QueryError> {
+        system::read_about(name, tables, &self.broker, &self.catalog).await
     }
 }

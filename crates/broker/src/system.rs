@@ -6,10 +6,16 @@ use arrow_schema::SchemaRef;
 use baton_catalog::{Catalog, Part, Table};
 use baton_types::{Content, EnvExt, Interval, Millis, NodeId, QueryError, TableId};
 use baton_wire::{Ingestion, Status};
-use std::sync::{Arc, LazyLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 
 /// A table's name, whether it needs the leader's status, and how it is made.
 type Definition = (&'static str, bool, fn(&Catalog, &Status) -> RecordBatch);
+
+/// The first column of each system table whose rows are about tables.
+const TABLE_NAME: &str = "table_name";
 
 const TABLES: [Definition; 7] = [
     ("segments", false, segments),
@@ -36,6 +42,23 @@ pub(crate) async fn read(name: &str, broker: &Broker, catalog: Arc<Catalog>) -> 
         false => Status::default(),
     };
     Ok(broker.env.compute(move || make(&catalog, &status)).await)
+}
+
+/// Reads a system table from a copy of the catalog that has only `tables`.
+pub(crate) async fn read_about(
+    name: &str,
+    tables: &BTreeSet<String>,
+    broker: &Broker,
+    catalog: &Catalog,
+) -> Result<RecordBatch, QueryError> {
+    if schemas().iter().any(|(table, schema)| *table == name && schema.column_with_name(TABLE_NAME).is_none()) {
+        return Err(QueryError::Forbidden(format!("only an admin of the cluster may read sys.{name}")));
+    }
+    let mut visible = catalog.clone();
+    for table in catalog.tables.values().filter(|table| !tables.contains(&table.spec.name)) {
+        visible.tables.remove(&table.id);
+    }
+    read(name, broker, Arc::new(visible)).await
 }
 
 /// Builds a table a column at a time.
@@ -85,7 +108,7 @@ fn per_table<'a, I: IntoIterator>(
     items: impl Fn(&'a Table) -> I,
 ) -> Columns<(&'a Table, I::Item)> {
     let rows = catalog.tables.values().flat_map(|table| items(table).into_iter().map(|item| (&**table, item)));
-    Columns::of(rows).text("table_name", |(table, _)| table.spec.name.clone())
+    Columns::of(rows).text(TABLE_NAME, |(table, _)| table.spec.name.clone())
 }
 
 fn node_name(catalog: &Catalog, id: NodeId) -> Option<String> {

@@ -276,6 +276,7 @@ impl Catalog {
             Op::DropTable(id) => {
                 let table = self.tables.remove(&id).ok_or_else(no_table)?;
                 retired.extend(table.files());
+                self.revoke_all(&table.spec.name);
                 if self.dropped_logs.len() >= DROPPED_LOGS_KEPT {
                     self.dropped_logs = self.dropped_logs.without_min().1;
                 }

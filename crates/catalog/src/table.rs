@@ -107,6 +107,12 @@ impl Table {
         self.summary_ids.iter().fold(0, |all, id| all ^ id.0)
     }
 
+    /// The rows in the timeline and in the tails, with those that are hidden but not yet purged.
+    pub fn stored_rows(&self) -> u64 {
+        let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
+        self.timeline.rows() + tails.map(PartFile::rows).sum::<u64>()
+    }
+
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
         self.timeline.iter().map(|part| part.file.file).chain(self.files_to_come())
     }

@@ -11,11 +11,14 @@ const MOST_USERS: usize = 100_000;
 pub struct User {
     /// The SHA-256 of the user's token. Tokens are random and long, so a slower hash would add nothing.
     pub token_hash: [u8; 32],
-    /// By table, so a new table of an old name starts with none. `None` is for the tables that have no entry.
-    pub grants: BTreeMap<Option<TableId>, Grant>,
+    /// The grant on `*`, which holds for the tables that have no entry in `tables`.
+    pub wildcard: Option<Grant>,
+    /// By the table's name. An entry without rights keeps `wildcard` away from a table, even one that is yet to be
+    /// created. Invariant: an entry with rights was granted on the table that has this name now.
+    pub tables: BTreeMap<String, Grant>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
     pub rights: Vec<Right>,
     /// The only rows that may be read, as written and as run. Invariant: then the only right is [`Right::Read`].
@@ -37,14 +40,30 @@ pub enum UserOp {
     /// With the hash of its token.
     Create([u8; 32]),
     NewToken([u8; 32]),
-    /// Replaces what the user had for that table, or for all others.
+    /// Replaces what the user had for that table, or for all others. Without a grant it is left with no right there.
     Grant(Option<TableId>, Option<Grant>),
     Drop,
+    /// Removes the entry for the table of this name, so that the grant on `*` holds for it.
+    Inherit(String),
 }
 
 impl User {
-    pub fn grant(&self, table: TableId) -> Option<&Grant> {
-        self.grants.get(&Some(table)).or_else(|| self.grants.get(&None))
+    pub fn grant(&self, table: &str) -> Option<&Grant> {
+        self.tables.get(table).or(self.wildcard.as_ref())
+    }
+
+    /// Whether its only grant is `admin` on `*`.
+    pub fn is_cluster_admin(&self) -> bool {
+        self.tables.is_empty() && self.wildcard.as_ref().is_some_and(|grant| grant.allows(Right::Admin))
+    }
+
+    /// Just removing the entry could widen the user's rights, since the grant on `*` would take its place.
+    fn revoke(&mut self, table: &str) {
+        if self.wildcard.is_some() {
+            self.tables.insert(table.into(), Grant::default());
+        } else {
+            self.tables.remove(table);
+        }
     }
 }
 
@@ -55,6 +74,17 @@ impl Grant {
 }
 
 impl Catalog {
+    /// Ends every user's rights on a table that is being dropped.
+    pub(crate) fn revoke_all(&mut self, table: &str) {
+        let has_rights = |user: &User| user.tables.get(table).is_some_and(|grant| !grant.rights.is_empty());
+        for (name, mut user) in self.users.clone() {
+            if has_rights(&user) {
+                Arc::make_mut(&mut user).revoke(table);
+                self.users.insert(name, user);
+            }
+        }
+    }
+
     pub(crate) fn change_user(&mut self, name: String, op: UserOp) -> Result<(), Refusal> {
         if let UserOp::Create(_) = op {
             require!(self.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
@@ -64,11 +94,22 @@ impl Catalog {
         let user = Arc::make_mut(self.users.get_mut(&name).ok_or_else(unknown)?);
         match op {
             UserOp::Create(hash) | UserOp::NewToken(hash) => user.token_hash = hash,
-            UserOp::Grant(table, Some(grant)) => {
-                grant.rows.iter().try_for_each(|(_, filter)| crate::sound::filter(filter))?;
-                user.grants.insert(table, grant);
+            UserOp::Grant(table, grant) => {
+                if let Some(Grant { rows: Some((_, filter)), .. }) = &grant {
+                    crate::sound::filter(filter)?;
+                }
+                let Some(id) = table else {
+                    user.wildcard = grant;
+                    return Ok(());
+                };
+                let dropped = || Refusal::NotFound("the table has been dropped".into());
+                let table = &self.tables.get(&id).ok_or_else(dropped)?.spec.name;
+                match grant {
+                    Some(grant) => drop(user.tables.insert(table.clone(), grant)),
+                    None => user.revoke(table),
+                }
             }
-            UserOp::Grant(table, None) => drop(user.grants.remove(&table)),
+            UserOp::Inherit(table) => drop(user.tables.remove(&table)),
             UserOp::Drop => drop(self.users.remove(&name)),
         }
         Ok(())

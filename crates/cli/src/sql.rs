@@ -139,8 +139,9 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
         Format::Table => {
             let rows: Vec<_> = rows(terminal::cell).collect();
             terminal::print(&terminal::table(&names, &rows));
-            let read = terminal::count(answer["stats"]["rows_read"].as_u64().unwrap_or(0), "row");
-            eprintln!("({} in {elapsed:.1?}; {read} read)", terminal::count(rows.len() as u64, "row"));
+            let read = answer["stats"]["rows_read"].as_u64();
+            let read = read.map(|rows| format!("; {} read", terminal::count(rows, "row"))).unwrap_or_default();
+            eprintln!("({} in {elapsed:.1?}{read})", terminal::count(rows.len() as u64, "row"));
         }
     }
     for gap in items(&answer["missing"]) {

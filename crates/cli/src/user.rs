@@ -33,8 +33,14 @@ enum Command {
         #[arg(long = "where")]
         condition: Option<String>,
     },
-    /// Takes away a user's grant on a table
-    Revoke { user: String, table: String },
+    /// Takes away a user's rights on a table, also those that it has through `*`
+    Revoke {
+        user: String,
+        table: String,
+        /// Only remove the user's entry for this table, so that its grant on `*` holds there
+        #[arg(long)]
+        inherit: bool,
+    },
     /// Removes a user
     Drop { user: String },
     /// Prints the users and their rights
@@ -50,8 +56,10 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
             let grant = json!({"table": table, "rights": rights, "where": condition});
             client.post_change(&["users", &user, "grants"], &grant).await?
         }
-        Command::Revoke { user, table } => {
-            client.post_change(&["users", &user, "grants"], &json!({"table": table, "rights": []})).await?
+        Command::Revoke { user, table, inherit } => {
+            client
+                .post_change(&["users", &user, "grants"], &json!({"table": table, "rights": [], "inherit": inherit}))
+                .await?
         }
         Command::Drop { user } => client.change(client.request(Method::DELETE, &["users", &user])).await?,
         Command::List => return list(&client).await,
@@ -70,6 +78,7 @@ async fn list(client: &Client) -> anyhow::Result<()> {
         let none = json!({});
         for grant in items(&user["grants"]).chain(user["grants"][0].is_null().then_some(&none)) {
             let rights = items(&grant["rights"]).map(text).collect::<Vec<_>>().join(",");
+            let rights = if rights.is_empty() { "none".into() } else { rights };
             rows.push(vec![text(&user["name"]), text(&grant["table"]), rights, text(&grant["where"])]);
         }
     }

@@ -3,7 +3,7 @@
 use crate::{Intervals, Millis, QueryError, TableSpec, scan::Scan};
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
 /// A scan over some of a table's time. The scan itself is the same however a window slides, so it can key caches.
@@ -42,4 +42,9 @@ pub trait Snapshot: Send + Sync {
     fn system_tables(&self) -> Vec<(&'static str, arrow_schema::SchemaRef)>;
 
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError>;
+
+    /// The rows of a system table that are about `tables`. No others are built. One that is about the cluster is refused.
+    async fn system_table_about(&self, name: &str, _tables: &BTreeSet<String>) -> Result<RecordBatch, QueryError> {
+        Err(QueryError::Unsupported(format!("sys.{name} cannot be read for some tables only")))
+    }
 }

@@ -63,9 +63,7 @@ pub async fn drop(named: Ruling, Options(mode): Options<Mode>) -> Reply {
             return Ok(json!({"rows": rows}).into());
         }
         // A table whose files are lost can still be dropped. The catalog's count includes the rows that are hidden.
-        let tails = named.table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
-        let rows = named.table.timeline.rows() + tails.map(|file| file.rows()).sum::<u64>();
-        return Ok(json!({"rows": rows}).into());
+        return Ok(json!({"rows": named.table.stored_rows()}).into());
     }
     named.commit(&format!("the drop of table {}", named.table.spec.name), Op::DropTable(named.table.id)).await
 }

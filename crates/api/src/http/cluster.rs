@@ -68,7 +68,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
     json!({
         "name": table.spec.name,
         "segments": table.timeline.len(),
-        "rows": table.timeline.rows(),
+        "rows": table.stored_rows(),
         "bytes": table.timeline.bytes(),
         "lag": reports.iter().map(|report| report.lag).sum::<u64>(),
         "rejected": table.rejected,

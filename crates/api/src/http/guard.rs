@@ -52,7 +52,7 @@ pub fn login(headers: &HeaderMap) -> Option<Login> {
     }
 }
 
-fn credential(headers: &HeaderMap) -> Option<Credential> {
+pub fn credential(headers: &HeaderMap) -> Option<Credential> {
     login(headers).map(|login| Credential::new(login.name.as_deref(), &login.token))
 }
 

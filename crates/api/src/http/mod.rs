@@ -23,19 +23,26 @@ pub use listen::{Site, serve};
 use crate::{ApiError, Code, Service};
 use axum::{
     Router,
-    http::{Method, Uri},
+    http::{HeaderMap, Method, Uri},
     middleware::from_fn_with_state,
     routing::{MethodRouter, delete, get, post},
 };
 use std::sync::Arc;
 
-/// `/health`, `/ready` and `/metrics`, and an error for all else.
+/// `/health`, `/ready` and `/metrics`, and an error for all else. A broker gives its `service`, which guards its metrics.
 pub fn probes<F: Future<Output = String> + Send + 'static>(
     ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
     metrics: impl Fn() -> F + Clone + Send + Sync + 'static,
+    service: Option<Arc<Service>>,
     others: Router,
 ) -> Router {
     let starting = || Code::Unavailable.because("this node is starting or catching up");
+    let metrics = async move |headers: HeaderMap| {
+        if let Some(service) = &service {
+            service.require_metrics_right(&guard::credential(&headers).unwrap_or_default()).await?;
+        }
+        Ok::<_, ApiError>(metrics().await)
+    };
     others
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))

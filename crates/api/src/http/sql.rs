@@ -60,12 +60,23 @@ pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<R
         let (complete, missing) = (missing.is_empty(), message::missing(&missing));
         encode::formatted(format_args!(r#","complete":{complete},"missing":{missing},"as_of":"#), out);
         write_as_of(&as_of, out);
-        let Stats { rows_read, pieces, nodes } = stats;
-        let stats = format_args!(r#"{{"rows_read":{rows_read},"pieces":{pieces},"nodes":{nodes}}}"#);
-        encode::formatted(format_args!(r#","stats":{stats},"query_id":"{id}"}}"#), out);
+        write_stats(stats, out);
+        encode::formatted(format_args!(r#","query_id":"{id}"}}"#), out);
         Ok(())
     });
     Ok(message::respond("application/json", body.await?))
+}
+
+fn write_stats(stats: Option<Stats>, out: &mut Vec<u8>) {
+    match stats {
+        Some(Stats { rows_read, pieces, nodes }) => {
+            encode::formatted(
+                format_args!(r#","stats":{{"rows_read":{rows_read},"pieces":{pieces},"nodes":{nodes}}}"#),
+                out,
+            );
+        }
+        None => out.extend_from_slice(br#","stats":{"rows_read":null,"pieces":null,"nodes":null}"#),
+    }
 }
 
 fn write_as_of(AsOf { now, catalog, tables }: &AsOf, out: &mut Vec<u8>) {

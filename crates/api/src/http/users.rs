@@ -25,14 +25,18 @@ pub struct NewGrant {
     rights: Vec<Right>,
     #[serde(rename = "where")]
     condition: Option<String>,
+    /// Lets the grant on `*` hold for the table again.
+    #[serde(default)]
+    inherit: bool,
 }
 
 pub async fn list(Admin(by): Admin) -> Reply {
     let catalog = &by.caller.catalog;
     let users = catalog.users.iter().map(|(name, user)| {
-        let grants = user.grants.iter().filter_map(|(table, Grant { rights, rows })| {
-            let table = table.map_or(Some(ALL_TABLES), |id| Some(&catalog.tables.get(&id)?.spec.name))?;
-            Some(json!({"table": table, "rights": rights, "where": rows.as_ref().map(|(text, _)| text)}))
+        let wildcard = user.wildcard.iter().map(|grant| (ALL_TABLES, grant));
+        let grants = wildcard.chain(user.tables.iter().map(|(table, grant)| (table.as_str(), grant)));
+        let grants = grants.map(|(table, Grant { rights, rows })| {
+            json!({"table": table, "rights": rights, "where": rows.as_ref().map(|(text, _)| text)})
         });
         json!({"name": name, "grants": grants.collect::<Value>()})
     });
@@ -66,11 +70,22 @@ async fn issue(by: &Known, name: String, op: fn([u8; 32]) -> UserOp) -> Reply {
 }
 
 pub async fn drop(Admin(by): Admin, Name(name): Name) -> Reply {
+    if by.service.door.opens_without(&name, &by.caller.catalog) {
+        let why = "without its last user this broker would let everyone in; start it with --admin-token-file first";
+        return Err(Code::Conflict.because(why));
+    }
     by.commit(&format!("the drop of user {name}"), Op::User(name, UserOp::Drop)).await
 }
 
-/// No rights take the grant away.
+/// An empty list of rights leaves the user with none on the table, whatever it has on `*`.
 pub async fn grant(Admin(by): Admin, Name(name): Name, Json(new): Json<NewGrant>) -> Reply {
+    if new.inherit {
+        if new.table == ALL_TABLES || !new.rights.is_empty() || new.condition.is_some() {
+            return Err(Code::BadRequest.because("inherit goes with one table, no rights and no condition"));
+        }
+        let what = format!("the rights of {ALL_TABLES} on {} for {name}", new.table);
+        return by.commit(&what, Op::User(name, UserOp::Inherit(new.table))).await;
+    }
     let table = (new.table != ALL_TABLES).then(|| by.table(&new.table)).transpose()?;
     let rows = match (new.condition, &table, &new.rights[..]) {
         (None, ..) => None,

@@ -134,11 +134,12 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let postgres = postgres.zip(service.clone());
         let postgres =
             postgres.map(|(port, service)| baton_api::postgres::serve(port, service, tls.clone(), stop.clone()));
+        let metrics_guard = service.clone();
         let metrics = move || {
             let (own, cluster) = (metrics(), OptionFuture::from(service.clone().map(http::gauges)));
             async move { own + &cluster.await.unwrap_or_default() }
         };
-        let router = http::probes(move || ready(), metrics, routes);
+        let router = http::probes(move || ready(), metrics, metrics_guard, routes);
         tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
         let site = Site { router, tls, only_local_names: security.trusts_loopback() };
         let serving = futures::future::join(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));

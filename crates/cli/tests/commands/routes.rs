@@ -114,6 +114,7 @@ fn a_repeated_append_counts_once_and_bad_events_are_kept_with_their_offsets() {
     };
     assert_eq!([append(), append()], [0; 2].map(|_| (200, json!({"partition": 2, "from": 0, "to": 3}))));
     wait_for_count(|| cluster.command(), 2);
+    assert_eq!(cluster.get("/v1/status").1["tables"][0]["rows"], 2, "the status counts rows that are still in a tail");
     assert_eq!(rows(cluster.command(), "SELECT log_offset, event FROM sys.rejected"), json!([[1, "bad"]]));
     let script = run(cluster.command(), &["sql", "--format", "csv"], "SELECT ';' AS a; -- two\nSELECT 2 AS b");
     assert_eq!(script.unwrap(), "a\n;\nb\n2\n");

@@ -121,7 +121,9 @@ fn a_row_filter_holds_through_caches_summaries_and_system_tables_until_the_user_
     for sql in ["SELECT COUNT(*) FROM t", "SELECT COUNT(*) FROM t WHERE s = 'k0' OR n >= 0"].repeat(3) {
         assert_eq!([all(sql), own(sql)], [json!([[3_000]]), json!([[1_000]])]);
     }
-    assert!(own("EXPLAIN SELECT COUNT(*) FROM t").to_string().contains("summary by (s)"));
+    // This is the very scan that the tenant's count becomes. The tenant is not told how it is answered.
+    assert!(all("EXPLAIN SELECT COUNT(*) FROM t WHERE s = 'k1'").to_string().contains("summary by (s)"));
+    assert!(!own("EXPLAIN SELECT COUNT(*) FROM t").to_string().contains("summary by"));
     // No error tells of a hidden row either: 3 is not the tenant's.
     assert_eq!(own("SELECT COUNT(*) FROM t WHERE 1 / (n - 3) = 9"), json!([[0]]));
 
@@ -163,6 +165,66 @@ fn a_row_filter_holds_through_caches_summaries_and_system_tables_until_the_user_
     it.rule(&["user", "drop", "tenant"]);
     refused(it.by(&renewed), &["sql", "SELECT 1"], &["token"]);
     assert_nowhere(it.cluster.dir(), &[&tenant, &renewed, &it.admin]);
+}
+
+#[test]
+fn rights_do_not_widen_when_a_table_is_made_again_or_a_grant_is_revoked() {
+    let it = Guarded::start(certs(), &[]);
+    let load = || it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..30))]);
+    let narrow = || it.rule(&["user", "grant", "tenant", "t", "read", "--where", "s = 'k1'"]);
+    let (tenant, count) = (it.user("tenant", &["*", "admin"]), "SELECT COUNT(*) FROM t");
+    let is_shut_out = || {
+        refused(it.by(&tenant), &["sql", count], &["no table t"]);
+        refused(it.by(&tenant), &["user", "list"], &["only an admin"]);
+        assert_eq!(rows(it.by(&tenant), "SELECT COUNT(*) FROM u"), json!([[0]]));
+    };
+    narrow();
+    it.rule(&["table", "drop", "t", "--yes"]);
+    run(it.by(&it.admin), &["table", "create", "-"], &table("t").to_string()).unwrap();
+    load();
+    is_shut_out();
+
+    narrow();
+    assert_eq!(rows(it.by(&tenant), count), json!([[10]]));
+    it.rule(&["user", "revoke", "tenant", "t"]);
+    is_shut_out();
+    assert!(it.rule(&["user", "list"]).contains("none"));
+    it.rule(&["user", "revoke", "tenant", "t", "--inherit"]);
+    assert_eq!(rows(it.by(&tenant), count), json!([[30]]));
+
+    it.rule(&["user", "drop", "tenant"]);
+    let namesake = it.user("tenant", &["u", "read"]);
+    assert_eq!(rows(it.by(&namesake), "SELECT COUNT(*) FROM sys.queries WHERE state <> 'running'"), json!([[0]]));
+}
+
+#[test]
+fn replies_tell_nothing_of_hidden_rows_or_tables() {
+    let it = Guarded::start(certs(), &[]);
+    it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..300))]);
+    let tenant = it.user("tenant", &["t", "read", "--where", "n % 3 = 1"]);
+    let ask = |sql: &str| {
+        let answer = run(it.by(&tenant), &["sql", "--format", "json", sql], "").unwrap();
+        serde_json::from_str::<Value>(&answer).unwrap()
+    };
+    // Only hidden rows have k0, and no row has k7.
+    for mode in ["", "EXPLAIN", "EXPLAIN ANALYZE"] {
+        let [hidden, absent] = ["k0", "k7"].map(|value| {
+            let answer = ask(&format!("{mode} SELECT COUNT(*) FROM t WHERE s = '{value}'"));
+            json!([answer["rows"], answer["stats"]]).to_string().replace(value, "?")
+        });
+        assert_eq!(hidden, absent);
+    }
+    assert_eq!(ask("SELECT COUNT(*) FROM sys.queries WHERE rows_read > 0")["rows"], json!([[0]]));
+    assert_eq!(ask("WITH u AS (SELECT 1) SELECT * FROM u")["as_of"]["offsets"], json!({}));
+
+    let reader = it.user("reader", &["u", "read"]);
+    it.rule(&["load", "u", &file(&it.cluster, "a.ndjson", events(0..3))]);
+    assert_eq!(rows(it.by(&reader), "SELECT DISTINCT table_name FROM sys.segments"), json!([["u"]]));
+
+    let monitor = it.user("monitor", &["*", "read"]);
+    let scrape =
+        |token: &str| it.cluster.request("GET", "/metrics", &[("Authorization", &format!("Bearer {token}"))], b"").0;
+    assert_eq!(["", &tenant, &reader, &monitor, &it.admin].map(scrape), [401, 403, 403, 200, 200]);
 }
 
 #[test]
