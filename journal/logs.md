@@ -36,3 +36,15 @@ thread allocates and another frees; preloading mimalloc gave 0.83 µs against 0.
 avoid the work for each record, but we would then own transactions, leader changes and SASL. Not tried.
 
 These figures are for catching up. The fixed costs of a reader that keeps up (20 wake-ups a second) were not measured apart.
+
+## A disk that the log filled
+
+The log wrote a snapshot at each start, to record its new run, and exited if it could not. On a full disk its acknowledged events could
+then be neither read nor released. Reading the code showed a second trap: groups are deleted only once a snapshot covers them, so a disk that
+filled between two snapshots stayed full even without a restart.
+
+Two remedies were needed, since each alone leaves a hole. A *reserve* file holds room for the next snapshot, and appends are refused while it is
+missing. That ends the second trap, but on a shared disk another process can take the room as soon as it is freed. So a log that cannot record
+its new run also starts, hands readers the identity of the previous run, and takes no append until the new one is durable. Handing out the new
+identity at once would be simpler, but after one more crash readers would hold an identity that the log has never heard of, and stop for a loss
+that did not happen. Deleting released groups without a snapshot was ruled out, as they hold the receipts that make appends safe to repeat.

@@ -40,7 +40,9 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     Ok(match node.role {
         Role::Log => {
             let log = LogNode::start(env.clone(), Arc::new(DirStore::shared(disk)?)).await?;
-            Leader::start(&env, transport, coordinators, node, Report::default);
+            let reporter = log.clone();
+            let report = move || Report { problem: reporter.problem(), ..Report::default() };
+            Leader::start(&env, transport, coordinators, node, report);
             started(log, |_| true)
         }
         Role::Ingester => {

@@ -3,9 +3,13 @@
 //! ```text
 //! log/N.group           the Nth group of appends
 //! log/N-RUN.snapshot    the index of the groups before N
+//! reserve/BYTES         room for the next snapshot
 //! ```
 //!
 //! Invariant: every group from the newest snapshot's N on exists. Older ones go when nothing in them is needed.
+//!
+//! So it takes a snapshot to free a full disk, and a snapshot takes room. Appends are therefore written only while a
+//! reserve file holds that room, and a snapshot that does not fit deletes the reserve.
 
 use super::{
     format,
@@ -17,10 +21,16 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 const FOLDER: &str = "log";
+const RESERVE_FOLDER: &str = "reserve";
+/// The reserve is at least this much larger than the next snapshot, for the file system's own records.
+const RESERVE_SLACK_BYTES: usize = 256 << 10;
 /// The files last written stay in memory up to this size, as each is wanted by the readers of many partitions.
 const CACHE_BYTES: usize = 64 << 20;
 
@@ -28,6 +38,11 @@ pub struct Disk {
     store: Arc<dyn Store>,
     pub index: Mutex<Index>,
     cache: Mutex<Cache>,
+    /// An estimate from above of the next snapshot's size.
+    snapshot_bytes: AtomicUsize,
+    /// The size of the reserve, or 0 if there may be none. It is locked while a group is written, so that no group
+    /// takes the room that was freed for a snapshot.
+    reserve_bytes: tokio::sync::Mutex<usize>,
 }
 
 #[derive(Default)]
@@ -38,12 +53,20 @@ struct Cache {
 }
 
 impl Disk {
-    /// Reads the newest snapshot and the groups after it, and durably begins a new run.
+    /// Reads the newest snapshot and the groups after it, and begins a new run. If the disk is too full to record
+    /// that, the log can still be read and released, under the previous run.
     pub async fn recover(env: &dyn Env, store: Arc<dyn Store>) -> Result<Self, StoreError> {
         let paths = store.list(FOLDER).await?;
-        let disk = Self { store, index: Mutex::default(), cache: Mutex::default() };
+        let disk = Self {
+            store,
+            index: Mutex::default(),
+            cache: Mutex::default(),
+            snapshot_bytes: 0.into(),
+            reserve_bytes: 0.into(),
+        };
         let mut damaged = None;
-        if let Some(path) = paths.iter().rfind(|path| snapshot_number(path).is_some()) {
+        let newest_snapshot = paths.iter().rfind(|path| snapshot_number(path).is_some());
+        if let Some(path) = newest_snapshot {
             match format::decode(&disk.store.get(path).await?) {
                 Some((index, _)) => *disk.index.lock() = index,
                 None => damaged = snapshot_number(path),
@@ -65,13 +88,23 @@ impl Disk {
             index.lose_files_before(file);
         }
         disk.index.lock().begin_run(env.now(), env.random());
-        disk.snapshot().await?;
+        if let Err(error) = disk.snapshot().await {
+            let has_previous_run = disk.index.lock().previous_run.is_some();
+            let Some(path) = newest_snapshot.filter(|_| has_previous_run) else { return Err(error) };
+            disk.make_durable(path).await?;
+            tracing::warn!(%error, "the log starts, but takes no appends until its disk can be written");
+        }
         Ok(disk)
     }
 
     /// Creating a file again makes sure that it is.
     async fn make_durable(&self, path: &str) -> Result<(), StoreError> {
-        match self.store.create(path, self.store.get(path).await?).await {
+        self.create_or_keep(path, self.store.get(path).await?).await
+    }
+
+    /// For files whose name says what they hold, so that one from an earlier attempt is as good.
+    async fn create_or_keep(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        match self.store.create(path, bytes).await {
             Err(StoreError::Exists(_)) => Ok(()),
             created => created,
         }
@@ -93,11 +126,17 @@ impl Disk {
     /// Only one call runs at a time. `Exists` means that an earlier write of unknown outcome had succeeded: it is in
     /// the index now, and this group must be planned again.
     pub async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
+        if self.index.lock().previous_run.is_some() {
+            self.snapshot().await?;
+        }
+        let mut reserve_bytes = self.reserve_bytes.lock().await;
+        self.grow_reserve(&mut reserve_bytes).await?;
         let (file, bytes) = (self.index.lock().next_file, format::encode(&group, batches));
         let created = self.store.create(&group_path(file), bytes.clone()).await;
         match created {
             Ok(()) => {
                 let heads = bytes.len() - batches.iter().map(Bytes::len).sum::<usize>();
+                self.snapshot_bytes.fetch_add(heads, Ordering::Relaxed);
                 self.cache.lock().keep(file, bytes);
                 self.index.lock().add_file(group, heads / 2);
             }
@@ -123,12 +162,43 @@ impl Disk {
         }
     }
 
+    async fn grow_reserve(&self, reserve_bytes: &mut usize) -> Result<(), StoreError> {
+        let wanted = (self.snapshot_bytes.load(Ordering::Relaxed) + RESERVE_SLACK_BYTES).next_power_of_two();
+        if *reserve_bytes < wanted {
+            self.delete_reserve(reserve_bytes).await?;
+            self.create_or_keep(&format!("{RESERVE_FOLDER}/{wanted}"), vec![0; wanted].into()).await?;
+            *reserve_bytes = wanted;
+        }
+        Ok(())
+    }
+
+    async fn delete_reserve(&self, reserve_bytes: &mut usize) -> Result<(), StoreError> {
+        *reserve_bytes = 0;
+        for path in self.store.list(RESERVE_FOLDER).await? {
+            self.store.delete(&path).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the room of the reserve if it must.
     pub async fn snapshot(&self) -> Result<(), StoreError> {
+        if self.write_snapshot().await.is_ok() {
+            return Ok(());
+        }
+        let mut reserve_bytes = self.reserve_bytes.lock().await;
+        self.delete_reserve(&mut reserve_bytes).await?;
+        self.write_snapshot().await
+    }
+
+    async fn write_snapshot(&self) -> Result<(), StoreError> {
         let (path, bytes) = {
             let index = self.index.lock();
             (format!("{FOLDER}/{:016}-{:016x}.snapshot", index.next_file, index.run.0), format::encode(&*index, &[]))
         };
-        self.store.create(&path, bytes).await
+        self.snapshot_bytes.store(bytes.len(), Ordering::Relaxed);
+        self.create_or_keep(&path, bytes).await?;
+        self.index.lock().previous_run = None;
+        Ok(())
     }
 
     /// Deletes what is not needed, and says whether a snapshot would free more. It writes nothing, so it can empty a

@@ -66,6 +66,9 @@ pub struct Index {
     /// The runs whose offsets still mean what they did. Ascending.
     runs: VecDeque<LogIdentity>,
     lanes: BTreeMap<Lane, LaneIndex>,
+    /// The run before `run`, for as long as no snapshot has made `run` durable. Nothing is appended meanwhile.
+    #[serde(skip)]
+    pub previous_run: Option<LogIdentity>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -93,10 +96,16 @@ impl LaneIndex {
 impl Index {
     /// The clock only orders runs, to advise where to resume after a loss.
     pub fn begin_run(&mut self, now: Millis, random: u64) {
+        self.previous_run = self.runs.back().copied().filter(|last| *last == self.run);
         let lineage = if self.run.0 == 0 { random } else { self.run.0 } >> TIME_BITS << TIME_BITS;
         self.run = LogIdentity((lineage | (now as u64 % (1 << TIME_BITS))).max(self.run.0 + 1));
         self.runs.push_back(self.run);
         self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
+    }
+
+    /// What readers are given with their offsets. A run that a crash could forget would look like a loss to them.
+    pub fn durable_run(&self) -> LogIdentity {
+        self.previous_run.unwrap_or(self.run)
     }
 
     /// Takes in the next file, whose batches start at byte `at`.

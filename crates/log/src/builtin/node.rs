@@ -11,6 +11,7 @@ use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, Offsets};
 use baton_wire::{AppendLog, CallError, FetchLog, Handler, LogReply, Ping, ReleaseLog, Request, answer};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
@@ -32,12 +33,17 @@ const LONG_POLL: Duration = Duration::from_millis(100);
 /// Also bounds how much a restart must read.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
+/// A failed append is reported for this long, unless a later one succeeds.
+const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+
 pub struct LogNode {
     disk: Disk,
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
     grown: watch::Sender<()>,
+    /// Why the latest group could not be written, and when that was.
+    failure: Mutex<Option<(StoreError, Instant)>>,
 }
 
 /// The inner error is final.
@@ -60,10 +66,31 @@ impl LogNode {
     /// `store` is the node's own disk.
     pub async fn start(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
         let (disk, (queue, queued)) = (Disk::recover(&*env, store).await?, mpsc::unbounded_channel());
-        let node = Arc::new(Self { disk, queue, room: Semaphore::new(QUEUE_BYTES).into(), grown: Default::default() });
+        let node = Arc::new(Self {
+            disk,
+            queue,
+            room: Semaphore::new(QUEUE_BYTES).into(),
+            grown: Default::default(),
+            failure: Mutex::default(),
+        });
         env.start(node.clone().commit_groups(queued));
         env.start(node.clone().tidy());
         Ok(node)
+    }
+
+    /// What `baton status` should say of this node.
+    pub fn problem(&self) -> Option<String> {
+        let (error, _) = self.failure.lock().clone().filter(|(_, at)| at.elapsed() < FAILURE_SHOWN_FOR)?;
+        Some(format!(
+            "appends fail: {error}. If the disk is full, enlarge it, or give up a table with `baton table drop TABLE`. \
+             Room also comes back by itself, --release-after after events are handed off"
+        ))
+    }
+
+    async fn write(&self, group: Group, batches: &[Bytes]) -> Result<(), StoreError> {
+        let written = self.disk.write(group, batches).await;
+        *self.failure.lock() = written.clone().err().map(|error| (error, Instant::now()));
+        written
     }
 
     async fn append(&self, AppendLog { table, partition, once, records: batch }: AppendLog) -> Outcome {
@@ -90,7 +117,7 @@ impl LogNode {
             }
             let (outcomes, written) = loop {
                 let (group, batches, outcomes) = plan(&self.disk.index.lock(), waiting.iter().map(|it| &it.append));
-                match if batches.is_empty() { Ok(()) } else { self.disk.write(group, &batches).await } {
+                match if batches.is_empty() { Ok(()) } else { self.write(group, &batches).await } {
                     Err(StoreError::Exists(_)) => {}
                     written => break (outcomes, written.map_err(failed)),
                 }
@@ -108,7 +135,7 @@ impl LogNode {
         let (log, end, located) = loop {
             let (log, end, located) = {
                 let mut index = self.disk.index.lock();
-                (index.run, index.end(lane), index.locate(lane, from, expected, FETCH_BYTES))
+                (index.durable_run(), index.end(lane), index.locate(lane, from, expected, FETCH_BYTES))
             };
             match located {
                 Err(Loss { reason, resume }) => return Ok(LogReply::Lost { log, reason, resume }),

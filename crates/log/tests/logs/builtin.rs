@@ -300,3 +300,88 @@ async fn producers_that_retry_through_crashes_and_disk_failures_append_exactly_o
     let (sent, seen, ()) = tokio::join!(join_all((0..8).map(producer)), consumer, crashes);
     assert!(Vec::from_iter(BTreeMap::from_iter(sent.concat())) == seen);
 }
+
+/// Refuses a new file that would take it over its capacity, in bytes.
+struct SmallDisk {
+    files: MemoryStore,
+    capacity: AtomicU64,
+}
+
+#[async_trait]
+impl Store for SmallDisk {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let mut used = bytes.len();
+        for path in [self.list("log").await?, self.list("reserve").await?].concat() {
+            used += self.get(&path).await?.len();
+        }
+        if used as u64 > self.capacity.load(Ordering::Relaxed) && self.get(path).await.is_err() {
+            return Err(StoreError::Failed("No space left on device".into()));
+        }
+        self.files.create(path, bytes).await
+    }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.files.restore(path, bytes).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        self.files.get(path).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.files.list(folder).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        self.files.delete(path).await
+    }
+}
+
+const SMALL_DISK_BYTES: u64 = 1 << 20;
+
+/// A log that has filled its disk to the last few bytes before its first tidying, and how many events it took.
+async fn filled_log() -> (Builtin, Arc<SmallDisk>, u64) {
+    let disk = Arc::new(SmallDisk { files: MemoryStore::default(), capacity: SMALL_DISK_BYTES.into() });
+    let log = Builtin::on(disk.clone()).await;
+    let mut end = 0;
+    for batch in [1_000, 100, 10, 1] {
+        while log.append(0, end, events(end..end + batch)).await.is_ok() {
+            end += batch;
+        }
+    }
+    (log, disk, end)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_filled_its_disk_starts_and_makes_room_once_it_is_read() {
+    for restarts in [0, 2] {
+        let (mut log, disk, end) = filled_log().await;
+        for _ in 0..restarts {
+            LogNode::start(log.machine.clone(), disk.clone()).await.expect("it starts");
+            log.crash_and_restart().await;
+        }
+        read(&mut *log.reader(0, 0, None), 0..end).await;
+        log.drop_before(0, Offset(end)).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(log.append(0, end, events(0..1_000)).await, Ok(Offset(end)..Offset(end + 1_000)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_can_write_nothing_is_read_says_why_and_raises_no_false_alarm_later() {
+    let (mut log, disk, end) = filled_log().await;
+    disk.capacity.store(0, Ordering::Relaxed);
+    log.machine.tasks.lock().abort_all();
+    let node = LogNode::start(log.machine.clone(), disk.clone()).await.expect("it starts");
+    *log.machine.node.lock() = Some(node.clone());
+    let mut reader = log.reader(0, 0, None);
+    read(&mut *reader, 0..end).await;
+    assert!(log.append(0, end, events(0..1)).await.is_err());
+    assert!(node.problem().is_some_and(|it| it.contains("No space left") && it.contains("baton table drop")));
+
+    log.crash_and_restart().await;
+    disk.capacity.store(2 * SMALL_DISK_BYTES, Ordering::Relaxed);
+    let sent = log.produce(0, events(0..5)).await;
+    log.crash_and_restart().await;
+    assert!(read(&mut *reader, end..end + 5).await.0 == sent);
+}
