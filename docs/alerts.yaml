@@ -27,7 +27,7 @@ groups:
       - alert: BatonPartitionStopped
         expr: max by (table) (baton_table_partitions_stopped) > 0
         labels: {severity: page}
-        annotations: {summary: "The log has lost events of {{ $labels.table }}. Restore them, or `baton table skip`."}
+        annotations: {summary: "The log has lost events of {{ $labels.table }}. `baton status` says which, and how to go on."}
       - alert: BatonEventsRejected
         expr: max by (table) (delta(baton_table_rejected[10m])) > 0
         labels: {severity: warn}

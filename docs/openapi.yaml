@@ -370,7 +370,7 @@ components:
               segments: *integer
               rows: *integer
               bytes: *integer
-              lag: *integer
+              lag: {type: [integer, "null"]}
               rejected: *integer
               too_old: *integer
               expired_before: *optional

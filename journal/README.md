@@ -9,6 +9,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [baseline](baseline.md) | The commit that later work is measured against |
 | **Getting events in** | |
 | [logs](logs.md) | Kafka, and the built-in log |
+| [diverged-logs](diverged-logs.md) | Noticing that Kafka no longer has what was read, and finding where; dead brokers |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
 | [density](density.md) | What made 600,000 events/s on one machine dear: inputs, early summaries, the log; bursts of queries |
 | [segment-format](segment-format.md) | Our own format against Parquet |

@@ -22,4 +22,7 @@ Loads, replacements, `advise` and the kills needed no change. Only a query sent 
 | Accept both names | An event with both would silently get whichever came last |
 | **One name, for events and files alike** | Chosen. It is only the key under which the parser looks the column up, so it costs nothing for each event |
 
+Changing the name used to reject the events that were acknowledged but not yet saved. Falling back on the former name would spare
+them, but would go on giving events the wrong time in silence. So the update waits until the log's backlog is saved, or is refused.
+
 Still missing: times in seconds, which are taken for January 1970, and nested fields.

@@ -30,8 +30,9 @@ export type Partition = {
 
 export type Mask = { version: number; at: string; interval: string; cause: string; restorable: boolean };
 
-export type TableStatus = Record<"segments" | "rows" | "bytes" | "lag" | "rejected" | "too_old", number> & {
+export type TableStatus = Record<"segments" | "rows" | "bytes" | "rejected" | "too_old", number> & {
   name: string;
+  lag: number | null;
   under_replicated: number;
   jobs_due: number;
   problem: string | null;

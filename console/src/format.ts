@@ -6,6 +6,7 @@ const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignific
 
 export const number = (value: Value) =>
   typeof value === "number" ? (Math.abs(value) < 1 ? short : whole).format(value) : String(value ?? "–");
+export const lag = (offsets: number | null) => (offsets === null ? "unknown" : number(offsets));
 export const compact = (value: number) => short.format(value);
 export const count = (n: number, thing: string) => `${number(n)} ${thing}${n === 1 ? "" : "s"}`;
 

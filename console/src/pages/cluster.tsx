@@ -44,11 +44,12 @@ function Totals({ nodes, tables, jobs }: Status) {
       <p class="muted">{about}</p>
     </div>
   );
+  const totalLag = tables.some((it) => it.lag === null) ? null : sum((it) => it.lag ?? 0);
   const lag = stopped ? `${format.count(stopped, "partition")} stopped` : "events not yet saved";
   return (
     <div class="tiles">
       {tile("Nodes", `${up} of ${nodes.length}`, "are up", up < nodes.length ? "bad" : "plain")}
-      {tile("Lag", format.number(sum((it) => it.lag)), lag, stopped ? "bad" : "plain")}
+      {tile("Lag", format.lag(totalLag), lag, stopped ? "bad" : "plain")}
       {tile("Repair", format.number(short), "segments are short of copies", short ? "warn" : "plain")}
       {tile(
         "Jobs",
@@ -82,7 +83,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
         columns={[
           ["Table", (it) => <a href={link("timeline", { table: it.name })}>{it.name}</a>],
           ["Ingestion", ingestion],
-          ["Lag", (it) => format.number(it.lag), "number"],
+          ["Lag", (it) => format.lag(it.lag), "number"],
           ["Rejected", (it) => format.number(it.rejected), "number"],
           ["Too old", (it) => format.number(it.too_old), "number"],
           ["Segments", (it) => format.number(it.segments), "number"],

@@ -321,7 +321,7 @@ function Partitions({ status, partitions }: { status: Loaded<Status>; partitions
             ["Cut", (it) => format.number(it.offsets.cut), "number"],
             ["Sealed", (it) => format.number(it.offsets.sealed), "number"],
             ["Saved", (it) => format.number(it.offsets.saved), "number"],
-            ["Lag", (it) => format.number(it.lag), "number"],
+            ["Lag", (it) => format.lag(it.lag), "number"],
             ["Not yet on servers", bar, "wide"],
           ]}
         />

@@ -193,7 +193,7 @@ fn partitions(catalog: &Catalog, status: &Status) -> RecordBatch {
         .long("cut", |(_, (_, tail))| tail.cut.0)
         .long("sealed", |(_, (_, tail))| tail.sealed.0)
         .long("saved", |(_, (_, tail))| tail.saved.0)
-        .long("lag", |(table, (partition, _))| report(table.id, *partition).map(|report| report.lag))
+        .long("lag", |(table, (partition, _))| report(table.id, *partition).and_then(|report| report.lag))
         .text("state", |(table, (partition, _))| report(table.id, *partition).map(|report| state(&report.state)))
         .done()
 }

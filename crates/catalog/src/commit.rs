@@ -2,7 +2,7 @@
 //!
 //! Ops are stored, so new variants go at the end of their enum.
 
-use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Table, Tick, UserOp};
+use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Stop, Table, Tick, UserOp};
 use baton_types::{
     Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId, TableSpec,
     Version, scan::Filter,
@@ -83,7 +83,7 @@ pub enum TableOp {
         partition: Partition,
         to: Offset,
     },
-    /// Gives up what the log has lost, if `saved` is still as stated, and reads on from the log's `resume`.
+    /// Gives up what the log has lost, if `saved` and the stop are still as stated, and reads on from the log's `resume`.
     Skip {
         partition: Partition,
         saved: Offset,
@@ -150,6 +150,13 @@ pub enum TableOp {
         load: LoadId,
         key: RequestKey,
         file: PartFile,
+    },
+    /// Stops a partition at `saved` until a skip, or revises where that skip will read on.
+    Stop {
+        partition: Partition,
+        epoch: Epoch,
+        saved: Offset,
+        stop: Stop,
     },
 }
 

@@ -4,6 +4,7 @@
 //! that a query must read (`plan`). All of that is pure. `replica` alone does I/O: it follows and extends the sequence.
 //! `snapshots` do I/O.
 
+mod bookmark;
 mod clock;
 mod cluster;
 mod codec;
@@ -21,6 +22,7 @@ mod tail;
 mod timeline;
 mod user;
 
+pub use bookmark::{Bookmark, Bookmarks};
 pub use clock::PacedClock;
 pub use cluster::{Catalog, Node, Role};
 pub use codec::{Damaged, decode, encode};
@@ -33,6 +35,6 @@ pub use replica::{CatalogError, Replica};
 pub use snapshots::Snapshots;
 pub use sound::filter as check_stored_filter;
 pub use table::{Load, Table};
-pub use tail::{Checkpoint, Cutoff, LogIdentity, Skip, Stretch, Tail};
+pub use tail::{Checkpoint, Cutoff, LogIdentity, Skip, Stop, Stretch, Tail};
 pub use timeline::{Holders, Origin, Part, Timeline};
 pub use user::{Grant, Right, User, UserOp};

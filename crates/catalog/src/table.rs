@@ -132,6 +132,9 @@ impl Table {
                 if (&spec.sort_by, &spec.indexes) != (&self.spec.sort_by, &self.spec.indexes) {
                     self.layout_at = step.version;
                 }
+                if spec.source != self.spec.source {
+                    self.restart_readers();
+                }
                 let moves_horizon = (spec.retention, spec.chunk) != (self.spec.retention, self.spec.chunk);
                 self.define(spec);
                 if moves_horizon { self.apply_retention(self.expiry.clock, step) } else { Ok(()) }
@@ -146,6 +149,7 @@ impl Table {
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
+            TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),
             TableOp::Place { part, holders } => self.timeline.change(part, |part| part.holders = holders),
             TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, step),

@@ -5,7 +5,7 @@
 //! ```
 
 use crate::{
-    Origin, Part, Refusal, Table,
+    Bookmarks, Origin, Part, Refusal, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -26,7 +26,11 @@ pub struct Tail {
     pub stretches: Vec<Arc<Stretch>>,
     /// The log that `saved` points into, once something has been read.
     pub log: Option<LogIdentity>,
-    /// Our offsets less the log's. Zero until a skip follows a log that started over: ours never go back.
+    /// Of the Kafka records before `saved`. They tell whether that log still has what was read from it.
+    pub bookmarks: Bookmarks,
+    /// While it is set, no checkpoint commits. Only a skip ends it.
+    pub stop: Option<Stop>,
+    /// Our offsets less the log's. Zero until a skip follows a log that started over or diverged: ours never go back.
     pub shift: i64,
     /// The last few.
     pub skips: Vec<Skip>,
@@ -101,6 +105,8 @@ pub struct Checkpoint {
     pub offsets: Offsets,
     pub file: Option<PartFile>,
     pub log: LogIdentity,
+    /// Of the records in `offsets`.
+    pub bookmarks: Bookmarks,
     /// How many columns the table had when the events were parsed.
     pub columns: u32,
     pub rejected: u64,
@@ -113,6 +119,17 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     pub const MAX_REJECTS: usize = 100;
+}
+
+/// The log does not go on from `saved`: it has lost what comes next, or no longer has what was read.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stop {
+    pub reason: String,
+    /// Where a skip reads on, in the log's own offsets.
+    pub resume: Offset,
+    /// With `bookmarks`, what the tail will know of the log after that skip.
+    pub log: LogIdentity,
+    pub bookmarks: Bookmarks,
 }
 
 /// A gap that was accepted.
@@ -227,14 +244,34 @@ impl Table {
         Ok(())
     }
 
+    /// Starts a new epoch in every partition. Its leader then reads on from `saved` by the table's current source, and
+    /// nothing that it read or parsed by the former one can be committed.
+    pub(crate) fn restart_readers(&mut self) {
+        for tail in self.tails.iter_mut().map(Arc::make_mut) {
+            tail.epoch.0 = tail.epoch.0.saturating_add(1);
+        }
+    }
+
     pub(crate) fn checkpoint(&mut self, checkpoint: Checkpoint, step: &mut Step) -> Result<(), Refusal> {
-        let Checkpoint { partition, epoch, offsets, file, log, columns, rejected, rejects, too_old, accepted_from } =
-            checkpoint;
+        let Checkpoint {
+            partition,
+            epoch,
+            offsets,
+            file,
+            log,
+            bookmarks,
+            columns,
+            rejected,
+            rejects,
+            too_old,
+            accepted_from,
+        } = checkpoint;
         // Promise 7: which events are too old is decided by the retention in force, not by one that has been replaced.
         let dropped_too_many = too_old > 0 && accepted_from > self.expiry.accepted_from;
         let dropped_too_few = file.as_ref().is_some_and(|file| self.expiry.was_outdated_by_retention(file));
         let current_columns = self.spec.columns.len();
         let tail = self.owned_tail(partition, epoch)?;
+        require!(tail.stop.is_none(), Stale, "the partition has stopped");
         // An overlap would count events twice, and a gap would lose them.
         require!(offsets.start == tail.saved, Stale, "a checkpoint must start at offset {}", tail.saved);
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
@@ -246,6 +283,7 @@ impl Table {
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
         tail.extend(offsets.end, file, Vec::from_iter(cutoff), step.at);
         tail.log = Some(log);
+        bookmarks.as_slice().iter().for_each(|bookmark| tail.bookmarks.push(*bookmark));
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets);
         }
@@ -313,6 +351,21 @@ impl Table {
         self.handoff(partition, to, step)
     }
 
+    pub(crate) fn stop(
+        &mut self,
+        partition: Partition,
+        epoch: Epoch,
+        saved: Offset,
+        stop: Stop,
+    ) -> Result<(), Refusal> {
+        let tail = self.owned_tail(partition, epoch)?;
+        require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
+        tail.stop = Some(stop);
+        // Ingesters order the versions of a tail by its epoch and offsets, and no offset moves here.
+        tail.epoch.0 = tail.epoch.0.saturating_add(1);
+        Ok(())
+    }
+
     pub(crate) fn skip(
         &mut self,
         partition: Partition,
@@ -323,6 +376,10 @@ impl Table {
     ) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
         require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
+        let stop = tail.stop.take();
+        let is_current = stop.as_ref().is_none_or(|stop| (stop.resume, stop.log) == (resume, log));
+        require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");
+        tail.bookmarks = stop.map(|stop| stop.bookmarks).unwrap_or_default();
         let from = tail.log_offset(saved);
         if from < resume {
             require!(saved < tail.our_offset(resume), Invalid, "offset {resume} is out of range");

@@ -67,6 +67,7 @@ impl Fixture {
             offsets: saved..Offset(saved.0 + 1),
             file: (time >= accepted_from).then(|| file(time)),
             log: LogIdentity(0),
+            bookmarks: Default::default(),
             columns: 1,
             rejected: 0,
             rejects: Vec::new(),

@@ -27,6 +27,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         offsets: Offset(from)..Offset(from + 1),
         file: Some(file),
         log: LogIdentity(0),
+        bookmarks: Default::default(),
         columns: 1,
         rejected: u64::MAX,
         rejects: Vec::new(),

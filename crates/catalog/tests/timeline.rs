@@ -151,6 +151,7 @@ impl World {
                     offsets,
                     file,
                     log,
+                    bookmarks: Default::default(),
                     columns: 1,
                     rejected: 0,
                     rejects,

@@ -56,6 +56,7 @@ fn describe(status: &Value) -> String {
 fn section<'a>(title: &str, records: impl Iterator<Item = &'a Value>, fields: &str) -> String {
     let records: Vec<_> = records.collect();
     let cell = |record: &Value, field: &str| match record.pointer(&format!("/{field}")).unwrap_or(&Value::Null) {
+        Value::Null if field == "lag" => "unknown".into(),
         Value::Null => String::new(),
         Value::Number(bytes) if field == "bytes" => HumanBytes(bytes.as_u64().unwrap_or(0)).to_string(),
         Value::Number(number) if field != "version" => HumanCount(number.as_u64().unwrap_or(0)).to_string(),

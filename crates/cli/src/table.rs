@@ -47,7 +47,7 @@ enum Command {
     },
     /// Undoes the replacement that was committed at a version
     Rollback { table: String, version: u64 },
-    /// Gives up the events that the log has lost, so that a stopped partition goes on
+    /// Lets a stopped partition go on: past what the log has lost, or from where the log diverged
     Skip { table: String, partition: u32 },
     /// Gives up the saved events whose files have no good copy left, so that a partition's handoffs go on
     GiveUp { table: String, partition: u32 },
@@ -95,7 +95,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             let says = |it: &Value| {
                 let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&it[field]));
                 format!(
-                    "Partition {partition} stopped at offset {from}: {reason}\nThis reads on from {to}, without what was lost."
+                    "Partition {partition} stopped at offset {from}: {reason}\nThis reads on from {to}. Saved rows stay, and events that the log lost before they were read are given up."
                 )
             };
             ("skipped".into(), destroy(client, post(&table, "skip", json!({"partition": partition})), yes, says).await?)

@@ -42,10 +42,18 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
         let partitions = table.partitions().map(|(partition, tail)| {
             let leader = tail.leader.and_then(|id| members.beat(&catalog.nodes.get(&id)?.name));
             let mut reports = leader.iter().flat_map(|beat| &beat.report.partitions);
-            reports.find(|it| (it.table, it.partition) == (table.id, partition)).cloned().unwrap_or_else(|| {
-                let state = Ingestion::Slowed("no ingester reads it at the moment".into());
-                PartitionReport { table: table.id, partition, held: tail.saved, lag: 0, state, lost: Vec::new() }
-            })
+            let mut report =
+                reports.find(|it| (it.table, it.partition) == (table.id, partition)).cloned().unwrap_or_else(|| {
+                    let state = Ingestion::Slowed("no ingester reads it at the moment".into());
+                    PartitionReport { table: table.id, partition, held: tail.saved, lag: None, state, lost: Vec::new() }
+                });
+            // The catalog says whether it has stopped. A report can be older, and there may be none.
+            if let Some(stopped) = Ingestion::stopped(tail) {
+                (report.state, report.lag) = (stopped, None);
+            } else if matches!(report.state, Ingestion::Stopped { .. }) {
+                report.state = Ingestion::Following;
+            }
+            report
         });
         let problems = term.problems.lock();
         let problems: Vec<_> = problems
@@ -67,7 +75,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
     let is_quiet = |table: &Table| {
         table.loads.is_empty()
             && (term.config.job_slots == 0 || jobs.is_settled(table))
-            && table.tails.iter().all(|tail| tail.cut == tail.sealed)
+            && table.tails.iter().all(|tail| tail.cut == tail.sealed && tail.stop.is_none())
             && !retention::is_expiry_due(table, term.config.expiry_undo)
     };
     let settled = placement.is_settled() && catalog.tables.values().all(|it| is_quiet(it));

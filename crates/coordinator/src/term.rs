@@ -274,8 +274,11 @@ impl Term {
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {
         match &op {
             TableOp::Checkpoint(checkpoint) if checkpoint.partition == partition => {}
-            TableOp::Seal { partition: its, .. } | TableOp::Skip { partition: its, .. } if *its == partition => {}
-            _ => return Err(Refusal::Invalid("only a partition's own checkpoint, seal or skip is saved".into()).into()),
+            TableOp::Seal { partition: its, .. }
+            | TableOp::Stop { partition: its, .. }
+            | TableOp::Skip { partition: its, .. }
+                if *its == partition => {}
+            _ => return Err(Refusal::Invalid("only a partition's own progress is saved".into()).into()),
         }
         let catalog = self.commit(table, vec![op]).await?;
         let tail = catalog.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));

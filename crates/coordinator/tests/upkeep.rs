@@ -58,6 +58,7 @@ impl World {
             offsets: offsets.clone(),
             file,
             log,
+            bookmarks: Default::default(),
             columns: 1,
             rejected: 0,
             rejects,

@@ -10,19 +10,15 @@ use crate::{
     slot::Slot,
     write::Rejected,
 };
-use baton_catalog::{Checkpoint, TableOp};
+use baton_catalog::{Checkpoint, Stop, TableOp};
 use baton_log::{LogError, Stream};
 use baton_types::{Epoch, Millis, Offset};
-use baton_wire::Ingestion;
 use metrics::counter;
-use std::time::Duration;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
 
-/// How often a stopped partition asks the log again, to keep the offset that an operator can skip to up to date.
-const STOPPED_PAUSE: Duration = Duration::from_secs(2);
 const RELEASES_PER_DELAY: u32 = 8;
 
 impl Ingester {
@@ -37,13 +33,17 @@ impl Ingester {
                 _ = work => {}
             }
             let mut status = slot.status.lock();
-            (status.reading, status.saving, status.sealing) = (None, None, None);
+            (status.log_end, status.reading, status.saving, status.sealing) = (None, None, None, None);
         }
     }
 
     async fn ingest(&self, slot: &Slot, epoch: Epoch) {
         loop {
             let tail = slot.held.borrow().tail.clone();
+            if let Some(stop) = &tail.stop {
+                self.review_stop(slot, epoch, &tail, stop).await;
+                continue;
+            }
             let (made, mut to_save) = mpsc::channel(1);
             let reading = async {
                 let lost = self.read(slot, &tail, &made).await;
@@ -58,22 +58,18 @@ impl Ingester {
                 Ok(())
             };
             match tokio::try_join!(biased; saving, async { Ok::<_, String>(reading.await) }) {
-                Ok(((), LogError::Lost { reason, resume, log })) if slot.held.borrow().tail.saved == tail.saved => {
-                    let is_kafka = slot.held.borrow().spec.source.kafka.is_some();
-                    if is_kafka && tail.saved == Offset::default() && tail.log.is_none() {
-                        // Nothing of ours is lost: the table is younger than the start of its topic. The built-in log
-                        // begins with the table, so there a loss is always for an operator to accept.
+                Ok(((), LogError::Lost { reason, resume, log, bookmarks, is_expired }))
+                    if slot.held.borrow().tail.saved == tail.saved =>
+                {
+                    if is_expired && tail.saved == Offset::default() && tail.log.is_none() {
+                        // Nothing of ours is lost: the table is younger than the start of its topic.
                         let skip = TableOp::Skip { partition: slot.partition, saved: tail.saved, resume, log };
                         self.commit(slot, skip, |now| now.epoch != epoch).await;
                     } else {
-                        let stopped = Ingestion::Stopped { reason: reason.clone(), saved: tail.saved, resume, log };
-                        if slot.status.lock().reading.replace(stopped.clone()) != Some(stopped) {
-                            tracing::error!(table = %slot.table, partition = %slot.partition, reason, "stopped");
-                        }
-                        sleep(STOPPED_PAUSE).await;
+                        self.stop(slot, epoch, &tail, Stop { reason, resume, log, bookmarks }).await;
                     }
                 }
-                Ok(((), error)) => slot.status.lock().reading = Some(Ingestion::Slowed(error.to_string())),
+                Ok(((), error)) => slot.status.lock().cannot_read(error.to_string()),
                 Err(why) => tracing::warn!(table = %slot.table, partition = %slot.partition, why, "reading again"),
             }
             sleep(RETRY_PAUSE).await;
@@ -81,7 +77,7 @@ impl Ingester {
     }
 
     async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
-        let Unsaved { offsets, log, columns, accepted_from, file, rejected, charge: _until_saved } = unsaved;
+        let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge: _until_saved } = unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
         let Rejected { count: rejected, samples: rejects, too_old } = rejected;
         self.save(slot, Kind::Checkpoint, &offsets, Vec::from_iter(file), |mut files| {
@@ -92,6 +88,7 @@ impl Ingester {
                 offsets,
                 file,
                 log,
+                bookmarks,
                 columns,
                 rejected,
                 rejects,
@@ -112,13 +109,13 @@ impl Ingester {
         let delay = self.config.release_after;
         loop {
             sleep(delay / RELEASES_PER_DELAY).await;
-            let (stream, offset) = {
+            let (stream, offset, has_stopped) = {
                 let held = slot.held.borrow();
                 let cut = held.cut_at(self.clock().steady - delay.as_millis() as Millis);
-                (Stream::of(slot.table, &held.spec), held.tail.log_offset(cut))
+                (Stream::of(slot.table, &held.spec), held.tail.log_offset(cut), held.tail.stop.is_some())
             };
             // While reading fails, the log may be another one, in which this offset means something else.
-            if offset > Offset::default() && slot.status.lock().reading.is_none() {
+            if offset > Offset::default() && !has_stopped && slot.status.lock().reading.is_none() {
                 _ = timeout(delay, self.log.release(&stream, slot.partition, offset)).await;
             }
         }

@@ -21,6 +21,7 @@ mod repair;
 mod save;
 mod seal;
 mod slot;
+mod stop;
 mod write;
 
 use async_trait::async_trait;

@@ -7,7 +7,7 @@ use crate::{
     slot::Slot,
     write::{self, Rejected},
 };
-use baton_catalog::{Cutoff, LogIdentity, Tail};
+use baton_catalog::{Bookmarks, Cutoff, LogIdentity, Tail};
 use baton_log::{LogError, Reader, Stream};
 use baton_segment::Segment;
 use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile};
@@ -24,6 +24,7 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Unsaved<'a> {
     pub offsets: Offsets,
     pub log: LogIdentity,
+    pub bookmarks: Bookmarks,
     pub columns: u32,
     pub accepted_from: Millis,
     pub file: Option<(PartFile, Segment)>,
@@ -36,10 +37,12 @@ pub struct Cursor<'a> {
     reader: Box<dyn Reader>,
     tail: &'a Tail,
     /// As of the last fetch.
-    log: Option<LogIdentity>,
+    pub log: Option<LogIdentity>,
     pub position: Offset,
+    /// Of the records that no checkpoint has taken yet.
+    bookmarks: Bookmarks,
     /// How far the log reaches.
-    end: Offset,
+    pub end: Offset,
 }
 
 impl Cursor<'_> {
@@ -51,6 +54,9 @@ impl Cursor<'_> {
             return Err(LogError::Invalid("the log's reader lost its place".into()));
         }
         self.log = Some(fetched.log);
+        if let Some(bookmark) = fetched.bookmark {
+            self.bookmarks.advance(bookmark);
+        }
         (self.position, self.end) = (self.tail.our_offset(fetched.offsets.end), self.tail.our_offset(fetched.end));
         fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
         Ok(fetched.records)
@@ -60,8 +66,10 @@ impl Cursor<'_> {
 impl Ingester {
     pub(crate) fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset) -> Cursor<'a> {
         let stream = Stream::of(slot.table, &slot.held.borrow().spec);
-        let reader = self.log.reader(&stream, slot.partition, tail.log_offset(from), tail.log);
-        Cursor { reader, tail, log: tail.log, position: from, end: from }
+        // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
+        let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
+        let reader = self.log.reader(&stream, slot.partition, tail.log_offset(from), tail.log, known);
+        Cursor { reader, tail, log: tail.log, position: from, bookmarks: Bookmarks::default(), end: from }
     }
 
     /// Makes checkpoints from `tail.saved` on, until reading cannot go on from where it is.
@@ -72,7 +80,8 @@ impl Ingester {
             let ready = || made.capacity() > 0;
             let gathered = self.gather(slot, &mut cursor, &mut records, &mut charge, ready).await;
             if let Some(log) = cursor.log.filter(|_| cursor.position > start) {
-                match self.checkpoint(slot, start..cursor.position, log, records, charge).await {
+                let bookmarks = std::mem::take(&mut cursor.bookmarks);
+                match self.checkpoint(slot, start..cursor.position, log, bookmarks, records, charge).await {
                     Ok(unsaved) => _ = made.send(unsaved).await,
                     Err(error) => return LogError::Invalid(error.to_string()),
                 }
@@ -118,10 +127,10 @@ impl Ingester {
                     charge.set(charge.bytes() + bytes);
                     records.extend(more);
                     let mut status = slot.status.lock();
-                    (status.log_end, status.reading) = (cursor.end, None);
+                    (status.log_end, status.reading) = (Some((cursor.end, Instant::now())), None);
                 }
                 Ok(Err(LogError::Unavailable(why))) => {
-                    slot.status.lock().reading = Some(Ingestion::Slowed(format!("the log cannot be read: {why}")));
+                    slot.status.lock().cannot_read(format!("the log cannot be read: {why}"));
                     sleep(RETRY_PAUSE).await;
                 }
                 Ok(Err(error)) => return Err(error),
@@ -143,6 +152,7 @@ impl Ingester {
         slot: &Slot,
         offsets: Offsets,
         log: LogIdentity,
+        bookmarks: Bookmarks,
         records: Vec<(Offset, Bytes)>,
         mut charge: Charge<'a>,
     ) -> Result<Unsaved<'a>, baton_segment::Error> {
@@ -159,6 +169,6 @@ impl Ingester {
         });
         let (file, rejected) = encoded.await?;
         charge.set(file.as_ref().map_or(0, |(file, _)| file.file.bytes as usize));
-        Ok(Unsaved { offsets, log, columns, accepted_from, file, rejected, charge })
+        Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge })
     }
 }

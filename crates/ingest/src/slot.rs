@@ -6,11 +6,14 @@ use baton_holder::FetchError;
 use baton_types::{FileId, Offset, Partition, TableId, TableSpec};
 use baton_wire::{Ingestion, PartitionReport};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::watch;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 const LOST_REPORTED: usize = 1_024;
+
+/// The lag counts as unknown when the log has not been heard from for this long.
+const LOG_END_MAX_AGE: Duration = Duration::from_secs(5);
 
 pub struct Slot {
     pub table: TableId,
@@ -24,8 +27,8 @@ pub struct Slot {
 /// What each task last had to say. It informs operators, and can change no answer.
 #[derive(Default)]
 pub struct Status {
-    /// How far the log reaches, in our offsets.
-    pub log_end: Offset,
+    /// How far the log reaches, in our offsets, and when it said so.
+    pub log_end: Option<(Offset, Instant)>,
     pub reading: Option<Ingestion>,
     pub saving: Option<String>,
     pub sealing: Option<String>,
@@ -35,6 +38,10 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn cannot_read(&mut self, why: String) {
+        (self.reading, self.log_end) = (Some(Ingestion::Slowed(why)), None);
+    }
+
     /// Those that are still in the tail, oldest first.
     pub fn lost<'a>(&'a self, tail: &'a Tail) -> impl Iterator<Item = (&'a FileId, &'a String)> {
         let stretches = if self.lost.is_empty() { &[] } else { &tail.stretches[..] };
@@ -81,10 +88,12 @@ impl Slot {
     pub fn report(&self) -> PartitionReport {
         let (held, status) = (self.held.borrow(), self.status.lock());
         let (state, lag) = match held.epoch_led() {
-            None => (Ingestion::Following, 0),
+            None => (Ingestion::Following, None),
             Some(_) => {
                 let state = status.saving.clone().map(Ingestion::Slowed).or_else(|| status.reading.clone());
-                (state.unwrap_or(Ingestion::Reading), status.log_end.0.saturating_sub(held.tail.saved.0))
+                let log_end = status.log_end.filter(|(_, heard)| heard.elapsed() < LOG_END_MAX_AGE);
+                let lag = log_end.map(|(end, _)| end.0.saturating_sub(held.tail.saved.0));
+                (Ingestion::stopped(&held.tail).or(state).unwrap_or(Ingestion::Reading), lag)
             }
         };
         let lost = status.lost(&held.tail).map(|(file, _)| *file).take(LOST_REPORTED).collect();

@@ -29,7 +29,7 @@ async fn measure(name: &str, work: impl Future<Output = Vec<()>>) {
 
 async fn read(logs: &Logs, stream: &Stream) -> Vec<()> {
     let partition = async |partition| {
-        let mut reader = logs.reader(stream, Partition(partition), Offset(0), None);
+        let mut reader = logs.reader(stream, Partition(partition), Offset(0), None, Default::default());
         while reader.fetch().await.unwrap().offsets.end.0 < RECORDS {}
     };
     join_all((0..PARTITIONS).map(partition)).await

@@ -1,6 +1,7 @@
 //! The replayable event log: Kafka, or the built-in stand-in.
 
 mod builtin;
+pub mod divergence;
 mod kafka;
 mod logs;
 
@@ -8,7 +9,7 @@ pub use builtin::node::LogNode;
 pub use logs::Logs;
 
 use async_trait::async_trait;
-use baton_catalog::LogIdentity;
+use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId, TableSpec};
 use bytes::Bytes;
 
@@ -30,9 +31,17 @@ impl Stream {
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
-    /// The offset asked for is not in the log, and never will be again. `resume` is the first that is.
+    /// The log has lost the offset asked for, or no longer has what was read before it. A new reader can go on from
+    /// `resume`, expecting `log` and `bookmarks`.
     #[error("{reason}")]
-    Lost { reason: String, resume: Offset, log: LogIdentity },
+    Lost {
+        reason: String,
+        resume: Offset,
+        log: LogIdentity,
+        bookmarks: Bookmarks,
+        /// The cause is Kafka's retention.
+        is_expired: bool,
+    },
     /// Try again. For an append the outcome is unknown.
     #[error("{0}")]
     Unavailable(String),
@@ -47,6 +56,8 @@ pub struct Fetched {
     pub log: LogIdentity,
     pub offsets: Offsets,
     pub records: Vec<(Offset, Bytes)>,
+    /// For the records, if they are Kafka's and there are any.
+    pub bookmark: Option<Bookmark>,
     /// How far the partition reaches, as far as the reader knows.
     pub end: Offset,
 }
@@ -62,12 +73,14 @@ pub trait Log: Send + Sync + 'static {
     }
 
     /// Reads from `from` on. If `expected` is given and the log is another one, what was there counts as lost.
+    /// So it does if the log contradicts the `bookmarks`, which are those of the records before `from`.
     fn reader(
         &self,
         stream: &Stream,
         partition: Partition,
         from: Offset,
         expected: Option<LogIdentity>,
+        bookmarks: Bookmarks,
     ) -> Box<dyn Reader>;
 
     /// Durably appends to the built-in log. A repeated producer and sequence appends nothing and gives the same offsets.

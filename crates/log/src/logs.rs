@@ -2,7 +2,7 @@
 
 use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
 use async_trait::async_trait;
-use baton_catalog::LogIdentity;
+use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
 use baton_wire::Transport;
 use bytes::Bytes;
@@ -48,11 +48,12 @@ impl Log for Logs {
         partition: Partition,
         from: Offset,
         expected: Option<LogIdentity>,
+        bookmarks: Bookmarks,
     ) -> Box<dyn Reader> {
         let expected = expected.filter(|log| *log != LogIdentity::default());
         match stream {
             Stream::Builtin(table) => self.builtin.reader(*table, partition, from, expected),
-            Stream::Kafka { servers, topic } => self.kafka.reader(servers, topic, partition, from, expected),
+            Stream::Kafka { servers, topic } => self.kafka.reader(servers, topic, partition, from, expected, bookmarks),
         }
     }
 

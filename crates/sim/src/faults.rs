@@ -17,6 +17,9 @@ use bytes::Bytes;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::time::sleep;
 
+/// Of one partition. Bookmarks tell exactly where a log diverged only within its last dozen leader epochs.
+const MAX_DIVERGENCES: usize = 10;
+
 /// Runs until it is dropped.
 pub async fn inflict(cluster: &Arc<Cluster>) {
     let (world, scenario) = (&cluster.world, &cluster.scenario);
@@ -136,10 +139,29 @@ impl Cluster {
                     self.damage(&self.deep, &path, path.ends_with(".claim"), "catalog files damaged");
                 }
             }
+            Fault::LogDivergence => self.lose_a_tail(),
             Fault::LogRetention => {
                 world.count("logs truncated");
                 self.kafka.forget(Partition(dice.below(self.kafka.kept().len() as u64) as u32));
             }
+        }
+    }
+
+    /// An unclean election, or a loss of power that may take Kafka's record of its leader epoch with it.
+    fn lose_a_tail(&self) {
+        let (dice, mut history) = (&self.world.dice, self.history.lock());
+        let partition = Partition(dice.below(self.kafka.kept().len() as u64) as u32);
+        let divergences = history.divergences.entry(partition).or_default();
+        if divergences.len() >= MAX_DIVERGENCES {
+            return;
+        }
+        self.world.count("logs diverged");
+        let starts_new_epoch = dice.chance(0.7);
+        divergences.push(starts_new_epoch);
+        let from = self.kafka.lose_tail(partition, dice.spread(1, 300), starts_new_epoch);
+        tracing::info!(%partition, %from, starts_new_epoch, "FAULT");
+        for logged in history.log.entry(partition).or_default() {
+            logged.is_lost |= logged.offset >= from;
         }
     }
 

@@ -24,6 +24,7 @@ pub enum Fault {
     DamagedOriginal,
     DamagedCatalog,
     LogRetention,
+    LogDivergence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -102,6 +103,7 @@ impl Scenario {
         ];
         let mut faults: Vec<_> = all.into_iter().filter(|_| dice.chance(0.5)).collect();
         faults.extend((kafka && dice.chance(0.25)).then_some(LogRetention));
+        faults.extend((kafka && dice.chance(0.4)).then_some(LogDivergence));
         let changes =
             [Load, Replace, Replace, Rollback, Delete, Layout, Settings, Retention, Drain, OtherTable, RivalCompaction];
         Self {
@@ -125,7 +127,9 @@ impl Scenario {
 
     /// Whether the log can always give a tail's files again, byte for byte.
     pub fn can_rebuild_tails(&self) -> bool {
-        !self.changes.contains(&Change::Layout) && !self.faults.contains(&Fault::LogRetention)
+        !self.changes.contains(&Change::Layout)
+            && !self.faults.contains(&Fault::LogRetention)
+            && !self.faults.contains(&Fault::LogDivergence)
     }
 
     /// Sizes and delays are shrunk, so that a few thousand rows in a minute reach every limit. They differ between starts.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 23] = [
+const MUST_HAPPEN: [&str; 25] = [
     "answers that used a cache",
     "answers that used a sieve",
     "answers that used a summary",
@@ -17,12 +17,14 @@ const MUST_HAPPEN: [&str; 23] = [
     "jumps of all clocks",
     "killed at a step",
     "late by seconds or minutes",
+    "logs diverged",
     "ops: compactions",
     "ops: deletes",
     "ops: expiries",
     "ops: handoffs",
     "ops: rollbacks",
     "ops: skips",
+    "ops: stops",
     "partial answers",
     "readers overtaken by a trim",
     "unknown outcomes",

@@ -1,4 +1,4 @@
-//! One Kafka broker that is its own controller, from jars that Maven fetches once.
+//! Kafka, as one broker that is its own controller or as several with a separate one, from jars that Maven fetches once.
 
 use crate::{
     install,
@@ -10,19 +10,95 @@ use rdkafka::{
     admin::{AdminClient, AdminOptions, NewPartitions, NewTopic, TopicReplication},
     client::DefaultClientContext,
     error::{KafkaError, RDKafkaErrorCode},
+    metadata::Metadata,
     producer::{BaseRecord, DeliveryResult, Producer as _, ProducerContext, ThreadedProducer},
 };
-use std::{fs, net::TcpStream, path::Path, process::Command, sync::mpsc, time::Duration};
+use std::{
+    fs,
+    net::TcpStream,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::mpsc,
+    time::Duration,
+};
 use tempfile::TempDir;
 
 const POM: &str = include_str!("../kafka.pom.xml");
 const ASK: Duration = Duration::from_secs(2);
 
+/// For every broker and controller.
+const SETTINGS: &str = "
+    controller.listener.names=CONTROLLER
+    log.dirs=topics
+    auto.create.topics.enable=false
+    log.cleaner.dedupe.buffer.size=4194304
+    log.cleaner.backoff.ms=200
+    broker.heartbeat.interval.ms=500
+    broker.session.timeout.ms=4000
+    unclean.leader.election.interval.ms=500
+    offsets.topic.num.partitions=1
+    offsets.topic.replication.factor=1
+    transaction.state.log.num.partitions=1
+    transaction.state.log.min.isr=1
+    transaction.state.log.replication.factor=1";
+
 pub struct Kafka {
+    /// Broker 1 comes first.
+    brokers: Vec<Server>,
+    /// Unless the only broker is its own controller.
+    _controller: Option<Server>,
+    secured_port: Option<u16>,
+}
+
+/// One Kafka process, and its disk.
+struct Server {
     process: Option<Process>,
     port: u16,
-    secured_port: Option<u16>,
     dir: TempDir,
+}
+
+impl Server {
+    fn start(cluster_id: &str, port: u16, settings: &str) -> Self {
+        let mut server = Self { process: None, port, dir: TempDir::with_prefix("baton-kafka-").unwrap() };
+        fs::write(server.dir.path().join("settings"), format!("{settings}{SETTINGS}")).unwrap();
+        let format = ["kafka.tools.StorageTool", "format", "--config", "settings", "--cluster-id", cluster_id];
+        server.java(&format).run_to_end();
+        server.launch();
+        server
+    }
+
+    fn launch(&mut self) {
+        self.process = None;
+        self.process = Some(self.java(&["kafka.Kafka", "settings"]));
+    }
+
+    fn address(&self) -> String {
+        format!("127.0.0.1:{}", self.port)
+    }
+
+    fn wait_until_serving(&mut self, broker: usize) {
+        let address = self.address();
+        let process = self.process.as_mut().expect("it has been launched");
+        process.wait_until(|| TcpStream::connect(&address).is_ok());
+        let admin: AdminClient<_> = config_for(address).create().unwrap();
+        let lists_it = |all: Metadata| all.brokers().iter().any(|it| it.id() == broker as i32);
+        process.wait_until(|| admin.inner().fetch_metadata(None, ASK).is_ok_and(lists_it));
+    }
+
+    fn java(&self, arguments: &[&str]) -> Process {
+        let mut command = Command::new("java");
+        command.current_dir(&self.dir).args(["-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp"]);
+        command.arg(install::jars("kafka", POM).join("*")).args(arguments);
+        Process::start(command, &self.dir.path().join("kafka.log"))
+    }
+}
+
+fn config_for(address: String) -> ClientConfig {
+    ClientConfig::from_iter([("bootstrap.servers".to_string(), address)])
+}
+
+fn new_cluster_id() -> String {
+    format!("{:021x}A", rand::random::<u64>())
 }
 
 impl Kafka {
@@ -53,59 +129,96 @@ impl Kafka {
     fn start_with(secured_port: Option<u16>, more: &str) -> Self {
         let (port, controller) = (free_port(), free_port());
         let secured = secured_port.map_or(String::new(), |port| format!(",SASL_SSL://127.0.0.1:{port}"));
-        let mut kafka = Self { process: None, port, secured_port, dir: TempDir::with_prefix("baton-kafka-").unwrap() };
         let settings = format!(
             "node.id=1
             process.roles=broker,controller
             controller.quorum.voters=1@127.0.0.1:{controller}
-            controller.listener.names=CONTROLLER
             listeners=CONTROLLER://127.0.0.1:{controller},PLAINTEXT://127.0.0.1:{port}{secured}
-            {more}
-            log.dirs=topics
-            auto.create.topics.enable=false
-            log.cleaner.dedupe.buffer.size=4194304
-            broker.heartbeat.interval.ms=500
-            broker.session.timeout.ms=4000
-            offsets.topic.num.partitions=1
-            offsets.topic.replication.factor=1
-            transaction.state.log.num.partitions=1
-            transaction.state.log.min.isr=1
-            transaction.state.log.replication.factor=1"
+            {more}"
         );
-        fs::write(kafka.dir.path().join("settings"), settings).unwrap();
-        let id = format!("{:021x}A", rand::random::<u64>());
-        kafka.java(&["kafka.tools.StorageTool", "format", "--config", "settings", "--cluster-id", &id]).run_to_end();
-        kafka.restart();
-        kafka
+        let mut broker = Server::start(&new_cluster_id(), port, &settings);
+        broker.wait_until_serving(1);
+        Self { brokers: vec![broker], _controller: None, secured_port }
     }
 
-    /// `HOST:PORT`, for a table's `source`.
+    /// Brokers with the ids 1 to `count`. Their controller is a process of its own, so any of them may be killed.
+    pub fn start_brokers(count: usize) -> Self {
+        let (cluster_id, controller_port) = (new_cluster_id(), free_port());
+        let start = |id: usize| {
+            let (role, listener, port) = if id == 0 {
+                ("controller", "CONTROLLER", controller_port)
+            } else {
+                ("broker", "PLAINTEXT", free_port())
+            };
+            let settings = format!(
+                "node.id={id}
+                process.roles={role}
+                controller.quorum.voters=0@127.0.0.1:{controller_port}
+                listeners={listener}://127.0.0.1:{port}"
+            );
+            Server::start(&cluster_id, port, &settings)
+        };
+        let mut brokers: Vec<_> = std::thread::scope(|scope| {
+            let starting: Vec<_> = (0..=count).map(|id| scope.spawn(move || start(id))).collect();
+            starting.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        let controller = brokers.remove(0);
+        brokers.iter_mut().zip(1..).for_each(|(broker, id)| broker.wait_until_serving(id));
+        Self { brokers, _controller: Some(controller), secured_port: None }
+    }
+
+    /// `HOST:PORT` of every broker, for a table's `source`.
     pub fn address(&self) -> String {
-        format!("127.0.0.1:{}", self.port)
+        self.brokers.iter().map(Server::address).collect::<Vec<_>>().join(",")
     }
 
+    /// Of broker 1, as are the next three.
     pub fn pid(&self) -> u32 {
-        self.process.as_ref().expect("Kafka was killed").pid()
+        self.brokers[0].process.as_ref().expect("Kafka was killed").pid()
+    }
+
+    /// The folder with its topics and its metadata.
+    pub fn disk(&self) -> PathBuf {
+        self.brokers[0].dir.path().join("topics")
     }
 
     pub fn kill(&mut self) {
-        self.process = None;
+        self.kill_broker(1);
+    }
+
+    pub fn restart(&mut self) {
+        self.restart_broker(1);
+    }
+
+    pub fn kill_broker(&mut self, broker: usize) {
+        self.brokers[broker - 1].process = None;
     }
 
     /// Kills the broker if it runs, and starts it on its old disk.
-    pub fn restart(&mut self) {
-        self.kill();
-        let mut process = self.java(&["kafka.Kafka", "settings"]);
-        process.wait_until(|| TcpStream::connect(self.address()).is_ok());
-        let admin = self.admin();
-        process.wait_until(|| admin.inner().fetch_metadata(None, ASK).is_ok_and(|all| !all.brokers().is_empty()));
-        self.process = Some(process);
+    pub fn restart_broker(&mut self, broker: usize) {
+        self.brokers[broker - 1].launch();
+        self.brokers[broker - 1].wait_until_serving(broker);
+    }
+
+    /// Waits until every partition of the topic has this many replicas in sync.
+    pub fn wait_for_in_sync(&self, topic: &str, replicas: usize) {
+        wait_for("replicas to be in sync", || {
+            let all = self.admin().inner().fetch_metadata(Some(topic), ASK).ok()?;
+            let partitions = all.topics().first()?.partitions();
+            (!partitions.is_empty() && partitions.iter().all(|it| it.isr().len() == replicas)).then_some(())
+        });
     }
 
     pub fn create_topic(&self, topic: &str, partitions: u32) {
-        let (admin, new) = (self.admin(), NewTopic::new(topic, partitions as i32, TopicReplication::Fixed(1)));
-        block_on(admin.create_topics([&new], &AdminOptions::new())).unwrap().remove(0).unwrap();
-        self.wait_for_partitions(topic, partitions);
+        self.create_topic_on(topic, &vec![&[1][..]; partitions as usize], &[]);
+    }
+
+    /// `replicas` has each partition's brokers, its leader first. `settings` are Kafka's for a topic.
+    pub fn create_topic_on(&self, topic: &str, replicas: &[&[i32]], settings: &[(&str, &str)]) {
+        let mut new = NewTopic::new(topic, replicas.len() as i32, TopicReplication::Variable(replicas));
+        new.config.extend(settings);
+        block_on(self.admin().create_topics([&new], &AdminOptions::new())).unwrap().remove(0).unwrap();
+        self.wait_for_partitions(topic, replicas.len() as u32);
     }
 
     /// Adds partitions until there are `total`.
@@ -140,7 +253,7 @@ impl Kafka {
         if config.get("transactional.id").is_some() {
             producer.init_transactions(PATIENCE).unwrap();
         }
-        Producer(producer)
+        Producer { client: producer, key_bytes: 0 }
     }
 
     fn wait_for_partitions(&self, topic: &str, count: u32) {
@@ -151,32 +264,34 @@ impl Kafka {
     }
 
     fn config(&self) -> ClientConfig {
-        ClientConfig::from_iter([("bootstrap.servers".to_string(), self.address())])
+        config_for(self.address())
     }
 
     fn admin(&self) -> AdminClient<DefaultClientContext> {
         self.config().create().unwrap()
     }
-
-    fn java(&self, arguments: &[&str]) -> Process {
-        let mut command = Command::new("java");
-        command.current_dir(&self.dir).args(["-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp"]);
-        command.arg(install::jars("kafka", POM).join("*")).args(arguments);
-        Process::start(command, &self.dir.path().join("kafka.log"))
-    }
 }
 
-pub struct Producer(ThreadedProducer<Deliveries>);
+pub struct Producer {
+    client: ThreadedProducer<Deliveries>,
+    key_bytes: usize,
+}
 
 impl Producer {
+    /// Gives each record its first `key_bytes` as its key.
+    pub fn with_keys(self, key_bytes: usize) -> Self {
+        Self { key_bytes, ..self }
+    }
+
     /// Returns each record's offset, once Kafka has acknowledged them all.
     pub fn send(&self, topic: &str, partition: u32, records: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u64> {
         let (deliver, delivered) = mpsc::channel();
         for record in records {
-            let mut record = BaseRecord::<(), _, _>::with_opaque_to(topic, Box::new(deliver.clone()))
+            let mut record = BaseRecord::with_opaque_to(topic, Box::new(deliver.clone()))
+                .key(&record.as_ref()[..record.as_ref().len().min(self.key_bytes)])
                 .partition(partition as i32)
                 .payload(record.as_ref());
-            while let Err((error, back)) = self.0.send(record) {
+            while let Err((error, back)) = self.client.send(record) {
                 assert_eq!(error.rdkafka_error_code(), Some(RDKafkaErrorCode::QueueFull), "{error}");
                 std::thread::sleep(Duration::from_millis(5));
                 record = back;
@@ -187,15 +302,15 @@ impl Producer {
     }
 
     pub fn begin(&self) {
-        self.0.begin_transaction().unwrap();
+        self.client.begin_transaction().unwrap();
     }
 
     pub fn commit(&self) {
-        self.0.commit_transaction(PATIENCE).unwrap();
+        self.client.commit_transaction(PATIENCE).unwrap();
     }
 
     pub fn abort(&self) {
-        self.0.abort_transaction(PATIENCE).unwrap();
+        self.client.abort_transaction(PATIENCE).unwrap();
     }
 }
 

@@ -59,6 +59,12 @@ pub struct Membership {
 /// A half-open range of offsets.
 pub type Offsets = Range<Offset>;
 
+impl Offset {
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
 impl Version {
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))

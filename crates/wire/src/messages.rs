@@ -114,8 +114,8 @@ pub struct PartitionReport {
     pub partition: Partition,
     /// The node can answer for its tail up to here.
     pub held: Offset,
-    /// How many offsets the log has beyond `saved`. Only a leader knows.
-    pub lag: u64,
+    /// How many offsets the log has beyond `saved`. Only a leader that hears from the log knows.
+    pub lag: Option<u64>,
     pub state: Ingestion,
     /// The first few files of the tail that it can neither fetch nor write again.
     pub lost: Vec<FileId>,
@@ -129,7 +129,7 @@ pub enum Ingestion {
     Slowed(String),
     /// It waits for seals and handoffs to free memory. Another leader would do no better.
     Full(String),
-    /// The log has lost what comes next. An operator can skip to `resume`, in the log's own offsets.
+    /// The catalog has a stop for it. An operator can skip to `resume`, in the log's own offsets.
     Stopped {
         reason: String,
         /// Where it stopped. A skip must name this, not a later `saved`: a report can be older than the catalog.
@@ -137,6 +137,14 @@ pub enum Ingestion {
         resume: Offset,
         log: LogIdentity,
     },
+}
+
+impl Ingestion {
+    /// The state of a partition with this tail, if it has stopped.
+    pub fn stopped(tail: &Tail) -> Option<Self> {
+        let stop = tail.stop.as_ref()?;
+        Some(Self::Stopped { reason: stop.reason.clone(), saved: tail.saved, resume: stop.resume, log: stop.log })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -182,7 +190,7 @@ pub struct AssignedPartition {
     pub tail: Arc<Tail>,
 }
 
-/// Commits an ingester's checkpoint, seal or first skip, and gives the partition's tail as it then is. A repeat is
+/// Commits an ingester's checkpoint, seal, stop or first skip, and gives the partition's tail as it then is. A repeat is
 /// refused as stale, so the sender learns its outcome by looking for its file in the tail.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Save {

@@ -57,20 +57,25 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         let (state, reason) = match report.map(|report| &report.state) {
             None | Some(Ingestion::Following) => ("starting", None),
             Some(Ingestion::Reading) => ("reading", None),
-            Some(Ingestion::Slowed(reason) | Ingestion::Full(reason)) => ("slowed", Some(reason)),
-            Some(Ingestion::Stopped { reason, .. }) => ("stopped", Some(reason)),
+            Some(Ingestion::Slowed(reason) | Ingestion::Full(reason)) => ("slowed", Some(reason.clone())),
+            Some(Ingestion::Stopped { reason, resume, .. }) => {
+                let command = format!("baton table skip {} {id}", table.spec.name);
+                ("stopped", Some(format!("{reason}; `{command}` reads on from offset {resume}")))
+            }
         };
         json!({
-            "partition": id, "state": state, "reason": reason, "lag": report.map(|report| report.lag),
+            "partition": id, "state": state, "reason": reason, "lag": report.and_then(|report| report.lag),
             "leader": name(tail.leader), "follower": name(tail.follower), "offsets": tables::progress(tail),
         })
     });
+    // Unknown if that of any partition is, or if the topic's partitions have not been found yet.
+    let lag = reports.iter().map(|report| report.lag).sum::<Option<u64>>().filter(|_| !reports.is_empty());
     json!({
         "name": table.spec.name,
         "segments": table.timeline.len(),
         "rows": table.stored_rows(),
         "bytes": table.timeline.bytes(),
-        "lag": reports.iter().map(|report| report.lag).sum::<u64>(),
+        "lag": lag,
         "rejected": table.rejected,
         "too_old": table.too_old,
         "expired_before": horizon(table.expiry.visible_from),
@@ -136,9 +141,12 @@ pub async fn gauges(service: Arc<Service>) -> String {
     let per_table = |value: &dyn Fn(&Value) -> u64| {
         tables.iter().map(|table| (format!("table={}", table["name"]), value(table))).collect()
     };
-    for field in ["segments", "rows", "bytes", "lag", "rejected", "too_old", "under_replicated", "jobs_due"] {
+    for field in ["segments", "rows", "bytes", "rejected", "too_old", "under_replicated", "jobs_due"] {
         gauge(&format!("table_{field}"), per_table(&|table| table[field].as_u64().unwrap_or(0)));
     }
+    let lag = |table: &Value| Some((format!("table={}", table["name"]), table["lag"].as_u64()?));
+    gauge("table_lag", tables.iter().filter_map(lag).collect());
+    gauge("table_lag_unknown", per_table(&|table| u64::from(table["lag"].is_null())));
     for state in ["slowed", "stopped"] {
         let count = |table: &Value| list(table, "partitions").iter().filter(|it| it["state"] == state).count() as u64;
         gauge(&format!("table_partitions_{state}"), per_table(&count));

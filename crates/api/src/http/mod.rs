@@ -1,5 +1,6 @@
 //! HTTP: the probes of every node, and the routes of a broker.
 
+mod backlog;
 mod changes;
 mod cluster;
 mod console;

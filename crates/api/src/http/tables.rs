@@ -7,7 +7,7 @@ use super::{
 };
 use crate::Code;
 use baton_catalog::{Op, TableOp, Tail, retained_from};
-use baton_types::{Env, Interval, SystemEnv, TableSpec, scan::Filter};
+use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, scan::Filter};
 use serde_json::{Value, json};
 
 pub async fn list(Known { caller, .. }: Known) -> Reply {
@@ -55,6 +55,10 @@ pub async fn update(named: Ruling, Options(mode): Options<UpdateMode>, Json(spec
             "this shortens the retention, which expires all rows older than {retention}; add ?dry_run=true to count \
              them, or ?confirm=true to go ahead"
         )));
+    }
+    if spec.field_of(TIME) != named.table.spec.field_of(TIME) {
+        named.table.spec.validate_change(&spec)?;
+        super::backlog::wait_until_saved(&named.service, &named.table).await?;
     }
     named.change("an update", TableOp::Update(spec.into())).await
 }

@@ -160,6 +160,20 @@ fn events_and_files_may_have_their_own_name_for_the_time() {
 }
 
 #[test]
+fn a_new_time_field_spares_the_events_that_were_acknowledged_before() {
+    let (mut cluster, mut spec) = (cluster(&[]), table("t"));
+    spec["source"] = json!({"time_field": "ts"});
+    let update = |cluster: &Cluster| run(cluster.command(), &["table", "update", "-"], &spec.to_string());
+    ["ingester-0", "ingester-1"].into_iter().for_each(|node| cluster.signal(node, libc::SIGSTOP));
+    run(cluster.command(), &["produce", "t"], &events(0..50)).unwrap();
+    assert!(update(&cluster).unwrap_err().1.contains("not saved yet"));
+    ["ingester-0", "ingester-1"].into_iter().for_each(|node| cluster.signal(node, libc::SIGCONT));
+    wait_for("the update to be accepted", || update(&cluster).ok());
+    run(cluster.command(), &["produce", "t"], "{\"ts\": 1}\n").unwrap();
+    wait_for_count(|| cluster.command(), 51);
+}
+
+#[test]
 fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
     let mut cluster = cluster(&["--no-restart"]);
     run(cluster.command(), &["produce", "t", "--partition", "1"], &events(0..50)).unwrap();

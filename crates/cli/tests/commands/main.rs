@@ -4,6 +4,7 @@ mod console;
 mod documents;
 mod files;
 mod identity;
+mod kafka;
 mod repeats;
 mod routes;
 mod secured;

@@ -107,7 +107,7 @@ async fn recount(term: &Term, table: TableId, stream: Stream, known: usize) {
         Ok(Ok(count)) if count as usize > known => {
             term.commit(table, vec![TableOp::Partitions(count)]).await.err().map(|error| error.to_string())
         }
-        Ok(Ok(count)) if (count as usize) < known => Some(format!("the topic had {known} partitions, and has {count}")),
+        // Fewer mean that the topic is another one, at which its partitions stop by themselves.
         Ok(Ok(_)) => None,
         Ok(Err(error)) => Some(format!("cannot learn the topic's partitions: {error}")),
         Err(_) => Some("cannot learn the topic's partitions: Kafka does not answer".into()),

@@ -307,6 +307,7 @@ impl Rig {
             offsets: tail.saved..Offset(tail.saved.0 + 1),
             file: Some(self.file().await),
             log: LogIdentity(0),
+            bookmarks: Default::default(),
             columns: 1,
             rejected: 0,
             rejects: Vec::new(),
@@ -360,7 +361,7 @@ async fn ingest(process: Arc<Process>) {
             table: TABLE,
             partition: it.partition,
             held: it.tail.saved,
-            lag: 0,
+            lag: Some(0),
             lost: Vec::new(),
             state: match it.leads {
                 true if process.reaches_log.load(Relaxed) => Ingestion::Reading,

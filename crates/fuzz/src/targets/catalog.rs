@@ -30,6 +30,7 @@ fn ops() -> Result<Vec<Op>> {
             offsets,
             file,
             log,
+            bookmarks: Default::default(),
             columns,
             rejected: 1,
             rejects: vec![],

@@ -3,7 +3,7 @@
 use super::{format, node::APPEND_BYTES};
 use crate::{Fetched, LogError, Reader};
 use async_trait::async_trait;
-use baton_catalog::LogIdentity;
+use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
 use baton_wire::{AppendLog, Call, FetchLog, LogReply, ReleaseLog, Transport, TransportExt};
 use bytes::Bytes;
@@ -64,7 +64,9 @@ impl Reader for BuiltinReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
         let (log, mut next, batches, end) = match self.client.call(self.next.clone(), PATIENCE).await? {
             LogReply::Batches { log, first, batches, end } => (log, first, batches, end),
-            LogReply::Lost { log, reason, resume } => return Err(LogError::Lost { reason, resume, log }),
+            LogReply::Lost { log, reason, resume } => {
+                return Err(LogError::Lost { reason, resume, log, bookmarks: Bookmarks::default(), is_expired: false });
+            }
         };
         let (from, mut records) = (self.next.from, Vec::new());
         let mut sound = next <= from;
@@ -81,6 +83,6 @@ impl Reader for BuiltinReader {
             return Err(LogError::Unavailable("the built-in log gave a malformed reply".into()));
         }
         (self.next.from, self.next.expected) = (next, Some(log));
-        Ok(Fetched { log, offsets: from..next, records, end })
+        Ok(Fetched { log, offsets: from..next, records, bookmark: None, end })
     }
 }

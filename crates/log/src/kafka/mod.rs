@@ -1,14 +1,17 @@
 //! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
 //!
-//! `topic` asks what a topic is, `reader` decides what can be handed on, and `native` holds the unsafe calls.
+//! `topic` asks what a topic is, `reader` decides what can be handed on, and `probe` reads for its checks. `client` and
+//! `native` hold the unsafe calls.
 
+mod client;
 mod native;
+mod probe;
 mod reader;
 mod sample;
 mod topic;
 
 use crate::{LogError, Reader};
-use baton_catalog::LogIdentity;
+use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Partition};
 use parking_lot::Mutex;
 use std::{
@@ -57,7 +60,8 @@ impl Topics {
         partition: Partition,
         from: Offset,
         expected: Option<LogIdentity>,
+        bookmarks: Bookmarks,
     ) -> Box<dyn Reader> {
-        Box::new(reader::start(self.get(servers, name), partition, from, expected))
+        Box::new(reader::start(self.get(servers, name), partition, from, expected, bookmarks))
     }
 }

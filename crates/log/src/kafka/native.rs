@@ -1,45 +1,81 @@
 //! The two things that we need of librdkafka and that the `rdkafka` crate does not wrap: taking records in bulk, and
 //! a topic's id.
 
+use super::client::{self, Client};
+use crate::divergence::Record;
 use baton_catalog::LogIdentity;
 use baton_types::{Offset, Partition};
-use rdkafka::{
-    bindings::*,
-    consumer::{BaseConsumer, Consumer},
-    types::RDKafkaRespErr,
-};
+use rdkafka::{bindings::*, types::RDKafkaRespErr};
 use std::{
     ffi::{CStr, CString, c_char},
     ptr, slice,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+/// When a broker has not described a topic after this long, the next one is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const RECORDS_A_CALL: usize = 512;
 
 pub enum Item<'a> {
-    Record(Offset, &'a [u8]),
+    Record(Record<'a>),
     /// Every committed record before this offset has been given.
     End(Offset),
-    Failure(RDKafkaRespErr, String),
+    Failure(Failure),
+}
+
+pub struct Failure {
+    code: RDKafkaRespErr,
+    /// For damage that the client found, the first offset of the batch.
+    offset: i64,
+    pub reason: String,
+}
+
+impl Failure {
+    /// A batch fails its checksum or cannot be decompressed, or the broker cannot find its way through its own file.
+    pub fn is_damage(&self) -> bool {
+        use RDKafkaRespErr::*;
+        [RD_KAFKA_RESP_ERR__BAD_MSG, RD_KAFKA_RESP_ERR__BAD_COMPRESSION, RD_KAFKA_RESP_ERR_INVALID_MSG]
+            .contains(&self.code)
+    }
+
+    /// Damage that the broker reports names no batch, so all of it counts as one.
+    pub fn is_same_damage_as(&self, other: &Self) -> bool {
+        let is_from_broker = self.code == RDKafkaRespErr::RD_KAFKA_RESP_ERR_INVALID_MSG;
+        self.code == other.code && (is_from_broker || self.offset == other.offset)
+    }
 }
 
 pub struct PartitionConsumer {
-    client: BaseConsumer,
+    pub client: Client,
     topic: *mut rd_kafka_topic_t,
     partition: i32,
+    is_started: bool,
 }
 
 impl PartitionConsumer {
-    pub fn start(client: BaseConsumer, topic: &str, partition: Partition, from: Offset) -> Result<Self, String> {
+    /// It fetches nothing before [`Self::seek`].
+    pub fn new(client: Client, topic: &str, partition: Partition) -> Result<Self, String> {
         let name = CString::new(topic).map_err(|error| error.to_string())?;
         // SAFETY: the client and the name are alive. `Self` destroys the topic before the client.
-        unsafe {
-            let topic = rd_kafka_topic_new(client.client().native_ptr(), name.as_ptr(), ptr::null_mut());
-            let consumer = (!topic.is_null()).then(|| Self { client, topic, partition: partition.0 as i32 });
-            match consumer {
-                Some(consumer) if rd_kafka_consume_start(topic, consumer.partition, from.0 as i64) == 0 => Ok(consumer),
-                _ => Err(text(rd_kafka_err2str(rd_kafka_last_error()))),
-            }
+        let topic = unsafe { rd_kafka_topic_new(client.native_ptr(), name.as_ptr(), ptr::null_mut()) };
+        if topic.is_null() {
+            return Err(last_error());
+        }
+        Ok(Self { client, topic, partition: partition.0 as i32, is_started: false })
+    }
+
+    /// Drops all that has arrived or is on its way, and fetches from `from` on.
+    pub fn seek(&mut self, from: Offset) -> Result<(), String> {
+        self.stop();
+        // SAFETY: the topic is alive.
+        self.is_started = unsafe { rd_kafka_consume_start(self.topic, self.partition, from.0 as i64) } == 0;
+        if self.is_started { Ok(()) } else { Err(last_error()) }
+    }
+
+    fn stop(&mut self) {
+        if std::mem::take(&mut self.is_started) {
+            // SAFETY: the topic is alive.
+            unsafe { rd_kafka_consume_stop(self.topic, self.partition) };
         }
     }
 
@@ -50,7 +86,8 @@ impl PartitionConsumer {
         let count =
             unsafe { rd_kafka_consume_batch(self.topic, self.partition, 0, messages.as_mut_ptr(), RECORDS_A_CALL) };
         let Ok(count) = usize::try_from(count) else {
-            each(Item::Failure(RDKafkaRespErr::RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION, "no such partition".into()));
+            let code = RDKafkaRespErr::RD_KAFKA_RESP_ERR__UNKNOWN_PARTITION;
+            each(Item::Failure(Failure { code, offset: -1, reason: "no such partition".into() }));
             return false;
         };
         for &message in &messages[..count] {
@@ -58,27 +95,27 @@ impl PartitionConsumer {
             unsafe {
                 let rd_kafka_message_t { err, offset, payload, len, .. } = *message;
                 each(match (err, u64::try_from(offset).map(Offset)) {
-                    (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) if payload.is_null() => {
-                        Item::Record(offset, &[])
-                    }
-                    (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) => {
-                        Item::Record(offset, slice::from_raw_parts(payload.cast(), len))
-                    }
+                    (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) => Item::Record(Record {
+                        offset,
+                        leader_epoch: rd_kafka_message_leader_epoch(message).try_into().ok(),
+                        timestamp: rd_kafka_message_timestamp(message, ptr::null_mut()),
+                        payload: if payload.is_null() { &[] } else { slice::from_raw_parts(payload.cast(), len) },
+                    }),
                     (RDKafkaRespErr::RD_KAFKA_RESP_ERR__PARTITION_EOF, Ok(offset)) => Item::End(offset),
-                    _ => Item::Failure(err, text(rd_kafka_message_errstr(message))),
+                    _ => Item::Failure(Failure { code: err, offset, reason: text(rd_kafka_message_errstr(message)) }),
                 });
                 rd_kafka_message_destroy(message);
             }
         }
         if count < RECORDS_A_CALL {
-            drop_notices(&self.client);
+            client::poll(&self.client);
         }
         count == RECORDS_A_CALL
     }
 
     /// Where the partition ended at the last fetch.
     pub fn end(&self) -> Offset {
-        let (client, mut low, mut high) = (self.client.client().native_ptr(), 0, 0);
+        let (client, mut low, mut high) = (self.client.native_ptr(), 0, 0);
         // SAFETY: the client and the topic are alive.
         unsafe {
             rd_kafka_get_watermark_offsets(client, rd_kafka_topic_name(self.topic), self.partition, &mut low, &mut high)
@@ -89,19 +126,9 @@ impl PartitionConsumer {
 
 impl Drop for PartitionConsumer {
     fn drop(&mut self) {
+        self.stop();
         // SAFETY: the topic is alive, and is not used again.
-        unsafe {
-            rd_kafka_consume_stop(self.topic, self.partition);
-            rd_kafka_topic_destroy(self.topic);
-        }
-    }
-}
-
-/// Logs and drops the client's notices about its connections, which would otherwise pile up. It reconnects by itself.
-pub fn drop_notices(client: &BaseConsumer) {
-    // SAFETY: the client is alive.
-    while unsafe { rd_kafka_outq_len(client.client().native_ptr()) } > 0 {
-        client.poll(Duration::ZERO);
+        unsafe { rd_kafka_topic_destroy(self.topic) };
     }
 }
 
@@ -112,23 +139,49 @@ pub struct Description {
     pub partitions: u32,
 }
 
-pub fn describe(client: &BaseConsumer, topic: &str, patience: Duration) -> Result<Description, String> {
-    let (client, name) = (client.client().native_ptr(), CString::new(topic).map_err(|error| error.to_string())?);
-    // SAFETY: the client is alive. What is made here is destroyed here, after its last use; the request has its own copies.
+/// Asks the `brokers` in turn, each without waiting long for those before it, and takes the first answer. Also returns
+/// how many were asked. librdkafka's own choice would be one fixed broker, even for minutes after that has died.
+pub fn describe(
+    client: &Client,
+    brokers: &[i32],
+    topic: &str,
+    patience: Duration,
+) -> Result<(Description, usize), String> {
+    let (client, name) = (client.native_ptr(), CString::new(topic).map_err(|error| error.to_string())?);
+    let deadline = Instant::now() + patience;
+    // SAFETY: the client is alive. What is made here is destroyed here, after its last use; a request has its own
+    // copies, and its answer is dropped if the queue is gone.
     unsafe {
         let queue = rd_kafka_queue_new(client);
         let topics = rd_kafka_TopicCollection_of_topic_names([name.as_ptr()].as_mut_ptr(), 1);
         let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS);
         rd_kafka_AdminOptions_set_request_timeout(options, patience.as_millis() as i32, ptr::null_mut(), 0);
-        rd_kafka_DescribeTopics(client, topics, options, queue);
-        let event = rd_kafka_queue_poll(queue, 2 * patience.as_millis() as i32);
+        let (mut event, mut asked) = (ptr::null_mut::<rd_kafka_event_t>(), 0);
+        while Instant::now() < deadline && !is_answer(event) {
+            if let Some(broker) = brokers.get(asked) {
+                rd_kafka_AdminOptions_set_broker(options, *broker, ptr::null_mut(), 0);
+                rd_kafka_DescribeTopics(client, topics, options, queue);
+                asked += 1;
+            }
+            rd_kafka_event_destroy(event);
+            event = rd_kafka_queue_poll(queue, HEDGE_AFTER.as_millis() as i32);
+        }
         let description = description_in(event);
         rd_kafka_event_destroy(event);
         rd_kafka_AdminOptions_destroy(options);
         rd_kafka_TopicCollection_destroy(topics);
         rd_kafka_queue_destroy(queue);
-        description
+        Ok((description?, asked))
     }
+}
+
+/// Whether a broker has replied, if only to say that there is no such topic.
+///
+/// # Safety
+/// `event` is null, or alive.
+unsafe fn is_answer(event: *mut rd_kafka_event_t) -> bool {
+    // SAFETY: as above.
+    !event.is_null() && unsafe { rd_kafka_event_error(event) } == RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR
 }
 
 /// # Safety
@@ -156,9 +209,15 @@ unsafe fn description_in(event: *mut rd_kafka_event_t) -> Result<Description, St
     }
 }
 
+/// Of this thread's last call.
+fn last_error() -> String {
+    // SAFETY: librdkafka's descriptions of errors are C strings that outlive this call.
+    unsafe { text(rd_kafka_err2str(rd_kafka_last_error())) }
+}
+
 /// # Safety
 /// `string` is null, or a live C string.
-unsafe fn text(string: *const c_char) -> String {
+pub unsafe fn text(string: *const c_char) -> String {
     // SAFETY: as above.
     if string.is_null() { String::new() } else { unsafe { CStr::from_ptr(string) }.to_string_lossy().into() }
 }

@@ -1,19 +1,26 @@
 //! Reads one partition ahead, on a thread of its own.
 //!
-//! librdkafka carries on at the same offset when a topic is deleted and made again, and skips what it cannot
-//! decompress. So records are handed on only after Kafka has confirmed, later than they were received, that the topic
-//! is still the same; and after any error we start afresh from the first offset that was not handed on.
+//! librdkafka carries on at the same offset when a topic is deleted and made again, or when a broker comes back with
+//! other records there, and it skips what it cannot decompress. So there are three rules:
+//!
+//! - Records are handed on only after Kafka has confirmed, later than they were received, that the topic is the same.
+//! - A log can diverge only when its broker restarts or another takes over. So what arrives after a new connection or in
+//!   a new leader epoch is dropped, and fetched again once the log has been verified against our bookmarks.
+//! - After any error we start afresh, from the first offset that was not handed on.
 
 use super::{
-    native::{Item, PartitionConsumer},
+    native::{Description, Failure, Item, PartitionConsumer},
+    probe::Probe,
     topic::{PATIENCE, Topic},
 };
-use crate::{Fetched, LogError, Reader};
+use crate::{
+    Fetched, LogError, Reader,
+    divergence::{self, Place, Record},
+};
 use async_trait::async_trait;
-use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition};
+use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
+use baton_types::{Millis, Offset, Offsets, Partition};
 use bytes::Bytes;
-use rdkafka::types::RDKafkaRespErr;
 use std::{
     sync::Arc,
     thread,
@@ -24,6 +31,9 @@ use tokio::{sync::mpsc, time::timeout};
 /// How often a reader that keeps up collects what has arrived. Collecting in bulk is what makes a record cheap.
 const PACE: Duration = Duration::from_millis(50);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// After this long without records, the partition's leader is asked for its end. librdkafka waits for a dead leader in
+/// silence, which would look like a lag of zero.
+const IDLE_CHECK_AFTER: Duration = Duration::from_secs(2);
 /// A fetch ends soon after either. A reader holds two, and what librdkafka has queued by [`SETTINGS`].
 const FETCH_BYTES: usize = 2 << 20;
 const FETCH_RECORDS: usize = 20_000;
@@ -58,11 +68,19 @@ impl Reader for KafkaReader {
     }
 }
 
-pub fn start(topic: Arc<Topic>, partition: Partition, next: Offset, expected: Option<LogIdentity>) -> KafkaReader {
+pub fn start(
+    topic: Arc<Topic>,
+    partition: Partition,
+    next: Offset,
+    expected: Option<LogIdentity>,
+    bookmarks: Bookmarks,
+) -> KafkaReader {
     let (hand_on, fetched) = mpsc::channel(1);
     let reader = KafkaReader { topic: topic.clone(), fetched };
     thread::spawn(move || {
-        let mut cursor = Cursor { topic, partition, next, expected, consumer: None, gone_back_to: None };
+        let leader_epoch = bookmarks.as_slice().last().and_then(|last| last.leader_epoch);
+        let mut cursor =
+            Cursor { topic, partition, next, expected, bookmarks, leader_epoch, session: None, loss: None };
         loop {
             let fetched = cursor.advance();
             let failed = fetched.is_err();
@@ -83,74 +101,211 @@ struct Cursor {
     /// The first offset that has not been handed on.
     next: Offset,
     expected: Option<LogIdentity>,
-    /// Positioned at `next`.
-    consumer: Option<PartitionConsumer>,
-    /// The partition was cut back below `next`. That stays a loss when it has grown past `next` again.
-    gone_back_to: Option<Offset>,
+    /// Of the records before `next`.
+    bookmarks: Bookmarks,
+    /// Only records of this epoch are handed on. The log is verified each time that it changes.
+    leader_epoch: Option<u32>,
+    session: Option<Session>,
+    /// A loss is final for this reader, even if the log later grows past `next` again.
+    loss: Option<LogError>,
+}
+
+/// A consumer that is positioned at `next`, in a log that has been verified.
+struct Session {
+    consumer: PartitionConsumer,
+    /// How many connections its client had made before the verification began.
+    connections: u64,
+    /// Where the partition ended when its leader was last asked.
+    end: Offset,
+    last_heard: Instant,
+}
+
+/// What has arrived since the last fetch.
+#[derive(Default)]
+struct Arrived {
+    next: Offset,
+    payloads: Vec<u8>,
+    /// Each record's offset, and where its payload ends.
+    ends: Vec<(Offset, usize)>,
+    last_timestamp: Millis,
+    max_timestamp: Millis,
+    /// What came after the records. All that follows it is dropped.
+    interruption: Option<Interruption>,
+}
+
+enum Interruption {
+    Failure(Failure),
+    LeaderEpoch(Option<u32>),
+}
+
+impl Arrived {
+    fn add(&mut self, item: Item, leader_epoch: Option<u32>) {
+        match item {
+            _ if self.interruption.is_some() => {}
+            Item::Record(record) if record.offset < self.next => {}
+            Item::Record(record) if record.leader_epoch != leader_epoch => {
+                self.interruption = Some(Interruption::LeaderEpoch(record.leader_epoch));
+            }
+            Item::Record(record) => {
+                self.payloads.extend_from_slice(record.payload);
+                self.ends.push((record.offset, self.payloads.len()));
+                self.last_timestamp = record.timestamp;
+                self.max_timestamp = self.max_timestamp.max(record.timestamp);
+                self.next = record.offset.next();
+            }
+            Item::End(offset) => self.next = self.next.max(offset),
+            Item::Failure(failure) => self.interruption = Some(Interruption::Failure(failure)),
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.interruption.is_none() && self.payloads.len() < FETCH_BYTES && self.ends.len() < FETCH_RECORDS
+    }
 }
 
 impl Cursor {
     fn advance(&mut self) -> Result<Fetched, LogError> {
-        let mut consumer = self.consumer.take().map_or_else(|| self.open(), Ok)?;
-        let (mut next, mut payloads, mut ends, mut failure) = (self.next, Vec::new(), Vec::new(), None);
-        let mut more = true;
-        while more && failure.is_none() && payloads.len() < FETCH_BYTES && ends.len() < FETCH_RECORDS {
-            more = consumer.take(|item| match item {
-                _ if failure.is_some() => {}
-                Item::Record(offset, _) if offset < next => {}
-                Item::Record(offset, payload) => {
-                    payloads.extend_from_slice(payload);
-                    ends.push((offset, payloads.len()));
-                    next = Offset(offset.0 + 1);
-                }
-                Item::End(offset) => next = next.max(offset),
-                Item::Failure(code, why) => failure = Some((code, why)),
-            });
+        if let Some(loss) = &self.loss {
+            return Err(loss.clone());
         }
-        let log = self.confirm(if more { Duration::ZERO } else { PACE })?;
-        if let Some((code, why)) = failure.as_ref().filter(|_| next == self.next) {
-            if *code == RDKafkaRespErr::RD_KAFKA_RESP_ERR__LOG_TRUNCATION {
-                self.gone_back_to = Some(next.min(self.topic.held(self.partition)?.end));
-            }
-            return Err(self.check_held(log).err().unwrap_or_else(|| self.topic.unavailable(why)));
+        let fetched = self.fetch();
+        if let Err(loss @ LogError::Lost { .. }) = &fetched {
+            self.loss = Some(loss.clone());
         }
-
-        let (end, mut payloads, mut start) = (consumer.end().max(next), Bytes::from(payloads), 0);
-        self.consumer = failure.is_none().then_some(consumer);
-        let records =
-            ends.into_iter().map(|(offset, end)| (offset, payloads.split_to(end - std::mem::replace(&mut start, end))));
-        Ok(Fetched { log, offsets: std::mem::replace(&mut self.next, next)..next, records: records.collect(), end })
+        fetched
     }
 
-    fn open(&mut self) -> Result<PartitionConsumer, LogError> {
-        let log = self.confirm(Duration::ZERO)?;
-        self.check_held(log)?;
-        PartitionConsumer::start(self.topic.connect(SETTINGS)?, &self.topic.name, self.partition, self.next)
+    fn fetch(&mut self) -> Result<Fetched, LogError> {
+        let mut session = match self.session.take() {
+            Some(session) => session,
+            None => {
+                let topic = self.confirm(PACE)?;
+                if self.partition.0 >= topic.partitions && self.next == Offset(0) {
+                    // It has no events until it is added to the topic.
+                    return Ok(self.hand_on(topic.identity, Arrived::default(), self.next));
+                }
+                self.verify(self.connect()?, topic.identity)?
+            }
+        };
+        let (mut arrived, mut more) = (Arrived { next: self.next, ..Arrived::default() }, true);
+        while more && arrived.has_room() {
+            more = session.consumer.take(|item| arrived.add(item, self.leader_epoch));
+        }
+        let has_reconnected = session.consumer.client.context().established() != session.connections;
+        if has_reconnected {
+            arrived = Arrived { next: self.next, ..Arrived::default() };
+        }
+        let log = self.confirm(if more { Duration::ZERO } else { PACE })?.identity;
+
+        let is_empty = arrived.next == self.next;
+        let interruption = arrived.interruption.take();
+        let fetched = self.hand_on(log, arrived, session.consumer.end().max(session.end));
+        // From here on an error must not be returned unless `fetched` is empty, or its records would be lost.
+        let session = match interruption {
+            Some(Interruption::Failure(failure)) if is_empty => return Err(self.explain(failure, session, log)),
+            Some(Interruption::Failure(_)) => return Ok(fetched),
+            Some(Interruption::LeaderEpoch(epoch)) => {
+                self.leader_epoch = epoch;
+                self.verify(session.consumer, log)
+            }
+            None if has_reconnected => self.verify(session.consumer, log),
+            None if is_empty => self.check_idle(session, log),
+            None => Ok(Session { last_heard: Instant::now(), ..session }),
+        };
+        match session {
+            Err(error) if is_empty => return Err(error),
+            session => self.session = session.ok(),
+        }
+        Ok(fetched)
+    }
+
+    fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, end: Offset) -> Fetched {
+        let (mut payloads, mut start) = (Bytes::from(arrived.payloads), 0);
+        let split = |(offset, end)| (offset, payloads.split_to(end - std::mem::replace(&mut start, end)));
+        let records: Vec<_> = arrived.ends.into_iter().map(split).collect();
+        let bookmark = records.last().map(|&(offset, ref payload)| {
+            let last = Record { offset, leader_epoch: self.leader_epoch, timestamp: arrived.last_timestamp, payload };
+            Bookmark { max_timestamp: arrived.max_timestamp, ..last.bookmark() }
+        });
+        if let Some(bookmark) = bookmark {
+            self.bookmarks.push(bookmark);
+        }
+        let offsets = std::mem::replace(&mut self.next, arrived.next)..arrived.next;
+        Fetched { log, offsets, records, bookmark, end: end.max(self.next) }
+    }
+
+    fn connect(&self) -> Result<PartitionConsumer, LogError> {
+        PartitionConsumer::new(self.topic.connect(SETTINGS)?, &self.topic.name, self.partition)
             .map_err(|why| self.topic.unavailable(why))
     }
 
-    /// Asks Kafka whether the topic is still the one that `next` counts in.
-    fn confirm(&mut self, pace: Duration) -> Result<LogIdentity, LogError> {
-        let log = self.topic.describe(Instant::now(), pace)?.identity;
-        if self.expected.is_some_and(|expected| expected != log) {
-            let reason = format!("the topic {} has been deleted and created again", self.topic.name);
-            return Err(LogError::Lost { reason, resume: self.topic.held(self.partition)?.start, log });
-        }
-        self.expected = Some(log).filter(|log| *log != LogIdentity::default());
-        Ok(log)
+    /// Checks that the log goes on from `next`, and puts the consumer there.
+    fn verify(&self, mut consumer: PartitionConsumer, log: LogIdentity) -> Result<Session, LogError> {
+        // Asking connects a new client to the partition's leader, so that the count below includes that connection.
+        let held = self.held(&consumer)?;
+        let connections = consumer.client.context().established();
+        let place = Place { log, next: self.next, bookmarks: &self.bookmarks };
+        divergence::verify(&place, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
+        consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
+        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now() })
     }
 
-    fn check_held(&mut self, log: LogIdentity) -> Result<(), LogError> {
-        let (held, next) = (self.topic.held(self.partition)?, self.next);
-        if next > held.end {
-            self.gone_back_to.get_or_insert(held.end);
+    /// The partition's offsets. They end at its first open transaction, unless that would put `next` beyond them: a
+    /// new leader can be slower than the last to see that a transaction has ended, and has lost nothing by that.
+    fn held(&self, consumer: &PartitionConsumer) -> Result<Offsets, LogError> {
+        let committed = self.topic.held(&consumer.client, self.partition)?;
+        if self.next <= committed.end {
+            return Ok(committed);
         }
-        let (what, resume) = match self.gone_back_to {
-            Some(end) => (format!("was cut back to offset {end}, after it had been read up to {next}"), end),
-            None if next < held.start => (format!("has deleted offsets {next} to {}", held.start), held.start),
-            None => return Ok(()),
+        self.topic.held(&self.topic.connect(&[("isolation.level", "read_uncommitted")])?, self.partition)
+    }
+
+    fn check_idle(&self, session: Session, log: LogIdentity) -> Result<Session, LogError> {
+        if session.last_heard.elapsed() < IDLE_CHECK_AFTER {
+            return Ok(session);
+        }
+        let end = self.topic.held(&session.consumer.client, self.partition)?.end;
+        if end < self.next {
+            return self.verify(session.consumer, log);
+        }
+        Ok(Session { end, last_heard: Instant::now(), ..session })
+    }
+
+    /// Asks Kafka whether the topic is still the one that `next` counts in.
+    fn confirm(&mut self, pace: Duration) -> Result<Description, LogError> {
+        let topic = self.topic.describe(Instant::now(), pace)?;
+        let log = topic.identity;
+        if self.expected.is_some_and(|expected| expected != log) {
+            let mut reason = format!(
+                "the topic {} has been deleted and created again, or the table's address leads to another Kafka cluster",
+                self.topic.name
+            );
+            let mut resume = Offset(0);
+            if self.partition.0 < topic.partitions {
+                resume = self.topic.held(&self.topic.connect(&[])?, self.partition)?.start;
+            } else {
+                reason += "; the new topic does not have this partition";
+            }
+            return Err(LogError::Lost { reason, resume, log, bookmarks: Bookmarks::default(), is_expired: false });
+        }
+        self.expected = Some(log).filter(|log| *log != LogIdentity::default());
+        Ok(topic)
+    }
+
+    /// Finds out whether a failure at `next` is a loss, or may pass.
+    fn explain(&self, failure: Failure, session: Session, log: LogIdentity) -> LogError {
+        let Session { mut consumer, end, .. } = match self.verify(session.consumer, log) {
+            Ok(session) => session,
+            Err(error) => return error,
         };
-        let reason = format!("partition {} of the Kafka topic {} {what}", self.partition, self.topic.name);
-        Err(LogError::Lost { reason, resume: resume.max(held.start), log })
+        let mut probe = Probe { topic: &self.topic, consumer: &mut consumer };
+        if failure.is_damage()
+            && let Ok(Some(resume)) = probe.end_of_damage(self.next..end)
+        {
+            let reason =
+                format!("Kafka's batch with offsets {} to {resume} is damaged ({})", self.next, failure.reason);
+            return LogError::Lost { reason, resume, log, bookmarks: self.bookmarks.clone(), is_expired: false };
+        }
+        self.topic.unavailable(failure.reason)
     }
 }

@@ -2,6 +2,7 @@
 
 use super::{reader, topic::Topic};
 use crate::{LogError, Reader};
+use baton_catalog::Bookmarks;
 use baton_types::{Offset, Offsets, Partition};
 use bytes::Bytes;
 use std::{
@@ -23,7 +24,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
         .into_iter()
         .map(|(partition, held)| {
             let from = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
-            (reader::start(topic.clone(), partition, from, None), held.end)
+            (reader::start(topic.clone(), partition, from, None, Bookmarks::default()), held.end)
         })
         .collect();
     let mut records = Vec::new();
@@ -43,6 +44,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
 fn filled(topic: &Topic) -> Result<Vec<(Partition, Offsets)>, LogError> {
     let started = Instant::now();
     let partitions = (0..topic.describe(started, Duration::ZERO)?.partitions).map(Partition);
-    let held = partitions.take_while(|_| started.elapsed() < PATIENCE).map(|it| Ok((it, topic.held(it)?)));
+    let client = topic.connect(&[])?;
+    let held = partitions.take_while(|_| started.elapsed() < PATIENCE).map(|it| Ok((it, topic.held(&client, it)?)));
     held.filter(|held| !matches!(held, Ok((_, offsets)) if offsets.is_empty())).take(MAX_PARTITIONS).collect()
 }

@@ -91,7 +91,7 @@ async fn reads_every_kind_of_producer_and_new_partitions() {
 
     assert_eq!(broker.logs.partitions(&broker.stream()).await, Ok(3));
     let mut early = broker.reader(4, 0, None);
-    assert!(matches!(early.fetch().await, Err(LogError::Unavailable(_))));
+    assert!(fetch(&mut *early).await.unwrap().offsets.is_empty());
     broker.kafka.grow_topic(broker.topic, 5);
     assert_eq!(broker.logs.partitions(&broker.stream()).await, Ok(5));
     let added = broker.produce(4, events(0..3)).await;

@@ -26,7 +26,7 @@ trait Subject: Send + Sync {
     async fn start_over(&mut self);
 
     fn reader(&self, partition: u32, from: u64, expected: Option<LogIdentity>) -> Box<dyn Reader> {
-        self.log().reader(&self.stream(), Partition(partition), Offset(from), expected)
+        self.log().reader(&self.stream(), Partition(partition), Offset(from), expected, Default::default())
     }
 }
 

@@ -130,6 +130,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Seal { .. } => "ops: seals",
             TableOp::Handoff { .. } => "ops: handoffs",
             TableOp::Assign { .. } => "ops: assignments",
+            TableOp::Stop { .. } => "ops: stops",
             TableOp::Skip { .. } => "ops: skips",
             TableOp::Update(_) => "ops: table updates",
             TableOp::FinishLoad { .. } => "ops: loads and replacements",

@@ -38,6 +38,8 @@ pub(crate) use ensure;
 #[derive(Default)]
 pub struct History {
     pub log: BTreeMap<Partition, Vec<Logged>>,
+    /// The partitions that have lost their tail, and for each time whether a new leader epoch began.
+    pub divergences: BTreeMap<Partition, Vec<bool>>,
     /// The rows of each load, by its id less one.
     pub loads: Vec<Vec<Row>>,
     /// Those that were not refused, with the version that was acknowledged, if one was.
@@ -54,6 +56,12 @@ pub struct Logged {
     pub row: Option<Row>,
     /// When the log acknowledged it.
     pub at: Duration,
+    /// Tells it from other records that Kafka has had at this offset. Zero in the built-in log.
+    pub fingerprint: u64,
+    /// The position in the history of the record that came before it in the log.
+    pub previous: Option<usize>,
+    /// Kafka has lost it with its tail. It may have been saved before.
+    pub is_lost: bool,
 }
 
 pub struct Asked {

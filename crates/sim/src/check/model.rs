@@ -2,10 +2,10 @@
 //! the clients' changes, and from the catalog where the horizons of expiry stand, which `horizons` checks.
 //! It knows nothing of files, seals, handoffs, compaction or summaries.
 
-use super::History;
+use super::{History, Logged};
 use crate::clients::{TABLE_ID, events::Row, queries::key_is};
-use baton_catalog::{Catalog, Commit, Draft, Expiry, Op, TableOp};
-use baton_types::{Interval, LoadId, Millis, Offset, Partition, Version};
+use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, Op, TableOp};
+use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version};
 use std::collections::BTreeMap;
 
 const NEVER: Version = Version(u64::MAX);
@@ -32,11 +32,29 @@ pub struct Model {
     pub replaced: Vec<(Version, Interval)>,
     /// By partition: how far it is saved from each version on.
     saved: BTreeMap<Partition, BTreeMap<Version, Offset>>,
+    /// By partition: our offsets less the log's, from each version on.
+    shifts: BTreeMap<Partition, BTreeMap<Version, i64>>,
+    /// By partition and position in the history.
+    pub times_saved: BTreeMap<(Partition, usize), u32>,
     /// The malformed events among those that were saved.
     pub rejected: u64,
     has_extra: bool,
     /// For each replacement under way, its interval and how many rows there were when it began.
     replacing: BTreeMap<LoadId, (Interval, usize)>,
+}
+
+/// The positions in `log` of the records at `offsets`. Where Kafka has had several, the checkpoint's last record says
+/// which history was read.
+fn read_by(checkpoint: &Checkpoint, log: &[Logged], has_diverged: bool, offsets: Offsets) -> Vec<usize> {
+    if !has_diverged {
+        return (0..log.len()).filter(|index| offsets.contains(&log[*index].offset)).collect();
+    }
+    let bookmark = checkpoint.bookmarks.as_slice().last();
+    let last = bookmark.and_then(|it| log.iter().position(|logged| logged.fingerprint == it.fingerprint));
+    let backwards = std::iter::successors(last, |index| log[*index].previous);
+    let mut read: Vec<_> = backwards.take_while(|index| offsets.contains(&log[*index].offset)).collect();
+    read.reverse();
+    read
 }
 
 impl Model {
@@ -71,8 +89,13 @@ impl Model {
         match op {
             TableOp::Checkpoint(checkpoint) => {
                 let new = self.saved(checkpoint.partition, version)..checkpoint.offsets.end;
-                let log = history.log.get(&checkpoint.partition).into_iter().flatten();
-                for logged in log.filter(|logged| new.contains(&logged.offset)) {
+                let log = history.log.get(&checkpoint.partition).map_or(&[][..], Vec::as_slice);
+                let shift = self.shift(checkpoint.partition, version);
+                let in_log = |ours: Offset| Offset(ours.0.saturating_sub_signed(shift));
+                let has_diverged = history.divergences.contains_key(&checkpoint.partition);
+                for index in read_by(checkpoint, log, has_diverged, in_log(new.start)..in_log(new.end)) {
+                    *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
+                    let logged = &log[index];
                     let row = logged.row.map(|row| Row { extra: row.extra.filter(|_| self.has_extra), ..row });
                     self.rejected += u64::from(row.is_none());
                     let accepted = row.filter(|row| row.time >= checkpoint.accepted_from);
@@ -82,7 +105,11 @@ impl Model {
                 self.saved.entry(checkpoint.partition).or_default().insert(version, new.end.max(new.start));
             }
             TableOp::Skip { partition, resume, .. } => {
-                _ = self.saved.entry(*partition).or_default().insert(version, *resume)
+                // Our offsets leap over a gap, and stay where they are when the log's go back.
+                let (saved, shift) = (self.saved(*partition, version), self.shift(*partition, version));
+                let saved = saved.max(Offset(resume.0.saturating_add_signed(shift)));
+                self.saved.entry(*partition).or_default().insert(version, saved);
+                self.shifts.entry(*partition).or_default().insert(version, saved.0 as i64 - resume.0 as i64);
             }
             TableOp::Update(spec) => self.has_extra = spec.column("extra").is_some(),
             TableOp::BeginLoad { load, replace: Some(interval) } => {
@@ -115,6 +142,10 @@ impl Model {
 
     pub fn saved(&self, partition: Partition, version: Version) -> Offset {
         self.saved.get(&partition).and_then(|saved| saved.range(..=version).next_back()).map_or(Offset(0), |it| *it.1)
+    }
+
+    pub fn shift(&self, partition: Partition, version: Version) -> i64 {
+        self.shifts.get(&partition).and_then(|shifts| shifts.range(..=version).next_back()).map_or(0, |it| *it.1)
     }
 
     pub fn rows_at(&self, version: Version) -> impl Iterator<Item = Row> {

@@ -3,8 +3,8 @@
 use super::{Answered, Asked, History, Violation, ensure, model::Model};
 use crate::{cluster::Cluster, world::ms};
 use baton_catalog::{Commit, Op, TableOp};
-use baton_types::{Intervals, Partition, QueryError};
-use std::time::Duration;
+use baton_types::{Intervals, Offset, Partition, QueryError};
+use std::{collections::BTreeMap, time::Duration};
 
 const EXACTLY_ONCE: &str = "promise 1: every saved event counts exactly once";
 const ONE_VERSION: &str = "promise 2: one version of each chunk";
@@ -38,11 +38,11 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
             }
             match (cluster.scenario.gentle, asked.at >= calm + RECOVERY) {
                 (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
-                    is_complete_and_fresh(&history, asked, VISIBLE_WHEN_HEALTHY)
+                    is_complete_and_fresh(&history, &model, asked, VISIBLE_WHEN_HEALTHY)
                 }
-                (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(&history, asked, RECOVERY),
-                (true, _) => is_complete_and_fresh(&history, asked, VISIBLE_ACROSS_A_FAULT),
-                (_, true) => is_complete_and_fresh(&history, asked, RECOVERY),
+                (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(&history, &model, asked, RECOVERY),
+                (true, _) => is_complete_and_fresh(&history, &model, asked, VISIBLE_ACROSS_A_FAULT),
+                (_, true) => is_complete_and_fresh(&history, &model, asked, RECOVERY),
                 _ => Ok(()),
             }
         };
@@ -52,7 +52,8 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     ensure!(rejected == model.rejected, EXACTLY_ONCE, "{rejected} events count as rejected, not {}", model.rejected);
     let too_old = cluster.table().too_old;
     ensure!(too_old == model.too_old, ACCOUNTED, "{too_old} events count as too old, not {}", model.too_old);
-    skips_only_what_was_lost(cluster, &commits)?;
+    skips_only_what_was_lost(cluster, &history, &commits)?;
+    misses_nothing_after_a_divergence(cluster, &history, &model)?;
     requests_happen_once(&history, &commits)
 }
 
@@ -106,12 +107,13 @@ fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Resu
     Err(Violation { checker, what })
 }
 
-fn is_complete_and_fresh(history: &History, asked: &Asked, within: Duration) -> Result<(), Violation> {
+fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within: Duration) -> Result<(), Violation> {
     let answered = asked.outcome.as_ref().map_err(|error| Violation { checker: AVAILABLE, what: error.to_string() })?;
     ensure!(answered.missing.is_empty(), AVAILABLE, "it lacks {}", answered.missing);
     for (partition, log) in &history.log {
         let read = answered.offsets.get(partition.0 as usize).copied().unwrap_or_default();
-        if let Some(unseen) = log.iter().find(|logged| logged.offset >= read) {
+        let read = Offset(read.0.saturating_sub_signed(model.shift(*partition, answered.version)));
+        if let Some(unseen) = log.iter().find(|logged| logged.offset >= read && !logged.is_lost) {
             let (offset, at) = (unseen.offset, unseen.at);
             ensure!(
                 at + within > asked.at,
@@ -123,11 +125,36 @@ fn is_complete_and_fresh(history: &History, asked: &Asked, within: Duration) -> 
     Ok(())
 }
 
-fn skips_only_what_was_lost(cluster: &Cluster, commits: &[Commit]) -> Result<(), Violation> {
+/// A skip passes over what retention has deleted, or goes back in a log that has diverged.
+fn skips_only_what_was_lost(cluster: &Cluster, history: &History, commits: &[Commit]) -> Result<(), Violation> {
+    // Our offsets less the log's. Several tables may read the one topic.
+    let mut shifts = BTreeMap::new();
     for op in commits.iter().flat_map(|commit| &commit.ops) {
-        if let Op::Table(_, TableOp::Skip { partition, saved, resume, .. }) = op {
-            let lost = cluster.scenario.kafka && *resume <= cluster.kafka.kept()[partition.0 as usize].start;
-            ensure!(lost && saved <= resume, EXACTLY_ONCE, "partition {partition} skips from {saved} to {resume}");
+        if let Op::Table(table, TableOp::Skip { partition, saved, resume, .. }) = op {
+            let shift = shifts.entry((table, partition)).or_insert(0);
+            let from = Offset(saved.0 - *shift);
+            *shift += from.0.saturating_sub(resume.0);
+            let is_justified = if from < *resume {
+                cluster.scenario.kafka && *resume <= cluster.kafka.kept()[partition.0 as usize].start
+            } else {
+                history.divergences.contains_key(partition)
+            };
+            ensure!(is_justified, EXACTLY_ONCE, "partition {partition} skips from {from} to {resume}");
+        }
+    }
+    Ok(())
+}
+
+/// All that the log still has is saved in the end. Only a leader epoch that was used twice excuses saving it twice.
+fn misses_nothing_after_a_divergence(cluster: &Cluster, history: &History, model: &Model) -> Result<(), Violation> {
+    for (partition, began_new_epochs) in &history.divergences {
+        let start = cluster.kafka.kept()[partition.0 as usize].start;
+        for (index, logged) in history.log.get(partition).into_iter().flatten().enumerate() {
+            let times = model.times_saved.get(&(*partition, index)).copied().unwrap_or(0);
+            let is_missed = times == 0 && !logged.is_lost && logged.offset >= start;
+            let is_repeated = times > 1 && !began_new_epochs.contains(&false);
+            let offset = logged.offset;
+            ensure!(!is_missed && !is_repeated, EXACTLY_ONCE, "offset {offset} of {partition} is saved {times} times");
         }
     }
     Ok(())

@@ -36,9 +36,9 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
     let status = cluster.status().await.ok_or(Violation { checker: SETTLES, what: "no coordinator leads".into() })?;
     let table = cluster.table();
     for (partition, log) in &cluster.history.lock().log {
-        let saved = table.tails.get(partition.0 as usize).map(|tail| tail.saved);
+        let saved = table.tails.get(partition.0 as usize).map(|tail| tail.log_offset(tail.saved));
         ensure!(
-            saved > log.last().map(|last| last.offset),
+            saved > log.iter().rfind(|logged| !logged.is_lost).map(|last| last.offset),
             SETTLES,
             "partition {partition} is at {saved:?}: {status:?}"
         );

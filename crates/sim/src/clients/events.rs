@@ -81,12 +81,16 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
             loop {
                 let append = log.append(TABLE_ID, partition, Some(("producer".into(), sequence)), records.clone());
                 match timeout(ms(2_000), append).await {
-                    Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(Offset).collect(),
+                    Ok(Ok(offsets)) => break (offsets.start.0..offsets.end.0).map(|at| (Offset(at), 0)).collect(),
                     _ => sleep(ms(200)).await,
                 }
             }
         };
-        let logged = offsets.into_iter().zip(rows).map(|(offset, row)| Logged { offset, row, at: world.elapsed() });
-        cluster.history.lock().log.entry(partition).or_default().extend(logged);
+        let mut history = cluster.history.lock();
+        let log = history.log.entry(partition).or_default();
+        for ((offset, fingerprint), row) in offsets.into_iter().zip(rows) {
+            let previous = log.iter().rposition(|logged| !logged.is_lost);
+            log.push(Logged { offset, fingerprint, row, at: world.elapsed(), previous, is_lost: false });
+        }
     }
 }

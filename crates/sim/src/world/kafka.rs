@@ -1,14 +1,17 @@
 //! What sets Kafka apart from the built-in log: holes among its offsets, a start above zero, partitions that appear,
-//! and retention that does not wait for its readers.
+//! retention that does not wait for its readers, and a tail that is lost and written again.
 
 use super::{Process, ms};
 use async_trait::async_trait;
-use baton_catalog::LogIdentity;
-use baton_log::{Fetched, Log, LogError, Reader, Stream};
-use baton_types::{Offset, Offsets, Partition, TableId};
+use baton_catalog::{Bookmarks, LogIdentity};
+use baton_log::{
+    Fetched, Log, LogError, Reader, Stream,
+    divergence::{self, Place, Record, Replay},
+};
+use baton_types::{Millis, Offset, Offsets, Partition, TableId};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 use tokio::time::sleep;
 
 const IDENTITY: LogIdentity = LogIdentity(7);
@@ -19,14 +22,36 @@ pub struct Kafka(Mutex<Vec<Lane>>);
 
 struct Lane {
     kept: Offsets,
-    records: BTreeMap<Offset, Bytes>,
+    /// With the leader epoch and the timestamp of each.
+    records: BTreeMap<Offset, (u32, Millis, Bytes)>,
+    leader_epoch: u32,
+    /// Of the last record. Each is one later.
+    timestamp: Millis,
+}
+
+impl Lane {
+    fn records_in(&self, offsets: Offsets) -> impl Iterator<Item = Record<'_>> {
+        self.records.range(offsets).map(|(&offset, (epoch, timestamp, payload))| Record {
+            offset,
+            leader_epoch: Some(*epoch),
+            timestamp: *timestamp,
+            payload,
+        })
+    }
+}
+
+impl Replay for Lane {
+    fn replay(&mut self, offsets: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError> {
+        _ = self.records_in(offsets).try_for_each(visit);
+        Ok(())
+    }
 }
 
 impl Kafka {
     pub const NAME: &str = "kafka";
 
     pub fn add_partition(&self, start: Offset) {
-        self.0.lock().push(Lane { kept: start..start, records: BTreeMap::new() });
+        self.0.lock().push(Lane { kept: start..start, records: BTreeMap::new(), leader_epoch: 0, timestamp: 0 });
     }
 
     /// By partition.
@@ -35,12 +60,24 @@ impl Kafka {
     }
 
     /// Leaves `hole` offsets unused after the record, as transaction markers and aborted records do.
-    pub fn append(&self, partition: Partition, record: Bytes, hole: u64) -> Offset {
+    /// Returns its offset and its fingerprint.
+    pub fn append(&self, partition: Partition, record: Bytes, hole: u64) -> (Offset, u64) {
         let lane = &mut self.0.lock()[partition.0 as usize];
         let offset = lane.kept.end;
-        lane.records.insert(offset, record);
+        lane.timestamp += 1;
+        lane.records.insert(offset, (lane.leader_epoch, lane.timestamp, record));
         lane.kept.end.0 += 1 + hole;
-        offset
+        let record = lane.records_in(offset..lane.kept.end).next().expect("it has just been added");
+        (offset, record.bookmark().fingerprint)
+    }
+
+    /// Loses up to `offsets` of the newest, which later records get again. Returns the first of them.
+    pub fn lose_tail(&self, partition: Partition, offsets: u64, starts_new_epoch: bool) -> Offset {
+        let lane = &mut self.0.lock()[partition.0 as usize];
+        lane.kept.end = Offset(lane.kept.end.0.saturating_sub(offsets)).max(lane.kept.start);
+        lane.records.split_off(&lane.kept.end);
+        lane.leader_epoch += u32::from(starts_new_epoch);
+        lane.kept.end
     }
 
     pub fn forget(&self, partition: Partition) {
@@ -73,8 +110,15 @@ impl Log for KafkaClient {
         self.reach().await.map(|()| self.kafka.0.lock().len() as u32)
     }
 
-    fn reader(&self, _: &Stream, partition: Partition, from: Offset, _: Option<LogIdentity>) -> Box<dyn Reader> {
-        Box::new(KafkaReader { client: self.clone(), partition, from })
+    fn reader(
+        &self,
+        _: &Stream,
+        partition: Partition,
+        from: Offset,
+        _: Option<LogIdentity>,
+        bookmarks: Bookmarks,
+    ) -> Box<dyn Reader> {
+        Box::new(KafkaReader { client: self.clone(), partition, from, bookmarks })
     }
 
     async fn append(
@@ -96,6 +140,7 @@ struct KafkaReader {
     client: KafkaClient,
     partition: Partition,
     from: Offset,
+    bookmarks: Bookmarks,
 }
 
 #[async_trait]
@@ -106,14 +151,25 @@ impl Reader for KafkaReader {
             sleep(ms(100)).await;
         }
         self.client.reach().await?;
-        let Lane { kept, records } = &kafka.0.lock()[lane];
-        if self.from < kept.start {
-            return Err(LogError::Lost { reason: "retention has passed it".into(), resume: kept.start, log: IDENTITY });
+        let lane = &mut kafka.0.lock()[lane];
+        let kept = lane.kept.clone();
+        divergence::verify(&Place { log: IDENTITY, next: self.from, bookmarks: &self.bookmarks }, &kept, lane)?;
+        // It may end inside a hole. It has the records of one leader epoch.
+        let mut offsets = self.from..kept.end.min(Offset(self.from.0 + process.world.dice.spread(1, 200)));
+        let mut read: Vec<Record> = Vec::new();
+        for record in lane.records_in(offsets.clone()) {
+            if read.last().is_some_and(|last| last.leader_epoch != record.leader_epoch) {
+                offsets.end = record.offset;
+                break;
+            }
+            read.push(record);
         }
-        // It may end inside a hole.
-        let offsets = self.from..kept.end.min(Offset(self.from.0 + process.world.dice.spread(1, 200)));
+        let bookmark = read.last().map(Record::bookmark);
+        if let Some(bookmark) = bookmark {
+            self.bookmarks.push(bookmark);
+        }
         self.from = offsets.end;
-        let records = records.range(offsets.clone()).map(|(offset, record)| (*offset, record.clone())).collect();
-        Ok(Fetched { log: IDENTITY, offsets, records, end: kept.end })
+        let records = read.iter().map(|record| (record.offset, Bytes::copy_from_slice(record.payload))).collect();
+        Ok(Fetched { log: IDENTITY, offsets, records, bookmark, end: kept.end })
     }
 }

@@ -1,0 +1,48 @@
+//! Events that the log has acknowledged and that are not saved yet. They were written for the table as it is now.
+
+use crate::{ApiError, Code, Service};
+use baton_catalog::{Table, Tail};
+use baton_log::{LogError, Stream};
+use baton_types::{Offset, Partition};
+use futures::future::try_join_all;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// As long as events may take to become visible while ingestion is healthy.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns once all the events that the log has now are saved, so that a change to how events are read spares them.
+pub async fn wait_until_saved(service: &Service, table: &Table) -> Result<(), ApiError> {
+    let wait = async {
+        let ends = table.partitions().map(|(partition, tail)| log_end(service, table, partition, tail));
+        let ends = try_join_all(ends).await?;
+        loop {
+            let catalog = service.broker.head().await?;
+            let tails = catalog.tables.get(&table.id).into_iter().flat_map(|table| &table.tails);
+            if tails.zip(&ends).all(|(tail, end)| tail.saved >= *end) {
+                return Ok(());
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(SAVE_TIMEOUT, wait).await.unwrap_or_else(|_| {
+        Err(Code::Conflict.because(
+            "the log has events that are not saved yet, and this change would reject them; nothing was changed. \
+             Try again when `baton status` shows no lag",
+        ))
+    })
+}
+
+/// In our own offsets.
+async fn log_end(service: &Service, table: &Table, partition: Partition, tail: &Tail) -> Result<Offset, ApiError> {
+    let (stream, from) = (Stream::of(table.id, &table.spec), tail.log_offset(tail.saved));
+    let mut reader = service.log.reader(&stream, partition, from, tail.log, tail.bookmarks.clone());
+    loop {
+        match reader.fetch().await {
+            Ok(fetched) => return Ok(tail.our_offset(fetched.end)),
+            Err(LogError::Unavailable(_)) => sleep(POLL_INTERVAL).await,
+            Err(error) => return Err(Code::Conflict.because(format!("partition {partition} cannot be read: {error}"))),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! What we remember of the Kafka records that were read, to tell later whether the log still has those very records.
+//!
+//! Kafka can lose its newest records and give their offsets to other ones. An offset alone therefore does not identify
+//! a place in the log. The log crate does the comparing; this module only keeps the list short.
+
+use baton_types::{Millis, Offset};
+use serde::{Deserialize, Serialize};
+
+/// Bookmarks kept for a partition. Each takes about 25 bytes, in every snapshot and every message that has the tail.
+const MAX_BOOKMARKS: usize = 32;
+/// Leader epochs that keep a bookmark of their own. The other bookmarks are spread over the offsets.
+const MAX_EPOCHS: usize = 12;
+
+/// Describes the records after the previous bookmark, up to and including the one at `offset`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// In the log's own offsets.
+    pub offset: Offset,
+    /// A hash of the record at `offset`.
+    pub fingerprint: u64,
+    /// The Kafka leader epoch in which all these records were written. `None` if there were several, or it is unknown.
+    pub leader_epoch: Option<u32>,
+    /// The highest Kafka timestamp among these records.
+    pub max_timestamp: Millis,
+}
+
+impl Bookmark {
+    /// Makes this bookmark stand for the records of the one before it too.
+    fn absorb(&mut self, previous: Self) {
+        self.max_timestamp = self.max_timestamp.max(previous.max_timestamp);
+        if self.leader_epoch != previous.leader_epoch {
+            self.leader_epoch = None;
+        }
+    }
+}
+
+/// In the order of their offsets. They lie close together near the newest record, and further apart towards the oldest.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bookmarks(Vec<Bookmark>);
+
+impl Bookmarks {
+    pub fn as_slice(&self) -> &[Bookmark] {
+        &self.0
+    }
+
+    /// The first `count`.
+    pub fn prefix(&self, count: usize) -> Self {
+        Self(self.0[..count].to_vec())
+    }
+
+    /// Adds a bookmark for records that follow all the others.
+    pub fn push(&mut self, bookmark: Bookmark) {
+        self.0.push(bookmark);
+        if self.0.len() > MAX_BOOKMARKS {
+            let index = self.least_useful();
+            let removed = self.0.remove(index);
+            self.0[index].absorb(removed);
+        }
+    }
+
+    /// Like [`Self::push`], but in place of the last bookmark if that is of the same leader epoch.
+    pub fn advance(&mut self, mut bookmark: Bookmark) {
+        if let Some(last) = self.0.pop_if(|last| last.leader_epoch == bookmark.leader_epoch) {
+            bookmark.absorb(last);
+        }
+        self.push(bookmark);
+    }
+
+    /// The bookmark whose removal leaves the smallest gap, relative to that gap's distance from the newest record.
+    /// Never the newest, and the last of an epoch only when there are too many epochs.
+    fn least_useful(&self) -> usize {
+        let all = &self.0;
+        let ends_epoch = |index: &usize| all[*index].leader_epoch != all[index + 1].leader_epoch;
+        let candidates = 0..all.len() - 1;
+        if candidates.clone().filter(ends_epoch).count() >= MAX_EPOCHS {
+            return 0;
+        }
+        let newest = all[all.len() - 1].offset.0;
+        let relative_gap = |index: usize| {
+            let start = index.checked_sub(1).map_or(0, |previous| all[previous].offset.0);
+            let end = all[index + 1].offset.0;
+            end.saturating_sub(start) as f64 / (newest.saturating_sub(end) as f64 + 1.0)
+        };
+        let removable = candidates.filter(|index| !ends_epoch(index));
+        removable.min_by(|one, other| relative_gap(*one).total_cmp(&relative_gap(*other))).unwrap_or(0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bookmarks(count: u64, epoch_of: impl Fn(u64) -> u64) -> Vec<Bookmark> {
+        let mut bookmarks = Bookmarks::default();
+        for n in 1..=count {
+            let leader_epoch = Some(epoch_of(n) as u32);
+            bookmarks.push(Bookmark { offset: Offset(n), fingerprint: n, leader_epoch, max_timestamp: n as Millis });
+        }
+        assert_eq!(bookmarks.0.len(), MAX_BOOKMARKS);
+        bookmarks.0
+    }
+
+    #[test]
+    fn after_a_day_of_checkpoints_there_is_a_bookmark_near_any_depth() {
+        const DAY: u64 = 86_400;
+        let kept = bookmarks(DAY, |_| 0);
+        for depth in 1..DAY / 4 {
+            let before = kept.iter().rfind(|it| it.offset.0 <= DAY - depth).map_or(0, |it| it.offset.0);
+            assert!(DAY - before <= 3 * depth, "the nearest to depth {depth} is at {}", DAY - before);
+        }
+    }
+
+    #[test]
+    fn recent_epochs_keep_their_last_record_and_no_bookmark_claims_another_epoch() {
+        let kept = bookmarks(10_000, |n| n / 100);
+        for epoch in 92..100 {
+            assert!(kept.iter().any(|it| it.offset.0 == epoch * 100 + 99));
+        }
+        assert_eq!(kept[0].leader_epoch, None);
+        for pair in kept.windows(2) {
+            assert_eq!(pair[1].leader_epoch, Some(((pair[0].offset.0 + 1) / 100) as u32));
+        }
+    }
+}

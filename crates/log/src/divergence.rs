@@ -1,0 +1,257 @@
+//! Whether a Kafka partition still has the records that were read from it, and if not, where the two histories part.
+//!
+//! It decides from [`Bookmarks`] and from what the log holds now. The simulation's Kafka uses it too.
+
+use crate::LogError;
+use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
+use baton_types::{Millis, Offset, Offsets};
+use std::ops::ControlFlow;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A committed record, as Kafka gives it.
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    pub offset: Offset,
+    pub leader_epoch: Option<u32>,
+    pub timestamp: Millis,
+    pub payload: &'a [u8],
+}
+
+impl Record<'_> {
+    /// A bookmark for this record alone.
+    pub fn bookmark(&self) -> Bookmark {
+        let Self { offset, leader_epoch, timestamp, payload } = *self;
+        let seed = (timestamp as u64) ^ u64::from(leader_epoch.unwrap_or(u32::MAX)).rotate_right(16);
+        Bookmark { offset, fingerprint: xxh3_64_with_seed(payload, seed), leader_epoch, max_timestamp: timestamp }
+    }
+
+    /// Whether it certainly is none of the records that `bookmark` stands for.
+    fn contradicts(&self, bookmark: &Bookmark) -> bool {
+        self.is_of_another_epoch_than(bookmark)
+            || self.timestamp > bookmark.max_timestamp
+            || (self.offset == bookmark.offset && self.bookmark().fingerprint != bookmark.fingerprint)
+    }
+
+    fn is_of_another_epoch_than(&self, bookmark: &Bookmark) -> bool {
+        bookmark.leader_epoch.is_some() && self.leader_epoch != bookmark.leader_epoch
+    }
+}
+
+/// Reads a partition again.
+pub trait Replay {
+    /// Visits the committed records in `offsets`, in order. A damaged batch ends the visit early.
+    fn replay(&mut self, offsets: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError>;
+}
+
+/// A reader's place in a partition.
+pub struct Place<'a> {
+    pub log: LogIdentity,
+    /// The first offset that has not been read.
+    pub next: Offset,
+    pub bookmarks: &'a Bookmarks,
+}
+
+/// Fails with [`LogError::Lost`] unless reading can go on at `place`, in a partition that now has the offsets `held`.
+pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Result<(), LogError> {
+    let Place { log, next, bookmarks } = *place;
+    let mut comparison = Comparison { bookmarks, next, held: held.clone(), partition };
+    if next < held.start {
+        let reason = format!("Kafka has deleted offsets {next} to {}, which had not been read", held.start);
+        return Err(LogError::Lost { reason, resume: held.start, log, bookmarks: bookmarks.clone(), is_expired: true });
+    }
+    if next <= held.end && !comparison.has_other_records()? {
+        return Ok(());
+    }
+    let Common { end: resume, bookmarks, is_exact } = comparison.common_prefix()?;
+    let cause = "as after an unclean leader election or the loss of writes that were not synced";
+    let reason = if is_exact {
+        format!("Kafka's log has diverged, {cause}: it no longer has what was read from offset {resume} to {next}")
+    } else {
+        format!(
+            "Kafka's log has diverged, {cause}: somewhere from offset {resume} to {next} it stops having what was \
+             read, and reading on from {resume} counts the events before that point twice"
+        )
+    };
+    Err(LogError::Lost { reason, resume, log, bookmarks, is_expired: false })
+}
+
+/// The part of the log that is as it was read.
+struct Common {
+    end: Offset,
+    bookmarks: Bookmarks,
+    /// Otherwise some records after `end` may have been read too.
+    is_exact: bool,
+}
+
+struct Comparison<'a> {
+    bookmarks: &'a Bookmarks,
+    next: Offset,
+    held: Offsets,
+    partition: &'a mut dyn Replay,
+}
+
+impl Comparison<'_> {
+    /// Visits those of `offsets` that were read and that the log still holds.
+    fn replay(&mut self, offsets: Offsets, mut visit: impl FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError> {
+        let offsets = offsets.start.max(self.held.start)..offsets.end.min(self.held.end).min(self.next);
+        if offsets.is_empty() { Ok(()) } else { self.partition.replay(offsets, &mut visit) }
+    }
+
+    /// Whether the log has a record below `next` that is not the one that was read. A record that is merely absent
+    /// proves nothing, since retention or compaction may have removed it. Then the records before it decide.
+    fn has_other_records(&mut self) -> Result<bool, LogError> {
+        let bookmarks = self.bookmarks.as_slice();
+        let Some(last) = bookmarks.last() else { return Ok(false) };
+        // Between the last record and `next` there were only transaction markers and aborted records.
+        let mut verdict = self.compare(last.offset..self.next, last)?;
+        for (index, bookmark) in bookmarks.iter().enumerate().rev() {
+            if verdict.is_some() {
+                break;
+            }
+            verdict = self.compare(end_of(&bookmarks[..index])..bookmark.offset.next(), bookmark)?;
+        }
+        Ok(verdict.unwrap_or(false))
+    }
+
+    /// Whether a record in `offsets` lies beyond `bookmark` or contradicts it. `None` if there are no records.
+    fn compare(&mut self, offsets: Offsets, bookmark: &Bookmark) -> Result<Option<bool>, LogError> {
+        let mut verdict = None;
+        self.replay(offsets, |record| {
+            let differs = record.offset > bookmark.offset || record.contradicts(bookmark);
+            verdict = Some(differs);
+            if differs { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(verdict)
+    }
+
+    /// How many of the bookmarks come up to the newest one whose own record the log still has.
+    fn intact_bookmarks(&mut self) -> Result<usize, LogError> {
+        for (index, bookmark) in self.bookmarks.as_slice().iter().enumerate().rev() {
+            if self.compare(bookmark.offset..bookmark.offset.next(), bookmark)? == Some(false) {
+                return Ok(index + 1);
+            }
+        }
+        Ok(0)
+    }
+
+    /// Goes forward from the newest intact bookmark, for as long as the records are of the leader epoch that was read
+    /// there: an epoch has one leader, who gives an offset to one record only. If the log shows that an epoch was used
+    /// twice (its own metadata was lost too), only the bookmark can be trusted.
+    fn common_prefix(&mut self) -> Result<Common, LogError> {
+        let all = self.bookmarks.as_slice();
+        if all.is_empty() {
+            return Ok(Common { end: self.held.end, bookmarks: Bookmarks::default(), is_exact: true });
+        }
+        let intact = self.bookmarks.prefix(self.intact_bookmarks()?);
+        let (mut common, mut is_exact) = (intact.clone(), true);
+        let mut matched = Bookmarks::default();
+        self.replay(end_of(intact.as_slice())..self.next, |record| {
+            let bookmark = all.iter().find(|bookmark| record.offset <= bookmark.offset);
+            let Some(bookmark) = bookmark.filter(|it| !record.is_of_another_epoch_than(it)) else {
+                return ControlFlow::Break(());
+            };
+            if bookmark.leader_epoch.is_none() || record.contradicts(bookmark) {
+                is_exact = false;
+                return ControlFlow::Break(());
+            }
+            matched.advance(record.bookmark());
+            ControlFlow::Continue(())
+        })?;
+        if is_exact {
+            matched.as_slice().iter().for_each(|bookmark| common.push(*bookmark));
+        }
+        Ok(Common { end: end_of(common.as_slice()).max(self.held.start), bookmarks: common, is_exact })
+    }
+}
+
+/// The offset after all the records that these bookmarks stand for.
+fn end_of(bookmarks: &[Bookmark]) -> Offset {
+    bookmarks.last().map_or(Offset(0), |last| last.offset.next())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{collections::BTreeMap, ops::Range};
+
+    /// Each record's leader epoch and timestamp, by offset.
+    #[derive(Clone, Default)]
+    struct Partition(BTreeMap<u64, (u32, Millis)>);
+
+    impl Partition {
+        /// Cuts the log back to the start of `offsets`, and fills them.
+        fn write(mut self, offsets: Range<u64>, epoch: u32, first_timestamp: Millis) -> Self {
+            self.0.split_off(&offsets.start);
+            self.0.extend(offsets.zip(first_timestamp..).map(|(offset, timestamp)| (offset, (epoch, timestamp))));
+            self
+        }
+
+        fn without(mut self, offsets: Range<u64>) -> Self {
+            self.0.retain(|offset, _| !offsets.contains(offset));
+            self
+        }
+
+        fn records(&self) -> impl Iterator<Item = Record<'static>> {
+            self.0.iter().map(|(&offset, &(epoch, timestamp))| Record {
+                offset: Offset(offset),
+                leader_epoch: Some(epoch),
+                timestamp,
+                payload: b"the same every time",
+            })
+        }
+    }
+
+    impl Replay for Partition {
+        fn replay(&mut self, range: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError> {
+            _ = self.records().filter(|record| range.contains(&record.offset)).try_for_each(visit);
+            Ok(())
+        }
+    }
+
+    /// Epoch 1 wrote offsets 0 to 50, and epoch 2 up to 100. The offsets up to 103 are transaction markers.
+    fn as_read() -> Partition {
+        Partition::default().write(0..50, 1, 0).write(50..100, 2, 50)
+    }
+
+    /// Where a reader of [`as_read`], with a bookmark at every tenth record, must resume, and whether that is exact.
+    fn resume(mut now: Partition, held: Range<u64>) -> Option<(u64, bool)> {
+        let mut bookmarks = Bookmarks::default();
+        as_read().records().skip(9).step_by(10).for_each(|record| bookmarks.push(record.bookmark()));
+        let (log, held) = (LogIdentity(1), Offset(held.start)..Offset(held.end));
+        let error = verify(&Place { log, next: Offset(103), bookmarks: &bookmarks }, &held, &mut now).err()?;
+        let LogError::Lost { reason, resume, bookmarks, .. } = error else { panic!("{error}") };
+        assert_eq!(verify(&Place { log, next: resume, bookmarks: &bookmarks }, &held, &mut now), Ok(()));
+        Some((resume.0, !reason.contains("twice")))
+    }
+
+    #[test]
+    fn a_log_that_grew_or_was_trimmed_or_compacted_is_the_same_log() {
+        let grown = || as_read().write(103..200, 3, 1_000);
+        assert_eq!(resume(grown(), 0..200), None);
+        assert_eq!(resume(grown().without(0..103), 103..200), None);
+        assert_eq!(resume(grown().without(95..100), 0..200), None);
+        assert_eq!(resume(grown().without(5..100), 0..200), None);
+        assert_eq!(resume(grown().without(0..100), 0..200), None);
+        assert_eq!(resume(grown().without(0..110), 110..200), Some((110, true)));
+    }
+
+    #[test]
+    fn a_new_leader_epoch_shows_exactly_where_the_log_diverged() {
+        for kept in 0..=102 {
+            for end in [kept, kept + 1, 200].into_iter().filter(|end| *end > kept || kept <= 100) {
+                // Producers send their unacknowledged records again, with old timestamps.
+                let now = as_read().write(kept..end, 3, 0);
+                assert_eq!(resume(now, 0..end), Some((kept.min(100), true)), "{kept} to {end}");
+            }
+        }
+        let with_a_marker_at_the_bookmark = as_read().write(73..200, 3, 0).without(85..103);
+        assert_eq!(resume(with_a_marker_at_the_bookmark, 0..200), Some((73, true)));
+    }
+
+    #[test]
+    fn within_one_leader_epoch_it_resumes_at_the_last_bookmark_that_is_intact() {
+        assert_eq!(resume(as_read().write(73..200, 2, 1_000), 0..200), Some((70, false)));
+        assert_eq!(resume(as_read().write(73..200, 2, 0), 0..200), Some((70, false)));
+        assert_eq!(resume(as_read().write(73..75, 2, 1_000), 0..75), Some((70, false)));
+    }
+}

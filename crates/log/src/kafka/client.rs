@@ -1,0 +1,123 @@
+//! A librdkafka client that tells us what it would otherwise hide: that it has connected anew, or was refused.
+
+use super::native::text;
+use parking_lot::Mutex;
+use rdkafka::{
+    ClientConfig, ClientContext,
+    bindings::*,
+    error::KafkaResult,
+    types::{RDKafkaRespErr, RDKafkaType},
+};
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    ptr,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+const INTERCEPTOR: &CStr = c"baton";
+const NO_ERROR: RDKafkaRespErr = RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR;
+
+pub type Client = rdkafka::client::Client<Connections>;
+
+/// What has become of a client's attempts to connect. librdkafka's callbacks keep it up to date.
+#[derive(Default)]
+pub struct Connections {
+    established: AtomicU64,
+    /// Why the last attempt failed, unless one has succeeded since.
+    failure: Mutex<Option<ConnectFailure>>,
+}
+
+#[derive(Clone)]
+pub enum ConnectFailure {
+    /// SASL or TLS failed, which waiting will not mend.
+    Credentials(String),
+    Other(String),
+}
+
+impl ClientContext for Connections {}
+
+impl Connections {
+    /// How many there have been. It rises before anything is received on a new connection.
+    pub fn established(&self) -> u64 {
+        self.established.load(SeqCst)
+    }
+}
+
+pub fn connect(config: &ClientConfig) -> KafkaResult<Client> {
+    let native = config.create_native_config()?;
+    // SAFETY: the configuration is alive, and the callbacks have the signatures that librdkafka declares.
+    unsafe {
+        rd_kafka_conf_set_log_cb(native.ptr(), Some(on_log));
+        rd_kafka_conf_set_error_cb(native.ptr(), Some(on_error));
+        rd_kafka_conf_interceptor_add_on_new(native.ptr(), INTERCEPTOR.as_ptr(), Some(on_new), ptr::null_mut());
+    }
+    Client::new(config, native, RDKafkaType::RD_KAFKA_CONSUMER, Connections::default())
+}
+
+/// Runs the callbacks for the client's errors and log lines, which would otherwise pile up.
+pub fn poll(client: &Client) {
+    // SAFETY: the client is alive.
+    unsafe { rd_kafka_poll(client.native_ptr(), 0) };
+}
+
+pub fn connect_failure(client: &Client) -> Option<ConnectFailure> {
+    poll(client);
+    client.context().failure.lock().clone()
+}
+
+/// # Safety
+/// `client` was made by [`connect`]. Its opaque pointer is then its context, which outlives it.
+unsafe fn connections<'a>(client: *mut rd_kafka_t) -> &'a Connections {
+    // SAFETY: as above.
+    unsafe { &*rd_kafka_opaque(client).cast() }
+}
+
+unsafe extern "C" fn on_new(
+    client: *mut rd_kafka_t,
+    _: *const rd_kafka_conf_t,
+    _: *mut c_void,
+    _: *mut c_char,
+    _: usize,
+) -> RDKafkaRespErr {
+    // SAFETY: this is the moment at which librdkafka lets interceptors be added.
+    unsafe {
+        rd_kafka_interceptor_add_on_broker_state_change(client, INTERCEPTOR.as_ptr(), Some(on_state), ptr::null_mut())
+    }
+}
+
+unsafe extern "C" fn on_state(
+    client: *mut rd_kafka_t,
+    _broker: i32,
+    _protocol: *const c_char,
+    _host: *const c_char,
+    _port: c_int,
+    state: *const c_char,
+    _: *mut c_void,
+) -> RDKafkaRespErr {
+    // SAFETY: the client is one of ours, and librdkafka passes the name of the state as a live C string.
+    let (connections, state) = unsafe { (connections(client), CStr::from_ptr(state)) };
+    if state == c"UP" {
+        connections.established.fetch_add(1, SeqCst);
+        *connections.failure.lock() = None;
+    }
+    NO_ERROR
+}
+
+unsafe extern "C" fn on_error(client: *mut rd_kafka_t, code: c_int, reason: *const c_char, _: *mut c_void) {
+    use RDKafkaRespErr::*;
+    // SAFETY: the client is one of ours, and the reason is a live C string.
+    let (connections, reason) = unsafe { (connections(client), text(reason)) };
+    tracing::warn!(reason, "Kafka's client reports an error");
+    *connections.failure.lock() = Some(match RDKafkaRespErr::try_from(code) {
+        Ok(RD_KAFKA_RESP_ERR__AUTHENTICATION | RD_KAFKA_RESP_ERR__SSL) => ConnectFailure::Credentials(reason),
+        Ok(RD_KAFKA_RESP_ERR__TRANSPORT | RD_KAFKA_RESP_ERR__RESOLVE) => ConnectFailure::Other(reason),
+        // Such as "all brokers are down", which follows the error that says why.
+        _ => return,
+    });
+}
+
+unsafe extern "C" fn on_log(_: *const rd_kafka_t, _level: c_int, _facility: *const c_char, line: *const c_char) {
+    // SAFETY: the line is a live C string.
+    let line = unsafe { text(line) };
+    tracing::debug!(target: "librdkafka", "{line}");
+}

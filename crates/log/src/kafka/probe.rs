@@ -1,0 +1,92 @@
+//! Reads parts of a partition outside the stream of events: to compare them with bookmarks, or to size up damage.
+
+use super::{
+    native::{Failure, Item, PartitionConsumer},
+    topic::{PATIENCE, Topic},
+};
+use crate::{
+    LogError,
+    divergence::{Record, Replay},
+};
+use baton_types::{Offset, Offsets};
+use std::{
+    ops::ControlFlow,
+    thread,
+    time::{Duration, Instant},
+};
+
+/// Between two looks at what has arrived, while nothing has.
+const POLL_PAUSE: Duration = Duration::from_millis(2);
+
+/// It moves the consumer, which must be put back afterwards.
+pub struct Probe<'a> {
+    pub topic: &'a Topic,
+    pub consumer: &'a mut PartitionConsumer,
+}
+
+impl Probe<'_> {
+    /// Visits the records from `from` on. Returns at the partition's end, at a break, or with the damage that it met.
+    fn read(
+        &mut self,
+        from: Offset,
+        mut visit: impl FnMut(Record) -> ControlFlow<()>,
+    ) -> Result<Option<Failure>, LogError> {
+        self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
+        let (mut outcome, mut last_arrival) = (None, Instant::now());
+        while last_arrival.elapsed() < PATIENCE {
+            let more = self.consumer.take(|item| {
+                last_arrival = Instant::now();
+                match item {
+                    _ if outcome.is_some() => {}
+                    Item::Record(record) if record.offset < from => {}
+                    Item::Record(record) => outcome = visit(record).break_value().map(Ok),
+                    Item::End(_) => outcome = Some(Ok(())),
+                    Item::Failure(failure) => outcome = Some(Err(failure)),
+                }
+            });
+            match outcome {
+                Some(Ok(())) => return Ok(None),
+                Some(Err(failure)) if failure.is_damage() => return Ok(Some(failure)),
+                Some(Err(failure)) => return Err(self.topic.unavailable(failure.reason)),
+                None if more => {}
+                None => thread::sleep(POLL_PAUSE),
+            }
+        }
+        Err(self.topic.unavailable(format!("it sends nothing from offset {from}")))
+    }
+
+    /// The damage that keeps the first record from `offset` on from being read.
+    fn damage_at(&mut self, offset: Offset) -> Result<Option<Failure>, LogError> {
+        self.read(offset, |_| ControlFlow::Break(()))
+    }
+
+    /// The first offset after the damaged batch at the start of `offsets`. `None` if a second reading finds no damage.
+    ///
+    /// The client does not say where a damaged batch ends. But Kafka answers a fetch with the batch that has the offset.
+    pub fn end_of_damage(&mut self, offsets: Offsets) -> Result<Option<Offset>, LogError> {
+        let Some(damage) = self.damage_at(offsets.start)? else { return Ok(None) };
+        // Invariant: `inside` is in the batch, and `beyond` is not. Steps double until they overshoot, and then halve.
+        let (mut inside, mut beyond, mut step) = (offsets.start.0, offsets.end.0, 1);
+        while inside + 1 < beyond {
+            let offset = inside + step.min((beyond - inside) / 2);
+            if self.damage_at(Offset(offset))?.is_some_and(|other| other.is_same_damage_as(&damage)) {
+                (inside, step) = (offset, step.saturating_mul(2));
+            } else {
+                beyond = offset;
+            }
+        }
+        Ok(Some(Offset(beyond)))
+    }
+}
+
+impl Replay for Probe<'_> {
+    fn replay(&mut self, offsets: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError> {
+        let within = |record: Record| {
+            if record.offset < offsets.end {
+                visit(record)?;
+            }
+            if record.offset.next() < offsets.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        self.read(offsets.start, within).map(drop)
+    }
+}
