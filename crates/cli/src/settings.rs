@@ -150,7 +150,7 @@ fn value_name<N: Notation<T>, T>(_: T) -> &'static str {
 
 role_settings!(Ingester, "Ingesters", baton_ingest::Config {
     "How often events are saved, and so become visible" checkpoint_interval: Span = checkpoint_interval,
-    "A checkpoint is made early at this much of events" checkpoint_bytes: Size = checkpoint_bytes,
+    "A checkpoint is made early at this much of events" checkpoint_bytes: Size = checkpoint_bytes in 1,
     "A seal is made when this many rows are due, or the oldest is a chunk old" seal_rows: Count = seal_rows,
     "How long rows stay in the tail before they are due; at most half a chunk" seal_lag: Span = seal_lag,
     "Seals that are encoded at once" seal_threads: Count = seal_threads,
@@ -158,7 +158,8 @@ role_settings!(Ingester, "Ingesters", baton_ingest::Config {
     "How long an ingester keeps rows after their handoff" linger: Span = linger,
     "How long the built-in log keeps events after their handoff" release_after: Span = release_after,
     "Between two checks of a tail's files in deep storage" tail_scrub_interval: Span = scrub_interval,
-    "For all tails; ingestion slows when it is full" tail_memory: Size = memory_bytes in 50,
+    "For all tails; ingestion slows when it is full" tail_memory: Size = memory_bytes in 30,
+    "For fetching events, and for encoding checkpoints and seals; it also bounds the size of a seal" encode_memory: Size = work_bytes in 20,
 });
 
 role_settings!(Server, "Servers", baton_server::Config {

@@ -3,7 +3,7 @@
 //! Silence is measured on a clock that only other nodes' heartbeats move. So a coordinator that was paused or cut off
 //! from everybody has, by its own account, lost a quarter of a second, and takes nobody for dead.
 
-use crate::election::Poll;
+use crate::{election::Poll, partitions::sealers::Sealers};
 use baton_catalog::{Catalog, Node, Role};
 use baton_types::{Millis, NodeId};
 use baton_wire::{Heartbeat, Reach};
@@ -71,11 +71,20 @@ pub struct Members {
     heard: BTreeMap<String, Heard>,
     /// The sum of all the different marks that servers have reported.
     pub rot_mark: u64,
+    pub(crate) sealers: Sealers,
 }
 
 impl Members {
     pub fn new(own_name: String, grace: Duration, now: Instant) -> Self {
-        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard: BTreeMap::new(), rot_mark: 0 }
+        Self {
+            own_name,
+            grace,
+            clock: Duration::ZERO,
+            moved: now,
+            heard: BTreeMap::new(),
+            rot_mark: 0,
+            sealers: Sealers::default(),
+        }
     }
 
     pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), String> {
@@ -105,6 +114,7 @@ impl Members {
         if self.heard.get(&name).is_none_or(|last| last.beat.report.rot_mark != beat.report.rot_mark) {
             self.rot_mark = self.rot_mark.wrapping_add(beat.report.rot_mark);
         }
+        self.sealers.hear(&beat);
         self.heard.insert(name, Heard { beat: Arc::new(beat), when: now, at: clock, since, flaps });
         Ok(())
     }

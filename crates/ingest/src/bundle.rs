@@ -11,7 +11,7 @@ use crate::{
     slot::Slot,
     write,
 };
-use baton_segment::Segment;
+use baton_segment::{Error, Segment};
 use baton_types::{EnvExt, Intervals, Millis};
 use futures::{StreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc};
@@ -19,6 +19,8 @@ use tokio::time::sleep;
 
 const LOOKS_A_CHECKPOINT: u32 = 10;
 const BUNDLED_AT_ONCE: usize = 2;
+/// So that writing a bundle takes about half of the memory that it shares with checkpoints, at most.
+const BUDGET_PER_BUNDLE_BYTE: u64 = 16;
 
 #[derive(Debug)]
 pub struct Bundle {
@@ -63,7 +65,9 @@ impl Ingester {
             members.extend(held.batches().iter().map(member));
         }
         let now: Millis = self.clock().steady;
-        let Bundling { dissolve, gather } = policy::bundle(&self.config, slots.len(), members, now);
+        let budget = &self.budgets.checkpoints;
+        let most_bytes = budget.total() / BUDGET_PER_BUNDLE_BYTE;
+        let Bundling { dissolve, mut gather } = policy::bundle(&self.config, most_bytes, slots.len(), members, now);
         // Nobody waits for a change of place, so none is announced.
         let settle = |slot: &Slot, batch: &Batch, place| {
             slot.held.send_if_modified(|held: &mut Held| {
@@ -72,14 +76,20 @@ impl Ingester {
             });
         };
         dissolve.iter().for_each(|member| settle(&member.owner, &member.batch, None));
-        if gather.is_empty() {
+        if gather.is_empty() || !self.usage().has_room_for_copies() {
             return;
         }
-        let (spec, batches) = (slots[0].held.borrow().spec.clone(), gather.iter().map(|it| it.batch.clone()));
-        let batches: Vec<_> = batches.collect();
-        // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
-        let Ok(bundle) = self.env.compute(move || write::bundle(&spec, &batches).map(Arc::new)).await else {
-            return;
+        let bundle = loop {
+            let spec = slots[0].held.borrow().spec.clone();
+            let batches: Vec<_> = gather.iter().map(|it| it.batch.clone()).collect();
+            let limit = write::output_limit(&batches);
+            let memory = budget.reserve(limit.writing_memory()).await;
+            // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
+            match self.env.compute(move || (write::bundle(&spec, &batches), memory).0).await {
+                Ok(bundle) => break Arc::new(bundle),
+                Err(Error::TooLarge) => drop(gather.drain(..gather.len() / 2)),
+                Err(_) => return,
+            }
         };
         for (label, member) in gather.iter().enumerate() {
             settle(&member.owner, &member.batch, Some(Place { bundle: bundle.clone(), label }));

@@ -1,9 +1,10 @@
 //! Fetches the stretches that others have saved. A leader does so too: after a restart, or when a rival's commit won.
 
-use crate::{Ingester, RETRY_PAUSE, held::Held, policy::Usage, repair::ANOTHER_FILE, slot::Slot};
+use crate::{Ingester, RETRY_PAUSE, held::Held, memory::Charge, policy::Usage, repair::ANOTHER_FILE, slot::Slot};
 use baton_catalog::Stretch;
 use baton_holder::{FetchError, Wanted};
-use baton_types::FileRef;
+use baton_segment::Segment;
+use baton_types::{FileRef, PartFile};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -14,15 +15,25 @@ const DAMAGED_PAUSE: Duration = Duration::from_secs(2);
 /// After a rebuilding has failed, which may have read a whole seal's events.
 const REBUILD_PAUSE: Duration = Duration::from_secs(10);
 
-/// The files to fetch, newest first, since queries read those most.
-fn wanted(held: &Held, usage: Usage) -> impl Iterator<Item = (&Arc<Stretch>, FileRef)> {
-    let affordable = move |stretch: &&Arc<Stretch>| match held.epoch_led() {
-        // Without the unsealed rows a leader could never seal, and so never free memory.
-        Some(_) => usage.may_read() || stretch.offsets.start >= held.tail.sealed,
-        None => usage.may_follow(),
-    };
-    let files = held.missing().rev().filter(affordable).flat_map(|it| it.files.iter().map(move |file| (it, file.file)));
-    files.filter(|(_, file)| held.copy(file.id).is_none())
+/// The files that the tail lacks. The newest come first, since queries read those most. But a leader that is short of
+/// memory starts with the oldest, which it must seal to free any.
+fn wanted(held: &Held, usage: Usage) -> Vec<(&Arc<Stretch>, &PartFile)> {
+    let files = held.missing().rev().flat_map(|it| it.files.iter().map(move |file| (it, file)));
+    let mut files: Vec<_> = files.filter(|(_, file)| held.copy(file.file.id).is_none()).collect();
+    if held.epoch_led().is_some() && usage.is_pressed() {
+        files.reverse();
+    }
+    files
+}
+
+fn is_affordable(held: &Held, usage: Usage, stretch: &Stretch) -> bool {
+    if held.epoch_led().is_none() {
+        return usage.may_follow();
+    }
+    let (start, tail) = (stretch.offsets.start, &held.tail);
+    // Whatever else fills the memory, a partition gets on by one checkpoint for each handoff.
+    let is_next = start == tail.sealed && tail.cut == tail.sealed;
+    usage.may_read() || is_next || start >= tail.sealed && usage.may_fetch_to_seal()
 }
 
 impl Ingester {
@@ -30,16 +41,26 @@ impl Ingester {
         let (mut changes, mut under_way, mut fetches) =
             (slot.held.subscribe(), BTreeSet::new(), FuturesUnordered::new());
         loop {
-            let usage = self.usage();
+            let mut usage = self.usage();
             let behind = {
                 let held = changes.borrow_and_update();
-                let room = FETCHES_AT_ONCE - fetches.len();
                 // Lost files come last, or a few of them would keep all older ones from ever being fetched.
-                let mut files: Vec<_> = wanted(&held, usage).collect();
+                let mut files = wanted(&held, usage);
                 let status = slot.status.lock();
-                files.sort_by_key(|(_, file)| status.lost.contains_key(&file.id));
-                for (stretch, file) in files.into_iter().filter(|(_, file)| under_way.insert(file.id)).take(room) {
-                    fetches.push(self.fetch(slot, stretch.clone(), file));
+                files.sort_by_key(|(_, file)| status.lost.contains_key(&file.file.id));
+                for (stretch, file) in files {
+                    let may_start = fetches.len() < FETCHES_AT_ONCE && is_affordable(&held, usage, stretch);
+                    if !may_start || !under_way.insert(file.file.id) {
+                        continue;
+                    }
+                    // It counts from now, or all partitions would start fetching into the same free memory.
+                    let (mut charge, used) = match held.epoch_led() {
+                        Some(_) => (self.charge(), &mut usage.led),
+                        None => (self.charge_following(), &mut usage.followed),
+                    };
+                    charge.set(file.decoded_bytes as usize);
+                    *used += charge.bytes();
+                    fetches.push(self.fetch(slot, stretch.clone(), file.file, charge));
                 }
                 held.missing().next().is_some()
             };
@@ -58,7 +79,7 @@ impl Ingester {
         }
     }
 
-    async fn fetch(&self, slot: &Slot, stretch: Arc<Stretch>, file: FileRef) -> FileRef {
+    async fn fetch(&self, slot: &Slot, stretch: Arc<Stretch>, file: FileRef, _until_held: Charge<'_>) -> FileRef {
         tokio::select! {
             biased;
             () = self.ask_deep_storage(slot, &stretch, file) => {}
@@ -96,13 +117,19 @@ impl Ingester {
     }
 
     /// Afterwards this node has a copy of the file, if the tail still lists it.
-    pub(crate) async fn fetch_or_repair(
+    async fn fetch_or_repair(&self, slot: &Slot, stretch: &Stretch, file: FileRef) -> Result<(), FetchError> {
+        let fetched = self.deep.fetch(Wanted::Exactly(file)).await;
+        self.keep_or_repair(slot, stretch, file, fetched).await
+    }
+
+    pub(crate) async fn keep_or_repair(
         &self,
         slot: &Slot,
         stretch: &Stretch,
         file: FileRef,
+        fetched: Result<Segment, FetchError>,
     ) -> Result<(), FetchError> {
-        let segment = match self.deep.fetch(Wanted::Exactly(file)).await {
+        let segment = match fetched {
             Err(FetchError::Damaged(damage)) => self.repair(slot, stretch, file).await.map_err(|why| {
                 FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/failures.md"))
             }),

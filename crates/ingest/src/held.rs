@@ -40,9 +40,13 @@ impl Batch {
         self.offsets.start < wanted.start || wanted.end < self.offsets.end
     }
 
+    pub fn decoded_bytes(&self) -> u64 {
+        self.segments.iter().map(Segment::decoded_bytes).sum()
+    }
+
     /// Its share of its bundle.
     fn bundled_bytes(&self) -> usize {
-        let share = |it: &Place| it.bundle.segment.bytes().len() as u64 * self.rows / it.bundle.rows;
+        let share = |it: &Place| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
         self.place.as_ref().map_or(0, share) as usize
     }
 }
@@ -244,6 +248,35 @@ impl Held {
         true
     }
 
+    /// Forgets the batches that hold any of `offsets`, and their files, so that they are fetched again.
+    pub fn discard(&mut self, offsets: &Offsets) {
+        self.batches.drain(self.overlapping(offsets));
+        for file in self.tail.stretches_in(offsets).iter().flat_map(|stretch| &stretch.files) {
+            self.copies.remove(&file.file.id);
+        }
+        self.count_bytes();
+    }
+
+    /// Lets go of the copies of seals whose rows are also here as checkpoints, from which a repair can write them again.
+    /// Returns whether there were any.
+    pub fn drop_spare_copies(&mut self) -> bool {
+        if self.tail.cut == self.tail.sealed {
+            return false;
+        }
+        let seals = self.tail.stretches_in(&(self.tail.cut..self.tail.sealed));
+        let is_spare = |seal: &&Arc<Stretch>| self.select(&seal.offsets).is_ok();
+        let spare: Vec<_> = seals.iter().filter(is_spare).flat_map(|seal| &seal.files).map(|it| it.file.id).collect();
+        let in_use: BTreeSet<_> =
+            self.batches.iter().flat_map(|it| &it.segments).map(|it| it.bytes().as_ptr()).collect();
+        let before = self.copies.len();
+        self.copies.retain(|id, copy| !spare.contains(id) || in_use.contains(&copy.bytes().as_ptr()));
+        if self.copies.len() == before {
+            return false;
+        }
+        self.count_bytes();
+        true
+    }
+
     pub fn batches(&self) -> &[Arc<Batch>] {
         &self.batches
     }
@@ -263,7 +296,7 @@ impl Held {
 
     fn count_bytes(&mut self) {
         let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
-        let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.bytes().len())).collect();
+        let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.decoded_bytes() as usize)).collect();
         self.bytes = distinct.into_values().chain(self.batches.iter().map(|batch| batch.bundled_bytes())).sum();
     }
 }

@@ -34,6 +34,7 @@ impl Ingester {
             }
             let mut status = slot.status.lock();
             (status.log_end, status.reading, status.saving, status.sealing) = (None, None, None, None);
+            status.seal_from = None;
         }
     }
 

@@ -77,6 +77,8 @@ pub struct Config {
     pub scrub_interval: Duration,
     /// For all tails, and the events on their way into them.
     pub memory_bytes: usize,
+    /// For the work on them: fetching, encoding and checking. It also bounds the size of a seal.
+    pub work_bytes: u64,
 }
 
 impl Config {
@@ -94,6 +96,7 @@ impl Config {
             release_after: Duration::from_secs(120),
             scrub_interval: Duration::from_secs(5),
             memory_bytes: 8 << 30,
+            work_bytes: 4 << 30,
         }
     }
 }
@@ -110,6 +113,9 @@ pub struct Ingester {
     version: AtomicU64,
     /// Of events that have been read and are not yet in a tail.
     unsaved_bytes: AtomicUsize,
+    /// Of the files that are being fetched for tails that this node follows.
+    following_bytes: AtomicUsize,
+    budgets: memory::Budgets,
     encoders: Arc<Semaphore>,
     rereaders: Semaphore,
     probes: Mutex<probe::Probes>,
@@ -131,8 +137,9 @@ impl Ingester {
             Self {
                 leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
                 deep: Deep::new(env.clone(), deep.clone()),
+                budgets: memory::Budgets::new(config.work_bytes),
                 encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
-                rereaders: Semaphore::new(repair::REREADS_AT_ONCE),
+                rereaders: Semaphore::new(repair::rereads_at_once(config.work_bytes)),
                 env,
                 config,
                 log,
@@ -140,6 +147,7 @@ impl Ingester {
                 slots: RwLock::default(),
                 version: AtomicU64::default(),
                 unsaved_bytes: AtomicUsize::default(),
+                following_bytes: AtomicUsize::default(),
                 probes: Mutex::default(),
                 started: Instant::now(),
             }
@@ -165,6 +173,10 @@ impl Ingester {
             partitions: slots.values().map(|slot| slot.report()).collect(),
             problem: slots.values().find_map(|slot| slot.problem()).or_else(cut_off),
             deep_storage,
+            sealing: slots
+                .values()
+                .filter_map(|it| Some((it.table, it.partition, it.status.lock().seal_from?)))
+                .collect(),
             ..Report::default()
         }
     }
@@ -191,6 +203,8 @@ impl Ingester {
                     slot
                 });
                 slot.held.send_if_modified(|held| held.assign(&table, assigned, self.clock()));
+                let others = assigned.sealers.iter().filter(|sealer| **sealer != self.leader.incarnation);
+                slot.status.lock().failed_seals = others.count() as u32;
                 slots.insert(key, slot);
             }
         }

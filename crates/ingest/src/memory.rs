@@ -1,10 +1,38 @@
 //! Counts the bytes that the policies bound.
 
 use crate::{Ingester, policy::Usage};
-use baton_types::Millis;
+use baton_types::{Budget, Millis};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Bytes that count as unsaved until this is dropped.
+/// The memory for work on the tails. Each kind has its own, so that checkpoints never wait for seals, and nothing that
+/// waits for deep storage holds up what can be done without it.
+pub struct Budgets {
+    /// Replies of the built-in log that are on their way.
+    pub fetches: Budget,
+    /// Checkpoints and bundles that are being encoded.
+    pub checkpoints: Budget,
+    /// Seals that are being encoded.
+    pub seals: Budget,
+    /// Seals from before their encoding until their commit.
+    pub unsaved_seals: Budget,
+    /// Files that have been fetched only to be checked.
+    pub checks: Budget,
+}
+
+impl Budgets {
+    pub fn new(bytes: u64) -> Self {
+        let share = |percent: u64| Budget::new(bytes / 100 * percent);
+        Self {
+            fetches: share(15),
+            checkpoints: share(30),
+            seals: share(35),
+            unsaved_seals: share(15),
+            checks: share(5),
+        }
+    }
+}
+
+/// Bytes that count in [`Usage`] until this is dropped.
 pub struct Charge<'a> {
     total: &'a AtomicUsize,
     bytes: usize,
@@ -32,6 +60,11 @@ impl Ingester {
         Charge { total: &self.unsaved_bytes, bytes: 0 }
     }
 
+    /// For a file of a tail that this node follows.
+    pub(crate) fn charge_following(&self) -> Charge<'_> {
+        Charge { total: &self.following_bytes, bytes: 0 }
+    }
+
     /// Whether more may be read. Rows that have been handed off linger only while that holds up no new ones: a query that
     /// still wants them reads their files.
     pub(crate) fn make_room(&self) -> bool {
@@ -39,14 +72,18 @@ impl Ingester {
             return true;
         }
         for slot in self.slots.read().values() {
-            slot.held.send_if_modified(|held| held.drop_handed_off(Millis::MAX));
+            slot.held.send_if_modified(|held| held.drop_handed_off(Millis::MAX) | held.drop_spare_copies());
         }
         self.usage().may_read()
     }
 
     /// Do not call it while borrowing a slot's `held`.
     pub(crate) fn usage(&self) -> Usage {
-        let mut usage = Usage { limit: self.config.memory_bytes, led: self.unsaved_bytes.load(Relaxed), followed: 0 };
+        let mut usage = Usage {
+            limit: self.config.memory_bytes,
+            led: self.unsaved_bytes.load(Relaxed),
+            followed: self.following_bytes.load(Relaxed),
+        };
         for slot in self.slots.read().values() {
             let held = slot.held.borrow();
             *(if held.epoch_led().is_some() { &mut usage.led } else { &mut usage.followed }) += held.bytes();

@@ -1,11 +1,12 @@
 //! When to seal, what to bundle, and when memory is short. Pure. None of it can change an answer.
 
 use crate::{Config, held::Batch};
-use baton_types::Millis;
+use baton_types::{FileLimits, Millis};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Beyond this many rows, what a scan spends on opening a batch matters little.
 const SMALL_BATCH_ROWS: u64 = 50_000;
+const SMALL_BATCH_BYTES: u64 = 4 << 20;
 const BUNDLE_ROWS: u64 = 1_000_000;
 const BUNDLE_BATCHES: usize = 4_096;
 /// So many bundles are merged at a time, if they have at most `MERGED_ROWS`.
@@ -15,9 +16,21 @@ const MERGED_ROWS: u64 = 200_000;
 /// its neighbours' rows in memory.
 const MOST_WASTE: u64 = 3;
 
-/// The first of the unsealed batches, if it is time to seal them.
+/// The most that one event adds to a checkpoint beside its own bytes, if the table has so many columns. A column with a
+/// few values in a block of 1,024 rows can take 768 bytes there.
+pub fn sparse_bytes(columns: usize) -> usize {
+    columns * 3 / 4
+}
+
+pub fn size_of(batches: &[Arc<Batch>]) -> FileLimits {
+    let sum = |size: fn(&Batch) -> u64| batches.iter().map(|batch| size(batch)).sum();
+    FileLimits { rows: sum(|batch| batch.rows), bytes: sum(Batch::decoded_bytes) }
+}
+
+/// The first of the unsealed batches, if it is time to seal them. They end with the one that reaches a limit.
 pub fn seal<'a>(
     config: &Config,
+    limits: FileLimits,
     chunk: Millis,
     unsealed: &'a [Arc<Batch>],
     now: Millis,
@@ -25,10 +38,11 @@ pub fn seal<'a>(
 ) -> Option<&'a [Arc<Batch>]> {
     let lag = (config.seal_lag.as_millis() as Millis).min(chunk / 2);
     let ripe = unsealed.iter().take_while(|batch| pressed || now - batch.born >= lag).count();
-    let mut rows = 0;
+    let (mut rows, mut bytes) = (0, 0);
     let full = unsealed[..ripe].iter().position(|batch| {
         rows += batch.rows;
-        rows >= config.seal_rows
+        bytes += batch.decoded_bytes();
+        rows >= limits.rows || bytes >= limits.bytes
     });
     let overdue = ripe > 0 && (pressed || now - unsealed[0].born >= chunk);
     full.map(|last| last + 1).or(overdue.then_some(ripe)).map(|count| &unsealed[..count])
@@ -53,8 +67,18 @@ fn rows_of<T>(members: &[Member<T>]) -> u64 {
     members.iter().map(|member| member.batch.rows).sum()
 }
 
-/// The next step for all the batches of some partitions.
-pub fn bundle<T>(config: &Config, partitions: usize, mut members: Vec<Member<T>>, now: Millis) -> Bundling<T> {
+fn bytes_of<T>(members: &[Member<T>]) -> u64 {
+    members.iter().map(|member| member.batch.decoded_bytes()).sum()
+}
+
+/// The next step for all the batches of some partitions. A new bundle is made of at most `most_bytes`.
+pub fn bundle<T>(
+    config: &Config,
+    most_bytes: u64,
+    partitions: usize,
+    mut members: Vec<Member<T>>,
+    now: Millis,
+) -> Bundling<T> {
     members.sort_by_key(|member| member.batch.born);
     // In the order of their oldest batches.
     let (mut bundles, mut positions, mut loose) = (Vec::<(u64, Vec<_>)>::new(), BTreeMap::new(), Vec::new());
@@ -64,7 +88,11 @@ pub fn bundle<T>(config: &Config, partitions: usize, mut members: Vec<Member<T>>
             let position = *positions.entry(Arc::as_ptr(&place.bundle)).or_insert(bundles.len());
             bundles.extend((position == bundles.len()).then(|| (place.bundle.rows, Vec::new())));
             bundles[position].1.push(member);
-        } else if !member.sealed && segments.len() == 1 && *rows <= SMALL_BATCH_ROWS {
+        } else if !member.sealed
+            && segments.len() == 1
+            && *rows <= SMALL_BATCH_ROWS
+            && member.batch.decoded_bytes() <= SMALL_BATCH_BYTES.min(most_bytes / 2)
+        {
             loose.push(member);
         }
     }
@@ -74,10 +102,11 @@ pub fn bundle<T>(config: &Config, partitions: usize, mut members: Vec<Member<T>>
     // Checkpoints come in rounds, one from each partition. Half an interval is long enough to wait for the last.
     let is_older = |member: &Member<T>, age: std::time::Duration| now - member.batch.born >= age.as_millis() as Millis;
     if loose.len() > 1 && (loose.len() >= partitions || is_older(&loose[0], config.checkpoint_interval / 2)) {
-        let mut rows = 0;
+        let (mut rows, mut bytes) = (0, 0);
         let newest = loose.iter().rev().take(BUNDLE_BATCHES).take_while(|member| {
             rows += member.batch.rows;
-            rows <= BUNDLE_ROWS
+            bytes += member.batch.decoded_bytes();
+            rows <= BUNDLE_ROWS && bytes <= most_bytes
         });
         return Bundling { dissolve, gather: loose.split_off(loose.len() - newest.count()) };
     }
@@ -86,7 +115,10 @@ pub fn bundle<T>(config: &Config, partitions: usize, mut members: Vec<Member<T>>
     bundles.retain(|(_, members)| members.iter().all(|it| !it.sealed && is_older(it, config.merge_after)));
     let first = bundles.windows(MERGE_WIDTH).position(|run| {
         let (rows, batches) = run.iter().fold((0, 0), |sum, (rows, members)| (sum.0 + rows, sum.1 + members.len()));
-        rows <= MERGED_ROWS && batches <= BUNDLE_BATCHES && run.iter().all(|(own, _)| own * 3 <= rows)
+        rows <= MERGED_ROWS
+            && batches <= BUNDLE_BATCHES
+            && run.iter().all(|(own, _)| own * 3 <= rows)
+            && run.iter().map(|(_, members)| bytes_of(members)).sum::<u64>() <= most_bytes
     });
     let merged = bundles.drain(first.map_or(0..0, |first| first..first + MERGE_WIDTH));
     Bundling { dissolve, gather: merged.flat_map(|(_, members)| members).collect() }
@@ -108,6 +140,16 @@ impl Usage {
 
     pub fn may_read(self) -> bool {
         self.led < self.room_to_lead()
+    }
+
+    /// A leader that has inherited more than fits goes a little over its limit, to have something to seal.
+    pub fn may_fetch_to_seal(self) -> bool {
+        self.led < self.room_to_lead() + self.limit / 8
+    }
+
+    /// Bundles and second copies of seals are done without when memory is wanted for rows.
+    pub fn has_room_for_copies(self) -> bool {
+        self.led + self.followed < self.limit / 4 * 3
     }
 
     pub fn may_follow(self) -> bool {
@@ -149,9 +191,10 @@ mod tests {
     #[test]
     fn seals_leave_the_newest_rows_unless_memory_is_short() {
         let config = config();
+        let limits = FileLimits { rows: config.seal_rows, bytes: u64::MAX };
         let sealed = |rows, seconds: usize, chunk, pressed| {
             let unsealed = batches(vec![rows; seconds + 1]);
-            seal(&config, chunk, &unsealed, seconds as Millis * SECOND, pressed).map(<[_]>::len)
+            seal(&config, limits, chunk, &unsealed, seconds as Millis * SECOND, pressed).map(<[_]>::len)
         };
         assert_eq!(sealed(10_000, 78, 10 * MINUTE, false), None);
         assert_eq!(sealed(10_000, 79, 10 * MINUTE, false), Some(50));
@@ -160,7 +203,7 @@ mod tests {
         assert_eq!(sealed(1, 600, 10 * MINUTE, false), Some(571));
         assert_eq!(sealed(1, 2, 2 * SECOND, false), Some(2));
         assert_eq!(sealed(1, 5, 10 * MINUTE, true), Some(6));
-        assert!(seal(&config, MINUTE, &[], 0, true).is_none());
+        assert!(seal(&config, limits, MINUTE, &[], 0, true).is_none());
     }
 
     /// A round of checkpoints at each of `seconds`, bundled if `bundled` says of how many rows.
@@ -182,7 +225,7 @@ mod tests {
     #[test]
     fn a_round_is_bundled_when_it_is_whole_and_small_bundles_merge() {
         let step = |members, now| {
-            let Bundling { dissolve, gather } = bundle(&config(), 4, members, now);
+            let Bundling { dissolve, gather } = bundle(&config(), u64::MAX, 4, members, now);
             (dissolve.len(), gather.len(), gather.first().map(|it| it.owner))
         };
         assert_eq!(step(rounds(0..1, 4, 100, None), 0), (0, 4, Some(0)));

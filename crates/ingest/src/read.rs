@@ -4,13 +4,14 @@ use crate::{
     Ingester, RETRY_PAUSE,
     held::Kind,
     memory::Charge,
+    policy,
     slot::Slot,
     write::{self, Rejected},
 };
 use baton_catalog::{Bookmarks, Cutoff, LogIdentity, Tail};
-use baton_log::{LogError, Reader, Stream};
-use baton_segment::Segment;
-use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile};
+use baton_log::{FETCH_BYTES, FETCH_RECORDS, LogError, Reader, Stream};
+use baton_segment::{Rows, Segment};
+use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile, Reservation};
 use baton_wire::Ingestion;
 use bytes::Bytes;
 use std::time::Duration;
@@ -20,6 +21,10 @@ use tokio::{
 };
 
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+/// A reader that was at the log's end so recently can have little to fetch.
+const RECENTLY: Duration = Duration::from_millis(500);
+/// Parsing and encoding events takes up to this many times what they are charged, beside the events themselves.
+const ENCODING_COPIES: u64 = 4;
 
 pub struct Unsaved<'a> {
     pub offsets: Offsets,
@@ -39,6 +44,8 @@ pub struct Cursor<'a> {
     /// As of the last fetch.
     pub log: Option<LogIdentity>,
     pub position: Offset,
+    /// When the last fetch ended, if it reached the end of the log.
+    caught_up: Option<Instant>,
     /// Of the records that no checkpoint has taken yet.
     bookmarks: Bookmarks,
     /// How far the log reaches.
@@ -58,6 +65,7 @@ impl Cursor<'_> {
             self.bookmarks.advance(bookmark);
         }
         (self.position, self.end) = (self.tail.our_offset(fetched.offsets.end), self.tail.our_offset(fetched.end));
+        self.caught_up = (self.position >= self.end).then(Instant::now);
         fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
         Ok(fetched.records)
     }
@@ -69,7 +77,15 @@ impl Ingester {
         // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
         let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
         let reader = self.log.reader(&stream, slot.partition, tail.log_offset(from), tail.log, known);
-        Cursor { reader, tail, log: tail.log, position: from, bookmarks: Bookmarks::default(), end: from }
+        Cursor {
+            reader,
+            tail,
+            log: tail.log,
+            position: from,
+            caught_up: None,
+            bookmarks: Bookmarks::default(),
+            end: from,
+        }
     }
 
     /// Makes checkpoints from `tail.saved` on, until reading cannot go on from where it is.
@@ -120,10 +136,17 @@ impl Ingester {
                 continue;
             }
             let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_PATIENCE };
-            match timeout_at(deadline, cursor.fetch()).await {
+            let Ok(turn) = timeout_at(deadline, self.turn_to_fetch(slot, cursor)).await else { continue };
+            if turn.is_some() && !self.make_room() {
+                continue;
+            }
+            let fetched = timeout_at(deadline, cursor.fetch()).await;
+            drop(turn);
+            match fetched {
                 Err(_) => {}
                 Ok(Ok(more)) => {
-                    let bytes: usize = more.iter().map(|record| size_of_val(record) + record.1.len()).sum();
+                    let sparse = policy::sparse_bytes(slot.held.borrow().spec.columns.len());
+                    let bytes: usize = more.iter().map(|record| size_of_val(record) + record.1.len() + sparse).sum();
                     charge.set(charge.bytes() + bytes);
                     records.extend(more);
                     let mut status = slot.status.lock();
@@ -137,6 +160,17 @@ impl Ingester {
             }
         }
         Ok(())
+    }
+
+    /// Partitions that are behind the built-in log take turns, or hundreds of them would fetch into the same free memory.
+    /// The others can get only what has just been appended. Kafka's readers bound their own buffers.
+    async fn turn_to_fetch(&self, slot: &Slot, cursor: &mut Cursor<'_>) -> Option<Reservation> {
+        let spec = slot.held.borrow().spec.clone();
+        if spec.source.kafka.is_some() || cursor.caught_up.is_some_and(|at| at.elapsed() < RECENTLY) {
+            return None;
+        }
+        let bytes = FETCH_BYTES + FETCH_RECORDS * policy::sparse_bytes(spec.columns.len());
+        Some(self.budgets.fetches.reserve(bytes as u64).await)
     }
 
     /// Ticks fall on the wall clock's multiples of the interval, so that all partitions' checkpoints share commits.
@@ -160,15 +194,18 @@ impl Ingester {
         let columns = spec.columns.len() as u32;
         let accepted_from = slot.held.borrow().accepted_from;
         let cutoff = Cutoff { offsets: offsets.clone(), accepted_from };
+        let memory = self.budgets.checkpoints.reserve(ENCODING_COPIES * charge.bytes() as u64).await;
         let encoded = self.env.compute(move || {
-            let (rows, rejected) = write::parse(&spec, partition, &records, &[cutoff]);
+            let (_until_encoded, mut rows) = (memory, Rows::with_offsets(&spec));
+            let rejected = write::parse(&mut rows, partition, &records, &[cutoff]);
+            drop(records);
             let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
             let mut segments = write::encode(&rows, Kind::Checkpoint)?;
             assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
             Ok((segments.pop().map(described).transpose()?, rejected))
         });
         let (file, rejected) = encoded.await?;
-        charge.set(file.as_ref().map_or(0, |(file, _)| file.file.bytes as usize));
+        charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize));
         Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge })
     }
 }

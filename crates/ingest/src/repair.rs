@@ -3,17 +3,23 @@
 
 use crate::{Ingester, held::Kind, slot::Slot, write};
 use baton_catalog::{Stretch, Tail};
+use baton_holder::{FetchError, Wanted};
 use baton_log::LogError;
-use baton_segment::Segment;
-use baton_types::{FileRef, Offset, Offsets};
+use baton_segment::{Rows, Segment};
+use baton_types::{EnvExt, FileLimits, FileRef, Offset, Offsets, PartFile};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
-/// Each has a stretch's events in memory, unparsed.
-pub const REREADS_AT_ONCE: usize = 4;
+/// Each has a stretch's rows in memory, unpacked. A node does one for each `WORK_BYTES_PER_REREAD` of its memory for work.
+const MOST_REREADS_AT_ONCE: u64 = 4;
+const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
 /// A rebuilding that fails for this reason will always fail.
 pub const ANOTHER_FILE: &str = "its events give another file now";
 const REREAD_PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn rereads_at_once(work_bytes: u64) -> usize {
+    (work_bytes / WORK_BYTES_PER_REREAD).clamp(1, MOST_REREADS_AT_ONCE) as usize
+}
 
 impl Ingester {
     /// Checks the stretches in turn, and always the seal that waits for its handoff, since damage would block that.
@@ -36,12 +42,24 @@ impl Ingester {
             unchecked.start = next.last().map_or(unchecked.end, |it| it.offsets.end);
             for stretch in waiting.into_iter().chain(next) {
                 for file in &stretch.files {
-                    if let Err(error) = self.fetch_or_repair(slot, stretch, file.file).await {
+                    if let Err(error) = self.check(slot, stretch, file).await {
                         tracing::warn!(table = %slot.table, partition = %slot.partition, %error, "a check failed");
                     }
                 }
             }
         }
+    }
+
+    /// Checks a file in deep storage. The copy that this fetches is kept only if there is memory to spare.
+    async fn check(&self, slot: &Slot, stretch: &Stretch, file: &PartFile) -> Result<(), FetchError> {
+        let memory = self.budgets.checks.reserve(file.decoded_bytes).await;
+        let fetched = self.deep.fetch(Wanted::Exactly(file.file)).await;
+        drop(memory);
+        if fetched.is_ok() && !self.usage().has_room_for_copies() {
+            slot.note_fetch(file.file.id, None);
+            return Ok(());
+        }
+        self.keep_or_repair(slot, stretch, file.file, fetched).await
     }
 
     pub(crate) async fn repair(&self, slot: &Slot, stretch: &Stretch, file: FileRef) -> Result<Segment, String> {
@@ -77,17 +95,28 @@ impl Ingester {
         };
         if let Ok(batches) = batches {
             let (spec, offsets) = (Arc::clone(&spec), offsets.clone());
-            let written = self.encode(move || write::encode(&write::gather(&spec, &batches, &offsets)?, kind));
-            if let Some(segment) = same(written.await?) {
+            let memory = write::output_limit(&batches).writing_memory();
+            let written = self.encode(memory, move || write::encode(&write::gather(&spec, &batches, &offsets)?, kind));
+            if let Some(segment) = same(written.await.map_err(|error| error.to_string())?) {
                 return Ok(segment);
             }
         }
         let _turn = self.rereaders.acquire().await;
-        let (mut cursor, mut records, partition) = (self.cursor(slot, tail, offsets.start), Vec::new(), slot.partition);
+        let (mut cursor, partition) = (self.cursor(slot, tail, offsets.start), slot.partition);
         let reread = timeout(REREAD_PATIENCE, async {
+            let mut rows = Rows::with_offsets(&spec);
             while cursor.position < offsets.end {
                 match cursor.fetch().await {
-                    Ok(fetched) => records.extend(fetched.into_iter().filter(|(offset, _)| *offset < offsets.end)),
+                    // Each fetch is parsed at once, since events can be far larger than their rows.
+                    Ok(mut records) => {
+                        records.retain(|(offset, _)| *offset < offsets.end);
+                        let cutoffs = tail.cutoffs_in(offsets);
+                        let parse = move || {
+                            write::parse(&mut rows, partition, &records, &cutoffs);
+                            rows
+                        };
+                        rows = self.env.compute(parse).await;
+                    }
                     // A seal may span a skip, as the first on an old topic does. If more is gone, the checksum tells.
                     Err(LogError::Lost { resume, .. })
                         if (cursor.position.0 + 1..offsets.end.0).contains(&tail.our_offset(resume).0) =>
@@ -97,11 +126,11 @@ impl Ingester {
                     Err(error) => return Err(error.to_string()),
                 }
             }
-            Ok::<_, String>(())
+            Ok::<_, String>(rows)
         });
-        reread.await.map_err(|_| "the log is too slow")??;
-        let cutoffs = tail.cutoffs_in(offsets);
-        let written = self.encode(move || write::encode(&write::parse(&spec, partition, &records, &cutoffs).0, kind));
-        same(written.await?).ok_or_else(|| ANOTHER_FILE.into())
+        let rows = reread.await.map_err(|_| "the log is too slow")??;
+        let memory = FileLimits { rows: rows.len() as u64, bytes: rows.memory() as u64 }.writing_memory();
+        let written = self.encode(memory, move || write::encode(&rows, kind));
+        same(written.await.map_err(|error| error.to_string())?).ok_or_else(|| ANOTHER_FILE.into())
     }
 }

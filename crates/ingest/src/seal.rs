@@ -8,29 +8,60 @@ use crate::{
     write,
 };
 use baton_catalog::TableOp;
-use baton_segment::Segment;
-use baton_types::{EnvExt, Epoch, FileId, Millis, Offset, TableSpec};
+use baton_segment::{Error, Segment};
+use baton_types::{EnvExt, Epoch, FileId, FileLimits, Millis, Offset, TableSpec};
 use metrics::counter;
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// How often the policies are asked.
 const LOOK: Duration = Duration::from_millis(500);
+/// In decoded bytes. A seal is fetched whole, by servers whose memory this node does not know.
+const MOST_SEAL_BYTES: u64 = 64 << 20;
+/// After each ingester that has died while it sealed, seals are this many times smaller.
+const SHRINK_PER_FAILURE: u64 = 4;
+/// They double again after each this many that succeed.
+const SEALS_PER_DOUBLING: u64 = 8;
+/// The pause before a seal that others have failed at doubles with each of them, up to eight seconds.
+const MOST_PAUSE_DOUBLINGS: u32 = 4;
 
 impl Ingester {
     pub(crate) async fn seal(&self, slot: &Slot, epoch: Epoch) {
+        let largest =
+            FileLimits { rows: self.config.seal_rows, bytes: MOST_SEAL_BYTES }.within(self.budgets.seals.total());
+        let (mut divisor, mut sealed_in_term) = (1, 0u64);
+        let mut changes = slot.held.subscribe();
         loop {
+            let failures = slot.status.lock().failed_seals;
+            divisor = divisor.max(SHRINK_PER_FAILURE.saturating_pow(failures));
+            let limits = FileLimits { rows: largest.rows / divisor, bytes: largest.bytes / divisor };
             // A lost file can be given up only when all before it has been handed off.
             let pressed = self.usage().is_pressed() || slot.has_lost();
-            let due = {
-                let held = slot.held.borrow();
+            let (due, is_fetching) = {
+                let held = changes.borrow_and_update();
                 let (sealed, now) = (held.tail.sealed, self.clock().steady);
-                let batches = policy::seal(&self.config, held.spec.chunk.0, held.run_from(sealed), now, pressed);
-                batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed))
+                let batches =
+                    policy::seal(&self.config, limits, held.spec.chunk.0, held.run_from(sealed), now, pressed);
+                let due = batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed));
+                (due, held.reach(sealed) < held.tail.saved)
             };
+            if due.is_none() && is_fetching {
+                // An inherited tail that does not fit is fetched and sealed in turns, so each turn must be quick.
+                _ = timeout(LOOK, changes.changed()).await;
+                continue;
+            }
             if let Some((spec, batches, from)) = due {
+                if sealed_in_term == 0 {
+                    announce(slot, from, failures).await;
+                }
                 match self.seal_batches(slot, epoch, spec, batches, from).await {
-                    Ok(()) => continue,
+                    Ok(()) => {
+                        sealed_in_term += 1;
+                        if sealed_in_term.is_multiple_of(SEALS_PER_DOUBLING) {
+                            divisor = divisor.div_ceil(2);
+                        }
+                        continue;
+                    }
                     Err(why) => tracing::warn!(table = %slot.table, partition = %slot.partition, why, "not sealed"),
                 }
             }
@@ -38,22 +69,41 @@ impl Ingester {
         }
     }
 
+    /// Seals fewer of the batches if they come out much larger together than apart.
     async fn seal_batches(
         &self,
         slot: &Slot,
         epoch: Epoch,
         spec: Arc<TableSpec>,
-        batches: Vec<Arc<Batch>>,
+        mut batches: Vec<Arc<Batch>>,
         from: Offset,
     ) -> Result<(), String> {
-        let offsets = from..batches[batches.len() - 1].offsets.end;
-        let taken = offsets.clone();
-        let encoded = self.encode(move || {
-            let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
-            write::encode(&write::gather(&spec, &batches, &taken)?, Kind::Seal)?.into_iter().map(described).collect()
-        });
+        let _until_saved = self.budgets.unsaved_seals.reserve(policy::size_of(&batches).bytes).await;
+        let (offsets, files) = loop {
+            let offsets = from..batches[batches.len() - 1].offsets.end;
+            let (spec, taken, wanted) = (spec.clone(), batches.clone(), offsets.clone());
+            slot.status.lock().seal_from = Some(from);
+            let encoded = self.encode(write::output_limit(&batches).writing_memory(), move || {
+                let mut rows = write::gather(&spec, &taken, &wanted)?;
+                write::limit_output(&mut rows, &taken);
+                let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
+                write::encode(&rows, Kind::Seal)?.into_iter().map(described).collect()
+            });
+            let encoded = encoded.await;
+            slot.status.lock().seal_from = None;
+            match encoded {
+                Err(Error::TooLarge) => batches.truncate(batches.len() / 2),
+                Err(error @ Error::Corrupt(_)) => {
+                    tracing::error!(table = %slot.table, partition = %slot.partition, %error, "damage in memory");
+                    slot.held.send_modify(|held| held.discard(&offsets));
+                    return Err(error.to_string());
+                }
+                encoded => break (offsets, encoded.map_err(|error| error.to_string())?),
+            }
+        };
         let seal = |files| TableOp::Seal { partition: slot.partition, epoch, offsets: offsets.clone(), files };
-        self.save(slot, Kind::Seal, &offsets, encoded.await?, seal).await?;
+        self.save(slot, Kind::Seal, &offsets, files, seal).await?;
+        self.make_room();
         counter!("baton_ingest_seals_total").increment(1);
         Ok(())
     }
@@ -66,12 +116,25 @@ impl Ingester {
         }
     }
 
-    /// Runs `work` at low priority, and only a few at a time, since each needs memory to sort in.
-    pub(crate) async fn encode<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> Result<T, baton_segment::Error> + Send + 'static,
-    ) -> Result<T, String> {
-        let turn = self.encoders.clone().acquire_owned().await;
-        self.env.background(move || (work(), turn).0).await.map_err(|error| error.to_string())
+    /// Runs `work` at low priority, when it can have a thread and its `memory`.
+    pub(crate) async fn encode<T: Send + 'static>(&self, memory: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let turn = (self.encoders.clone().acquire_owned().await, self.budgets.seals.reserve(memory).await);
+        self.env.background(move || (work(), turn).0).await
     }
+}
+
+/// The first seal of a term may be what killed the last leader. So a heartbeat is given time to say that it is being
+/// tried, and it is put off for longer after each failure.
+async fn announce(slot: &Slot, from: Offset, failures: u32) {
+    {
+        let mut status = slot.status.lock();
+        status.seal_from = Some(from);
+        if failures > 1 {
+            status.sealing = Some(format!(
+                "{failures} ingesters have died or lost it while they sealed it, so its seals are put off and made \
+                 smaller; check that each really has its --memory"
+            ));
+        }
+    }
+    sleep(LOOK * 2u32.pow(failures.min(MOST_PAUSE_DOUBLINGS))).await;
 }

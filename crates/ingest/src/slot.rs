@@ -33,6 +33,10 @@ pub struct Status {
     pub saving: Option<String>,
     pub sealing: Option<String>,
     pub fetching: Option<String>,
+    /// Where the seal starts that is being encoded. The coordinator is told, in case this node dies of it.
+    pub seal_from: Option<Offset>,
+    /// How many other ingesters began the next seal and never finished it.
+    pub failed_seals: u32,
     /// The files that could be neither fetched nor written again, and why. Some may have left the tail since.
     pub lost: BTreeMap<FileId, String>,
 }

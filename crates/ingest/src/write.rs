@@ -3,10 +3,11 @@
 use crate::{
     bundle::Bundle,
     held::{Batch, Kind},
+    policy,
 };
 use baton_catalog::{Checkpoint, Cutoff};
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
-use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
+use baton_types::{FileLimits, Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -20,14 +21,9 @@ pub struct Rejected {
     pub too_old: u64,
 }
 
-/// `cutoffs` must be in the order of their offsets.
-pub fn parse(
-    spec: &TableSpec,
-    partition: Partition,
-    records: &[(Offset, Bytes)],
-    cutoffs: &[Cutoff],
-) -> (Rows, Rejected) {
-    let (mut rows, mut rejected) = (Rows::with_offsets(spec), Rejected::default());
+/// Adds the events to `rows`. `cutoffs` must be in the order of their offsets.
+pub fn parse(rows: &mut Rows, partition: Partition, records: &[(Offset, Bytes)], cutoffs: &[Cutoff]) -> Rejected {
+    let mut rejected = Rejected::default();
     for (offset, record) in records {
         let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
         let from = cutoff.filter(|it| it.offsets.contains(offset)).map_or(Millis::MIN, |it| it.accepted_from);
@@ -44,7 +40,22 @@ pub fn parse(
             rejected.samples.push(Reject { partition, offset: *offset, reason: error.to_string(), sample });
         }
     }
-    (rows, rejected)
+    rejected
+}
+
+/// How large the rows of `batches` may come out together. Sorting rows that packed well apart can make them far larger.
+pub fn output_limit(batches: &[Arc<Batch>]) -> FileLimits {
+    /// Small batches may grow by this much, however many times their size that is.
+    const SLACK_BYTES: u64 = 1 << 20;
+    let FileLimits { rows, bytes } = policy::size_of(batches);
+    FileLimits { rows, bytes: bytes + bytes / 2 + SLACK_BYTES }
+}
+
+/// Makes writing fail with [`Error::TooLarge`] beyond [`output_limit`]. A single batch is always written.
+pub fn limit_output(rows: &mut Rows, batches: &[Arc<Batch>]) {
+    if batches.len() > 1 {
+        rows.limit_output(output_limit(batches).bytes);
+    }
 }
 
 /// The rows of `batches` that lie in `offsets`.
@@ -92,6 +103,7 @@ pub fn bundle(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Bundle, Error>
         known_section(spec, segment)?;
         rows.push_section(segment, 0, None)?;
     }
+    limit_output(&mut rows, batches);
     let [segment] = <[_; 1]>::try_from(rows.write(&Split::default())?).expect("the policy bounds its rows");
     // Checking a column is left to its first reader, who would be a dashboard.
     let section = &segment.sections()[0];

@@ -28,6 +28,7 @@ const MOMENT: Duration = Duration::from_millis(10);
 struct Rig {
     catalog: Mutex<Catalog>,
     state: Mutex<Option<Ingestion>>,
+    sealers: Mutex<Vec<u64>>,
     log: Mutex<Option<Arc<dyn Handler>>>,
     ingester: Mutex<Option<Arc<dyn Handler>>>,
 }
@@ -53,8 +54,12 @@ impl Transport for Rig {
                 sleep(MOMENT).await;
                 let catalog = self.catalog.lock();
                 let table = &catalog.tables[&TABLE];
-                let partitions =
-                    vec![AssignedPartition { partition: PARTITION, leads: true, tail: table.tails[0].clone() }];
+                let partitions = vec![AssignedPartition {
+                    partition: PARTITION,
+                    leads: true,
+                    tail: table.tails[0].clone(),
+                    sealers: self.sealers.lock().clone(),
+                }];
                 let tables = vec![AssignedTable {
                     id: TABLE,
                     spec: table.spec.clone(),
@@ -106,7 +111,7 @@ impl Store for Unreachable {
 impl Rig {
     async fn start(tune: impl FnOnce(&mut Config)) -> Arc<Self> {
         let rig = Arc::new(Self::default());
-        let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#;
+        let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "text", "type": "string"}]}"#;
         rig.commit(Op::CreateTable(TableSpec::from_json(table).unwrap().into())).unwrap();
         rig.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(1)), follower: None });
         rig.wipe_log().await;
@@ -156,6 +161,12 @@ impl Rig {
     async fn append(self: &Arc<Self>, times: impl IntoIterator<Item = i64>) {
         let records = times.into_iter().map(|time| format!(r#"{{"__time": {time}}}"#).into()).collect();
         self.logs().append(TABLE, PARTITION, None, records).await.unwrap();
+    }
+
+    /// In one append.
+    async fn append_long(self: &Arc<Self>, events: usize, bytes: usize) {
+        let event = |i| format!(r#"{{"__time": 0, "text": "{}"}}"#, format!("{i:010}").repeat(bytes / 10)).into();
+        self.logs().append(TABLE, PARTITION, None, (0..events).map(event).collect()).await.unwrap();
     }
 
     async fn saved(&self, offset: u64) {
@@ -296,4 +307,25 @@ async fn a_log_that_starts_over_stops_the_partition_until_it_is_skipped() {
     rig.alter(TableOp::Skip { partition: PARTITION, saved, resume, log });
     rig.saved(230).await;
     assert_eq!(rig.count(105..230).await, Ok(125));
+}
+
+#[tokio::test]
+async fn checkpoints_and_seals_of_one_huge_append_are_bounded_in_bytes() {
+    let rig = Rig::start(|config| {
+        (config.work_bytes, config.checkpoint_bytes, config.seal_lag) = (64 << 20, 1 << 20, Duration::ZERO);
+    })
+    .await;
+    rig.append_long(3_000, 10_000).await;
+    let tail =
+        until(async || Some(rig.tail()).filter(|it| it.saved == Offset(3_000) && it.sealed > Offset(2_000))).await;
+    assert!(tail.stretches.iter().flat_map(|it| &it.files).all(|file| file.decoded_bytes < 7 << 20));
+    assert_eq!(rig.count(0..3_000).await, Ok(3_000));
+}
+
+#[tokio::test]
+async fn a_seal_that_other_ingesters_died_of_is_made_smaller() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (1_600, Duration::ZERO)).await;
+    *rig.sealers.lock() = vec![1, 2];
+    rig.append(0..100).await;
+    until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
 }

@@ -13,6 +13,11 @@ use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId, TableSpec};
 use bytes::Bytes;
 
+/// A fetch has at most about this many bytes of records, or a single larger record.
+pub const FETCH_BYTES: usize = 2 << 20;
+/// A fetch has at most about this many records.
+pub const FETCH_RECORDS: usize = 20_000;
+
 /// A table's events. The built-in log goes by the table's id, so a new table of an old name starts empty.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stream {

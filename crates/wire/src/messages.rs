@@ -88,6 +88,8 @@ pub struct Report {
     pub partitions: Vec<PartitionReport>,
     /// From ingesters.
     pub deep_storage: Reach,
+    /// From ingesters: the seals that are being encoded, by where they start.
+    pub sealing: Vec<(TableId, Partition, Offset)>,
     /// From servers: the cores that they plan to use.
     pub threads: u32,
     /// From servers: the memory that their jobs share.
@@ -188,6 +190,8 @@ pub struct AssignedPartition {
     pub partition: Partition,
     pub leads: bool,
     pub tail: Arc<Tail>,
+    /// The incarnations that have begun to encode the tail's next seal. Any but the receiver's never finished it.
+    pub sealers: Vec<u64>,
 }
 
 /// Commits an ingester's checkpoint, seal, stop or first skip, and gives the partition's tail as it then is. A repeat is

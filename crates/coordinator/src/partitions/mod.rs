@@ -1,6 +1,7 @@
 //! The log's partitions: finding them, giving each a leader and a follower, and telling the ingesters.
 
 mod balance;
+pub(crate) mod sealers;
 mod stalls;
 
 use crate::term::{TICK, Term};
@@ -137,11 +138,15 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
 #[derive(Default)]
 pub(crate) struct Watchers(BTreeMap<NodeId, Assignments>);
 
-fn assignments(catalog: &Catalog, node: Option<NodeId>) -> Assignments {
+fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &sealers::Sealers) -> Assignments {
     let tables = catalog.tables.values().filter_map(|table| {
         let own = table.partitions().filter(|(_, tail)| node.is_some() && [tail.leader, tail.follower].contains(&node));
-        let assigned =
-            own.map(|(partition, it)| AssignedPartition { partition, leads: it.leader == node, tail: it.clone() });
+        let assigned = own.map(|(partition, it)| AssignedPartition {
+            partition,
+            leads: it.leader == node,
+            tail: it.clone(),
+            sealers: sealers.of(table.id, partition, it.sealed),
+        });
         let partitions: Vec<_> = assigned.collect();
         (!partitions.is_empty()).then(|| AssignedTable {
             id: table.id,
@@ -168,7 +173,7 @@ pub(crate) async fn watch(term: &Term, WatchTails { node, after }: WatchTails) -
     loop {
         let catalog = term.catalog();
         let id = catalog.node(&node).map(|(id, _)| id);
-        let now = assignments(&catalog, id);
+        let now = assignments(&catalog, id, &term.members.lock().sealers);
         let is_known = |told: &Assignments| told.version == after && says_the_same(told, &now);
         let is_news =
             now.version > after && !id.is_some_and(|id| term.watchers.lock().0.get(&id).is_some_and(is_known));

@@ -271,6 +271,31 @@ async fn a_job_whose_server_dies_runs_again_and_settled_waits_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_under_which_two_servers_died_is_set_aside_and_status_says_so() {
+    let rig = Rig::new(|config| config.job_slots = 1).await;
+    rig.load(40).await;
+    for _ in 0..2 {
+        let server = loop {
+            sleep(seconds(1) / 10).await;
+            if let Some(job) = rig.status().await.jobs.iter().find(|job| job.ended.is_none()) {
+                break rig.process(&job.node);
+            }
+        };
+        server.pause();
+        while rig.status().await.jobs.iter().any(|job| job.ended.is_none()) {
+            sleep(seconds(1) / 10).await;
+        }
+        server.resume();
+    }
+    sleep(seconds(5)).await;
+    let status = rig.status().await;
+    assert!(status.tables[0].problem.as_ref().is_some_and(|problem| problem.contains("set aside")));
+    assert_eq!(status.jobs.len(), 2);
+    rig.settle().await;
+    assert_eq!((rig.table().await.timeline.len(), &rig.status().await.tables[0].problem), (1, &None));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_outlasts_a_brief_silence_of_its_server() {
     let rig = Rig::new(|config| config.job_slots = 1).await;
     rig.load(40).await;

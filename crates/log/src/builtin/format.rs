@@ -40,6 +40,22 @@ pub fn unpack(mut batch: &[u8], mut each: impl FnMut(&[u8])) -> Option<u32> {
     Some(count)
 }
 
+/// A copy of the records after the first `skip`: at most `count` within `bytes`, but at least one. `batch` must be sound.
+pub fn excerpt(batch: &[u8], skip: u64, count: u64, bytes: usize) -> Bytes {
+    let (mut start, mut end, mut at, mut index) = (0, 0, 0, 0);
+    unpack(batch, |record| {
+        at += 4 + record.len();
+        if index < skip {
+            start = at;
+        }
+        if index <= skip || index - skip < count && at - start <= bytes {
+            end = at;
+        }
+        index += 1;
+    });
+    Bytes::copy_from_slice(&batch[start..end])
+}
+
 /// A group file, or without batches a snapshot.
 pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let head = postcard::to_stdvec(head).expect("it is serialisable");

@@ -6,9 +6,10 @@ use super::{
     index::{Batch, Entry, Group, Index, Lane, Loss},
     receipts::{Once, Seen},
 };
+use crate::{FETCH_BYTES, FETCH_RECORDS};
 use async_trait::async_trait;
 use baton_storage::{Store, StoreError};
-use baton_types::{Env, EnvExt, Offsets};
+use baton_types::{Budget, Env, EnvExt, Offsets};
 use baton_wire::{AppendLog, CallError, FetchLog, Handler, LogReply, Ping, ReleaseLog, Request, answer};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -24,9 +25,10 @@ pub const APPEND_BYTES: usize = 128 << 20;
 const QUEUE_BYTES: usize = 2 * APPEND_BYTES;
 /// What an append counts for in the queue beyond its records.
 const APPEND_OVERHEAD: usize = 1024;
-/// A group, or a fetch, ends with the batch that passes this size.
+/// A group ends with the batch that passes this size.
 const GROUP_BYTES: usize = 16 << 20;
-const FETCH_BYTES: usize = 2 << 20;
+/// Of the batches that are being read for fetches. Further fetches wait.
+const READING_BYTES: u64 = 128 << 20;
 /// The least time from one group to the next. It bounds the number of files.
 const GROUP_PACE: Duration = Duration::from_millis(4);
 const LONG_POLL: Duration = Duration::from_millis(100);
@@ -41,6 +43,7 @@ pub struct LogNode {
     /// Bounded by `room`.
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
+    reading: Budget,
     grown: watch::Sender<()>,
     /// Why the latest group could not be written, and when that was.
     failure: Mutex<Option<(StoreError, Instant)>>,
@@ -70,6 +73,7 @@ impl LogNode {
             disk,
             queue,
             room: Semaphore::new(QUEUE_BYTES).into(),
+            reading: Budget::new(READING_BYTES),
             grown: Default::default(),
             failure: Mutex::default(),
         });
@@ -132,7 +136,7 @@ impl LogNode {
 
     async fn fetch(&self, FetchLog { table, partition, from, expected }: FetchLog) -> Result<LogReply, CallError> {
         let (lane, until, mut grown) = ((table, partition), Instant::now() + LONG_POLL, self.grown.subscribe());
-        let (log, end, located) = loop {
+        let (log, end, mut located) = loop {
             let (log, end, located) = {
                 let mut index = self.disk.index.lock();
                 (index.durable_run(), index.end(lane), index.locate(lane, from, expected, FETCH_BYTES))
@@ -143,9 +147,24 @@ impl LogNode {
                 Ok(located) => break (log, end, located),
             }
         };
+        // Whole batches that fit one fetch, or else an excerpt from the first.
+        let (mut bytes, mut records) = (0, 0);
+        let fitting = located.iter().take_while(|stored| {
+            bytes += stored.batch.bytes as usize;
+            records += stored.batch.records as usize;
+            bytes <= FETCH_BYTES && records <= FETCH_RECORDS
+        });
+        let fitting = fitting.count();
+        located.truncate(fitting.max(1));
+        let _memory = self.reading.reserve(located.iter().map(|stored| u64::from(stored.batch.bytes)).sum()).await;
         let mut batches = Vec::new();
         for stored in &located {
             match self.disk.read(*stored).await.map_err(failed)? {
+                Some(batch) if fitting == 0 => {
+                    let excerpt =
+                        format::excerpt(&batch, from.0 - stored.batch.first.0, FETCH_RECORDS as u64, FETCH_BYTES);
+                    return Ok(LogReply::Batches { log, first: from, batches: vec![excerpt], end });
+                }
                 Some(batch) => batches.push(batch),
                 None if batches.is_empty() => {
                     let resume = stored.batch.end();

@@ -14,7 +14,7 @@ use super::{
     topic::{PATIENCE, Topic},
 };
 use crate::{
-    Fetched, LogError, Reader,
+    FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader,
     divergence::{self, Place, Record},
 };
 use async_trait::async_trait;
@@ -34,9 +34,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// After this long without records, the partition's leader is asked for its end. librdkafka waits for a dead leader in
 /// silence, which would look like a lag of zero.
 const IDLE_CHECK_AFTER: Duration = Duration::from_secs(2);
-/// A fetch ends soon after either. A reader holds two, and what librdkafka has queued by [`SETTINGS`].
-const FETCH_BYTES: usize = 2 << 20;
-const FETCH_RECORDS: usize = 20_000;
 
 const SETTINGS: &[(&str, &str)] = &[
     ("isolation.level", "read_committed"),

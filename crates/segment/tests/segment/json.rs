@@ -126,3 +126,21 @@ fn reasons_name_the_field() {
     }
     assert!(rows.is_empty() && rows.memory() == 0);
 }
+
+#[test]
+fn absent_fields_take_no_memory_and_the_output_can_be_limited() {
+    const COLUMNS: usize = 1_000;
+    let columns: String = (0..COLUMNS).map(|i| format!(r#", {{"name": "c{i}", "type": "long"}}"#)).collect();
+    let table = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"}}{columns}]}}"#);
+    let mut rows = Rows::new(&TableSpec::from_json(&table).unwrap());
+    (0..20_000).for_each(|_| rows.push_json(br#"{"__time": 0}"#, Offset(0)).unwrap());
+    let fields: String = (0..COLUMNS).map(|i| format!(r#", "c{i}": {i}"#)).collect();
+    rows.push_json(format!(r#"{{"__time": 1{fields}}}"#).as_bytes(), Offset(0)).unwrap();
+    assert!(rows.memory() < 1 << 20, "{} bytes", rows.memory());
+
+    let file = rows.write(&Split::default()).unwrap().remove(0);
+    let column = file.sections()[0].column("c7").unwrap().unwrap();
+    assert_eq!((column.get(19_999), column.get(20_000)), (None, Some(7)));
+    rows.limit_output(1_000);
+    assert_eq!(rows.write(&Split::default()).unwrap_err(), baton_segment::Error::TooLarge);
+}

@@ -1,0 +1,31 @@
+//! Who has tried to make each partition's next seal, so that one which killed its ingester is not repeated as it was.
+
+use baton_types::{Offset, Partition, TableId};
+use baton_wire::Heartbeat;
+use std::collections::BTreeMap;
+
+/// Ingesters treat any more failures like this many.
+const MOST_REMEMBERED: usize = 8;
+
+/// For each partition: where its latest seal starts, and the incarnations that have begun to encode it.
+#[derive(Default)]
+pub struct Sealers(BTreeMap<(TableId, Partition), (Offset, Vec<u64>)>);
+
+impl Sealers {
+    pub fn hear(&mut self, beat: &Heartbeat) {
+        for &(table, partition, from) in &beat.report.sealing {
+            let (start, sealers) = self.0.entry((table, partition)).or_default();
+            if *start < from {
+                (*start, *sealers) = (from, Vec::new());
+            }
+            if *start == from && sealers.len() < MOST_REMEMBERED && !sealers.contains(&beat.incarnation) {
+                sealers.push(beat.incarnation);
+            }
+        }
+    }
+
+    pub fn of(&self, table: TableId, partition: Partition, sealed: Offset) -> Vec<u64> {
+        let latest = self.0.get(&(table, partition)).filter(|(start, _)| *start == sealed);
+        latest.map(|(_, sealers)| sealers.clone()).unwrap_or_default()
+    }
+}
