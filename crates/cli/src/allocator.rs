@@ -2,12 +2,17 @@
 //!
 //! A table that doubles its way to 512 MiB leaves as much again behind in mimalloc, in pieces too small for the next
 //! step. A mapping grows without a copy, and any freed one can be resized for the next use. See journal/top-n.md.
+//!
+//! A SQL worker process also counts its bytes here, and exits rather than pass its limit.
 
 use mimalloc::MiMalloc;
 use std::{
     alloc::{GlobalAlloc, Layout},
     ptr::null_mut,
-    sync::{Mutex, MutexGuard, PoisonError},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 const PAGE: usize = 4 << 10;
@@ -18,6 +23,32 @@ const SPARE_BYTES: usize = 128 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator(Mutex::new([Mapping::NONE; SPARE_BYTES / LARGE]));
+
+static SPARE_LIMIT: AtomicUsize = AtomicUsize::new(SPARE_BYTES);
+/// 0 means that there is no limit, and that nothing is counted.
+static LIMIT: AtomicIsize = AtomicIsize::new(0);
+/// The bytes allocated since there has been a limit, less those freed.
+static LIVE: AtomicIsize = AtomicIsize::new(0);
+
+/// Keeps no more than this in freed mappings.
+pub fn limit_spares(bytes: usize) {
+    SPARE_LIMIT.store(bytes.min(SPARE_BYTES), Relaxed);
+}
+
+/// From now on, the process exits rather than hold more than this.
+pub fn exit_beyond(bytes: usize) {
+    LIMIT.store(bytes as isize, Relaxed);
+}
+
+/// Called before memory is taken, so that one huge block is caught as surely as many small ones.
+#[inline]
+fn count(change: isize) {
+    let limit = LIMIT.load(Relaxed);
+    if limit > 0 && LIVE.fetch_add(change, Relaxed).saturating_add(change) > limit && change > 0 {
+        // SAFETY: ends the process without running anything, as an allocator must: it may neither unwind nor allocate.
+        unsafe { libc::_exit(baton_sql::process::OUT_OF_MEMORY) }
+    }
+}
 
 struct Allocator(Mutex<Spares>);
 
@@ -97,7 +128,7 @@ impl Allocator {
 
     fn unmap(&self, freed: Mapping) {
         let mut spares = self.spares();
-        let fits = spares.iter().map(|it| it.bytes).sum::<usize>() + freed.bytes <= SPARE_BYTES;
+        let fits = spares.iter().map(|it| it.bytes).sum::<usize>() + freed.bytes <= SPARE_LIMIT.load(Relaxed);
         if let Some(place) = spares.iter_mut().find(|it| fits && it.bytes == 0) {
             return *place = freed;
         }
@@ -110,12 +141,14 @@ impl Allocator {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
         // SAFETY: the caller's promises are passed on, here and below.
         if is_large(layout) { self.map(layout.size()).0 } else { unsafe { MiMalloc.alloc(layout) } }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
         if !is_large(layout) {
             // SAFETY: as above.
             return unsafe { MiMalloc.alloc_zeroed(layout) };
@@ -128,6 +161,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
+        count(-(layout.size() as isize));
         match is_large(layout) {
             true => self.unmap(Mapping { start, bytes: whole_pages(layout.size()) }),
             // SAFETY: as above.
@@ -140,6 +174,9 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: as above; the copy stays within both blocks.
         unsafe {
             let new = Layout::from_size_align_unchecked(bytes, old.align());
+            if is_large(old) == is_large(new) {
+                count(bytes as isize - old.size() as isize);
+            }
             match (is_large(old), is_large(new)) {
                 (false, false) => MiMalloc.realloc(start, old, bytes),
                 (true, true) => Mapping { start, bytes: whole_pages(old.size()) }.resize(whole_pages(bytes)),

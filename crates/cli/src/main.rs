@@ -12,6 +12,7 @@ mod produce;
 mod security;
 mod settings;
 mod sql;
+mod sql_worker;
 mod status;
 mod table;
 mod terminal;
@@ -85,6 +86,9 @@ fn command_line() -> clap::Command {
 }
 
 fn main() -> ExitCode {
+    if sql_worker::is_this_process() {
+        return sql_worker::run();
+    }
     let Err(error) = settings::parse(command_line).and_then(run) else { return ExitCode::SUCCESS };
     eprintln!("error: {error:#}");
     let unknown = matches!(error.downcast_ref(), Some(Failure::Unknown(_)));

@@ -1,7 +1,7 @@
 //! How large a query may be. Planning cannot be interrupted, so what would make it slow or deep is refused first.
 
 use crate::{
-    error::{flow, too_large},
+    error::{flow, spend, too_large},
     functions::{GROWING, MAX_STRING_BYTES},
 };
 use datafusion::{
@@ -37,6 +37,9 @@ const MAX_GROUPING_SETS: usize = 1_024;
 pub const MAX_TERMS: usize = 500_000;
 /// Once the columns that an expression refers to are written out. A scan can take about three levels for each.
 const MAX_WRITTEN_DEPTH: usize = baton_types::scan::MAX_DEPTH / 3;
+
+/// What planning is charged for each term. A string literal counts as one more term for each so many bytes.
+const TERM_STEPS: usize = 64;
 
 pub fn check(holds: bool, what: &str) -> Result<()> {
     if holds { Ok(()) } else { Err(too_large(format!("the query {what}; simplify it or split it"))) }
@@ -171,6 +174,7 @@ fn column_sizes(plan: &LogicalPlan) -> Result<HashMap<String, Size>> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     check(total <= MAX_TERMS, "has too many terms")?;
+    spend(total * TERM_STEPS)?;
     known.extend(computed);
     Ok(known)
 }
@@ -179,6 +183,9 @@ fn size(expr: &Expr, columns: &HashMap<String, Size>) -> Result<Size> {
     // Planning repeats the tested parts of these.
     let repeated: Vec<&Expr> = match expr {
         Expr::Column(column) => return Ok(columns.get(&column.name).copied().unwrap_or(LEAF)),
+        Expr::Literal(ScalarValue::Utf8(Some(text)), _) => {
+            return Ok(Size { terms: 1 + text.len() / TERM_STEPS, ..LEAF });
+        }
         Expr::Between(between) => vec![&between.expr],
         Expr::InList(list) => vec![&list.expr; 2],
         Expr::Case(case) => {

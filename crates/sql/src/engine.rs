@@ -1,75 +1,100 @@
-//! Finds or makes a query's plan, runs its scans, and returns its rows.
+//! Runs a query: gets its plan, reads its scans, and computes its rows, each in the cheapest place that is safe.
+//!
+//! | Place | What runs there | What bounds it |
+//! |---|---|---|
+//! | The caller's thread | Binding a cached plan; computing a few columns from a few rows | A [`work_budget`]; the plan's [`Cost`](crate::cost::Cost) |
+//! | The engine's threads | Planning what a worker process has planned quickly; operators on few rows | The same |
+//! | A worker process | Everything else | It is killed |
+//!
+//! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
-    Description, Limits, Options, Parameter, Rows,
+    Description, Limits, Options, Parameter, Rows, Statement,
+    cache::{Bound, PlanCache},
     catalog::{Origin, Source},
     error,
     execute::{self, Input},
     explain,
     parse::Mode,
-    plan::{Plan, Planner},
-    shape::{self, Argument, Lift, Shape},
+    process::{self, Prefetched},
+    rehearsed::{Purpose, Rehearsed},
     workers::Workers,
 };
-use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, Value, scan::Filter};
+use baton_types::{
+    ColumnType, QueryError, Snapshot, TableScan, TableSpec, work_budget, in_flight::Reservation, scan::Filter,
+};
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, future::try_join, stream};
-use quick_cache::{Weighter, sync::Cache};
 use std::{
+    borrow::Cow,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
 use tokio::sync::mpsc;
 
-const PLAN_CACHE_BYTES: u64 = 64 << 20;
+/// The plan cache has this many bytes, or fewer on a broker with little memory.
+const PLAN_CACHE_BYTES: usize = 64 << 20;
 /// How many of one query's scans run at a time.
 const CONCURRENT_SCANS: usize = 8;
+/// The most work for the caller's thread, which serves other connections too: a few milliseconds at the very worst.
+const CALLER_STEPS: u64 = 2 << 20;
+/// The most for planning on the engine's threads. It is too little to compile a regular expression.
+const PLANNING_STEPS: u64 = 3 << 20;
+/// The most for operators on the engine's threads: some tens of milliseconds at the very worst.
+const OPERATOR_STEPS: u64 = 16 << 20;
 
 pub struct Engine {
-    planner: Arc<Planner>,
-    /// `None` is for a shape whose plan needs the lifted values.
-    plans: Cache<Shape, Option<Arc<Plan>>, EstimatedBytes>,
+    pub(crate) plans: Arc<PlanCache>,
     workers: Workers,
+    processes: Option<process::Pool>,
+    rehearsed: Rehearsed,
     memory: usize,
 }
 
-#[derive(Clone)]
-struct EstimatedBytes;
+/// What reading one of a plan's sources gave.
+enum Fetched {
+    Whole(RecordBatch),
+    /// It can be read only in shares.
+    TooLarge(QueryError),
+}
 
-impl Weighter<Shape, Option<Arc<Plan>>> for EstimatedBytes {
-    fn weight(&self, shape: &Shape, plan: &Option<Arc<Plan>>) -> u64 {
-        let known = |it: &Argument| {
-            if let Argument::Known(Parameter::Value(Value::String(text))) = it { text.len() } else { 0 }
-        };
-        let text = shape.text.len() + shape.parameters.iter().map(known).sum::<usize>();
-        let columns = plan.iter().flat_map(|plan| &plan.sources).map(|it| it.schema.fields().len()).sum::<usize>();
-        (1024 + 16 * text + 512 * columns) as u64
+impl Fetched {
+    fn whole(&self) -> Option<&RecordBatch> {
+        match self {
+            Self::Whole(rows) => Some(rows),
+            Self::TooLarge(_) => None,
+        }
     }
 }
 
-/// A plan with its holes filled: for each of its sources the scan, if it is one.
-struct Bound {
-    plan: Arc<Plan>,
-    scans: Vec<Option<TableScan>>,
-}
-
-impl Bound {
-    fn new(plan: Arc<Plan>, slots: &[Value]) -> Result<Self, QueryError> {
-        let scans = plan.sources.iter().map(|source| match &source.origin {
-            Origin::Scan(template) => template.bind(slots).map(Some).map_err(error::classify),
-            _ => Ok(None),
-        });
-        Ok(Self { scans: scans.collect::<Result<_, _>>()?, plan })
-    }
+enum Prepared {
+    Here(Bound),
+    /// Only a worker process may plan it. These are the scans that it will ask for.
+    InProcess(Vec<TableScan>),
 }
 
 impl Engine {
+    /// All of a query runs in this process, where an operator cannot be stopped halfway. That suits trusted SQL only.
     pub fn new(limits: Limits) -> Self {
+        Self::with_plan_cache(limits, PLAN_CACHE_BYTES)
+    }
+
+    pub(crate) fn with_plan_cache(limits: Limits, bytes: usize) -> Self {
         Self {
-            planner: Arc::new(Planner::new()),
-            plans: Cache::with_weighter(4_096, PLAN_CACHE_BYTES, EstimatedBytes),
+            plans: Arc::new(PlanCache::new(bytes)),
             workers: Workers::new(limits.threads),
+            processes: None,
+            rehearsed: Rehearsed::new(),
             memory: limits.query_memory,
+        }
+    }
+
+    /// Work that is not known to be small runs in worker processes, which are killed if they pass their limits.
+    pub fn with_processes(limits: Limits, processes: process::Config) -> Self {
+        let plan_cache_bytes = PLAN_CACHE_BYTES.min(processes.memory / 12);
+        Self {
+            processes: Some(process::Pool::new(processes, &limits)),
+            ..Self::with_plan_cache(limits, plan_cache_bytes)
         }
     }
 
@@ -81,31 +106,29 @@ impl Engine {
         options: Options,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let cached = if options.plan_cache { self.cached(sql, parameters, options, &snapshot).await } else { None };
-        let afresh = |may_regroup| {
-            let parameters = parameters.iter().cloned().map(Argument::Known).collect();
-            self.afresh(Shape { text: sql.into(), parameters, zone: options.time_zone }, may_regroup, snapshot.clone())
+        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
+        let cached = work_budget::within(CALLER_STEPS, || self.plans.cached(&statement, &*snapshot));
+        // Boxed, here and below, so that the future of a cached plan stays small.
+        let prepared = match cached {
+            Ok(Some(bound)) => Prepared::Here(bound),
+            Ok(None) | Err(work_budget::Exhausted) => Box::pin(self.prepare(&statement, &snapshot)).await?,
         };
-        let bound = match cached {
-            Some(bound) => bound,
-            None => afresh(true).await?,
+        let bound = match prepared {
+            Prepared::Here(bound) => bound,
+            Prepared::InProcess(scans) => return Box::pin(self.run_in_process(&statement, scans, &snapshot)).await,
         };
-        let result = match bound.plan.mode {
-            Mode::Run => {
-                return match self.execute(&bound, &*snapshot).await {
-                    Err(QueryError::Invalid(message)) if bound.plan.regroups && message.contains("overflows") => {
-                        match self.execute(&afresh(false).await?, &*snapshot).await {
-                            Err(QueryError::TooLarge(_)) => Err(QueryError::Invalid(message)),
-                            from_rows => from_rows,
-                        }
-                    }
-                    result => result,
-                };
+        if bound.plan.mode != Mode::Run {
+            return Box::pin(self.explain(&statement, bound, snapshot)).await;
+        }
+        match self.execute(&statement, &bound, &snapshot).await {
+            Err(QueryError::Invalid(message)) if bound.plan.regroups && message.contains("overflows") => {
+                match Box::pin(self.run_without_regrouping(&statement, &snapshot)).await {
+                    Err(QueryError::TooLarge(_)) => Err(QueryError::Invalid(message)),
+                    from_rows => from_rows,
+                }
             }
-            Mode::Explain => None,
-            Mode::ExplainAnalyze => Some(self.execute(&bound, &*snapshot).await?),
-        };
-        self.workers.plan(move || explain::rows(&bound.plan, &bound.scans, &*snapshot, result.as_ref())).await
+            result => result,
+        }
     }
 
     /// The types of the result and of the parameters, without running anything. Some of the latter may be `known`.
@@ -115,94 +138,199 @@ impl Engine {
         known: &[Option<ColumnType>],
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Description, QueryError> {
-        let (planner, sql, known) = (self.planner.clone(), sql.to_owned(), known.to_vec());
-        self.workers.plan(move || planner.describe(sql, &known, &*snapshot)).await
+        if let Some(processes) = &self.processes {
+            let key = self.rehearsed.key(Purpose::Describe, sql, &[], None);
+            if !self.rehearsed.contains(key) {
+                let (description, took) = processes.describe(sql, known, &snapshot).await?;
+                self.rehearsed.record(key, took);
+                return Ok(description);
+            }
+        }
+        let (plans, sql, known) = (self.plans.clone(), sql.to_owned(), known.to_vec());
+        self.workers.plan(move || plans.planner.describe(sql, &known, &*snapshot)).await
     }
 
     /// A `WHERE` clause as a filter that can run where the data is. Its conditions on time stay in it.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::workers::with_deep_stack(|| self.planner.filter(text, table))
+        crate::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
     }
 
-    async fn afresh(&self, query: Shape, may_regroup: bool, snapshot: Arc<dyn Snapshot>) -> Result<Bound, QueryError> {
-        let planner = self.planner.clone();
-        let plan = self.workers.plan(move || planner.plan(&query, may_regroup, &*snapshot)).await?;
-        Bound::new(Arc::new(plan), &[])
+    /// [`Self::filter`] for a client's text, within the limits of a query.
+    pub async fn untrusted_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
+        match &self.processes {
+            Some(processes) => processes.filter(text, table).await,
+            None => self.filter(text, table),
+        }
     }
 
-    /// Whatever goes wrong here, planning the client's own text says it better.
-    async fn cached(
+    /// Plans a statement that the cache could not serve.
+    async fn prepare(&self, statement: &Statement<'_>, snapshot: &Arc<dyn Snapshot>) -> Result<Prepared, QueryError> {
+        let plan_here = |steps| {
+            let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
+            let plan = move || plans.cached_or_planned(&statement, &*snapshot);
+            self.workers.plan(move || work_budget::within(steps, plan).ok().transpose())
+        };
+        let Some(processes) = &self.processes else {
+            return Ok(Prepared::Here(plan_here(u64::MAX).await?.ok_or(work_budget::Exhausted)?));
+        };
+        let Statement { sql, parameters, options } = statement;
+        let purpose = if options.plan_cache { Purpose::PlanShape } else { Purpose::PlanText };
+        let key = self.rehearsed.key(purpose, sql, parameters, options.time_zone);
+        let mut scans = None;
+        if !self.rehearsed.contains(key) {
+            let (found, took) = processes.rehearse(statement, snapshot).await?;
+            if !self.rehearsed.record(key, took) {
+                return Ok(Prepared::InProcess(found));
+            }
+            scans = Some(found);
+        }
+        Ok(match (plan_here(PLANNING_STEPS).await?, scans) {
+            (Some(bound), _) => Prepared::Here(bound),
+            (None, Some(scans)) => Prepared::InProcess(scans),
+            (None, None) => Prepared::InProcess(processes.rehearse(statement, snapshot).await?.0),
+        })
+    }
+
+    /// Reads `scans` first, so that no worker process is kept waiting for them.
+    async fn run_in_process(
         &self,
-        sql: &str,
-        parameters: &[Parameter],
-        options: Options,
+        statement: &Statement<'_>,
+        scans: Vec<TableScan>,
         snapshot: &Arc<dyn Snapshot>,
-    ) -> Option<Bound> {
-        for lift in [Lift::Values, Lift::Times] {
-            let mut slots = Vec::with_capacity(parameters.len() + 8);
-            slots.extend(parameters.iter().map(Parameter::value));
-            let shape = shape::of(sql, parameters, options.time_zone, lift, &mut slots)?;
-            slots.push(Value::Long(snapshot.now()));
-            let is_current = |table: &Arc<TableSpec>| {
-                snapshot.table(&table.name).is_some_and(|it| Arc::ptr_eq(&it, table) || it == *table)
-            };
-            let plan = match self.plans.get(&shape) {
-                Some(plan) if plan.iter().flat_map(|plan| &plan.tables).all(is_current) => plan,
-                _ => {
-                    let (planner, snapshot, key) = (self.planner.clone(), snapshot.clone(), shape.clone());
-                    let plan =
-                        self.workers.plan(move || planner.plan_shape(&shape, &*snapshot)).await.ok()?.map(Arc::new);
-                    self.plans.insert(key, plan.clone());
-                    plan
-                }
-            };
-            if let Some(plan) = plan {
-                return Bound::new(plan, &slots).ok();
-            }
-        }
-        None
+    ) -> Result<Rows, QueryError> {
+        let processes = self.processes.as_ref().expect("only an engine with processes leaves work to them");
+        let _held = Reservation::new(process::scan_bytes(&scans))?;
+        let reads = scans.iter().map(|scan| (snapshot.scan(scan), Some(scan))).collect();
+        let (fetched, _held) = self.fetch(reads).await?;
+        processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot).await
     }
 
-    async fn execute(&self, Bound { plan, scans }: &Bound, snapshot: &dyn Snapshot) -> Result<Rows, QueryError> {
-        let schema = plan.schema.clone();
-        let (mut inputs, mut in_shares) = (Vec::new(), None);
-        if let Some(direct) = &plan.direct {
-            let rows = read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
-            if direct.is_quick(&rows, plan.row_bytes, self.memory) {
-                let apply = AssertUnwindSafe(|| direct.apply(rows, &schema));
+    async fn run_without_regrouping(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        if self.processes.is_some() {
+            return self.run_in_process(statement, Vec::new(), snapshot).await;
+        }
+        let (plans, text, tables) = (self.plans.clone(), statement.to_static(), snapshot.clone());
+        let bound = self.workers.plan(move || plans.afresh(&text, false, &*tables)).await?;
+        self.execute(statement, &bound, snapshot).await
+    }
+
+    async fn explain(
+        &self,
+        statement: &Statement<'_>,
+        bound: Bound,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        if self.processes.is_some() {
+            return self.run_in_process(statement, bound.scans_to_run(), &snapshot).await;
+        }
+        let result = match bound.plan.mode {
+            Mode::ExplainAnalyze => Some(self.execute(statement, &bound, &snapshot).await?),
+            Mode::Explain | Mode::Run => None,
+        };
+        self.workers.plan(move || explain::rows(&bound.plan, &bound.scans, &*snapshot, result.as_ref())).await
+    }
+
+    /// Runs the reads, each of which is of the scan beside it if it is of one. Their rows count until the reservation is dropped.
+    async fn fetch(
+        &self,
+        reads: Vec<(impl Future<Output = Result<RecordBatch, QueryError>>, Option<&TableScan>)>,
+    ) -> Result<(Vec<Fetched>, Reservation), QueryError> {
+        let (reads, scans): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
+        let mut reads = stream::iter(reads).buffered(CONCURRENT_SCANS);
+        let (mut fetched, mut held) = (Vec::<Fetched>::new(), Reservation::default());
+        while let Some(rows) = reads.next().await {
+            // Only one can come in shares, after all the others: two could each have a turn that the other waits for.
+            let may_come_in_shares = scans[fetched.len()].is_some_and(|scan| scan.scan.is_divisible())
+                && fetched.iter().all(|earlier| earlier.whole().is_some());
+            fetched.push(match rows {
+                Ok(rows) => {
+                    let bytes = execute::bytes(&rows);
+                    if held.bytes() + bytes > self.memory {
+                        return Err(error::out_of_memory());
+                    }
+                    held.grow(bytes)?;
+                    Fetched::Whole(rows)
+                }
+                Err(error @ QueryError::TooLarge(_)) if may_come_in_shares => Fetched::TooLarge(error),
+                Err(error) => return Err(error),
+            });
+        }
+        Ok((fetched, held))
+    }
+
+    async fn execute(
+        &self,
+        statement: &Statement<'_>,
+        bound: &Bound,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        let Bound { plan, scans } = bound;
+        let (fetched, _held) = if let Some(direct) = &plan.direct {
+            let rows = read(&plan.sources[0], scans[0].as_ref(), &**snapshot).await?;
+            if !direct.computes() || plan.cost.steps([&rows].into_iter(), CALLER_STEPS).is_some() {
+                let apply = AssertUnwindSafe(|| direct.apply(rows, &plan.schema));
                 let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
-                return Ok(Rows { schema, batches: vec![batch] });
+                return Ok(Rows { schema: plan.schema.clone(), batches: vec![batch] });
             }
-            inputs.push(Input::Whole(rows));
+            let held = Reservation::new(execute::bytes(&rows))?;
+            (vec![Fetched::Whole(rows)], held)
         } else {
-            let reads: Vec<_> =
-                plan.sources.iter().zip(scans).map(|(source, scan)| read(source, scan.as_ref(), snapshot)).collect();
-            let (mut reads, mut room) = (stream::iter(reads).buffered(CONCURRENT_SCANS), self.memory);
-            while let Some(rows) = reads.next().await {
-                let input = match (rows, &scans[inputs.len()]) {
-                    (Ok(rows), _) => {
-                        room = room.checked_sub(execute::bytes(&rows)).ok_or_else(error::out_of_memory)?;
-                        Input::Whole(rows)
-                    }
-                    // Only one, and after all the others: two could each have a turn that the other waits for.
-                    (Err(QueryError::TooLarge(_)), Some(scan)) if scan.scan.is_divisible() && in_shares.is_none() => {
-                        let (to, arriving) = mpsc::channel(1);
-                        in_shares = Some((scan, to));
-                        Input::Shares(arriving)
-                    }
-                    (Err(error), _) => return Err(error),
-                };
-                inputs.push(input);
+            let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
+            self.fetch(sources.map(|(source, scan)| (read(source, scan, &**snapshot), scan)).collect()).await?
+        };
+        let Some(processes) = &self.processes else { return self.operators(bound, fetched, snapshot).await };
+        let is_whole = fetched.iter().all(|input| input.whole().is_some());
+        let steps = plan.cost.steps(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);
+        // A step makes at most a byte.
+        match steps.and_then(|steps| Reservation::new(steps as usize).ok()) {
+            Some(_working_memory) => self.operators(bound, fetched, snapshot).await,
+            None => {
+                let prefetched = prefetched(scans.iter().map(Option::as_ref), fetched);
+                Box::pin(processes.run(statement, &prefetched, snapshot)).await
             }
         }
-        let (planner, plan, memory) = (self.planner.clone(), plan.clone(), self.memory);
-        let compute = self.workers.execute(async move { execute::operators(&planner, &plan, inputs, memory).await });
+    }
+
+    /// Runs DataFusion on the engine's threads.
+    async fn operators(
+        &self,
+        Bound { plan, scans }: &Bound,
+        fetched: Vec<Fetched>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        let mut in_shares = None;
+        let input = |(fetched, scan): (Fetched, &Option<TableScan>)| match fetched {
+            Fetched::Whole(rows) => Input::Whole(rows),
+            Fetched::TooLarge(_) => {
+                let (to, arriving) = mpsc::channel(1);
+                in_shares = scan.clone().map(|scan| (scan, to));
+                Input::Shares(arriving)
+            }
+        };
+        let inputs = fetched.into_iter().zip(scans).map(input).collect();
+        let schema = plan.schema.clone();
+        let (plans, plan, memory) = (self.plans.clone(), plan.clone(), self.memory);
+        let compute =
+            self.workers.execute(async move { execute::operators(&plans.planner, &plan, inputs, memory).await });
         let batches = match in_shares {
-            Some((scan, to)) => try_join(snapshot.scan_in_shares(scan, to), compute).await?.1,
+            Some((scan, to)) => try_join(snapshot.scan_in_shares(&scan, to), compute).await?.1,
             None => compute.await?,
         };
         Ok(Rows { schema, batches })
     }
+}
+
+/// The results of those of the reads that were scans.
+fn prefetched<'a>(scans: impl Iterator<Item = Option<&'a TableScan>>, fetched: Vec<Fetched>) -> Vec<Prefetched<'a>> {
+    let pair = |(scan, fetched): (Option<&'a TableScan>, Fetched)| match fetched {
+        Fetched::Whole(rows) => Some((scan?, Ok(rows))),
+        Fetched::TooLarge(error) => Some((scan?, Err(error))),
+    };
+    scans.zip(fetched).filter_map(pair).collect()
 }
 
 async fn read(source: &Source, scan: Option<&TableScan>, snapshot: &dyn Snapshot) -> Result<RecordBatch, QueryError> {

@@ -1,6 +1,6 @@
 //! DataFusion's errors, sorted by what the client should do next.
 
-use baton_types::QueryError;
+use baton_types::{QueryError, work_budget};
 use datafusion::{
     arrow::error::ArrowError, common::SchemaError, error::DataFusionError, sql::sqlparser::parser::ParserError,
 };
@@ -21,6 +21,11 @@ pub fn unsupported(message: impl Into<String>) -> DataFusionError {
 
 pub fn too_large(message: impl Into<String>) -> DataFusionError {
     carry(QueryError::TooLarge(message.into()))
+}
+
+/// Charges the thread's [`work_budget`], if it has one.
+pub fn spend(steps: usize) -> Result<(), DataFusionError> {
+    work_budget::spend(steps).map_err(|exhausted| carry(exhausted.into()))
 }
 
 /// Stops a walk over a syntax tree at an error.

@@ -28,8 +28,6 @@ use futures::TryStreamExt;
 use std::sync::Arc;
 use tokio::sync::mpsc::Receiver;
 
-/// Above this many rows, computing columns is work for another thread.
-const MAX_DIRECT_ROWS: usize = 4_096;
 /// Batches are sized before any share has been seen: for rows so wide that this many fill a query's memory.
 const WIDEST_ROWS_IN_MEMORY: usize = 4_096;
 
@@ -66,10 +64,9 @@ impl Direct {
         Some(Self { skip, columns: projection.expr.iter().map(compile).collect::<Option<_>>()?, computes })
     }
 
-    /// Whether it can be applied to all the rows at once, on the caller's thread.
-    pub fn is_quick(&self, rows: &RecordBatch, row_bytes: usize, memory: usize) -> bool {
-        let most = || rows.num_rows() * row_bytes + bytes(rows) * self.columns.len();
-        !self.computes || (rows.num_rows() <= MAX_DIRECT_ROWS && most() <= memory)
+    /// If it does not, it only picks columns, which costs nothing for each row.
+    pub fn computes(&self) -> bool {
+        self.computes
     }
 
     pub fn apply(&self, mut rows: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {

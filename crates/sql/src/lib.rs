@@ -7,9 +7,12 @@
 //! ```
 //!
 //! A plan is a few scan [`template`]s, and whatever must be computed from their results. Most often that is nothing.
+//! [`engine`] says which of these steps run in a worker [`process`], where they can be stopped.
 
 mod bounds;
+mod cache;
 mod catalog;
+mod cost;
 mod decimals;
 mod engine;
 mod error;
@@ -21,7 +24,9 @@ mod information;
 mod parse;
 mod pitfalls;
 mod plan;
+pub mod process;
 mod pushdown;
+mod rehearsed;
 mod rewrite;
 mod shape;
 mod shares;
@@ -37,6 +42,8 @@ pub use functions::calendar::{parse_grain, parse_interval, parse_time, parse_zon
 use baton_types::{ColumnType, Millis, Value};
 use chrono_tz::Tz;
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
 
 #[derive(Clone, Debug)]
 pub struct Limits {
@@ -52,7 +59,7 @@ impl Default for Limits {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Options {
     /// For times written without a zone, and for the calendar. `None` is UTC.
     pub time_zone: Option<Tz>,
@@ -66,10 +73,32 @@ impl Default for Options {
 }
 
 /// What a `?` or `$1` stands for.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Parameter {
     Value(Value),
     Timestamp(Millis),
+}
+
+/// A query as its client sent it.
+#[derive(Clone, Serialize, Deserialize)]
+struct Statement<'a> {
+    sql: Cow<'a, str>,
+    parameters: Cow<'a, [Parameter]>,
+    options: Options,
+}
+
+impl Statement<'_> {
+    fn borrowed(&self) -> Statement<'_> {
+        Statement { sql: Cow::Borrowed(&self.sql), parameters: Cow::Borrowed(&self.parameters), options: self.options }
+    }
+
+    fn to_static(&self) -> Statement<'static> {
+        Statement {
+            sql: self.sql.to_string().into(),
+            parameters: self.parameters.to_vec().into(),
+            options: self.options,
+        }
+    }
 }
 
 /// A whole result. Each column has the Arrow type of a [`ColumnType`].

@@ -3,6 +3,7 @@
 use crate::{
     Description, bounds,
     catalog::{Names, Source},
+    cost::Cost,
     error::{invalid, unsupported},
     exact,
     execute::Direct,
@@ -64,6 +65,7 @@ pub struct Plan {
     pub direct: Option<Direct>,
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
+    pub cost: Cost,
     /// Whether it adds up the aggregates of finer groups. One of those may overflow although the total would not.
     pub regroups: bool,
     /// It is valid for as long as these definitions are.
@@ -238,7 +240,7 @@ impl Planner {
             Ok(TreeNodeRecursion::Continue)
         })?;
         let row_bytes = bounds::row_bytes(&logical)?;
-        Ok(Plan { mode, schema, direct, row_bytes, logical, sources, regroups, tables })
+        Ok(Plan { mode, schema, direct, row_bytes, cost: Cost::of(&logical)?, logical, sources, regroups, tables })
     }
 }
 

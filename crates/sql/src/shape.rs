@@ -47,9 +47,18 @@ pub fn lifted_kind(placeholder: &str) -> Option<ColumnType> {
     TAGS.iter().find(|(tag, _)| *tag == placeholder).map(|(_, kind)| *kind)
 }
 
+/// The bytes of a query together with those of its string parameters.
+pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
+    let bytes = |parameter: &Parameter| match parameter {
+        Parameter::Value(Value::String(text)) => text.len(),
+        _ => 0,
+    };
+    sql.len() + parameters.iter().map(bytes).sum::<usize>()
+}
+
 /// Appends the lifted literals to `slots`.
 pub fn of(sql: &str, parameters: &[Parameter], zone: Option<Tz>, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
-    if sql.len() > MAX_TEXT_BYTES {
+    if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
         return None;
     }
     let argument = |parameter: &Parameter| match parameter.kind() {

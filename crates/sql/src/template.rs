@@ -81,8 +81,8 @@ impl Hole {
     pub fn fill(&self, slots: &[Value]) -> Result<Value> {
         let unknown = || crate::error::invalid("a parameter has no value");
         match self {
-            Self::Literal(value) => Ok(value.clone()),
-            Self::Slot(slot) => slots.get(*slot).cloned().ok_or_else(unknown),
+            Self::Literal(value) => copy(value),
+            Self::Slot(slot) => copy(slots.get(*slot).ok_or_else(unknown)?),
             Self::Call(function, arguments) => {
                 function.evaluate(&function.with(arguments.iter().map(|it| it.fill(slots)).collect::<Result<_>>()?))
             }
@@ -91,6 +91,11 @@ impl Hole {
             }
         }
     }
+}
+
+/// One value can fill any number of holes, so each copy is charged.
+fn copy(value: &Value) -> Result<Value> {
+    crate::error::spend(size_of::<Value>() + value.text_bytes()).map(|()| value.clone())
 }
 
 impl Condition {

@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Planning recurses as deep as [`crate::bounds`] allows. Only the pages that it touches take memory.
-const STACK_BYTES: usize = 256 << 20;
+pub const STACK_BYTES: usize = 256 << 20;
 
 /// Without a runtime, all work runs on the caller's thread. Either way a panic becomes an error.
 pub struct Workers(Option<Runtime>);

@@ -4,6 +4,7 @@ mod budget;
 mod env;
 mod error;
 mod ids;
+pub mod in_flight;
 pub mod panics;
 mod part;
 pub mod scan;
@@ -11,6 +12,7 @@ mod snapshot;
 mod table;
 pub mod time;
 mod value;
+pub mod work_budget;
 
 pub use budget::{Budget, Reservation};
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};

@@ -3,11 +3,12 @@
 use crate::{Intervals, Millis, QueryError, TableSpec, scan::Scan};
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
 /// A scan over some of a table's time. The scan itself is the same however a window slides, so it can key caches.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableScan {
     pub table: String,
     pub intervals: Intervals,

@@ -18,6 +18,11 @@ pub enum Value {
 }
 
 impl Value {
+    /// The length of a string, and 0 for any other value.
+    pub fn text_bytes(&self) -> usize {
+        if let Self::String(text) = self { text.len() } else { 0 }
+    }
+
     fn rank(&self) -> u8 {
         match self {
             Self::Null => 0,

@@ -16,6 +16,15 @@ use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
+/// The shares of a broker's `--memory` that have no setting of their own. docs/sql.md lists them all.
+const IN_FLIGHT_PERCENT: usize = 20;
+const SQL_WORKERS_PERCENT: usize = 30;
+/// Nothing counts the few megabytes that a thread takes while it plans, so a small broker has few such threads.
+const MEMORY_PER_SQL_THREAD: usize = 256 << 20;
+/// The allocator keeps at most this part of `--memory` for later use.
+#[cfg(target_os = "linux")]
+const SPARE_PERCENT: usize = 3;
+
 pub struct Started {
     pub handler: Arc<dyn Handler>,
     pub ready: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -32,6 +41,8 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(credentials));
     let (settings, coordinators) = (&args.settings, args.coordinators.clone());
     let (threads, memory) = (settings.threads(), settings.memory());
+    #[cfg(target_os = "linux")]
+    crate::allocator::limit_spares(memory / 100 * SPARE_PERCENT);
     let kafka = settings.security.kafka()?;
     let log = || Arc::new(Logs::new(transport.clone(), args.log.clone()).with_kafka(kafka));
     // The other half is for tables that double, and for merges.
@@ -73,7 +84,10 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             let config = settings.broker.apply(baton_broker::Config::new(node, coordinators), memory);
             let (replica, deep) = catalog(&env, admitted);
             let broker = Broker::start(env, config, transport.clone(), replica, deep);
-            let engine = Engine::new(Limits { query_memory: settings.query_memory(), threads });
+            baton_types::in_flight::set_limit(memory / 100 * IN_FLIGHT_PERCENT);
+            let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
+            let workers = crate::sql_worker::config(memory / 100 * SQL_WORKERS_PERCENT)?;
+            let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
             let door = Door::new(settings.security.admin_token()?.as_deref());
             let service = Some(Service::new(broker.clone(), engine, log(), door));
             Started { service, ..started(broker, Broker::is_ready) }

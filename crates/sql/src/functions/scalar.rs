@@ -2,7 +2,7 @@
 
 use super::calendar;
 use crate::{
-    error::{invalid, too_large},
+    error::{invalid, spend, too_large},
     values,
 };
 use baton_types::{ColumnType, Interval, Millis, Value};
@@ -23,6 +23,8 @@ use std::{
 };
 
 pub const MAX_STRING_BYTES: usize = 1 << 20;
+/// What any call is charged, beside the bytes of its strings. A function that takes more than linear time charges the rest itself.
+const CALL_STEPS: usize = 128;
 
 pub struct Definition {
     /// Separated by spaces.
@@ -142,7 +144,9 @@ impl Scalar {
         if call.arguments.iter().take(*self.definition.count.start()).any(|it| matches!(it, Value::Null)) {
             return Ok(Value::Null);
         }
-        (self.definition.body)(call)
+        spend(CALL_STEPS + call.arguments.iter().map(Value::text_bytes).sum::<usize>())?;
+        let result = (self.definition.body)(call)?;
+        spend(result.text_bytes()).map(|()| result)
     }
 }
 

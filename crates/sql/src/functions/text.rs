@@ -1,7 +1,7 @@
 //! String functions. Lengths and places count characters, from 1.
 
 use super::scalar::{Call, Definition, check_length, define};
-use crate::error::invalid;
+use crate::error::{invalid, spend};
 use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
     Value,
@@ -11,6 +11,8 @@ use regex::{Regex, RegexBuilder};
 use std::rc::Rc;
 
 const MAX_REGEX_BYTES: usize = 1 << 20;
+/// A short pattern can compile to the largest program, so each is charged as if it did.
+const COMPILE_STEPS: usize = 4 * MAX_REGEX_BYTES;
 
 /// The functions whose result can be much longer than any argument.
 pub const GROWING: [&str; 7] = ["concat", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
@@ -75,7 +77,9 @@ fn pad(call: &Call, join: fn(&str, String) -> String) -> Result<Value> {
 }
 
 fn regex(call: &Call) -> Result<Rc<Regex>> {
+    spend(call.text(0).len().saturating_mul(call.text(1).len()))?;
     call.parsed(1, |pattern| {
+        spend(COMPILE_STEPS)?;
         RegexBuilder::new(pattern).size_limit(MAX_REGEX_BYTES).build().map_err(|error| invalid(error.to_string()))
     })
 }
@@ -84,6 +88,8 @@ fn regex(call: &Call) -> Result<Rc<Regex>> {
 fn regexp_replace(call: &Call) -> Result<Value> {
     let (text, mut result, mut copied) = (call.text(0), String::new(), 0);
     for groups in regex(call)?.captures_iter(text) {
+        // Finding the next match may read all the rest of the text.
+        spend(text.len() - copied + call.text(2).len())?;
         result += &text[copied..groups.get_match().start()];
         copied = groups.get_match().end();
         let mut replacement = call.text(2).chars().peekable();

@@ -1,0 +1,139 @@
+//! The plan cache: from a statement to a plan whose holes are filled, by way of its shape if that will do.
+
+use crate::{
+    Parameter, Statement,
+    catalog::Origin,
+    parse::Mode,
+    plan::{Plan, Planner},
+    shape::{self, Argument, Lift, Shape},
+};
+use baton_types::{Snapshot, TableScan, TableSpec, Value, work_budget};
+use datafusion::error::Result;
+use quick_cache::{Weighter, sync::Cache};
+use std::sync::Arc;
+
+const EXPECTED_PLANS: usize = 4_096;
+
+/// A plan with its holes filled: for each of its sources the scan, if it is one.
+pub struct Bound {
+    pub plan: Arc<Plan>,
+    pub scans: Vec<Option<TableScan>>,
+}
+
+impl Bound {
+    fn new(plan: Arc<Plan>, slots: &[Value]) -> Result<Self> {
+        let scans = plan.sources.iter().map(|source| match &source.origin {
+            Origin::Scan(template) => template.bind(slots).map(Some),
+            _ => Ok(None),
+        });
+        Ok(Self { scans: scans.collect::<Result<_>>()?, plan })
+    }
+
+    /// The scans that running it reads.
+    pub fn scans_to_run(&self) -> Vec<TableScan> {
+        if self.plan.mode == Mode::Explain { Vec::new() } else { self.scans.iter().flatten().cloned().collect() }
+    }
+}
+
+#[derive(Clone)]
+struct Entry {
+    /// `None` is for a shape whose plan needs the lifted values.
+    plan: Option<Arc<Plan>>,
+    /// What planning spent of its budget. A plan can be far larger than its text, but not than this.
+    steps: u64,
+}
+
+#[derive(Clone)]
+struct EstimatedBytes;
+
+impl Weighter<Shape, Entry> for EstimatedBytes {
+    fn weight(&self, shape: &Shape, Entry { plan, steps }: &Entry) -> u64 {
+        let known = |it: &Argument| {
+            if let Argument::Known(Parameter::Value(Value::String(text))) = it { text.len() } else { 0 }
+        };
+        let text = shape.text.len() + shape.parameters.iter().map(known).sum::<usize>();
+        let columns = plan.iter().flat_map(|plan| &plan.sources).map(|it| it.schema.fields().len()).sum::<usize>();
+        (1024 + 16 * text + 512 * columns) as u64 + steps
+    }
+}
+
+/// How [`PlanCache::bind_shape`] gets the plan of a shape.
+#[derive(Clone, Copy, PartialEq)]
+enum Lookup {
+    CachedOnly,
+    PlanIfMissing,
+    AlwaysPlan,
+}
+
+pub struct PlanCache {
+    pub planner: Planner,
+    entries: Cache<Shape, Entry, EstimatedBytes>,
+}
+
+impl PlanCache {
+    pub fn new(bytes: usize) -> Self {
+        Self { planner: Planner::new(), entries: Cache::with_weighter(EXPECTED_PLANS, bytes as u64, EstimatedBytes) }
+    }
+
+    /// Never plans.
+    pub fn cached(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Option<Bound> {
+        self.bind_shape(statement, Lookup::CachedOnly, snapshot)
+    }
+
+    pub fn cached_or_planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<Bound> {
+        let bound = self.bind_shape(statement, Lookup::PlanIfMissing, snapshot);
+        bound.map_or_else(|| self.afresh(statement, true, snapshot), Ok)
+    }
+
+    /// Does all that [`Self::cached_or_planned`] would do with an empty cache.
+    pub fn planned(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Result<Bound> {
+        let bound = self.bind_shape(statement, Lookup::AlwaysPlan, snapshot);
+        bound.map_or_else(|| self.afresh(statement, true, snapshot), Ok)
+    }
+
+    /// Plans the client's own text, with every value in view.
+    pub fn afresh(&self, statement: &Statement, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Bound> {
+        let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
+        let query = Shape { text: statement.sql.to_string(), parameters, zone: statement.options.time_zone };
+        Bound::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])
+    }
+
+    /// Whatever goes wrong here, planning the client's own text says it better.
+    fn bind_shape(&self, statement: &Statement, lookup: Lookup, snapshot: &dyn Snapshot) -> Option<Bound> {
+        let Statement { sql, parameters, options } = statement;
+        if !options.plan_cache {
+            return None;
+        }
+        let is_current = |table: &Arc<TableSpec>| {
+            snapshot.table(&table.name).is_some_and(|it| Arc::ptr_eq(&it, table) || it == *table)
+        };
+        let is_usable = |entry: &Entry| {
+            lookup != Lookup::AlwaysPlan && entry.plan.iter().flat_map(|plan| &plan.tables).all(is_current)
+        };
+        for lift in [Lift::Values, Lift::Times] {
+            let mut slots = Vec::with_capacity(parameters.len() + 8);
+            slots.extend(parameters.iter().map(Parameter::value));
+            let shape = shape::of(sql, parameters, options.time_zone, lift, &mut slots)?;
+            slots.push(Value::Long(snapshot.now()));
+            let entry = match self.entries.get(&shape).filter(is_usable) {
+                Some(entry) => entry,
+                None if lookup == Lookup::CachedOnly => return None,
+                None => self.plan_and_keep(shape, snapshot)?,
+            };
+            if let Some(plan) = entry.plan {
+                return Bound::new(plan, &slots).ok();
+            }
+        }
+        None
+    }
+
+    fn plan_and_keep(&self, shape: Shape, snapshot: &dyn Snapshot) -> Option<Entry> {
+        let before = work_budget::left();
+        let plan = self.planner.plan_shape(&shape, snapshot).ok()?.map(Arc::new);
+        // DataFusion swallows the errors of constants that it folds, so a plan made without a budget left is unfinished.
+        work_budget::spend(0).ok()?;
+        let entry = Entry { plan, steps: before - work_budget::left() };
+        self.entries.insert(shape, entry.clone());
+        Some(entry)
+    }
+}

@@ -1,0 +1,116 @@
+//! One worker process, as its broker sees it. Dropping it kills the process.
+
+use super::{
+    Config,
+    protocol::{self, HEADER_BYTES, MAX_REQUEST_BYTES, OUT_OF_MEMORY, Request, SCAN_EXPANSION},
+};
+use crate::{Rows, error};
+use baton_types::{QueryError, in_flight::Reservation};
+use serde::Serialize;
+use std::{fs::File, io, os::unix::fs::FileExt, process::Stdio};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter},
+    process::{ChildStdin, ChildStdout, Command},
+};
+
+/// A larger frame is decoded away from the caller's thread.
+const INLINE_FRAME_BYTES: usize = 256 << 10;
+
+pub enum Failure {
+    /// The process has gone, or is about to.
+    Pipe(io::Error),
+    Query(QueryError),
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Pipe(error)
+    }
+}
+
+impl From<QueryError> for Failure {
+    fn from(error: QueryError) -> Self {
+        Self::Query(error)
+    }
+}
+
+pub struct Child {
+    process: tokio::process::Child,
+    pub pipes: Pipes,
+    pub memory: MemoryGauge,
+}
+
+pub struct Pipes {
+    to: BufWriter<ChildStdin>,
+    from: BufReader<ChildStdout>,
+}
+
+/// The process's `statm` file, on a system that has one.
+pub struct MemoryGauge(Option<File>);
+
+impl Child {
+    pub fn start(config: &Config) -> io::Result<Self> {
+        let mut command = Command::new(&config.program);
+        // It needs no secret of the broker's. Its own group keeps a terminal's Ctrl-C from it while the broker finishes.
+        command.arg(config.argument).env_clear().process_group(0).kill_on_drop(true);
+        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+        let to = BufWriter::new(process.stdin.take().expect("it was piped"));
+        let from = BufReader::new(process.stdout.take().expect("it was piped"));
+        let statm = process.id().and_then(|id| File::open(format!("/proc/{id}/statm")).ok());
+        Ok(Self { process, pipes: Pipes { to, from }, memory: MemoryGauge(statm) })
+    }
+
+    pub fn is_alive(&mut self) -> bool {
+        matches!(self.process.try_wait(), Ok(None))
+    }
+
+    /// Returns once the process has gone, and its memory with it. Says whether it had ended for lack of memory.
+    pub async fn kill(mut self) -> bool {
+        _ = self.process.start_kill();
+        self.process.wait().await.is_ok_and(|status| status.code() == Some(OUT_OF_MEMORY))
+    }
+}
+
+impl MemoryGauge {
+    /// The resident bytes that are the process's own, which leaves out the program's code.
+    pub fn private_bytes(&self) -> Option<usize> {
+        let mut text = [0; 128];
+        let length = self.0.as_ref()?.read_at(&mut text, 0).ok()?;
+        let mut pages = str::from_utf8(&text[..length]).ok()?.split(' ').skip(1).map(str::parse::<usize>);
+        let (resident, shared) = (pages.next()?.ok()?, pages.next()?.ok()?);
+        // SAFETY: takes a plain integer.
+        let page_bytes = unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as usize;
+        Some(resident.saturating_sub(shared) * page_bytes)
+    }
+}
+
+impl Pipes {
+    pub async fn send(&mut self, message: &(impl Serialize + Sync), rows: Option<&Rows>) -> Result<(), Failure> {
+        for piece in protocol::encode(message, rows)? {
+            self.to.write_all(&piece).await?;
+        }
+        Ok(self.to.flush().await?)
+    }
+
+    /// The frame counts against the broker's memory until the reservation is dropped.
+    pub async fn receive(&mut self) -> Result<(Request, Option<Rows>, Reservation), Failure> {
+        let mut header = [0; HEADER_BYTES];
+        self.from.read_exact(&mut header).await?;
+        let (message_bytes, row_bytes) = protocol::lengths(header);
+        if message_bytes > MAX_REQUEST_BYTES {
+            return Err(QueryError::TooLarge("the query's constants are too large; shorten them".into()).into());
+        }
+        let held = Reservation::new(message_bytes * SCAN_EXPANSION + row_bytes)?;
+        let (mut message, mut rows) = (vec![0; message_bytes], vec![0; row_bytes]);
+        self.from.read_exact(&mut message).await?;
+        self.from.read_exact(&mut rows).await?;
+        let decode = move || Ok((protocol::decode_message(&message)?, protocol::decode_rows(rows)?, held));
+        if message_bytes + row_bytes <= INLINE_FRAME_BYTES {
+            return decode();
+        }
+        tokio::task::spawn_blocking(decode).await.map_err(|failed| match failed.try_into_panic() {
+            Ok(cause) => error::panicked(cause),
+            Err(_) => QueryError::Cancelled,
+        })?
+    }
+}

@@ -1,0 +1,301 @@
+//! Worker processes, for the work that nothing bounds beforehand. See journal/runaway-queries.md.
+//!
+//! A worker is this same binary, and runs one job at a time. It holds no data: it asks the broker for whatever it needs
+//! of the query's snapshot. It is killed when its query ends, for whatever reason, and it exits by itself rather than
+//! pass its memory limit. So the bounds hold for any code that it runs, whether or not anybody has read that code.
+//!
+//! Jobs start in the *light* [`lane`], which has many slots with little memory each. One that needs more starts again
+//! in the *heavy* lane.
+
+mod child;
+mod lane;
+mod protocol;
+mod worker;
+
+pub use protocol::OUT_OF_MEMORY;
+pub use worker::serve;
+
+use crate::{Description, Limits, Rows, Statement, error, execute};
+use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, scan::Filter};
+use child::{Child, Failure, MemoryGauge, Pipes};
+use datafusion::arrow::array::RecordBatch;
+use lane::Lane;
+use parking_lot::Mutex;
+use protocol::{Job, Outcome, Request, RowsAnswer, Task};
+use std::{borrow::Cow, path::PathBuf, sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc::{self, Receiver},
+    time::{Instant, sleep},
+};
+use tokio_util::task::AbortOnDropHandle;
+
+/// What a worker takes beyond what it allocates: the code that it has run, its stack, and the gaps in its heap.
+const OVERHEAD_BYTES: usize = 32 << 20;
+/// A worker that holds more than this after a job is not kept for the next.
+const MAX_IDLE_BYTES: usize = 24 << 20;
+/// The least that a job may allocate, however low `--query-memory` is. A worker needs some of it to start.
+const LEAST_JOB_BYTES: usize = 24 << 20;
+/// How often a busy worker's resident memory is read. That catches what its allocator cannot see, such as its stack.
+const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// The heavy lane's part of the workers' memory.
+const HEAVY_PERCENT: usize = 60;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Started with `argument`, it must call [`serve`].
+    pub program: PathBuf,
+    pub argument: &'static str,
+    /// Bytes for all worker processes together. There is always room for two light jobs and a heavy one.
+    pub memory: usize,
+}
+
+/// A scan that the broker has read before the worker asks for it.
+pub(crate) type Prefetched<'a> = (&'a TableScan, Result<RecordBatch, QueryError>);
+
+struct Class {
+    lane: Lane,
+    memory_limit: usize,
+}
+
+pub(crate) struct Pool {
+    config: Config,
+    query_memory: usize,
+    light: Class,
+    heavy: Class,
+    /// A worker is started only when none is idle, so there are never more of them than slots.
+    idle: Mutex<Vec<Child>>,
+}
+
+/// How one attempt at a job ended.
+enum Attempt {
+    Finished(Result<(Outcome, Option<Rows>), QueryError>),
+    OutOfMemory,
+    Preempted,
+}
+
+/// About what these scans take in memory.
+pub(crate) fn scan_bytes(scans: &[TableScan]) -> usize {
+    postcard::experimental::serialized_size(scans).unwrap_or(0) * protocol::SCAN_EXPANSION
+}
+
+impl Pool {
+    pub fn new(config: Config, limits: &Limits) -> Self {
+        let class = |memory_limit: usize, percent: usize, least_slots: usize| {
+            let memory_limit = memory_limit.max(LEAST_JOB_BYTES);
+            let fitting = config.memory / 100 * percent / (memory_limit + OVERHEAD_BYTES);
+            Class { lane: Lane::new(fitting.min(limits.threads).max(least_slots)), memory_limit }
+        };
+        Self {
+            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, 2),
+            // DataFusion counts what its operators keep against the query's memory, but not what they copy on the way.
+            heavy: class(limits.query_memory / 4 * 7, HEAVY_PERCENT, 1),
+            query_memory: limits.query_memory,
+            idle: Mutex::default(),
+            config,
+        }
+    }
+
+    /// Plans the statement. Returns the scans that running it would need, and the CPU time that planning took.
+    pub async fn rehearse(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<(Vec<TableScan>, Duration), QueryError> {
+        match self.perform(Task::Rehearse(statement.borrowed()), &[], Some(snapshot)).await? {
+            (Outcome::Rehearsed(scans, took), _) => Ok((scans, took)),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The worker plans the statement for itself. Should it ask for a scan that is not `prefetched`, that is read then.
+    pub async fn run(
+        &self,
+        statement: &Statement<'_>,
+        prefetched: &[Prefetched<'_>],
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        match self.perform(Task::Run(statement.borrowed()), prefetched, Some(snapshot)).await? {
+            (Outcome::Ran, Some(rows)) => Ok(rows),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Also returns the CPU time that it took.
+    pub async fn describe(
+        &self,
+        sql: &str,
+        known: &[Option<ColumnType>],
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<(Description, Duration), QueryError> {
+        match self.perform(Task::Describe(sql.into(), known.into()), &[], Some(snapshot)).await? {
+            (Outcome::Described(parameters, took), Some(Rows { schema, .. })) => {
+                Ok((Description { schema, parameters }, took))
+            }
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
+        match self.perform(Task::Filter(Cow::Borrowed(text), table.clone()), &[], None).await? {
+            (Outcome::Filtered(filter), _) => Ok(filter),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// Dropping the future kills the worker.
+    async fn perform(
+        &self,
+        task: Task<'_>,
+        prefetched: &[Prefetched<'_>],
+        snapshot: Option<&Arc<dyn Snapshot>>,
+    ) -> Result<(Outcome, Option<Rows>), QueryError> {
+        let input_bytes: usize = prefetched.iter().flat_map(|(_, rows)| rows).map(execute::bytes).sum();
+        let mut is_heavy = input_bytes > self.light.memory_limit / 2;
+        let mut longest_run = Duration::ZERO;
+        loop {
+            let Class { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
+            let now = snapshot.map_or(0, |snapshot| snapshot.now());
+            let job = Job { task: task.clone(), now, memory_limit: *memory_limit, query_memory: self.query_memory };
+            let slot = lane.enter(longest_run).await;
+            let started = Instant::now();
+            let host = Host { snapshot, prefetched, shares: None };
+            match self.attempt(&job, host, slot.preempted.cancelled()).await? {
+                Attempt::Finished(outcome) => return outcome,
+                Attempt::OutOfMemory if is_heavy => return Err(error::out_of_memory()),
+                Attempt::OutOfMemory => (is_heavy, longest_run) = (true, Duration::ZERO),
+                Attempt::Preempted => longest_run = longest_run.max(started.elapsed()),
+            }
+        }
+    }
+
+    async fn attempt(
+        &self,
+        job: &Job<'_>,
+        host: Host<'_>,
+        preempted: impl Future<Output = ()>,
+    ) -> Result<Attempt, QueryError> {
+        let mut child = self.idle_or_new()?;
+        let ended = tokio::select! {
+            biased;
+            ended = host.converse(&mut child.pipes, job) => ended.map(Attempt::Finished),
+            () = outgrown(&child.memory, job.memory_limit + OVERHEAD_BYTES) => Ok(Attempt::OutOfMemory),
+            () = preempted => Ok(Attempt::Preempted),
+        };
+        let is_small = || child.memory.private_bytes().is_none_or(|bytes| bytes <= MAX_IDLE_BYTES);
+        let had_run_out = if matches!(ended, Ok(Attempt::Finished(_))) && is_small() {
+            self.idle.lock().push(child);
+            false
+        } else {
+            child.kill().await
+        };
+        match ended {
+            Ok(attempt) => Ok(attempt),
+            Err(Failure::Pipe(_)) if had_run_out => Ok(Attempt::OutOfMemory),
+            Err(Failure::Pipe(error)) => Err(protocol::broken(error)),
+            Err(Failure::Query(error)) => Err(error),
+        }
+    }
+
+    fn idle_or_new(&self) -> Result<Child, QueryError> {
+        while let Some(mut child) = { self.idle.lock().pop() } {
+            if child.is_alive() {
+                return Ok(child);
+            }
+        }
+        Child::start(&self.config)
+            .map_err(|error| QueryError::Overloaded(format!("cannot start a SQL worker process: {error}")))
+    }
+}
+
+/// Ends once the process holds more than `limit` bytes.
+async fn outgrown(memory: &MemoryGauge, limit: usize) {
+    loop {
+        sleep(MEMORY_CHECK_INTERVAL).await;
+        if memory.private_bytes().is_some_and(|bytes| bytes > limit) {
+            return;
+        }
+    }
+}
+
+fn unexpected() -> QueryError {
+    protocol::broken("it sent what its job does not call for")
+}
+
+/// The broker's side of one job: it answers the worker's requests from the query's snapshot.
+struct Host<'a> {
+    snapshot: Option<&'a Arc<dyn Snapshot>>,
+    prefetched: &'a [Prefetched<'a>],
+    shares: Option<Shares>,
+}
+
+/// A scan in shares that is under way.
+struct Shares {
+    arriving: Receiver<RecordBatch>,
+    scanning: AbortOnDropHandle<Result<(), QueryError>>,
+}
+
+impl Host<'_> {
+    /// The inner result is the job's. After an outer error the worker is in an unknown state.
+    async fn converse(
+        mut self,
+        pipes: &mut Pipes,
+        job: &Job<'_>,
+    ) -> Result<Result<(Outcome, Option<Rows>), QueryError>, Failure> {
+        pipes.send(job, None).await?;
+        loop {
+            let (request, rows, _held) = pipes.receive().await?;
+            match request {
+                Request::Done(outcome) => return Ok(outcome.map(|outcome| (outcome, rows))),
+                Request::Tables => pipes.send(&self.snapshot()?.tables(), None).await?,
+                Request::Table(name) => pipes.send(&self.snapshot()?.table(&name), None).await?,
+                Request::Explain(scan) => pipes.send(&self.snapshot()?.explain(&scan), None).await?,
+                Request::SystemSchema(place) => {
+                    let (name, schema) = self.snapshot()?.system_tables().into_iter().nth(place).unzip();
+                    pipes.send(&name, schema.map(|schema| Rows { schema, batches: Vec::new() }).as_ref()).await?;
+                }
+                Request::SystemTable(name) => {
+                    send_rows(pipes, self.snapshot()?.system_table(&name).await.map(Some)).await?;
+                }
+                Request::Scan(scan) => {
+                    let rows = match self.prefetched.iter().find(|(read, _)| **read == scan) {
+                        Some((_, rows)) => rows.clone(),
+                        None => self.snapshot()?.scan(&scan).await,
+                    };
+                    send_rows(pipes, rows.map(Some)).await?;
+                }
+                Request::FirstShare(scan) => {
+                    let (snapshot, (to, arriving)) = (self.snapshot()?.clone(), mpsc::channel(1));
+                    // A task of its own, so that it goes on while the worker computes.
+                    let scanning = tokio::spawn(async move { snapshot.scan_in_shares(&scan, to).await });
+                    self.shares = Some(Shares { arriving, scanning: AbortOnDropHandle::new(scanning) });
+                    send_rows(pipes, self.next_share().await).await?;
+                }
+                Request::NextShare => send_rows(pipes, self.next_share().await).await?,
+            }
+        }
+    }
+
+    fn snapshot(&self) -> Result<&Arc<dyn Snapshot>, QueryError> {
+        self.snapshot.ok_or_else(unexpected)
+    }
+
+    /// `None` comes only once the scan has succeeded.
+    async fn next_share(&mut self) -> Result<Option<RecordBatch>, QueryError> {
+        let mut shares = self.shares.take().ok_or_else(unexpected)?;
+        let Some(share) = shares.arriving.recv().await else {
+            return shares.scanning.await.map_err(protocol::broken)?.map(|()| None);
+        };
+        self.shares = Some(shares);
+        Ok(Some(share))
+    }
+}
+
+async fn send_rows(pipes: &mut Pipes, rows: Result<Option<RecordBatch>, QueryError>) -> Result<(), Failure> {
+    match rows {
+        Ok(batch) => {
+            let rows = batch.map(|batch| Rows { schema: batch.schema(), batches: vec![batch] });
+            pipes.send(&RowsAnswer::Ok(()), rows.as_ref()).await
+        }
+        Err(error) => pipes.send(&RowsAnswer::Err(error), None).await,
+    }
+}

@@ -1,0 +1,121 @@
+//! What a broker and its worker process say to each other, over the worker's standard input and output.
+//!
+//! The broker sends a [`Job`]. The worker then sends [`Request`]s for what it needs of the query's snapshot, each of
+//! which the broker answers, and last one that ends the job. Both are the same binary, so there are no versions.
+//!
+//! A frame is two lengths, a message in postcard's format, and perhaps rows as an Arrow IPC stream.
+
+use crate::{Rows, Statement};
+use baton_types::{ColumnType, Millis, QueryError, TableScan, TableSpec, scan::Filter};
+use datafusion::arrow::{
+    buffer::Buffer,
+    error::ArrowError,
+    ipc::{reader::StreamDecoder, writer::StreamEncoder},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{borrow::Cow, sync::Arc, time::Duration};
+
+/// The exit status of a worker process that has reached the memory limit of its job.
+pub const OUT_OF_MEMORY: i32 = 77;
+pub const HEADER_BYTES: usize = 16;
+/// The most for a worker's message. The largest are scans with long lists of values.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+/// How many times larger a scan can be in memory than in a message.
+pub const SCAN_EXPANSION: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub struct Job<'a> {
+    pub task: Task<'a>,
+    pub now: Millis,
+    /// The worker exits rather than allocate more than this.
+    pub memory_limit: usize,
+    /// See [`crate::Limits::query_memory`].
+    pub query_memory: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Task<'a> {
+    /// Plans without the help of a cache.
+    Rehearse(Statement<'a>),
+    Run(Statement<'a>),
+    Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
+    Filter(Cow<'a, str>, Arc<TableSpec>),
+}
+
+/// How a task of the same name ended. The durations are the CPU time that it took.
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Rehearsed(Vec<TableScan>, Duration),
+    /// The frame has the result.
+    Ran,
+    /// The frame has the result's schema, and these are the types of the parameters.
+    Described(Vec<Option<ColumnType>>, Duration),
+    Filtered(Filter),
+}
+
+/// Most stand for the method of [`baton_types::Snapshot`] with the same name. Each says what the answer's message is.
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// `Vec<Arc<TableSpec>>`
+    Tables,
+    /// `Option<Arc<TableSpec>>`
+    Table(String),
+    /// [`RowsAnswer`]
+    Scan(TableScan),
+    /// [`RowsAnswer`], with the first share. An answer without rows says that all have been sent.
+    FirstShare(TableScan),
+    /// The same, with the next share.
+    NextShare,
+    /// `Vec<String>`
+    Explain(TableScan),
+    /// `Option<String>`: the name of the system table at this place in their list. The frame has its schema.
+    SystemSchema(usize),
+    /// [`RowsAnswer`]
+    SystemTable(String),
+    /// Gets no answer.
+    Done(Result<Outcome, QueryError>),
+}
+
+/// If this is `Ok`, the frame has the rows.
+pub type RowsAnswer = Result<(), QueryError>;
+
+/// A frame, as the pieces to write one after another. They share the memory of `rows`.
+pub fn encode(message: &impl Serialize, rows: Option<&Rows>) -> Result<Vec<Buffer>, QueryError> {
+    let mut head = postcard::to_extend(message, vec![0; HEADER_BYTES]).map_err(broken)?;
+    let body = rows.map(encode_rows).transpose().map_err(broken)?.unwrap_or_default();
+    let lengths = [head.len() - HEADER_BYTES, body.iter().map(Buffer::len).sum()];
+    head[..HEADER_BYTES].copy_from_slice(lengths.map(|length| (length as u64).to_le_bytes()).as_flattened());
+    Ok([Buffer::from_vec(head)].into_iter().chain(body).collect())
+}
+
+fn encode_rows(rows: &Rows) -> Result<Vec<Buffer>, ArrowError> {
+    let (mut encoder, mut pieces) = (StreamEncoder::try_new(&rows.schema)?, Vec::new());
+    for batch in &rows.batches {
+        pieces.extend(encoder.encode(batch)?);
+    }
+    pieces.extend(encoder.finish()?);
+    Ok(pieces)
+}
+
+/// The bytes of a frame's message, and of its rows.
+pub fn lengths(header: [u8; HEADER_BYTES]) -> (usize, usize) {
+    let both = u128::from_le_bytes(header);
+    (both as u64 as usize, (both >> 64) as usize)
+}
+
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, QueryError> {
+    postcard::from_bytes(bytes).map_err(broken)
+}
+
+/// The rows share the memory of `bytes`. No bytes give `None`.
+pub fn decode_rows(bytes: Vec<u8>) -> Result<Option<Rows>, QueryError> {
+    let (mut rest, mut decoder, mut batches) = (Buffer::from_vec(bytes), StreamDecoder::new(), Vec::new());
+    while !rest.is_empty() {
+        batches.extend(decoder.decode(&mut rest).map_err(broken)?);
+    }
+    Ok(decoder.schema().map(|schema| Rows { schema, batches }))
+}
+
+pub fn broken(cause: impl std::fmt::Display) -> QueryError {
+    QueryError::Internal(format!("the talk with a SQL worker process broke off: {cause}"))
+}

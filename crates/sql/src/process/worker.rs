@@ -1,0 +1,183 @@
+//! Inside a worker process: an engine of its own, over a snapshot that asks the broker for everything.
+
+use super::protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Task};
+use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
+use async_trait::async_trait;
+use baton_types::{Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage};
+use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::{self, BufReader, BufWriter, Read, Write},
+    os::fd::AsFd,
+    panic::AssertUnwindSafe,
+    sync::Arc,
+};
+use tokio::sync::mpsc::Sender;
+
+/// Small, since it counts against the memory of every job.
+const PLAN_CACHE_BYTES: usize = 2 << 20;
+
+/// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
+/// than hold more than so many bytes.
+pub fn serve(limit_memory: fn(usize)) -> io::Result<()> {
+    std::thread::Builder::new().name("sql-worker".into()).stack_size(STACK_BYTES).spawn(move || {
+        let served = std::panic::catch_unwind(|| serve_jobs(limit_memory));
+        std::process::exit(i32::from(!matches!(served, Ok(Ok(())))));
+    })?;
+    // This thread only waits for the broker's end of the pipe to close, so that no job outlives its broker.
+    let mut input = libc::pollfd { fd: libc::STDIN_FILENO, events: 0, revents: 0 };
+    // SAFETY: `input` outlives the call, and is the one entry that the call is told of.
+    while unsafe { libc::poll(&mut input, 1, -1) } <= 0 {}
+    Ok(())
+}
+
+fn serve_jobs(limit_memory: fn(usize)) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    let from = BufReader::new(File::from(io::stdin().as_fd().try_clone_to_owned()?));
+    let to = BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
+    let link = Arc::new(Mutex::new(Link { from, to, system_names: BTreeSet::new() }));
+    let mut engine = None;
+    loop {
+        let (Job { task, now, memory_limit, query_memory }, _) = link.lock().receive()?;
+        limit_memory(memory_limit);
+        let engine = engine
+            .get_or_insert_with(|| Engine::with_plan_cache(Limits { query_memory, threads: 0 }, PLAN_CACHE_BYTES));
+        let snapshot = Arc::new(BrokerSnapshot { link: link.clone(), now });
+        let ended = runtime.block_on(AssertUnwindSafe(perform(engine, task, snapshot)).catch_unwind());
+        match ended.unwrap_or_else(|cause| Err(error::panicked(cause))) {
+            Ok((outcome, rows)) => link.lock().send(&Request::Done(Ok(outcome)), rows.as_ref())?,
+            Err(error) => link.lock().send(&Request::Done(Err(error)), None)?,
+        }
+    }
+}
+
+async fn perform(
+    engine: &Engine,
+    task: Task<'_>,
+    snapshot: Arc<dyn Snapshot>,
+) -> Result<(Outcome, Option<Rows>), QueryError> {
+    let started = ThreadUsage::now();
+    let took = || ThreadUsage::now().since(started).cpu;
+    Ok(match task {
+        Task::Rehearse(statement) => {
+            let bound = engine.plans.planned(&statement, &*snapshot).map_err(error::classify)?;
+            (Outcome::Rehearsed(bound.scans_to_run(), took()), None)
+        }
+        Task::Run(statement) => {
+            (Outcome::Ran, Some(engine.run(&statement.sql, &statement.parameters, statement.options, snapshot).await?))
+        }
+        Task::Describe(sql, known) => {
+            let description = engine.describe(&sql, &known, snapshot).await?;
+            let schema = Rows { schema: description.schema, batches: Vec::new() };
+            (Outcome::Described(description.parameters, took()), Some(schema))
+        }
+        Task::Filter(text, table) => (Outcome::Filtered(engine.filter(&text, &table)?), None),
+    })
+}
+
+struct Link {
+    from: BufReader<File>,
+    to: BufWriter<File>,
+    /// The few names of system tables, which a snapshot must give as static strings.
+    system_names: BTreeSet<&'static str>,
+}
+
+impl Link {
+    fn send(&mut self, request: &Request, rows: Option<&Rows>) -> io::Result<()> {
+        for piece in protocol::encode(request, rows).map_err(io::Error::other)? {
+            self.to.write_all(&piece)?;
+        }
+        self.to.flush()
+    }
+
+    fn receive<T: DeserializeOwned>(&mut self) -> io::Result<(T, Option<Rows>)> {
+        let mut header = [0; HEADER_BYTES];
+        self.from.read_exact(&mut header)?;
+        let (message_bytes, row_bytes) = protocol::lengths(header);
+        let (mut message, mut rows) = (vec![0; message_bytes], vec![0; row_bytes]);
+        self.from.read_exact(&mut message)?;
+        self.from.read_exact(&mut rows)?;
+        let message = protocol::decode_message(&message).map_err(io::Error::other)?;
+        Ok((message, protocol::decode_rows(rows).map_err(io::Error::other)?))
+    }
+
+    fn static_name(&mut self, name: String) -> &'static str {
+        let name = self.system_names.get(name.as_str()).copied().unwrap_or_else(|| name.leak());
+        self.system_names.insert(name);
+        name
+    }
+}
+
+/// Each call blocks until the broker has answered. The process has nothing else to do meanwhile.
+struct BrokerSnapshot {
+    link: Arc<Mutex<Link>>,
+    now: Millis,
+}
+
+impl BrokerSnapshot {
+    /// Exits if there is no answer: any guess at one could make the query's result wrong.
+    fn ask<T: DeserializeOwned>(&self, request: Request) -> (T, Option<Rows>) {
+        let mut link = self.link.lock();
+        link.send(&request, None).and_then(|()| link.receive()).unwrap_or_else(|_| std::process::exit(1))
+    }
+
+    fn ask_for_rows(&self, request: Request) -> Result<Option<RecordBatch>, QueryError> {
+        let (answer, rows) = self.ask::<RowsAnswer>(request);
+        answer?;
+        rows.map(|mut rows| rows.batches.pop().ok_or_else(no_rows)).transpose()
+    }
+}
+
+fn no_rows() -> QueryError {
+    protocol::broken("an answer has no rows")
+}
+
+#[async_trait]
+impl Snapshot for BrokerSnapshot {
+    fn now(&self) -> Millis {
+        self.now
+    }
+
+    fn tables(&self) -> Vec<Arc<TableSpec>> {
+        self.ask(Request::Tables).0
+    }
+
+    fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
+        self.ask(Request::Table(name.into())).0
+    }
+
+    async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        self.ask_for_rows(Request::Scan(scan.clone()))?.ok_or_else(no_rows)
+    }
+
+    async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
+        let mut request = Request::FirstShare(scan.clone());
+        while let Ok(room) = to.reserve().await
+            && let Some(share) = self.ask_for_rows(request)?
+        {
+            room.send(share);
+            request = Request::NextShare;
+        }
+        Ok(())
+    }
+
+    fn explain(&self, scan: &TableScan) -> Vec<String> {
+        self.ask(Request::Explain(scan.clone())).0
+    }
+
+    fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
+        let table = |place| {
+            let (name, rows) = self.ask::<Option<String>>(Request::SystemSchema(place));
+            Some((self.link.lock().static_name(name?), rows?.schema))
+        };
+        (0..).map_while(table).collect()
+    }
+
+    async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
+        self.ask_for_rows(Request::SystemTable(name.into()))?.ok_or_else(no_rows)
+    }
+}

@@ -1,0 +1,69 @@
+//! The statements that the broker may plan in its own process.
+//!
+//! Parsing and planning cannot be interrupted, and a short text can make either take exponential time. So a worker process
+//! plans each new statement first: that is its *rehearsal*. If that was quick, the broker can do the same work safely,
+//! and keeps the plan in its cache. The verdict also holds for the same statement with other values in its `WHERE`
+//! clause, since what functions make of those is bounded by a [`budget`](baton_types::work_budget).
+
+use crate::{
+    Parameter,
+    shape::{self, Lift},
+};
+use chrono_tz::Tz;
+use quick_cache::sync::Cache;
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
+
+/// The most CPU time of a quick rehearsal. A dashboard's query takes under a millisecond.
+const QUICK: Duration = Duration::from_millis(25);
+const KEPT_VERDICTS: usize = 65_536;
+/// DataFusion evaluates these on constants without a budget, and in more than linear time. The verdict on a statement
+/// that has one of them holds for its own values only.
+const VALUE_DEPENDENT: [&str; 5] = ["like", "similar", "~", "trim", "translate"];
+
+/// Each of these takes another path through the planner, and so has its own verdict.
+#[derive(Clone, Copy, Hash)]
+pub enum Purpose {
+    PlanShape,
+    PlanText,
+    Describe,
+}
+
+/// `None` is for a statement that has no shape, which is always left to a worker process.
+pub type Key = Option<u64>;
+
+pub struct Rehearsed {
+    quick: Cache<u64, ()>,
+    /// Keyed at random, so that nobody can make two statements collide.
+    hasher: RandomState,
+}
+
+impl Rehearsed {
+    pub fn new() -> Self {
+        Self { quick: Cache::new(KEPT_VERDICTS), hasher: RandomState::new() }
+    }
+
+    pub fn key(&self, purpose: Purpose, sql: &str, parameters: &[Parameter], zone: Option<Tz>) -> Key {
+        let shape = shape::of(sql, parameters, zone, Lift::Values, &mut Vec::new())?;
+        let lower_case = shape.text.to_ascii_lowercase();
+        if VALUE_DEPENDENT.iter().any(|word| lower_case.contains(word)) {
+            return Some(self.hasher.hash_one((purpose, sql, parameters, zone)));
+        }
+        // Planning may copy a value many times, so the verdict holds only for values of about the same size.
+        let bytes = shape::text_bytes(sql, parameters);
+        Some(self.hasher.hash_one((purpose, shape, bytes.next_power_of_two())))
+    }
+
+    pub fn contains(&self, key: Key) -> bool {
+        key.is_some_and(|key| self.quick.get(&key).is_some())
+    }
+
+    /// Notes how much CPU time a rehearsal took, and returns whether the broker may now plan the statement.
+    pub fn record(&self, key: Key, took: Duration) -> bool {
+        let Some(key) = key.filter(|_| took <= QUICK) else { return false };
+        self.quick.insert(key, ());
+        true
+    }
+}

@@ -1,0 +1,60 @@
+//! The bytes that a broker holds for requests under way: their bodies, the rows of their scans, their results, and the
+//! replies that clients have not taken yet. There is one count for the whole process, as there is one memory.
+
+use crate::QueryError;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Holders of more than this leave an eighth of the limit free, so that large requests never get a dashboard refused.
+const SMALL_BYTES: usize = 256 << 10;
+
+static LIMIT: AtomicUsize = AtomicUsize::new(usize::MAX);
+static RESERVED: AtomicUsize = AtomicUsize::new(0);
+
+/// Until this is called, nothing is refused.
+pub fn set_limit(bytes: usize) {
+    LIMIT.store(bytes, Relaxed);
+}
+
+/// Counts until it is dropped.
+#[derive(Debug, Default)]
+pub struct Reservation {
+    bytes: usize,
+}
+
+impl Reservation {
+    pub fn new(bytes: usize) -> Result<Self, QueryError> {
+        let mut reservation = Self::default();
+        reservation.grow(bytes).map(|()| reservation)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn grow(&mut self, more: usize) -> Result<(), QueryError> {
+        let (bytes, limit) = (self.bytes.saturating_add(more), LIMIT.load(Relaxed));
+        let limit = if bytes <= SMALL_BYTES { limit } else { limit / 8 * 7 };
+        if bytes > limit {
+            return Err(QueryError::TooLarge(
+                "the request or its result is too large for this broker's --memory; ask for less at once".into(),
+            ));
+        }
+        RESERVED
+            .fetch_update(Relaxed, Relaxed, |reserved| reserved.checked_add(more).filter(|total| *total <= limit))
+            .map_err(|_| QueryError::Overloaded("other requests fill this broker's memory; try again".into()))?;
+        self.bytes = bytes;
+        Ok(())
+    }
+
+    pub fn shrink_to(&mut self, bytes: usize) {
+        let freed = self.bytes.saturating_sub(bytes);
+        self.bytes -= freed;
+        RESERVED.fetch_sub(freed, Relaxed);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
+}

@@ -1,0 +1,79 @@
+//! A bound on the work that the current thread does for one query, for code that cannot be interrupted from outside.
+//!
+//! Work is counted in *steps*. A step is one byte that is read or made, or about a nanosecond, so a budget bounds both
+//! time and memory. Code whose cost a user controls calls [`spend`] before it does the work. Outside of [`within`] there
+//! is no bound.
+
+use crate::QueryError;
+use std::cell::Cell;
+
+#[derive(Clone, Copy)]
+enum Budget {
+    Unbounded,
+    Left(u64),
+    Exhausted,
+}
+
+thread_local! {
+    static BUDGET: Cell<Budget> = const { Cell::new(Budget::Unbounded) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exhausted;
+
+impl From<Exhausted> for QueryError {
+    fn from(_: Exhausted) -> Self {
+        Self::TooLarge("the query's expressions are too costly; simplify them, or give them shorter strings".into())
+    }
+}
+
+/// Runs `work` with a budget of `steps`. If it asked for more, its result is dropped: code in between may have swallowed
+/// the error of [`spend`] and carried on with something else.
+pub fn within<T>(steps: u64, work: impl FnOnce() -> T) -> Result<T, Exhausted> {
+    /// Puts the outer budget back, after a panic too.
+    struct Restore(Budget);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            BUDGET.set(self.0);
+        }
+    }
+    let _outer = Restore(BUDGET.replace(Budget::Left(steps)));
+    let result = work();
+    spend(0).map(|()| result)
+}
+
+/// Once this has failed, it fails for the rest of the budget.
+pub fn spend(steps: usize) -> Result<(), Exhausted> {
+    match BUDGET.get() {
+        Budget::Unbounded => Ok(()),
+        Budget::Left(left) if steps as u64 <= left => {
+            BUDGET.set(Budget::Left(left - steps as u64));
+            Ok(())
+        }
+        Budget::Left(_) | Budget::Exhausted => {
+            BUDGET.set(Budget::Exhausted);
+            Err(Exhausted)
+        }
+    }
+}
+
+/// The steps that may still be spent. Two readings tell what the work between them cost.
+pub fn left() -> u64 {
+    match BUDGET.get() {
+        Budget::Unbounded => u64::MAX,
+        Budget::Left(left) => left,
+        Budget::Exhausted => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_swallowed_error_still_fails_the_work_and_the_budget_ends_with_it() {
+        assert_eq!(within(10, || spend(10).is_ok()), Ok(true));
+        assert_eq!(within(10, || spend(11).is_ok()), Err(Exhausted));
+        assert_eq!(spend(usize::MAX), Ok(()));
+    }
+}
