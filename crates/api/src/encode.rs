@@ -1,6 +1,10 @@
 //! Writes results as JSON or CSV, straight from their Arrow columns.
 
-use crate::{ApiError, error::Code, unsent};
+use crate::{
+    ApiError,
+    buffer::{INLINE_BYTES, ReplyBuffer},
+    error::Code,
+};
 use arrow_array::{
     Array, BooleanArray, StringArray,
     cast::AsArray,
@@ -8,17 +12,14 @@ use arrow_array::{
 };
 use arrow_schema::DataType;
 use baton_sql::Rows;
-use baton_types::{ColumnType, Interval, Millis, time};
+use baton_types::{ColumnType, Interval, Millis, in_flight::Reservation, time};
 use bytes::Bytes;
 use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
 use chrono_tz::Tz;
 use std::{fmt, io::Write};
+use tokio_util::sync::CancellationToken;
 
-/// A reply is built whole before its status is sent, so that a 200 is never followed by a failure.
-const MAX_REPLY_BYTES: usize = 512 << 20;
-/// A result with more values is written away from the threads that take requests.
-const INLINE_VALUES: usize = 20_000;
-/// A guess at what one takes, written out.
+/// A guess at what a value takes, written out.
 const VALUE_BYTES: usize = 16;
 
 /// How one row is written.
@@ -49,33 +50,34 @@ pub fn column_type(arrow: &DataType) -> ColumnType {
 /// Calls `write` with a buffer of about the right size, on another thread if there is much to write.
 pub async fn reply(
     rows: Rows,
-    write: impl FnOnce(&Rows, &mut Vec<u8>) -> Result<(), ApiError> + Send + 'static,
+    write: impl FnOnce(&Rows, &mut ReplyBuffer) -> Result<(), ApiError> + Send + 'static,
 ) -> Result<Bytes, ApiError> {
-    let values = count_values(&rows);
-    let work = move || {
-        let mut out = Vec::with_capacity(512 + values.min(INLINE_VALUES) * VALUE_BYTES);
-        write(&rows, &mut out).map(|()| out)
-    };
-    aside_if_large(values, work).await
+    let (expected_bytes, held) = (expected_bytes(&rows), Reservation::new(rows.bytes())?);
+    write_reply(expected_bytes, move |out| write(&rows, out).map(|()| drop(held))).await
 }
 
-pub fn count_values(rows: &Rows) -> usize {
-    rows.batches.iter().map(|batch| batch.num_rows() * batch.num_columns()).sum()
+/// About what the rows take written out, if each value comes with its column's name.
+pub fn expected_bytes(rows: &Rows) -> usize {
+    let row_bytes: usize = rows.schema.fields().iter().map(|field| field.name().len() + VALUE_BYTES).sum();
+    rows.bytes() + row_bytes * rows.count()
 }
 
-pub async fn aside_if_large(
-    values: usize,
-    work: impl FnOnce() -> Result<Vec<u8>, ApiError> + Send + 'static,
+/// Dropping the future stops `write` at its next check of the buffer.
+pub async fn write_reply(
+    expected_bytes: usize,
+    write: impl FnOnce(&mut ReplyBuffer) -> Result<(), ApiError> + Send + 'static,
 ) -> Result<Bytes, ApiError> {
-    if values <= INLINE_VALUES {
-        return unsent::body(work()?);
+    let finish = move |mut out: ReplyBuffer| write(&mut out).and_then(|()| out.finish());
+    if expected_bytes <= INLINE_BYTES {
+        return finish(ReplyBuffer::new(512 + expected_bytes / 2, None));
     }
-    let meanwhile = unsent::claim(values * VALUE_BYTES)?;
-    let work = move || work().inspect(|_| drop(meanwhile));
-    unsent::body(tokio::task::spawn_blocking(work).await.map_err(|error| Code::Internal.because(error))??)
+    let abandoned = CancellationToken::new();
+    let out = ReplyBuffer::new(INLINE_BYTES, Some(abandoned.clone()));
+    let _abandon_when_dropped = abandoned.drop_guard();
+    tokio::task::spawn_blocking(|| finish(out)).await.map_err(|error| Code::Internal.because(error))?
 }
 
-pub fn rows(rows: &Rows, layout: &Layout, out: &mut Vec<u8>) -> Result<(), ApiError> {
+pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), ApiError> {
     let key = |field: &arrow_schema::FieldRef| {
         let mut key = Vec::new();
         json_string(field.name(), &mut key);
@@ -103,13 +105,10 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut Vec<u8>) -> Result<(), ApiEr
                     (true, Shape::Csv) => out.extend_from_slice(if columns.len() == 1 { b"\"\"" } else { b"" }),
                     (true, _) => out.extend_from_slice(b"null"),
                 }
+                out.check()?;
             }
             out.extend_from_slice(close);
             out.push(layout.separator);
-            if out.len() > MAX_REPLY_BYTES {
-                let limit = MAX_REPLY_BYTES >> 20;
-                return Err(Code::TooLarge.because(format!("the result is larger than {limit} MiB; add a LIMIT")));
-            }
         }
     }
     Ok(())

@@ -5,6 +5,7 @@
 //! SQL, `encode` writes their results, and `postgres` is PostgreSQL's protocol.
 
 mod access;
+mod buffer;
 mod connections;
 mod encode;
 mod error;
@@ -13,7 +14,6 @@ mod native;
 pub mod postgres;
 mod running;
 mod service;
-mod unsent;
 mod view;
 
 pub use access::{ADMIN, Caller, Credential, Door, new_token};

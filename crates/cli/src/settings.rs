@@ -193,8 +193,8 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
 });
 
 role_settings!(Broker, "Brokers", baton_broker::Config {
-    "The cache of partial aggregates" cache_memory: Size = cache_bytes in 15,
-    "For the partials of all running queries; one may have half" merge_memory: Size = merge_bytes in 30,
+    "The cache of partial aggregates" cache_memory: Size = cache_bytes in 10,
+    "For the partials of all running queries; one may have half" merge_memory: Size = merge_bytes in 25,
     "For the bodies of all appends and uploads; further ones wait unread" upload_memory: Size = upload_bytes in 15,
     "One query's groups on each server or ingester, which needs up to three times this; larger group-bys take several passes" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,

@@ -21,7 +21,7 @@ use crate::{
     workers::Workers,
 };
 use baton_types::{
-    ColumnType, QueryError, Snapshot, TableScan, TableSpec, work_budget, in_flight::Reservation, scan::Filter,
+    ColumnType, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation, scan::Filter, work_budget,
 };
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, future::try_join, stream};

@@ -89,7 +89,15 @@ fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<Reco
 
 /// The bytes that the rows take, not counting what else their buffers hold.
 pub fn bytes(rows: &RecordBatch) -> usize {
-    let size = |column: &ArrayRef| column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size());
+    // Every result is measured, so the usual types are measured without an allocation.
+    let size = |column: &ArrayRef| match (column.as_string_opt::<i32>(), column.data_type().primitive_width()) {
+        (Some(strings), _) => {
+            let offsets = strings.value_offsets();
+            size_of_val(offsets) + (offsets[column.len()] - offsets[0]) as usize
+        }
+        (None, Some(width)) => column.len() * width,
+        (None, None) => column.to_data().get_slice_memory_size().unwrap_or(column.get_buffer_memory_size()),
+    };
     rows.columns().iter().map(size).sum()
 }
 

@@ -29,9 +29,7 @@ pub fn rows(plan: &Plan, scans: &[Option<TableScan>], snapshot: &dyn Snapshot, r
         Some([scan_lines(scan), snapshot.explain(scan)].concat())
     };
     operator(&plan.logical, 0, &describe, &mut lines)?;
-    lines.extend(
-        result.map(|it| format!("Result: {} rows", it.batches.iter().map(RecordBatch::num_rows).sum::<usize>())),
-    );
+    lines.extend(result.map(|it| format!("Result: {} rows", it.count())));
     Ok(Rows {
         schema: schema(),
         batches: vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?],

@@ -108,6 +108,22 @@ pub struct Rows {
     pub batches: Vec<RecordBatch>,
 }
 
+impl Rows {
+    pub fn count(&self) -> usize {
+        self.batches.iter().map(RecordBatch::num_rows).sum()
+    }
+
+    /// What the values take. Columns that share their memory count once each.
+    pub fn bytes(&self) -> usize {
+        self.batches.iter().map(execute::bytes).sum()
+    }
+
+    /// The most bytes that the strings of one row can have.
+    pub fn widest_row(&self) -> usize {
+        self.batches.iter().map(execute::widest_row).max().unwrap_or(0)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Description {
     pub schema: SchemaRef,

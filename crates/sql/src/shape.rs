@@ -49,11 +49,7 @@ pub fn lifted_kind(placeholder: &str) -> Option<ColumnType> {
 
 /// The bytes of a query together with those of its string parameters.
 pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
-    let bytes = |parameter: &Parameter| match parameter {
-        Parameter::Value(Value::String(text)) => text.len(),
-        _ => 0,
-    };
-    sql.len() + parameters.iter().map(bytes).sum::<usize>()
+    sql.len() + parameters.iter().map(Parameter::text_bytes).sum::<usize>()
 }
 
 /// Appends the lifted literals to `slots`.

@@ -72,6 +72,11 @@ pub fn array(values: impl Iterator<Item = Result<Value>>, kind: ColumnType) -> R
 }
 
 impl Parameter {
+    /// The length of a string, and 0 for any other parameter.
+    pub fn text_bytes(&self) -> usize {
+        if let Self::Value(value) = self { value.text_bytes() } else { 0 }
+    }
+
     /// A null has none.
     pub(crate) fn kind(&self) -> Option<ColumnType> {
         Some(match self {

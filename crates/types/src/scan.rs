@@ -310,6 +310,24 @@ impl Scan {
         Self { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None, sieve: None }
     }
 
+    /// About what it takes in memory. A list of values can make that megabytes.
+    pub fn estimated_bytes(&self) -> usize {
+        /// Hashing visits every field, so this counts them without a second walk to maintain.
+        struct Counter(usize);
+        impl std::hash::Hasher for Counter {
+            fn write(&mut self, bytes: &[u8]) {
+                self.0 += bytes.len() + size_of::<usize>();
+            }
+
+            fn finish(&self) -> u64 {
+                self.0 as u64
+            }
+        }
+        let mut counter = Counter(0);
+        std::hash::Hash::hash(self, &mut counter);
+        counter.0
+    }
+
     /// Whether its result is that of some of the keys followed by that of the others.
     pub fn is_divisible(&self) -> bool {
         self.top.is_none() && matches!(&self.output, Output::Groups { keys, .. } if !keys.is_empty())

@@ -73,8 +73,10 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
         return Err(Code::BadRequest.because("say which rows to delete, with an interval, a condition or both"));
     }
     let interval = what.interval.as_deref().map_or(Ok(Interval::ALL), message::interval)?;
-    let filter =
-        what.condition.map_or(Ok(Filter::TRUE), |text| named.service.engine.filter(&text, &named.table.spec))?;
+    let filter = match &what.condition {
+        Some(text) => named.service.engine.untrusted_filter(text, &named.table.spec).await?,
+        None => Filter::TRUE,
+    };
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
         return Ok(json!({"rows": count(&named, interval, filter).await?}).into());

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     ApiError, Code, Query,
+    buffer::ReplyBuffer,
     encode::{self, Layout, Shape},
     native,
 };
@@ -145,7 +146,7 @@ impl Format {
         }
     }
 
-    fn write(self, rows: &Rows, zone: Option<Tz>, out: &mut Vec<u8>) -> Result<(), ApiError> {
+    fn write(self, rows: &Rows, zone: Option<Tz>, out: &mut ReplyBuffer) -> Result<(), ApiError> {
         let layout = Layout { shape: self.shape, separator: if self.lines { b'\n' } else { b',' }, zone };
         out.extend((!self.lines).then_some(b'['));
         if self.header {
@@ -203,7 +204,7 @@ pub async fn query(asker: Result<Asker, ApiError>, body: Body) -> Response {
 async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, ApiError> {
     let Asker { service, credential } = asker?;
     let body = message::read(body, MAX_JSON_BYTES).await?;
-    let request: Request = message::parse(&body)?;
+    let (request, _held) = message::parse::<Request>(&body, sql::QUERY_COPIES)?;
     let (format, mut query) = (Format::of(&request)?, Query::new(&credential, &request.query));
     if let Some(context) = &request.context {
         context.apply(&mut query)?;
@@ -225,11 +226,12 @@ pub async fn native(asker: Result<Asker, ApiError>, body: Body) -> Response {
     let answer = async {
         let Asker { service, credential } = asker?;
         let body = message::read(body, MAX_JSON_BYTES).await?;
-        let (request, text): (Json, _) = (message::parse(&body)?, String::from_utf8_lossy(&body));
+        let (request, held) = message::parse::<Json>(&body, native::REQUEST_COPIES)?;
+        let text = String::from_utf8_lossy(&body);
         let context = Option::<Context>::deserialize(&request["context"]).map_err(|it| Code::BadRequest.because(it))?;
         let (context, mut query) = (context.unwrap_or_default(), Query::new(&credential, &text));
         context.apply(&mut query)?;
-        let body = native::Request::read(request)?.answer(&service, &query).await?;
+        let body = native::Request::read(request, held)?.answer(&service, &query).await?;
         Ok(with_id(message::respond("application/json", body), NATIVE_QUERY_ID, &query))
     };
     answer.await.unwrap_or_else(failure)

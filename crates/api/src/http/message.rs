@@ -1,19 +1,19 @@
 //! Reads requests, within bounds and with our own errors, and writes replies.
 
-use crate::{ApiError, Code};
+use crate::{ApiError, Code, buffer};
 use axum::{
     body::{Body, HttpBody},
     extract::{FromRequest, FromRequestParts, Query, RawPathParams, Request},
     http::{HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
-use baton_types::{Budget, Interval, Millis, Missing, Reservation, time};
+use baton_types::{Budget, Interval, Millis, Missing, QueryError, in_flight::Reservation, time};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 pub const MAX_JSON_BYTES: usize = 2 << 20;
 /// A body may take this long, and a second more for each `SLOWEST_BYTES` that have come.
@@ -21,10 +21,40 @@ const BODY_PATIENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES: usize = 256 << 10;
 /// What a request with a body takes in memory beside that: its connection's buffers and its task.
 const REQUEST_BYTES: u64 = 256 << 10;
+/// A large body waits unread for this long for room in the broker's memory, and looks for it this often.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
+const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// What a parsed JSON tree takes for each item, and more for each list or object, with their spare capacity.
+const JSON_ITEM_BYTES: usize = 160;
+const JSON_CONTAINER_BYTES: usize = 480;
 
 pub type Reply = Result<axum::Json<Value>, ApiError>;
 
-pub async fn read(mut body: Body, limit: usize) -> Result<Bytes, ApiError> {
+async fn wait_for_room(bytes: usize) -> Result<Reservation, QueryError> {
+    let give_up = Instant::now() + ROOM_TIMEOUT;
+    loop {
+        match Reservation::new(bytes) {
+            Err(QueryError::Overloaded(_)) if Instant::now() < give_up => sleep(ROOM_RETRY_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The body counts against the broker's memory until it is dropped.
+pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
+    let announced = body.size_hint().lower() as usize;
+    let is_large = (buffer::INLINE_BYTES..=limit).contains(&announced);
+    let mut held = if is_large { wait_for_room(announced).await? } else { Reservation::default() };
+    let bytes = receive(body, limit, |total| held.grow(total.saturating_sub(held.bytes()))).await?;
+    Ok(buffer::counted(bytes, held))
+}
+
+/// Calls `make_room` with the body's length so far, before it keeps each piece.
+async fn receive(
+    mut body: Body,
+    limit: usize,
+    mut make_room: impl FnMut(usize) -> Result<(), QueryError>,
+) -> Result<Bytes, ApiError> {
     let too_large = || Code::TooLarge.because(format!("the body is over {} MiB; send less at once", limit >> 20));
     if body.size_hint().lower() > limit as u64 {
         return Err(too_large());
@@ -41,6 +71,7 @@ pub async fn read(mut body: Body, limit: usize) -> Result<Bytes, ApiError> {
         if all.len() + data.len() > limit {
             return Err(too_large());
         }
+        make_room(all.len() + data.len())?;
         if all.is_empty() && body.is_end_stream() {
             return Ok(data);
         }
@@ -54,17 +85,37 @@ pub async fn read_within(
     copies: u64,
     body: Body,
     limit: usize,
-) -> Result<(Bytes, Reservation), ApiError> {
+) -> Result<(Bytes, baton_types::Reservation), ApiError> {
     let expected = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
     let mut memory = budget.reserve(copies * expected + REQUEST_BYTES).await;
-    let body = read(body, limit).await?;
+    let body = receive(body, limit, |_| Ok(())).await?;
     memory.shrink_to(copies * body.len() as u64 + REQUEST_BYTES);
     Ok((body, memory))
 }
 
-pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
-    serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
-        .map_err(|error| Code::BadRequest.because(format!("the body will not do: {error}")))
+/// The most that `json` takes once it is parsed. A list of zeros is eighty times its text.
+fn parsed_bytes(json: &[u8]) -> usize {
+    let (mut bytes, mut in_string, mut is_escaped) = (json.len(), false, false);
+    for &byte in json {
+        match byte {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => in_string = !in_string,
+            b',' | b':' if !in_string => bytes += JSON_ITEM_BYTES,
+            b'[' | b'{' if !in_string => bytes += JSON_CONTAINER_BYTES,
+            _ => {}
+        }
+    }
+    bytes
+}
+
+/// The reservation is for `copies` of what was parsed, and is to be kept for as long as they are.
+pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], copies: usize) -> Result<(T, Reservation), ApiError> {
+    buffer::off_network_thread(body.len(), || {
+        let held = Reservation::new(parsed_bytes(body) * copies)?;
+        let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { body });
+        Ok((parsed.map_err(|error| Code::BadRequest.because(format!("the body will not do: {error}")))?, held))
+    })
 }
 
 /// A JSON body, whatever its declared type.
@@ -74,7 +125,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Json<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        parse(&read(request.into_body(), MAX_JSON_BYTES).await?).map(Self)
+        parse(&read(request.into_body(), MAX_JSON_BYTES).await?, 1).map(|(parsed, _)| Self(parsed))
     }
 }
 

@@ -16,6 +16,9 @@ use chrono_tz::Tz;
 use serde::Deserialize;
 use std::{borrow::Cow, time::Duration};
 
+/// A query's text and parameters are copied for the engine, and again on the way to a worker process.
+pub const QUERY_COPIES: usize = 3;
+
 /// An unknown field is refused: a misspelt `allow_partial` or `cache` must not pass unnoticed.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,7 +38,7 @@ struct Request<'a> {
 
 pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<Response, ApiError> {
     let body = message::read(body, MAX_JSON_BYTES).await?;
-    let request: Request = message::parse(&body)?;
+    let (request, _held) = message::parse::<Request>(&body, QUERY_COPIES)?;
     let mut query = Query::new(&credential, &request.query);
     (query.label, query.time_zone) = (request.label.as_deref(), request.time_zone);
     query.options.allow_partial = request.allow_partial;

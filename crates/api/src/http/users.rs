@@ -89,7 +89,9 @@ pub async fn grant(Admin(by): Admin, Name(name): Name, Json(new): Json<NewGrant>
     let table = (new.table != ALL_TABLES).then(|| by.table(&new.table)).transpose()?;
     let rows = match (new.condition, &table, &new.rights[..]) {
         (None, ..) => None,
-        (Some(text), Some(table), [Right::Read]) => Some((text.clone(), by.service.engine.filter(&text, &table.spec)?)),
+        (Some(text), Some(table), [Right::Read]) => {
+            Some((text.clone(), by.service.engine.untrusted_filter(&text, &table.spec).await?))
+        }
         _ => return Err(Code::BadRequest.because("a condition goes with one table, and with the right to read alone")),
     };
     let what = format!("rights {:?} on {} for {name}", new.rights, new.table);

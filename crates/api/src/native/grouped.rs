@@ -1,9 +1,9 @@
 //! The queries that aggregate: `timeseries`, `topN` and `groupBy`.
 
 use super::{
-    Result, Table, Translation, check_size, check_sql,
+    Result, Table, Translation, Tree, check_sql, check_wrappings,
     filter::{Filter, ordered},
-    invalid, object,
+    invalid, name_bytes, object,
     parts::{Clock, Outputs, PostAggregator, Scope, Term, place, spelled_out},
     unsupported,
 };
@@ -118,12 +118,16 @@ impl Timeseries {
         if clock.grain.is_some() && !skip_empty {
             statements.push(format!("SELECT {} {} AND false", select.columns(), select.scope.rows));
         }
-        let reply = move |mut results: Vec<Table>| {
+        let (name_bytes, fills_gaps) = (name_bytes(&names), statements.len() > 1);
+        let reply = move |mut results: Vec<Table>, tree: &mut Tree| {
             let (rows, mut series) = (results.remove(0), Vec::<(i64, Vec<Json>)>::new());
             let filler = clock.grain.as_ref().zip(results.first().and_then(|rows| rows.first()));
             for mut row in rows.into_iter().filter(|row| !(skip_empty && is_empty(row))) {
                 let at = clock.stamp(&mut row).0;
-                if let (Some((grain, empty)), Some(&(last, _))) = (filler, series.last()) {
+                if let (Some((grain, empty)), Some(&(last, _))) = (filler, series.last())
+                    && grain.bucket(last).to < at
+                {
+                    tree.out.check_wanted()?;
                     for gap in clock
                         .intervals
                         .intersect(&baton_types::Interval::new(grain.bucket(last).to, at).into())
@@ -132,8 +136,8 @@ impl Timeseries {
                     {
                         let starts = std::iter::successors(Some(gap.from), |start| Some(grain.bucket(*start).to));
                         for start in starts.take_while(|start| *start < gap.to) {
+                            tree.add(1, empty.len(), 0)?;
                             series.push((start, empty.clone()));
-                            check_size(series.len() * (4 + empty.len()))?;
                         }
                     }
                 }
@@ -145,7 +149,7 @@ impl Timeseries {
             let entry = |(at, row)| json!({"timestamp": clock.show(at), "result": object(&names, row)});
             Ok(series.into_iter().take(limit.unwrap_or(usize::MAX)).map(entry).collect())
         };
-        Ok(Translation { statements, reply: Box::new(reply) })
+        Ok(Translation { statements, name_bytes, fills_gaps, reply: Box::new(reply) })
     }
 }
 
@@ -179,6 +183,7 @@ enum Metric {
 impl TopN {
     /// What to sort by, and whether downwards.
     fn order(metric: &Json, select: &Select) -> Result<(Term, bool)> {
+        check_wrappings(metric, "metric")?;
         Ok(match spelled_out(metric, "numeric", "metric")? {
             Metric::Numeric { metric } => (select.find(&metric)?, true),
             Metric::Inverted { metric } => {
@@ -198,9 +203,10 @@ impl TopN {
         let limit = if select.scope.floor.is_none() { format!("LIMIT {most}") } else { String::new() };
         let statements = vec![select.sql("", vec![directed(&term.sql, descending) + nulls], &limit)];
         let (names, clock) = (select.names(), select.scope.clock);
+        let name_bytes = name_bytes(&names);
         let reply =
             move |mut results: Vec<Table>| Ok(by_bucket(&clock, results.remove(0), most, |row| object(&names, row)));
-        Ok(Translation { statements, reply: Box::new(reply) })
+        Ok(Translation::new(statements, name_bytes, reply))
     }
 }
 
@@ -263,9 +269,10 @@ impl GroupBy {
         let limit = limit(self.limit_spec.limit.map(Into::into), self.limit_spec.offset.map(Into::into));
         let statements = vec![select.sql(&having, order, &limit)];
         let (names, clock) = (select.names(), select.scope.clock);
+        let name_bytes = name_bytes(&names);
         let entry =
             move |mut row| json!({"version": "v1", "timestamp": clock.stamp(&mut row).1, "event": object(&names, row)});
         let reply = move |mut results: Vec<Table>| Ok(results.remove(0).into_iter().map(entry).collect());
-        Ok(Translation { statements, reply: Box::new(reply) })
+        Ok(Translation::new(statements, name_bytes, reply))
     }
 }

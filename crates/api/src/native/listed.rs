@@ -3,11 +3,11 @@
 use super::{
     Result, Table, Translation, check_sql, filter,
     grouped::{by_bucket, limit},
-    object,
+    invalid, name_bytes, object,
     parts::{Scope, name, text},
     unsupported,
 };
-use baton_types::{ColumnType, TIME, time};
+use baton_types::{ColumnType, TIME, TableSpec, time};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
 
@@ -45,6 +45,9 @@ impl Scan {
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
         let all = || scope.table.0.columns.iter().map(|column| column.name.clone()).collect();
         let names: Vec<String> = self.columns.clone().unwrap_or_else(all);
+        if names.len() > TableSpec::MAX_COLUMNS {
+            return Err(invalid(format!("a result has at most {} columns", TableSpec::MAX_COLUMNS)));
+        }
         let terms = names.iter().map(|name| scope.table.column(name)).collect::<Result<Vec<_>>>()?;
         let order = match self.order.as_deref().unwrap_or("none").to_lowercase().as_str() {
             _ if self.legacy => return Err(unsupported("a legacy scan")),
@@ -59,6 +62,7 @@ impl Scan {
         let signature =
             names.iter().zip(&terms).map(|(name, term)| json!({"name": name, "type": druid_type(term.kind)}));
         let (signature, compact) = (signature.collect::<Json>(), self.result_format == Some(Format::CompactedList));
+        let name_bytes = name_bytes(&names);
         let reply = move |mut results: Vec<Table>| {
             let event = |row: Vec<Json>| if compact { row.into() } else { object(&names, row) };
             let events: Vec<_> = results.remove(0).into_iter().map(event).collect();
@@ -66,7 +70,7 @@ impl Scan {
                 .then(|| json!({"segmentId": null, "columns": names, "events": events, "rowSignature": signature}));
             Ok(batch.into_iter().collect())
         };
-        Ok(Translation { statements, reply: Box::new(reply) })
+        Ok(Translation::new(statements, name_bytes, reply))
     }
 }
 
@@ -112,7 +116,7 @@ impl Search {
         let (names, clock) = (["dimension", "value", "count"].map(String::from), scope.clock);
         let reply =
             move |mut results: Vec<Table>| Ok(by_bucket(&clock, results.remove(0), most, |row| object(&names, row)));
-        Ok(Translation { statements, reply: Box::new(reply) })
+        Ok(Translation::new(statements, 0, reply))
     }
 }
 
@@ -149,7 +153,7 @@ fn edges(scope: &Scope, wanted: Vec<(Bound, &str)>) -> Translation {
             .into_iter()
             .collect())
     };
-    Translation { statements, reply: Box::new(reply) }
+    Translation::new(statements, 0, reply)
 }
 
 impl TimeBoundary {
@@ -235,6 +239,6 @@ impl SegmentMetadata {
                 "rollup": false,
             }]))
         };
-        Ok(Translation { statements, reply: Box::new(reply) })
+        Ok(Translation::new(statements, 0, reply))
     }
 }

@@ -7,16 +7,29 @@ mod grouped;
 mod listed;
 mod parts;
 
-use crate::{ApiError, Code, Query, Service, encode};
+use crate::{
+    ApiError, Code, Query, Service,
+    buffer::{INLINE_BYTES, ReplyBuffer, off_network_thread},
+    encode,
+};
 use baton_sql::{Options, Rows};
-use baton_types::{QueryError, Snapshot, TableSpec};
+use baton_types::{QueryError, Snapshot, TableSpec, in_flight::Reservation};
 use parts::Scope;
 use serde::Deserialize;
 use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
-/// A reply is built as a tree, which takes about 100 bytes a value.
+/// A reply is built as a tree, which is slow to make and to free.
 const MAX_VALUES: usize = 2_000_000;
+/// What that tree takes for each value, and how many more values each row is worth, beside names and strings.
+const TREE_VALUE_BYTES: usize = 400;
+const TREE_ROW_VALUES: usize = 2;
+/// A name or a string is in the rows, in the tree, and in the copy that `json!` makes of the tree.
+const TREE_TEXT_COPIES: usize = 3;
+/// How deep a `filtered` aggregator or an `inverted` metric may be nested in its like. Each level copies what it holds.
+const MAX_WRAPPINGS: usize = 4;
+/// How many copies of a request's tree there can be while it is translated.
+pub const REQUEST_COPIES: usize = MAX_WRAPPINGS + 2;
 /// What has a name is written out in full wherever it is used, so a short request can stand for endless SQL.
 const MAX_SQL_BYTES: usize = 4 << 20;
 /// These change what a reply looks like.
@@ -25,11 +38,54 @@ const UNSUPPORTED_CONTEXT: [&str; 5] =
 
 type Result<T> = std::result::Result<T, QueryError>;
 type Table = Vec<Vec<Json>>;
+type MakeReply = Box<dyn FnOnce(Vec<Table>, &mut Tree) -> Result<Json> + Send>;
 
 /// Statements to run on one snapshot, and how to make the reply from their results.
 struct Translation {
     statements: Vec<String>,
-    reply: Box<dyn FnOnce(Vec<Table>) -> Result<Json> + Send>,
+    /// The bytes of the names that each row of the reply repeats.
+    name_bytes: usize,
+    /// Whether the reply has rows of its own making, for the buckets without data.
+    fills_gaps: bool,
+    reply: MakeReply,
+}
+
+impl Translation {
+    fn new(
+        statements: Vec<String>,
+        name_bytes: usize,
+        reply: impl FnOnce(Vec<Table>) -> Result<Json> + Send + 'static,
+    ) -> Self {
+        Self { statements, name_bytes, fills_gaps: false, reply: Box::new(|results, _| reply(results)) }
+    }
+}
+
+fn name_bytes(names: &[String]) -> usize {
+    names.iter().map(String::len).sum()
+}
+
+/// Counts the rows of a reply's tree against the broker's memory, before they are made.
+struct Tree<'a> {
+    out: &'a ReplyBuffer,
+    name_bytes: usize,
+    values: usize,
+    held: Reservation,
+}
+
+impl Tree<'_> {
+    fn add(&mut self, rows: usize, columns: usize, text_bytes: usize) -> Result<()> {
+        self.out.check_wanted()?;
+        let values = rows * (columns + TREE_ROW_VALUES);
+        self.values += rows * columns;
+        check_size(self.values)?;
+        self.held.grow(values * TREE_VALUE_BYTES + (rows * self.name_bytes + text_bytes) * TREE_TEXT_COPIES)
+    }
+}
+
+/// Refuses more than [`MAX_WRAPPINGS`] objects that each hold the next in `field`.
+fn check_wrappings(outermost: &Json, field: &str) -> Result<()> {
+    let depth = std::iter::successors(outermost.get(field), |inner| inner.get(field)).count();
+    if depth <= MAX_WRAPPINGS { Ok(()) } else { Err(QueryError::TooLarge(format!("{field} is nested too deeply"))) }
 }
 
 #[derive(Deserialize)]
@@ -49,6 +105,8 @@ pub struct Request {
     common: parts::Common,
     kind: Kind,
     skip_empty: bool,
+    /// For the request itself.
+    held: Reservation,
 }
 
 fn invalid(message: impl Into<String>) -> QueryError {
@@ -82,7 +140,12 @@ fn drop_unset(value: &mut Json) {
 }
 
 impl Request {
-    pub fn read(mut query: Json) -> Result<Self> {
+    /// `held` is for [`REQUEST_COPIES`] of the query.
+    pub fn read(query: Json, held: Reservation) -> Result<Self> {
+        off_network_thread(held.bytes(), || Self::read_here(query, held))
+    }
+
+    fn read_here(mut query: Json, held: Reservation) -> Result<Self> {
         drop_unset(&mut query);
         let Json::Object(mut fields) = query else { return Err(invalid("a query is a JSON object")) };
         let context = fields.remove("context").unwrap_or_default();
@@ -96,7 +159,12 @@ impl Request {
             return Err(unsupported("context.finalize"));
         }
         let common: Map<_, _> = parts::Common::FIELDS.iter().filter_map(|name| fields.remove_entry(*name)).collect();
-        Ok(Self { common: read(common.into())?, kind: read(fields.into())?, skip_empty: is("skipEmptyBuckets", true) })
+        Ok(Self {
+            common: read(common.into())?,
+            kind: read(fields.into())?,
+            skip_empty: is("skipEmptyBuckets", true),
+            held,
+        })
     }
 
     fn translate(&self, table: &TableSpec) -> Result<Translation> {
@@ -119,21 +187,32 @@ impl Request {
         let work = |snapshot: Arc<dyn Snapshot>| async move {
             let name = self.common.table()?;
             let table = snapshot.table(name).ok_or_else(|| invalid(format!("there is no table {name:?}")))?;
-            let (Translation { statements, reply }, mut results, mut values) = (self.translate(&table)?, Vec::new(), 0);
-            for sql in statements {
-                let rows = service.engine.run(&sql, &[], options, snapshot.clone()).await?;
-                values += encode::count_values(&rows);
-                check_size(values)?;
+            let translation = off_network_thread(self.held.bytes(), || self.translate(&table))?;
+            let mut held = Reservation::new(translation.statements.iter().map(String::len).sum())?;
+            let mut results = Vec::new();
+            for sql in &translation.statements {
+                let rows = service.engine.run(sql, &[], options, snapshot.clone()).await?;
+                held.grow(rows.bytes())?;
                 results.push(rows);
             }
-            Ok((reply, results, values))
+            Ok((translation, results, held))
         };
-        let (reply, results, values) = service.run(query, work).await?.value;
-        let write = move || {
-            let reply = reply(results.iter().map(table).collect::<std::result::Result<_, _>>()?)?;
-            Ok(reply.to_string().into_bytes())
+        let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = service.run(query, work).await?.value;
+        let expected = |rows: &Rows| encode::expected_bytes(rows) + rows.count() * name_bytes;
+        // Two rows can have any number of buckets between them.
+        let gap_bytes = if fills_gaps { INLINE_BYTES } else { 0 };
+        let expected_bytes = results.iter().map(expected).sum::<usize>() + gap_bytes;
+        let write = move |out: &mut ReplyBuffer| {
+            let mut tree = Tree { out, name_bytes, values: 0, held };
+            for rows in &results {
+                tree.add(rows.count(), rows.schema.fields().len(), rows.bytes())?;
+            }
+            let reply = reply(results.iter().map(table).collect::<std::result::Result<_, _>>()?, &mut tree)?;
+            let _held = tree.held;
+            serde_json::to_writer(&mut *out, &reply)
+                .map_err(|error| out.check().err().unwrap_or_else(|| Code::Overloaded.because(error)))
         };
-        encode::aside_if_large(values, write).await
+        encode::write_reply(expected_bytes, write).await
     }
 }
 
@@ -149,7 +228,8 @@ fn check_size(values: usize) -> Result<()> {
 
 /// The values as every other route writes them.
 fn table(rows: &Rows) -> std::result::Result<Table, ApiError> {
-    let mut text = vec![b'['];
+    let mut text = ReplyBuffer::default();
+    text.push(b'[');
     encode::rows(rows, &encode::Layout { shape: encode::Shape::Array, separator: b',', zone: None }, &mut text)?;
     encode::close(b']', &mut text);
     serde_json::from_slice(&text).map_err(|error| Code::Internal.because(error))

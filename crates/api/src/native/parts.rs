@@ -1,6 +1,6 @@
 //! What queries are made of: a table, intervals, a granularity, dimensions and aggregators.
 
-use super::{Result, check_sql, filter::Filter, invalid, read, unsupported};
+use super::{Result, check_sql, check_wrappings, filter::Filter, invalid, read, unsupported};
 use baton_types::{ColumnType, Grain, Interval, Intervals, Millis, TableSpec, Value};
 use chrono::{DateTime, SecondsFormat};
 use chrono_tz::Tz;
@@ -204,6 +204,7 @@ impl Columns<'_> {
     pub fn aggregator(self, given: &Json) -> Result<(String, Term)> {
         use ColumnType::{Double, Long, String};
         if given["type"] == "filtered" {
+            check_wrappings(given, "aggregator")?;
             let Filtered { _type, name, filter, aggregator } = read(given.clone())?;
             let ((own, inner), condition) = (self.aggregator(&aggregator)?, filter.sql(&|name| self.column(name))?);
             let sql = match aggregator["type"] == "filtered" {

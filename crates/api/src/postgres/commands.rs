@@ -94,25 +94,28 @@ pub enum Command {
     Discard,
 }
 
-/// A quoted text, a comment, or the end of a statement.
+/// A quoted text, a comment, or the end of a statement. One that is never closed runs to the end of the text: otherwise
+/// each would be searched to the end and then given up, which takes quadratic time.
 static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(?s)\b[Ee]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|--[^\n]*|/\*.*?\*/|;"#).expect("a valid pattern")
+    Regex::new(r#"(?s)\b[Ee]'(?:[^'\\]|\\.|'')*(?:'|\\?\z)|'[^']*'?|"[^"]*"?|--[^\n]*|/\*.*?(?:\*/|\z)|;"#)
+        .expect("a valid pattern")
 });
 
 fn past_comments(text: &str) -> &str {
     let mut text = text.trim();
     while let Some(comment) =
         text.starts_with(['-', '/']).then(|| TOKEN.find(text)).flatten().filter(|it| it.start() == 0)
+        && (text.starts_with("--") || comment.as_str().ends_with("*/"))
     {
         text = text[comment.end()..].trim();
     }
     text
 }
 
-pub fn split(text: &str) -> Vec<&str> {
+pub fn split(text: &str) -> impl Iterator<Item = &str> {
     let ends = TOKEN.find_iter(text).filter(|token| token.as_str() == ";").map(|it| it.start()).chain([text.len()]);
     let parts = ends.scan(0, |start, end| Some(past_comments(&text[std::mem::replace(start, end + 1)..end])));
-    parts.filter(|part| !part.is_empty()).collect()
+    parts.filter(|part| !part.is_empty())
 }
 
 /// The value of a `SELECT` of one of the functions by which clients learn where they are.

@@ -2,6 +2,7 @@
 
 use super::Stream;
 use crate::{ApiError, Code};
+use baton_types::in_flight::Reservation;
 use bytes::BytesMut;
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion, response::ErrorResponse,
@@ -13,6 +14,8 @@ const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_STRANGERS_BYTES: usize = 16 << 10;
 /// Rows are sent once this much has gathered.
 const FLUSH_BYTES: usize = 64 << 10;
+/// A long message is in the input, which may have doubled, and then in what is decoded from it and in the copies of that.
+const INPUT_COPIES: usize = 4;
 
 pub struct Link {
     pub context: DecodeContext,
@@ -20,12 +23,21 @@ pub struct Link {
     input: BytesMut,
     output: BytesMut,
     most_input: usize,
+    /// For the input, and for the message that was last taken from it.
+    held: Reservation,
 }
 
 impl Link {
     pub fn new(stream: Box<dyn Stream>) -> Self {
         let context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
-        Self { context, stream, input: BytesMut::new(), output: BytesMut::new(), most_input: MAX_STRANGERS_BYTES }
+        Self {
+            context,
+            stream,
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            most_input: MAX_STRANGERS_BYTES,
+            held: Reservation::default(),
+        }
     }
 
     pub fn into_stream(self) -> Box<dyn Stream> {
@@ -37,6 +49,9 @@ impl Link {
     }
 
     async fn read_more(&mut self) -> io::Result<()> {
+        if let Err(refusal) = self.held.grow((self.input.len() * INPUT_COPIES).saturating_sub(self.held.bytes())) {
+            return self.hang_up(&refusal.into()).await;
+        }
         self.input.reserve(4 << 10);
         match self.stream.read_buf(&mut self.input).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -44,15 +59,24 @@ impl Link {
         }
     }
 
+    async fn hang_up<T>(&mut self, why: &ApiError) -> io::Result<T> {
+        self.fail(why, "FATAL")?;
+        self.flush().await?;
+        Err(io::ErrorKind::InvalidData.into())
+    }
+
     pub async fn receive(&mut self) -> io::Result<Front> {
+        // The last message has been dealt with. If it was long, the buffer that it grew is given back.
+        if self.held.bytes() > FLUSH_BYTES && self.input.len() < FLUSH_BYTES / INPUT_COPIES {
+            self.input = BytesMut::from(&self.input[..]);
+            self.held.shrink_to(0);
+        }
         loop {
             if let Some(message) = Front::decode(&mut self.input, &self.context).map_err(io::Error::other)? {
                 return Ok(message);
             }
             if self.input.len() > self.most_input {
-                self.fail(&Code::TooLarge.because("the message is too long"), "FATAL")?;
-                self.flush().await?;
-                return Err(io::ErrorKind::InvalidData.into());
+                return self.hang_up(&Code::TooLarge.because("the message is too long")).await;
             }
             self.read_more().await?;
         }
@@ -103,11 +127,20 @@ impl Link {
     }
 
     pub async fn flush_if_full(&mut self) -> io::Result<()> {
-        if self.output.len() < FLUSH_BYTES { Ok(()) } else { self.flush().await }
+        if self.output.len() >= FLUSH_BYTES {
+            self.flush().await?;
+            // A client that reads as fast as we write would otherwise keep this thread from all others.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
     }
 
     pub async fn flush(&mut self) -> io::Result<()> {
+        let has_grown = self.output.len() > 2 * FLUSH_BYTES;
         self.stream.write_all_buf(&mut self.output).await?;
+        if has_grown {
+            self.output = BytesMut::new();
+        }
         self.stream.flush().await
     }
 }

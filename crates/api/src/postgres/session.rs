@@ -5,12 +5,9 @@ use super::{
     link::Link,
     values,
 };
-use crate::{
-    ApiError, Code, Credential, Query, Service,
-    unsent::{Claim, claim},
-};
+use crate::{ApiError, Code, Credential, Query, Service, buffer::off_network_thread};
 use baton_sql::{Description, Parameter, Rows};
-use baton_types::{ColumnType, Value};
+use baton_types::{ColumnType, Value, in_flight::Reservation};
 use pgwire::messages::{
     PgWireFrontendMessage as Front,
     data::{NoData, ParameterDescription},
@@ -26,6 +23,10 @@ const MAX_STATEMENTS: usize = 1_000;
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
 /// Each may hold a whole result.
 const MAX_PORTALS: usize = 8;
+/// What a prepared statement, or a column of its result, takes beside its text.
+const ENTRY_BYTES: usize = 256;
+/// A row is copied into a message, and that into the output.
+const ROW_COPIES: usize = 2;
 
 /// The unnamed one is `None`.
 type Name = Option<String>;
@@ -56,6 +57,16 @@ struct Statement {
     /// What the client was told that its rows are like.
     promised: Option<arrow_schema::SchemaRef>,
     bytes: usize,
+    held: Arc<Reservation>,
+}
+
+impl Statement {
+    /// `bytes` are those of its message.
+    fn new(text: &str, ids: Vec<u32>, bytes: usize) -> Result<Self, ApiError> {
+        let held = Arc::new(Reservation::new(bytes + ENTRY_BYTES)?);
+        let command = off_network_thread(text.len(), || Command::read(text))?;
+        Ok(Self { command, ids, promised: None, bytes, held })
+    }
 }
 
 struct Portal {
@@ -64,8 +75,21 @@ struct Portal {
     formats: Vec<i16>,
     /// Once it has run, the rows not yet sent. The result is whole before its first row is.
     rows: Option<Rows>,
-    /// For those of the rows that have not been sent.
-    claim: Claim,
+    /// For its copy of the statement and its parameters, and for its rows until all have been sent.
+    held: Reservation,
+}
+
+impl Portal {
+    fn new(statement: Statement, parameters: Vec<Parameter>, formats: Vec<i16>) -> Result<Self, ApiError> {
+        let mut portal = Self { statement, parameters, formats, rows: None, held: Reservation::default() };
+        portal.held.grow(portal.bytes_without_rows())?;
+        Ok(portal)
+    }
+
+    fn bytes_without_rows(&self) -> usize {
+        let parameter_bytes = |parameter: &Parameter| size_of::<Parameter>() + parameter.text_bytes();
+        self.statement.bytes + self.parameters.iter().map(parameter_bytes).sum::<usize>()
+    }
 }
 
 pub struct Session {
@@ -177,14 +201,16 @@ impl Session {
     }
 
     async fn simple(&mut self, text: &str, link: &mut Link) -> Result<(), Failure> {
-        let texts = commands::split(text);
-        for text in texts.iter().copied().chain(texts.is_empty().then_some("")) {
-            let statement = Statement { command: Command::read(text)?, ids: Vec::new(), promised: None, bytes: 0 };
-            let mut portal =
-                Portal { statement, parameters: Vec::new(), formats: Vec::new(), rows: None, claim: Claim::default() };
+        let mut texts = commands::split(text);
+        let mut next_text = || off_network_thread(text.len(), || texts.next());
+        let mut next = Some(next_text().unwrap_or(""));
+        while let Some(text) = next {
+            let mut portal = Portal::new(Statement::new(text, Vec::new(), text.len())?, Vec::new(), Vec::new())?;
             link.while_there(self.run(&mut portal)).await??;
             portal.rows.iter().try_for_each(|rows| link.send(values::describe(&rows.schema, &[])))?;
             self.execute(&mut portal, usize::MAX, link).await?;
+            link.flush_if_full().await?;
+            next = next_text();
         }
         Ok(())
     }
@@ -196,8 +222,7 @@ impl Session {
         if self.statements.len() >= MAX_STATEMENTS || held + bytes > MAX_STATEMENT_BYTES {
             return Err(Code::TooLarge.because("this session has too many prepared statements; close some"));
         }
-        self.statements
-            .insert(name, Statement { command: Command::read(&query)?, ids: type_oids, promised: None, bytes });
+        self.statements.insert(name, Statement::new(&query, type_oids, bytes)?);
         Ok(())
     }
 
@@ -228,6 +253,9 @@ impl Session {
             Some(Some(_)) => statement.ids[place],
             _ => values::id(kind.unwrap_or(ColumnType::String)).0,
         };
+        let schema_bytes: usize = schema.fields().iter().map(|field| field.name().len() + ENTRY_BYTES).sum();
+        let id_bytes = parameters.len() * size_of::<u32>();
+        statement.held = Arc::new(Reservation::new(statement.bytes + ENTRY_BYTES + schema_bytes + id_bytes)?);
         (statement.ids, statement.promised) = (parameters.into_iter().enumerate().map(id).collect(), Some(schema));
         Ok(statement)
     }
@@ -244,8 +272,8 @@ impl Session {
         if statement.ids.len() < bind.parameters.len()
             || statement.ids.iter().any(|id| matches!(values::kind(*id), Ok(None)))
         {
-            let ids = self.resolve(name).await?.ids;
-            self.statements.entry(name.clone()).and_modify(|statement| statement.ids = ids);
+            let Statement { ids, held, .. } = self.resolve(name).await?;
+            self.statements.entry(name.clone()).and_modify(|statement| (statement.ids, statement.held) = (ids, held));
         }
         let statement = self.statements[name].clone();
         let parameter = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
@@ -266,16 +294,7 @@ impl Session {
         if self.portals.len() >= MAX_PORTALS {
             return Err(Code::TooLarge.because("this session has too many open results; close some"));
         }
-        self.portals.insert(
-            bind.portal_name,
-            Portal {
-                statement,
-                parameters,
-                formats: bind.result_column_format_codes,
-                rows: None,
-                claim: Claim::default(),
-            },
-        );
+        self.portals.insert(bind.portal_name, Portal::new(statement, parameters, bind.result_column_format_codes)?);
         Ok(())
     }
 
@@ -294,7 +313,8 @@ impl Session {
         }) {
             return Err(Code::Unsupported.because("the result's columns have changed; prepare the statement again"));
         }
-        portal.claim = claim(rows.batches.iter().map(|batch| batch.get_array_memory_size()).sum())?;
+        portal.held.grow(rows.bytes())?;
+        portal.held.grow(rows.widest_row() * ROW_COPIES)?;
         rows.batches.reverse();
         portal.rows = Some(rows);
         Ok(())
@@ -319,7 +339,7 @@ impl Session {
                         return Ok(link.send(PortalSuspended::new())?);
                     }
                 }
-                portal.claim = Claim::default();
+                portal.held.shrink_to(portal.bytes_without_rows());
                 format!("SELECT {sent}")
             }
             Command::Set(name, value) => self.settings.set(name, value).map(|()| "SET".into())?,

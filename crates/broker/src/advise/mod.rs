@@ -20,6 +20,8 @@ use std::{
 };
 
 const QUERIES_KEPT: usize = 20_000;
+/// Of the scans that are kept. Fewer are, if they have long lists of values.
+const KEPT_BYTES: usize = 24 << 20;
 const MEASURED_AT_ONCE: usize = 3;
 /// The id of our own measurements, which are no demand.
 const MEASURING: QueryId = QueryId(u64::MAX);
@@ -30,18 +32,31 @@ struct Asked {
     table: TableId,
     scan: Arc<Scan>,
     window: Interval,
+    /// Of the scan.
+    bytes: usize,
 }
 
 #[derive(Default)]
-pub(crate) struct Recent(Mutex<VecDeque<Asked>>);
+pub(crate) struct Recent(Mutex<Kept>);
+
+#[derive(Default)]
+struct Kept {
+    asked: VecDeque<Asked>,
+    bytes: usize,
+}
 
 impl Recent {
     pub fn note(&self, query: QueryId, table: TableId, scan: &Arc<Scan>, window: Interval) {
+        let bytes = scan.estimated_bytes();
         // A sample will do, so no query waits for its turn here.
-        let Some(mut recent) = self.0.try_lock().filter(|_| query != MEASURING) else { return };
-        let oldest = (recent.len() == QUERIES_KEPT).then(|| recent.pop_front());
-        recent.push_back(Asked { table, scan: scan.clone(), window });
-        drop((recent, oldest));
+        let Some(mut kept) = self.0.try_lock().filter(|_| query != MEASURING) else { return };
+        kept.asked.push_back(Asked { table, scan: scan.clone(), window, bytes });
+        kept.bytes += bytes;
+        while (kept.asked.len() > QUERIES_KEPT || kept.bytes > KEPT_BYTES)
+            && let Some(oldest) = kept.asked.pop_front()
+        {
+            kept.bytes -= oldest.bytes;
+        }
     }
 }
 
@@ -126,7 +141,8 @@ impl Broker {
     pub async fn advise(self: &Arc<Self>, name: &str, budget: f64) -> Result<TableSpec, QueryError> {
         let catalog = self.head().await?;
         let table = catalog.table(name).ok_or_else(|| QueryError::Invalid(format!("there is no table {name:?}")))?;
-        let asked: Vec<_> = self.recent.0.lock().iter().filter(|asked| asked.table == table.id).cloned().collect();
+        let asked: Vec<_> =
+            self.recent.0.lock().asked.iter().filter(|asked| asked.table == table.id).cloned().collect();
         if asked.is_empty() {
             let why = format!("this broker has seen no queries on {name}; run your dashboards for a minute first");
             return Err(QueryError::Invalid(why));

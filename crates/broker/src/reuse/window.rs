@@ -120,8 +120,7 @@ impl Window {
 
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
-        let sieve = self.way.scan.sieve.as_ref().map_or(0, |sieve| size_of_val(&sieve.open[..]));
-        Self::OVERHEAD + self.partial_bytes() + results + sieve
+        Self::OVERHEAD + self.partial_bytes() + results + self.way.scan.estimated_bytes()
     }
 
     /// A result that still holds.

@@ -4,6 +4,7 @@
 
 mod advise;
 mod bench;
+mod bounds;
 mod history;
 mod illness;
 mod queries;

@@ -1,7 +1,7 @@
 //! Who gets a worker process next. Nobody knows beforehand how long a job takes, so those that have run least go first.
 //!
 //! A lane has a fixed number of slots. A job that has run far longer than one that waits is *preempted*: its process is
-//! killed, and it starts again later. It remembers how long it had run, so that jobs of like length do not preempt each other.
+//! killed, and it starts again later. It is then sure of twice as long a run, and jobs of like length do not preempt each other.
 
 use parking_lot::Mutex;
 use std::{
@@ -23,6 +23,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Lane {
     slots: usize,
+    /// The longest run that a job can be sure of. It bounds how long a new job waits for a slot.
+    max_guarantee: Duration,
     state: Mutex<State>,
     changed: Notify,
 }
@@ -43,6 +45,8 @@ struct State {
 struct Running {
     since: Instant,
     ran_before: Duration,
+    /// It is not preempted before it has run for this long.
+    guarantee: Duration,
     preempted: CancellationToken,
 }
 
@@ -60,7 +64,7 @@ impl State {
     fn preempt_for(&self, ran: Duration) {
         let leaving = self.running.values().filter(|job| job.preempted.is_cancelled()).count();
         let attained = |job: &&Running| job.since.elapsed().max(job.ran_before);
-        let may_go = |job: &&Running| job.since.elapsed() >= LEAST_RUN && attained(job) > ran * PREEMPTION_RATIO;
+        let may_go = |job: &&Running| job.since.elapsed() >= job.guarantee && attained(job) > ran * PREEMPTION_RATIO;
         if let Some(job) = self.running.values().filter(may_go).max_by_key(attained)
             && leaving == 0
         {
@@ -77,8 +81,8 @@ pub struct Slot<'a> {
 }
 
 impl Lane {
-    pub fn new(slots: usize) -> Self {
-        Self { slots, state: Mutex::default(), changed: Notify::new() }
+    pub fn new(slots: usize, max_guarantee: Duration) -> Self {
+        Self { slots, max_guarantee, state: Mutex::default(), changed: Notify::new() }
     }
 
     /// Waits for a slot. `ran_before` is the job's longest run so far.
@@ -110,7 +114,11 @@ impl Lane {
             return false;
         }
         state.waiting.remove(&slot.waiter);
-        state.running.insert(number, Running { since: Instant::now(), ran_before, preempted: slot.preempted.clone() });
+        let guarantee = (ran_before * 2).clamp(LEAST_RUN, self.max_guarantee);
+        state.running.insert(
+            number,
+            Running { since: Instant::now(), ran_before, guarantee, preempted: slot.preempted.clone() },
+        );
         state.newest_goes_next = !state.newest_goes_next;
         self.changed.notify_waiters();
         true
@@ -147,12 +155,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_quick_job_passes_a_flood_of_slow_ones_and_they_all_finish() {
-        let lane = Lane::new(2);
+        let lane = Lane::new(2, Duration::from_millis(400));
         let slow = join_all((0..100).map(|_| job(&lane, Duration::from_secs(10))));
         let quick = async {
             for _ in 0..50 {
                 sleep(Duration::from_millis(700)).await;
-                assert!(job(&lane, Duration::from_millis(5)).await < Duration::from_millis(300));
+                assert!(job(&lane, Duration::from_millis(5)).await < Duration::from_millis(500));
             }
         };
         tokio::join!(slow, quick);

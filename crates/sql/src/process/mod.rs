@@ -4,8 +4,8 @@
 //! of the query's snapshot. It is killed when its query ends, for whatever reason, and it exits by itself rather than
 //! pass its memory limit. So the bounds hold for any code that it runs, whether or not anybody has read that code.
 //!
-//! Jobs start in the *light* [`lane`], which has many slots with little memory each. One that needs more starts again
-//! in the *heavy* lane.
+//! Jobs start in the *light* [`lane`], which has many slots with little memory each. One that needs more, or that is slow
+//! while others wait, starts again in the *heavy* lane.
 
 mod child;
 mod lane;
@@ -39,6 +39,9 @@ const LEAST_JOB_BYTES: usize = 24 << 20;
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// The heavy lane's part of the workers' memory.
 const HEAVY_PERCENT: usize = 60;
+/// The longest run that a job can be sure of in each lane. A light job that is preempted after so long becomes heavy.
+const LIGHT_RUN: Duration = Duration::from_millis(400);
+const HEAVY_RUN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -80,15 +83,15 @@ pub(crate) fn scan_bytes(scans: &[TableScan]) -> usize {
 
 impl Pool {
     pub fn new(config: Config, limits: &Limits) -> Self {
-        let class = |memory_limit: usize, percent: usize, least_slots: usize| {
+        let class = |memory_limit: usize, percent: usize, least_slots: usize, max_guarantee: Duration| {
             let memory_limit = memory_limit.max(LEAST_JOB_BYTES);
             let fitting = config.memory / 100 * percent / (memory_limit + OVERHEAD_BYTES);
-            Class { lane: Lane::new(fitting.min(limits.threads).max(least_slots)), memory_limit }
+            Class { lane: Lane::new(fitting.min(limits.threads).max(least_slots), max_guarantee), memory_limit }
         };
         Self {
-            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, 2),
+            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, 2, LIGHT_RUN),
             // DataFusion counts what its operators keep against the query's memory, but not what they copy on the way.
-            heavy: class(limits.query_memory / 4 * 7, HEAVY_PERCENT, 1),
+            heavy: class(limits.query_memory / 4 * 7, HEAVY_PERCENT, 1, HEAVY_RUN),
             query_memory: limits.query_memory,
             idle: Mutex::default(),
             config,
@@ -162,8 +165,11 @@ impl Pool {
             match self.attempt(&job, host, slot.preempted.cancelled()).await? {
                 Attempt::Finished(outcome) => return outcome,
                 Attempt::OutOfMemory if is_heavy => return Err(error::out_of_memory()),
-                Attempt::OutOfMemory => (is_heavy, longest_run) = (true, Duration::ZERO),
-                Attempt::Preempted => longest_run = longest_run.max(started.elapsed()),
+                Attempt::OutOfMemory => is_heavy = true,
+                Attempt::Preempted => {
+                    longest_run = longest_run.max(started.elapsed());
+                    is_heavy |= longest_run >= LIGHT_RUN;
+                }
             }
         }
     }

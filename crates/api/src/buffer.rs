@@ -1,0 +1,100 @@
+//! Buffers that count against the broker's memory for as long as they live, however slow their client is.
+
+use crate::{ApiError, Code};
+use baton_types::{QueryError, in_flight::Reservation};
+use bytes::Bytes;
+use std::ops::{Deref, DerefMut};
+use tokio_util::sync::CancellationToken;
+
+/// A reply is built whole before its status is sent, so that a 200 is never followed by a failure.
+const MAX_REPLY_BYTES: usize = 512 << 20;
+/// Work on fewer bytes than this takes well under a millisecond, and stays on the threads that take requests.
+pub const INLINE_BYTES: usize = 256 << 10;
+
+struct Counted<T> {
+    bytes: T,
+    _held: Reservation,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for Counted<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
+}
+
+/// Keeps `held` until the last copy or slice of the bytes is dropped.
+pub fn counted(bytes: impl AsRef<[u8]> + Send + 'static, held: Reservation) -> Bytes {
+    Bytes::from_owner(Counted { bytes, _held: held })
+}
+
+/// Runs `work`, which takes time in proportion to `bytes`. If those are many, this thread's other connections move to
+/// another thread first.
+pub fn off_network_thread<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+    if bytes <= INLINE_BYTES { work() } else { tokio::task::block_in_place(work) }
+}
+
+/// A reply that is being written. Whoever writes much calls [`Self::check`] on the way.
+#[derive(Default)]
+pub struct ReplyBuffer {
+    bytes: Vec<u8>,
+    held: Reservation,
+    /// Set once nobody waits for the reply any more.
+    abandoned: Option<CancellationToken>,
+}
+
+impl ReplyBuffer {
+    pub fn new(capacity: usize, abandoned: Option<CancellationToken>) -> Self {
+        Self { bytes: Vec::with_capacity(capacity), held: Reservation::default(), abandoned }
+    }
+
+    /// Fails if the reply has outgrown the memory that it can get, or its client has left.
+    #[inline]
+    pub fn check(&mut self) -> Result<(), ApiError> {
+        if self.bytes.len() <= self.held.bytes() + INLINE_BYTES { Ok(()) } else { self.reserve_written() }
+    }
+
+    pub fn check_wanted(&self) -> Result<(), QueryError> {
+        let is_abandoned = self.abandoned.as_ref().is_some_and(CancellationToken::is_cancelled);
+        if is_abandoned { Err(QueryError::Cancelled) } else { Ok(()) }
+    }
+
+    fn reserve_written(&mut self) -> Result<(), ApiError> {
+        if self.bytes.len() > MAX_REPLY_BYTES {
+            let limit = MAX_REPLY_BYTES >> 20;
+            return Err(Code::TooLarge.because(format!("the result is larger than {limit} MiB; add a LIMIT")));
+        }
+        self.check_wanted()?;
+        Ok(self.held.grow(self.bytes.len().saturating_sub(self.held.bytes()))?)
+    }
+
+    pub fn finish(mut self) -> Result<Bytes, ApiError> {
+        self.reserve_written()?;
+        Ok(counted(self.bytes, self.held))
+    }
+}
+
+impl Deref for ReplyBuffer {
+    type Target = Vec<u8>;
+
+    fn deref(&self) -> &Vec<u8> {
+        &self.bytes
+    }
+}
+
+impl DerefMut for ReplyBuffer {
+    fn deref_mut(&mut self) -> &mut Vec<u8> {
+        &mut self.bytes
+    }
+}
+
+/// For writers that cannot call [`ReplyBuffer::check`] themselves. They are told only that it failed.
+impl std::io::Write for ReplyBuffer {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.bytes.extend_from_slice(bytes);
+        self.check().map(|()| bytes.len()).map_err(std::io::Error::other)
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}
