@@ -7,7 +7,7 @@ event that came afterwards, while answers said complete. The horizon was one num
 and it only rose. The median counted processes, and on one machine they share a clock. The same number made a load into a lengthened
 retention report success and show nothing, and it swallowed events in epoch seconds without counting them.
 
-Only the chosen design was built. The others were turned down on paper, and the figures below are arithmetic, not measurements.
+Only the chosen design was built. The others were turned down on paper, and the figures about them are arithmetic, not measurements.
 
 ## Which time to believe
 
@@ -61,4 +61,16 @@ a filter with arithmetic on longs, other than division by a safe constant, and s
 ## How it is checked
 
 The simulation makes all clocks jump by up to a year while retentions change, and `check/horizons.rs` holds every commit against the true time.
-`scripts/plant-bugs clock-believed expiry-final-at-once job-drops-hidden-rows too-old-not-counted` puts the old behaviours back.
+`scripts/plant-bugs clock-believed expiry-final-at-once job-drops-hidden-rows too-old-not-counted` puts the old behaviours back, and the first six seeds catch all four.
+Without them, 4,000 seeds pass, with 4,015 jumps of all clocks, 829 expiries undone and 1,126 reopenings of deleted time.
+
+Real processes were tried once, under `baton up` with a preloaded `clock_gettime` that adds a year to the wall clock for 3 s. The retention was 30 days,
+and each step sent 100 rows.
+
+| After | `COUNT(*)` at 465df4a | Now |
+|---|---|---|
+| Fresh events, and as many in epoch seconds | 100, and nothing counted | 100, and 100 `too_old` |
+| More events, during the jump | 0 | 200 |
+| More, after it | 0 | 300 |
+| A load of rows 60 days old | "loaded 100 rows" | Refused, with their time |
+| A retention of a year, then that load and the same rows streamed | 0 | 500 |

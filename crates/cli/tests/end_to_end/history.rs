@@ -265,7 +265,12 @@ fn old_rows_expire_and_their_time_can_be_filled_again() {
 #[test]
 fn expired_rows_come_back_whatever_jobs_ran_meanwhile() {
     let mut site = site_with_old_rows(&[]);
+    let dry_run =
+        |site: &Site| site.cluster.request("PUT", "/v1/tables/t?dry_run=true", &[], site.spec.to_string().as_bytes()).1;
+    assert_eq!(dry_run(&site), r#"{"rows":0}"#);
     site.spec["retention"] = json!("1d");
+    let expiring = site.number(&format!("SELECT COUNT(*) FROM t WHERE __time < @{}@", now() - DAY));
+    assert_eq!(dry_run(&site), format!(r#"{{"rows":{expiring}}}"#));
     let (status, reply) = site.cluster.request("PUT", "/v1/tables/t", &[], site.spec.to_string().as_bytes());
     assert!(status == 409 && reply.contains("confirm=true"), "{reply}");
     site.agree();
