@@ -11,10 +11,11 @@ import threading
 import traceback
 from pathlib import Path
 
-from . import askers, ending, judge, lost_log, network, questions
+from . import askers, ending, judge, lost_log, network, questions, s3_proxy
 from .changes import Changer, redefine
 from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
+from .episodes import intruders, retention
 from .hostile import campaign
 from .nemesis import Nemesis
 from .plants import PLANTS
@@ -48,6 +49,7 @@ def parse_options():
     add("--s3", action="store_true", help="keep deep storage in an S3 server")
     add("--kafka", action="store_true", help="feed the second table from Kafka")
     add("--clocks", action="store_true", help="let the nodes' wall clocks jump during storms; needs a C compiler")
+    add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it")
     add("--set", action="append", default=[], metavar="SETTING=VALUE", help="for every node")
@@ -59,6 +61,12 @@ def parse_options():
             ("outages", 0, "times a round that nodes are cut off from deep storage alone, for 10 to 60 s; needs --s3"),
             ("blackouts", 0, "times a round that deep storage is gone for everybody, for 10 to 60 s; needs --s3 and --etcd"),
             ("losses", 0, "times a round that deep storage loses files for good"),
+            ("kafka-faults", 0, "times a round that one of three Kafka brokers dies, all restart, or saved events are lost; needs --kafka"),
+            ("s3-faults", 0, "times a round that S3 misbehaves for a while, as it then also does in storms; needs --s3"),
+            ("intruders", 0, "times a round that another cluster, or a restored copy, uses the same storage; needs --s3 and --etcd"),
+            ("rot", 0, "times a round that bits flip on servers without a trace; their disks are then in /dev/shm"),
+            ("retention", 0, "times a round that all clocks leap, or old events come; tables then have a retention; needs a C compiler"),
+            ("repeats", 0, "times a round that every changing request is repeated after a lost reply"),
             ("redefine-gap", 0.0, "mean seconds between changes to a table's definition; 0 for none"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
             ("bulk", 0, "older rows for the first table; with 4,500,000 there are cached windows that brokers keep up to date"),
@@ -73,10 +81,12 @@ def parse_options():
     if "--hostile" in sys.argv:
         parser.set_defaults(**HOSTILE | (SHORT_HOSTILE if "--short" in sys.argv else {}))
     options = parser.parse_args()
-    if options.outages and not options.s3:
-        parser.error("--outages needs --s3")
-    if options.blackouts and not (options.s3 and options.etcd):
-        parser.error("--blackouts needs --s3 and --etcd")
+    for flag, given, needs in [
+            ("outages", options.outages, ["s3"]), ("blackouts", options.blackouts, ["s3", "etcd"]),
+            ("kafka-faults", options.kafka_faults, ["kafka"]), ("s3-faults", options.s3_faults, ["s3"]),
+            ("intruders", options.intruders, ["s3", "etcd"]), ("no-conditional-writes", not options.conditional_writes, ["s3", "etcd"])]:
+        if given and not all(getattr(options, need) for need in needs):
+            parser.error(f"--{flag} needs --{' and --'.join(needs)}")
     return options
 
 
@@ -114,8 +124,9 @@ class Run:
 
     def with_faults(self):
         options, threads, over = self.options, [], threading.Event()
-        tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew"),
-                  Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka)]
+        definition = dict(retention=retention.RETENTION) if options.retention else {}
+        tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew", **definition),
+                  Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka, **definition)]
         nemesis = Nemesis(self.cluster, self.record, tables, self.fork(), self.spawn)
         watcher = self.spawn(ending.watch, nemesis, over)
         changers = [Changer(table, self.fork()) for table in tables]
@@ -142,6 +153,8 @@ class Run:
         if options.timings:
             ending.two_copies(nemesis)
             lost_log.check(nemesis)
+        if options.intruders:
+            intruders.take_over(nemesis)
 
     def with_plants(self):
         tables = {plant: Table(self.cluster, self.record, plant.__name__, 10 * SECOND, "skew") for plant in PLANTS}
@@ -160,6 +173,8 @@ def needed_evidence(options):
     needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
     needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
     needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
+    needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
+    needed += [f"S3 requests with {illness}" for illness in s3_proxy.ILLNESSES if options.s3_faults >= len(s3_proxy.ILLNESSES)]
     return needed
 
 

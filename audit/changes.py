@@ -117,7 +117,7 @@ class Changer:
         if outcome == "refused":
             return None
         options = self.table.cluster.options
-        patience = GIVE_UP_WITH_OUTAGES if options.outages or options.blackouts else GIVE_UP
+        patience = GIVE_UP_WITH_OUTAGES if options.outages or options.blackouts or options.s3_faults else GIVE_UP
         deadline, not_yet = time.monotonic() + patience, before
         while True:
             last = time.monotonic() > deadline

@@ -2,13 +2,16 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
 from . import clocks
 from .network import Network
+from .s3_proxy import S3Proxy
 
 PEER, HTTP, PG = 7100, 7101, 7102
 
@@ -20,10 +23,10 @@ SETTINGS = """--checkpoint-interval=400ms --seal-rows=2500 --seal-lag=5s --merge
 
 
 class Node:
-    def __init__(self, cluster, role, index):
+    def __init__(self, cluster, role, index, host=None):
         self.cluster, self.role, self.name = cluster, role, f"{role}-{index}"
-        self.host = cluster.network.add()
-        self.dir = cluster.dir / "disks" / self.name
+        self.host = host or cluster.network.add()
+        self.dir = (role == "server" and cluster.tmpfs or cluster.dir / "disks") / self.name
         self.dir.mkdir(parents=True)
         self.log = cluster.dir / "logs" / f"{self.name}.log"
         self.argv = self.process = None
@@ -51,7 +54,11 @@ class Cluster:
     def __init__(self, options, settings):
         self.options, self.dir, self.network = options, options.dir, Network()
         (self.dir / "logs").mkdir(parents=True)
-        counts = dict(etcd=3 * options.etcd, s3=options.s3, kafka=options.kafka, log=1, coordinator=2,
+        self.tmpfs = options.rot and Path(tempfile.mkdtemp(prefix="baton-audit-", dir="/dev/shm"))  # Only there can bits flip without a trace.
+        self.spare_hosts = {}
+        # Three Kafka brokers have a controller of their own ("kraft"), which is never killed, so that two can be down at once.
+        counts = dict(etcd=3 * options.etcd, s3=options.s3, kraft=bool(options.kafka_faults),
+                      kafka=3 if options.kafka_faults else options.kafka, log=1, coordinator=2,
                       ingester=options.ingesters, server=options.servers, broker=options.brokers)
         self.nodes = [Node(self, role, i) for role, count in counts.items() for i in range(count)]
         self.env = {k: v for k, v in os.environ.items() if not k.startswith(("BATON_", "AWS_")) and "proxy" not in k.lower()}
@@ -60,9 +67,12 @@ class Cluster:
         for node in self.of("s3"):
             node.argv = [options.testkit, "s3", node.dir, "--listen", f"{node.host}:{PEER}"]
             self.deep, shared = node.dir / "baton/deep", ["--deep-storage", "s3://baton/deep"]
+        self.s3_port, self.s3_proxy = PEER, None
+        if options.s3_faults or not options.conditional_writes:
+            self.s3_proxy = S3Proxy(self, "s3-proxy", HTTP, options.conditional_writes)
         for node in self.of("etcd"):
-            node.argv = self.etcd(node)
-        for node in self.of("kafka"):
+            node.argv = self.etcd(node, self.of("etcd"))
+        for node in self.of("kraft", "kafka"):
             node.argv = self.kafka(node)
         shared += ["--coordinators", self.addresses("coordinator"), "--log", self.addresses("log")]
         shared += ["--etcd", self.addresses("etcd")] * options.etcd
@@ -71,7 +81,7 @@ class Cluster:
         for node in self.baton:
             node.argv = [options.baton, "node", node.role, "--name", node.name, "--dir", node.dir, *shared,
                          "--listen", f"{node.host}:{PEER}", "--http", f"{node.host}:{HTTP}", *settings.values()]
-        if options.clocks:
+        if options.clocks or options.retention:
             clocks.install(self)
         for node in self.of("broker"):
             node.argv += ["--pg-port", PG]
@@ -87,8 +97,20 @@ class Cluster:
     def addresses(self, role):
         return ",".join(f"{node.host}:{PEER}" for node in self.of(role))
 
-    def etcd(self, node):
-        members = ",".join(f"{n.name}=http://{n.host}:{HTTP}" for n in self.of("etcd"))
+    def spare_host(self, purpose):
+        """A host for a process that is not one of the cluster's. The same purpose gets the same host."""
+        if purpose not in self.spare_hosts:
+            self.spare_hosts[purpose] = self.network.add()
+        return self.spare_hosts[purpose]
+
+    def kafka_hosts(self):
+        return [node.host for node in self.of("kafka")]
+
+    def kafka_id(self, node):
+        return self.of("kraft", "kafka").index(node) + 1
+
+    def etcd(self, node, all_members):
+        members = ",".join(f"{n.name}=http://{n.host}:{HTTP}" for n in all_members)
         clients, peers = f"http://{node.host}:{PEER}", f"http://{node.host}:{HTTP}"
         return ["etcd", "--name", node.name, "--data-dir", node.dir, "--initial-cluster", members,
                 "--listen-client-urls", clients, "--advertise-client-urls", clients, "--listen-peer-urls", peers,
@@ -97,10 +119,16 @@ class Cluster:
 
     def kafka(self, node):
         settings = node.dir / "settings"
+        controller, brokers = self.of("kraft", "kafka")[0], len(self.of("kafka"))
+        listeners = {}
+        if node is controller:
+            listeners["controller"] = f"CONTROLLER://{node.host}:{HTTP}"
+        if node.role == "kafka":
+            listeners["broker"] = f"PLAINTEXT://{node.host}:{PEER}"
         settings.write_text("\n".join([
-            "node.id=1", "process.roles=broker,controller", f"controller.quorum.voters=1@{node.host}:{HTTP}",
-            "controller.listener.names=CONTROLLER", f"log.dirs={node.dir}/topics",
-            f"listeners=CONTROLLER://{node.host}:{HTTP},PLAINTEXT://{node.host}:{PEER}",
+            f"node.id={self.kafka_id(node)}", f"process.roles={','.join(listeners)}", f"controller.quorum.voters=1@{controller.host}:{HTTP}",
+            "controller.listener.names=CONTROLLER", f"log.dirs={node.dir}/topics", f"listeners={','.join(listeners.values())}",
+            f"default.replication.factor={brokers}", f"min.insync.replicas={brokers // 2 + 1}",
             f"num.partitions={self.options.partitions}", "log.cleaner.enable=false", "log.retention.ms=-1",
             "broker.heartbeat.interval.ms=500", "broker.session.timeout.ms=4000"]))
         java = ["java", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData",
@@ -116,8 +144,15 @@ class Cluster:
                 time.sleep(.1)
                 if "\n" in (said := node.log.read_text()):
                     self.env |= json.loads(said.splitlines()[0])["env"] | dict(AWS_REGION="us-east-1")
+            if node.role == "s3" and self.s3_proxy:
+                self.s3_proxy.start()
+                self.env["AWS_ENDPOINT_URL"] = self.s3_proxy.url
         return self
 
     def __exit__(self, *_):
         for node in reversed(self.nodes):
             node.stop()
+        if self.s3_proxy:
+            self.s3_proxy.stop()
+        if self.tmpfs:
+            shutil.rmtree(self.tmpfs)

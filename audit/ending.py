@@ -16,7 +16,10 @@ def settle(nemesis):
     nemesis.recover()
     status = wait("the cluster has settled, with two copies of everything", settled)
     for table in nemesis.tables:
-        rejected = next(t["rejected"] for t in status["tables"] if t["name"] == table.name)
+        reported = next(t for t in status["tables"] if t["name"] == table.name)
+        rejected = reported["rejected"]
+        if reported.get("too_old"):
+            nemesis.record.broken("stored-or-counted", f"{table.name} was sent no old events, and counts {reported['too_old']} as too old")
         if rejected != sum(table.bad):
             nemesis.record.broken("rejected", f"{table.name} was sent {sum(table.bad)} bad events, and counts {rejected}")
         if table.saved != table.sent:
@@ -78,6 +81,8 @@ def watch(nemesis, stop):
 
 
 def read_logs(cluster, record):
+    if cluster.s3_proxy:
+        record.add("count", counts=cluster.s3_proxy.faults())
     for node in cluster.baton:
         log = node.log.read_text(errors="replace")
         record.add("count", counts={"scans that met a file changing under them": log.count("reading a file failed a check")})

@@ -1,13 +1,18 @@
 """When which fault happens. A round is recovery, some health, faults that users must not notice, losses, and a storm."""
 
 import contextlib
+import itertools
 import threading
 import time
 
 from . import clocks, faults, losses, outages, questions, web
+from .episodes import intruders, kafka_faults, repeats, retention, rot, s3_faults
 from .table import wait
 
 NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
+# The kinds of each episode, by the option that says how many a round has. A kind is a function and its further arguments.
+EPISODES = dict(intruders=intruders.KINDS, kafka_faults=kafka_faults.KINDS, s3_faults=s3_faults.KINDS, rot=rot.KINDS,
+                retention=retention.KINDS, repeats=repeats.KINDS)
 
 
 class Nemesis:
@@ -52,7 +57,7 @@ class Nemesis:
     def notice_deaths(self, nodes):
         for node in nodes:
             if node.process and node.process.poll() is not None:
-                if node.role in ("etcd", "kafka", "s3"):
+                if node.role in ("etcd", "kraft", "kafka", "s3"):
                     self.record.add("count", counts={f"{node.role} ended by itself": 1})
                 else:
                     self.record.broken("stays-up", f"{node.name} ended with {node.process.returncode}: {node.log.read_text()[-300:]}")
@@ -65,7 +70,7 @@ class Nemesis:
             nodes = self.cluster.of(role)
             nodes = rng.sample(nodes, min(len(nodes), rng.choice([1, 1, 1, 1, 1, 2, 9])))
             if fault is faults.kill and rng.random() < .03:
-                nodes = [node for node in self.cluster.nodes if node.name not in self.busy]
+                nodes = [node for node in self.cluster.nodes if node.name not in self.busy and node.role != "kraft"]
             if thread := self.begin(fault, nodes, rng.choice(lengths)):
                 running.append(thread)
                 time.sleep(rng.expovariate(1 / self.cluster.options.gap))
@@ -113,6 +118,7 @@ class Nemesis:
     def run(self, seconds):
         end, rounds = time.monotonic() + seconds, 0
         deck, kinds_of_outage, blackouts = self.deal(self.menu), self.deal(outages.KINDS), self.deal(outages.BLACKOUTS)
+        episodes = {option: self.deal(kinds) for option, kinds in EPISODES.items()}
         while time.monotonic() < end:
             self.recover()
             start = self.record.now()
@@ -127,9 +133,16 @@ class Nemesis:
                 outages.outage(self, *next(blackouts))
             for _ in range(self.cluster.options.losses):
                 losses.Loss(self).run()
+            for option, kinds in episodes.items():
+                for episode, *arguments in itertools.islice(kinds, getattr(self.cluster.options, option)):
+                    episode(self, *arguments)
             if self.cluster.of("etcd") and rounds % 4 == 1:
                 self.begin(faults.replace_member, [self.rng.choice(self.cluster.of("etcd"))], 1).join()
-            with clocks.jumping(self) if self.cluster.options.clocks else contextlib.nullcontext():
+            with contextlib.ExitStack() as beside_the_storm:
+                if self.cluster.options.clocks:
+                    beside_the_storm.enter_context(clocks.jumping(self))
+                if self.cluster.options.s3_faults:
+                    beside_the_storm.enter_context(s3_faults.meanwhile(self))
                 self.storm(min(45, max(end - time.monotonic(), 20)), deck, self.lengths)
             rounds += 1
             print(f"[{self.record.now():.0f} s] round {rounds} is over", flush=True)

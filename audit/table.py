@@ -25,19 +25,19 @@ def now_ms():
 
 
 class Table:
-    def __init__(self, cluster, record, name, chunk, sort_by, on_kafka=False):
+    def __init__(self, cluster, record, name, chunk, sort_by, on_kafka=False, **definition):
         self.cluster, self.record, self.name, self.chunk = cluster, record, name, chunk
         self.partitions = cluster.options.partitions
         self.sent = [0] * self.partitions
         self.saved = [0] * self.partitions  # As far as any answer has said.
         self.unsaved = [collections.deque([(0, 1)]) for _ in self.sent]  # Each batch's end and number, and the next one's.
         self.bad = [0] * self.partitions
-        self.kafka = on_kafka and cluster.of("kafka")[0].host
+        self.on_kafka = on_kafka
         source = dict(partitions=self.partitions)
         if on_kafka:
-            (self.producer,) = wait("Kafka is up", lambda: kafka.register(self.kafka, name))
+            (self.producer,) = wait("Kafka is up", lambda: kafka.register(cluster.kafka_hosts(), name))
             source = dict(kafka=cluster.addresses("kafka"), topic=name)
-        self.file = data.table_file(name, chunk, source, sort_by)
+        self.file = data.table_file(name, chunk, source, sort_by) | definition
         wait("the table is made", lambda: web.call(cluster.brokers[0], "/v1/tables", self.file)[0] in (200, 201, 409))
         record.add("table", table=name, partitions=self.partitions)
 
@@ -57,13 +57,13 @@ class Table:
             self.unsaved[partition].append((first + n, number))
             recent.append((first, list(data.lines(rows))))
             self.append(partition, *recent[-1])
-            if rng.random() < .03 and not self.kafka:
+            if rng.random() < .03 and not self.on_kafka:
                 self.append(partition, *random.choice(recent))
 
     def append(self, partition, first, lines):
         def attempt():
-            if self.kafka:
-                offset = kafka.append(self.kafka, self.name, partition, self.producer, first, lines)
+            if self.on_kafka:
+                offset = kafka.append(self.cluster.kafka_hosts(), self.name, partition, self.producer, first, lines)
                 return offset is not None and [offset, offset + len(lines)]
             path = f"/v1/tables/{self.name}/events?partition={partition}&producer=p{partition}&sequence={first}"
             status, reply = web.call(random.choice(self.cluster.brokers), path, b"\n".join(lines), timeout=4)

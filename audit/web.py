@@ -6,13 +6,13 @@ import json
 from .cluster import HTTP
 
 
-def call(host, path, body=None, timeout=40, port=HTTP, method=None):
+def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None):
     """The status and the reply. The status is 0 if no whole reply came."""
     connection = http.client.HTTPConnection(host, port, timeout=timeout)
     try:
         if body is not None and not isinstance(body, bytes):
             body = json.dumps(body).encode()
-        connection.request(method or ("GET" if body is None else "POST"), path, body)
+        connection.request(method or ("GET" if body is None else "POST"), path, body, headers or {})
         response = connection.getresponse()
         content = response.read()
     except (OSError, http.client.HTTPException) as error:

@@ -1,0 +1,103 @@
+"""A small table for one episode, whose rules differ from those of the judge's model. Its rows come in numbered batches."""
+
+import itertools
+import json
+import random
+import subprocess
+
+from .. import web
+from ..table import now_ms, wait
+
+COLUMNS = [dict(name="__time", type="timestamp"), *[dict(name=name, type="long") for name in ("batch", "n", "v")]]
+NUMBERS = itertools.count()
+
+
+class Breach(Exception):
+    """A broken promise that ends its episode. The run goes on."""
+
+    def __init__(self, promise, what):
+        super().__init__(what)
+        self.promise = promise
+
+
+def require(holds, promise, what):
+    if not holds:
+        raise Breach(promise, what)
+
+
+def definite(cluster, path, body=None, **how):
+    """Sends a request to any broker until the reply is a success or a refusal."""
+    def attempt():
+        status, reply = web.call(random.choice(cluster.brokers), path, body, **how)
+        return 0 < status < 500 and status != 429 and (status, reply)
+
+    return wait(f"{path} is answered", attempt)
+
+
+class SideTable:
+    """Leaving a `with` block drops the table, and records a `Breach` that ended the block."""
+
+    def __init__(self, nemesis, purpose, **definition):
+        self.nemesis, self.cluster = nemesis, nemesis.cluster
+        self.name = f"{purpose}{next(NUMBERS)}"
+        self.path = f"/v1/tables/{self.name}"
+        self.file = dict(name=self.name, columns=COLUMNS, source=dict(partitions=1)) | definition
+        self.values = random.Random(nemesis.rng.random())
+        self.sums = []  # Of `v`, in each batch.
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, _kind, error, _traceback):
+        if isinstance(error, Breach):
+            self.nemesis.record.broken(error.promise, f"{self.name}: {error}")
+        definite(self.cluster, self.path, method="DELETE")
+        return isinstance(error, Breach)
+
+    def create(self):
+        status, reply = definite(self.cluster, "/v1/tables", self.file)
+        if status not in (200, 201, 409):
+            raise RuntimeError(f"{self.name} cannot be made: {reply}")
+
+    def batch(self, size, time=None):
+        """The new batch's number and lines."""
+        number, time = len(self.sums), now_ms() if time is None else time
+        values = [self.values.getrandbits(40) for _ in range(size)]
+        self.sums.append(sum(values))
+        return number, [json.dumps({"__time": time, "batch": number, "n": n, "v": v}).encode() for n, v in enumerate(values)]
+
+    def append(self, number, lines):
+        """Returns once the batch is saved."""
+        status, reply = definite(self.cluster, f"{self.path}/events?partition=0&producer=p&sequence={number}", b"\n".join(lines))
+        require(status == 200, "append-once", f"an append got {reply}")
+        self.await_saved(reply["to"])
+
+    def await_saved(self, offset):
+        wait("a batch is saved", lambda: definite(self.cluster, f"{self.path}/offsets")[1].get("0", {}).get("saved", 0) >= offset)
+
+    def load(self, lines):
+        """The finished `baton load`."""
+        file = self.cluster.dir / f"{self.name}.ndjson"
+        file.write_bytes(b"\n".join(lines))
+        url = f"http://{random.choice(self.cluster.brokers)}:{web.HTTP}"
+        ran = subprocess.run([self.cluster.options.baton, "load", self.name, file, "--url", url], capture_output=True, text=True, env=self.cluster.env)
+        file.unlink()
+        return ran
+
+    def rows(self, sql, **how):
+        status, reply = definite(self.cluster, "/v1/sql", dict(query=sql, **how))
+        require(status == 200, "honest-errors", f"{sql} got {reply}")
+        return reply["rows"]
+
+    def counts(self):
+        """The number of rows in each batch that has any."""
+        return dict(self.rows(f"SELECT batch, COUNT(*) FROM {self.name} GROUP BY 1"))
+
+    def segments(self):
+        return [name for name, in self.rows(f"SELECT segment FROM sys.segments WHERE table_name = '{self.name}'")]
+
+    def status(self):
+        def attempt():
+            return next((table for table in (self.nemesis.status() or {}).get("tables", []) if table["name"] == self.name), None)
+
+        return wait("the status is known", attempt)
