@@ -53,6 +53,11 @@ groups:
         for: 2m
         labels: {severity: warn}
         annotations: {summary: "{{ $labels.node }} is silent. Start it, or `baton node forget` it."}
+      - alert: BatonClusterTroubled
+        expr: max(baton_cluster_problems) > 0
+        for: 2m
+        labels: {severity: warn}
+        annotations: {summary: "Storage refuses something, or a node was started wrongly. See `baton status`."}
       - alert: BatonNodeTroubled
         expr: max by (node) (baton_node_problem) > 0
         for: 2m

@@ -348,6 +348,7 @@ components:
         settled: *boolean
         leader: *optional
         epoch: *integer
+        problems: {type: array, items: *string}
         nodes:
           type: array
           items:

@@ -36,3 +36,10 @@ Three more findings came from trusting S3's behaviour of every store.
   now agree. It takes the place of one GET, so a read of the head makes as many requests as before. Repeating the GET would not have helped against a store that caches absence.
 - **A store that answers `If-None-Match` with 501 saved nothing,** and **a PUT that the client library sent twice failed a load** with "already exists". Both came from a condition that segments never
   needed, since their names are random. Falling back after a 501, and comparing the bytes after a 412, would have been two mechanisms; leaving the condition out is none.
+
+## Causes that status hid
+
+A full etcd showed only as "no coordinator commits", forbidden deletions nowhere, and full deep storage after a restart as "no leading coordinator answered". The errors
+existed, but only in retry loops that logged them. Now the replica and the guard keep their last failure, and status shows it. The worst cases are those in which
+no coordinator *can* lead, since leading takes a commit, so a broker that finds no leader asks every coordinator for its problems. It does not ask them all the time,
+because one paused standby would then delay every status and every scrape.

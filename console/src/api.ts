@@ -52,7 +52,14 @@ export type Job = Record<"table" | "kind" | "interval" | "node" | "started", str
   error: string | null;
 };
 
-export type Status = { settled: boolean; leader: string | null; nodes: Node[]; tables: TableStatus[]; jobs: Job[] };
+export type Status = {
+  settled: boolean;
+  problems: string[];
+  leader: string | null;
+  nodes: Node[];
+  tables: TableStatus[];
+  jobs: Job[];
+};
 
 export class ApiError extends Error {
   constructor(

@@ -17,6 +17,11 @@ export function Cluster() {
       <Problem error={error} />
       {value && (
         <div class={stale ? "stack stale" : "stack"}>
+          {value.problems.map((problem) => (
+            <div class="notice bad" role="alert">
+              <span class="message">{problem}</span>
+            </div>
+          ))}
           <Totals {...value} />
           <Tables tables={value.tables} />
           <div class="halves">

@@ -271,6 +271,15 @@ impl Broker {
         on_servers.min(self.uploads.total() / UPLOAD_COPIES)
     }
 
+    /// What keeps coordinators from working, as far as they or this broker can tell. It needs no leader.
+    pub async fn problems(&self) -> Vec<String> {
+        let mut problems = self.leader.problems().await;
+        if problems.is_empty() {
+            problems.extend(self.replica.problem());
+        }
+        problems
+    }
+
     /// Checks a file that a client has built, stores it and adds it to a load. Returns its rows.
     /// The same bytes with the same `key` are added only once.
     pub async fn stage(

@@ -1,7 +1,7 @@
 //! The state machine that decides which rows a query counts.
 //!
 //! [`Op`]s change a [`Catalog`] (`commit`, `tail`, `history`, `expiry`); [`Table::plan`] turns one version of it into the pieces
-//! that a query must read (`plan`). All of that is pure. `replica` alone does I/O: it follows and extends the sequence.
+//! that a query must read (`plan`). All of that is pure. Only `replica`, which follows and extends the sequence, and its
 //! `snapshots` do I/O.
 
 mod bookmark;

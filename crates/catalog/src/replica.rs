@@ -3,6 +3,8 @@
 use crate::{Catalog, Draft, Snapshots, codec};
 use baton_storage::{Appended, FIRST_SNAPSHOTS, Read, Sequence, Store, StoreError};
 use baton_types::{Env, EnvExt, Version};
+use bytes::Bytes;
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -42,6 +44,10 @@ pub struct Replica {
     newest: watch::Sender<Arc<Catalog>>,
     /// Bounded by the requests in flight on this node.
     askers: mpsc::UnboundedSender<oneshot::Sender<Head>>,
+    /// Why the last read of the head failed, if it did.
+    read_failure: Mutex<Option<CatalogError>>,
+    /// Why the last attempt to commit failed, until anybody's commit succeeds.
+    commit_failure: Mutex<Option<CatalogError>>,
 }
 
 impl Replica {
@@ -52,7 +58,8 @@ impl Replica {
 
     pub fn start_with(env: &dyn Env, sequence: Arc<dyn Sequence>, snapshots: Snapshots) -> Arc<Self> {
         let (askers, asked) = mpsc::unbounded_channel();
-        let replica = Arc::new(Self { sequence, snapshots, newest: watch::Sender::default(), askers });
+        let (newest, read_failure, commit_failure) = Default::default();
+        let replica = Arc::new(Self { sequence, snapshots, newest, askers, read_failure, commit_failure });
         env.start(replica.clone().follow(asked));
         replica
     }
@@ -73,6 +80,17 @@ impl Replica {
         self.newest.subscribe()
     }
 
+    /// Why this node cannot read or extend the catalog at the moment, for an operator.
+    pub fn problem(&self) -> Option<String> {
+        if let Some(error) = &*self.read_failure.lock() {
+            return Some(error.to_string());
+        }
+        self.commit_failure.lock().as_ref().map(|error| match error {
+            CatalogError::Unreachable(why) => format!("nothing can be committed to the catalog: {why}"),
+            other => other.to_string(),
+        })
+    }
+
     async fn follow(self: Arc<Self>, mut asked: mpsc::UnboundedReceiver<oneshot::Sender<Head>>) {
         let mut waiting = Vec::new();
         loop {
@@ -81,6 +99,7 @@ impl Replica {
             if let Err(error) = &head {
                 tracing::warn!(%error, "cannot read the catalog");
             }
+            *self.read_failure.lock() = head.as_ref().err().cloned();
             waiting.drain(..).for_each(|asker: oneshot::Sender<Head>| drop(asker.send(head.clone())));
             if head.is_err() {
                 sleep(RETRY_PAUSE).await;
@@ -118,6 +137,7 @@ impl Replica {
             let newer = catalog.version > newest.version;
             if newer {
                 *newest = catalog.clone();
+                *self.commit_failure.lock() = None;
             }
             newer
         });
@@ -127,23 +147,32 @@ impl Replica {
     /// looks at whose they are (rule 1), so it returns only when the outcome is known or no longer ours to act on.
     pub async fn commit(&self, draft: Draft) -> Head {
         let (position, bytes) = (draft.commit.version, codec::encode(&draft.commit));
+        let outcome = self.append(position, bytes).await;
+        *self.commit_failure.lock() = None;
+        outcome?;
+        let catalog = Arc::new(draft.next);
+        self.publish(&catalog);
+        Ok(catalog)
+    }
+
+    async fn append(&self, position: Version, bytes: Bytes) -> Result<(), CatalogError> {
         loop {
             let found = match patiently(self.sequence.append(position, bytes.clone())).await {
-                Ok(Appended::Yes) => break,
+                Ok(Appended::Yes) => return Ok(()),
                 Ok(Appended::Taken) => patiently(self.sequence.read(position)).await,
                 Err(error) => Err(error),
             };
             match found {
-                Ok(Read::Commits { commits, .. }) if commits.first() == Some(&bytes) => break,
+                Ok(Read::Commits { commits, .. }) if commits.first() == Some(&bytes) => return Ok(()),
                 Ok(Read::Commits { commits, .. }) if commits.is_empty() => {}
                 Ok(_) => return Err(CatalogError::Superseded),
-                Err(error) => tracing::warn!(%position, %error, "a commit's outcome is unknown; trying again"),
+                Err(error) => {
+                    tracing::warn!(%position, %error, "a commit's outcome is unknown; trying again");
+                    *self.commit_failure.lock() = Some(error);
+                }
             }
             sleep(RETRY_PAUSE).await;
         }
-        let catalog = Arc::new(draft.next);
-        self.publish(&catalog);
-        Ok(catalog)
     }
 
     /// Stores a snapshot of a committed version, and trims what older snapshots cover. Returns its size.

@@ -27,6 +27,9 @@ fn describe(status: &Value) -> String {
     let work = if status["settled"] == true { "settled" } else { "work is due or running" };
     let (version, leader, epoch) = (&status["version"], terminal::cell(&status["leader"]), &status["epoch"]);
     let mut text = format!("Catalog version {version}; {leader} leads in epoch {epoch}; {work}.\n");
+    for problem in items(&status["problems"]) {
+        text += &format!("Problem: {}\n", terminal::cell(problem));
+    }
     text += &section("Nodes", items(&status["nodes"]), "name role state address zone segments bytes problem");
     let columns = "name segments rows bytes lag rejected too_old under_replicated jobs_due loads problem";
     text += &section("Tables", items(&status["tables"]), columns);

@@ -27,6 +27,7 @@ pub mod members;
 mod mend;
 mod partitions;
 pub mod placement;
+mod problems;
 mod propose;
 mod repair;
 mod retention;
@@ -43,13 +44,14 @@ use baton_log::Log;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt};
 use baton_wire::{
-    CallError, GetStatus, Handler, Heartbeat, Leader, Ping, Propose, Report, Request, Save, Transport, WatchTails,
-    answer,
+    CallError, CannotStart, GetProblems, GetStatus, Handler, Heartbeat, Leader, Ping, Propose, Report, Request, Save,
+    Transport, WatchTails, answer,
 };
 use bytes::Bytes;
 use garbage::Garbage;
 use members::Members;
 use parking_lot::Mutex;
+use problems::NodeProblems;
 use std::sync::Arc;
 use term::Term;
 use tokio::time::Instant;
@@ -65,6 +67,16 @@ struct Context {
     members: Mutex<Members>,
     /// It outlasts terms, or frequent elections would keep every file for ever.
     garbage: Mutex<Garbage>,
+    node_problems: Mutex<NodeProblems>,
+}
+
+impl Context {
+    fn cluster_problems(&self) -> Vec<String> {
+        let mut problems = Vec::from_iter(self.replica.problem());
+        problems.extend(self.deep.problems());
+        problems.extend(self.node_problems.lock().describe(Instant::now()));
+        problems
+    }
 }
 
 pub struct Coordinator {
@@ -89,7 +101,8 @@ impl Coordinator {
         let leader = Leader::start(&env, transport.clone(), coordinators, config.node.clone(), Report::default);
         let members = Mutex::new(Members::new(config.node.name.clone(), config.repair_grace, Instant::now()));
         let garbage = Mutex::new(Garbage::new(config.garbage_grace, Instant::now()));
-        let context = Arc::new(Context { env, config, transport, replica, deep, log, members, garbage });
+        let node_problems = Mutex::new(NodeProblems::new(Instant::now()));
+        let context = Arc::new(Context { env, config, transport, replica, deep, log, members, garbage, node_problems });
         context.env.start(garbage::delete(context.clone()));
         let this = Arc::new(Self { context, leader, term: Mutex::default() });
         this.context.env.start(election::run(this.clone()));
@@ -116,6 +129,7 @@ impl Handler for Coordinator {
             Request::Ping(_) => answer::<Ping>(()),
             Request::Heartbeat(beat) => {
                 let (name, incarnation) = (beat.node.name.clone(), beat.incarnation);
+                self.context.node_problems.lock().note_heartbeat(&beat.node, incarnation, Instant::now());
                 self.context.members.lock().hear(beat, Instant::now()).map_err(CallError::Failed)?;
                 answer::<Heartbeat>(self.term()?.welcome(&name, incarnation)?)
             }
@@ -123,6 +137,11 @@ impl Handler for Coordinator {
             Request::Save(save) => answer::<Save>(self.term()?.save(save).await?),
             Request::Propose(proposal) => answer::<Propose>(propose::run(self.term()?, proposal).await?),
             Request::GetStatus(_) => answer::<GetStatus>(status::gather(&*self.term()?).await?),
+            Request::GetProblems(_) => answer::<GetProblems>(self.context.cluster_problems()),
+            Request::CannotStart(CannotStart { node, reason }) => {
+                self.context.node_problems.lock().note_refusal(&node, &reason, Instant::now());
+                answer::<CannotStart>(())
+            }
             other => Err(other.misdirected()),
         }
     }

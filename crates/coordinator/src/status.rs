@@ -79,5 +79,12 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
             && !retention::is_expiry_due(table, term.config.expiry_undo)
     };
     let settled = placement.is_settled() && catalog.tables.values().all(|it| is_quiet(it));
-    Ok(Status { version: catalog.version, nodes, tables, jobs: jobs.statuses(), settled })
+    Ok(Status {
+        version: catalog.version,
+        nodes,
+        tables,
+        jobs: jobs.statuses(),
+        settled,
+        problems: term.cluster_problems(),
+    })
 }

@@ -133,7 +133,11 @@ impl Ingester {
     ) -> Arc<Self> {
         let ingester = Arc::new_cyclic(|this: &Weak<Self>| {
             let this = this.clone();
-            let report = move || this.upgrade().map(|this| this.report()).unwrap_or_default();
+            let store = deep.clone();
+            let report = move || {
+                let report = this.upgrade().map(|this| this.report()).unwrap_or_default();
+                Report { problem: report.problem.clone().or_else(|| store.problems().pop()), ..report }
+            };
             Self {
                 leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
                 deep: Deep::new(env.clone(), deep.clone()),

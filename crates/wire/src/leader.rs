@@ -1,11 +1,11 @@
 //! Finding the coordinator that leads, and telling it that this node is alive.
 
-use crate::{Call, CallError, Heartbeat, Report, Transport, TransportExt, Welcome};
+use crate::{Call, CallError, GetProblems, Heartbeat, Report, Transport, TransportExt, Welcome};
 use baton_catalog::Node;
 use baton_types::{Env, EnvExt};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, sleep_until, timeout},
@@ -18,6 +18,7 @@ const UNLED_AFTER: Duration = Duration::from_millis(1_100);
 
 pub struct Leader {
     transport: Arc<dyn Transport>,
+    coordinators: Vec<String>,
     /// This node's, as its heartbeats give it.
     pub incarnation: u64,
     /// The address of the coordinator with the highest epoch that has welcomed this node, and its last welcome.
@@ -35,7 +36,7 @@ impl Leader {
         report: impl Fn() -> Report + Send + Sync + 'static,
     ) -> Arc<Self> {
         let (incarnation, found) = (env.random(), watch::Sender::default());
-        let leader = Arc::new(Self { transport, incarnation, found, welcomed: Instant::now().into() });
+        let leader = Arc::new(Self { transport, coordinators, incarnation, found, welcomed: Instant::now().into() });
         let (this, clock) = (leader.clone(), env.clone());
         env.start(async move {
             let heartbeat = || {
@@ -43,7 +44,7 @@ impl Leader {
                 Heartbeat { node: node.clone(), incarnation, unled, clock: clock.now(), report: report() }
             };
             // Standbys hear from every node too, so that one which takes over knows at once who is alive.
-            let mut beats: FuturesUnordered<_> = coordinators.iter().map(|to| this.beat(to, &heartbeat)).collect();
+            let mut beats: FuturesUnordered<_> = this.coordinators.iter().map(|to| this.beat(to, &heartbeat)).collect();
             beats.next().await;
         });
         leader
@@ -74,6 +75,13 @@ impl Leader {
     /// What the leader last said to this node.
     pub fn welcome(&self) -> Option<Welcome> {
         self.found.borrow().as_ref().map(|(_, welcome)| welcome.clone())
+    }
+
+    /// The problems of all coordinators that answer, whether or not one leads.
+    pub async fn problems(&self) -> Vec<String> {
+        let asks = self.coordinators.iter().map(|to| self.transport.call(to, GetProblems, HEARTBEAT_PATIENCE));
+        let distinct: BTreeSet<_> = join_all(asks).await.into_iter().flatten().flatten().collect();
+        distinct.into_iter().collect()
     }
 
     /// Asks whoever leads, again and again until one answers or `patience` ends, so the call must be safe to repeat.

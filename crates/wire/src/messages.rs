@@ -47,6 +47,8 @@ requests! {
     Save -> Arc<Tail>;
     Propose -> Version;
     GetStatus -> Status;
+    GetProblems -> Vec<String>;
+    CannotStart -> ();
     // To servers and ingesters
     Ping -> ();
     RunScan -> Scanned;
@@ -217,6 +219,17 @@ pub struct Propose {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
 
+/// Asks any coordinator for its [`Status::problems`]. They may be the reason why none leads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetProblems;
+
+/// From a node whose storage settings do not fit together, so that the status can show it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CannotStart {
+    pub node: Node,
+    pub reason: String,
+}
+
 /// What only the leading coordinator knows. The rest is in the catalog.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -227,6 +240,8 @@ pub struct Status {
     pub jobs: Vec<JobStatus>,
     /// No load, handoff, compaction, summary or repair work is due or running.
     pub settled: bool,
+    /// What an operator must mend, with how, if it is not about one table or one member of the cluster.
+    pub problems: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

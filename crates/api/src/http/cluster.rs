@@ -17,8 +17,15 @@ use tokio::time::timeout;
 const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub async fn leader_status(service: &Service) -> Result<Status, ApiError> {
-    let silent = |error| Code::Unavailable.because(format!("{error}; check that a coordinator runs, and read its log"));
-    service.broker.status().await.map_err(silent)
+    let error = match service.broker.status().await {
+        Ok(status) => return Ok(status),
+        Err(error) => error,
+    };
+    let problems = service.broker.problems().await;
+    if problems.is_empty() {
+        return Err(Code::Unavailable.because(format!("{error}; check that a coordinator runs, and read its log")));
+    }
+    Err(Code::Unavailable.because(format!("{error}: {}", problems.join("; "))))
 }
 
 pub async fn status(Admin(by): Admin) -> Reply {
@@ -35,6 +42,7 @@ async fn describe(service: &Service) -> Reply {
         "settled": status.settled && catalog.tables.values().all(|table| reported(table).is_some()),
         "leader": leader.map(|node| &node.name),
         "epoch": catalog.epoch,
+        "problems": status.problems,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),
         "tables": catalog.tables.values().map(|it| table(&catalog, it, reported(it))).collect::<Value>(),
         "jobs": status.jobs.iter().map(|it| job(&catalog, it)).collect::<Value>(),
@@ -138,6 +146,7 @@ pub async fn gauges(service: Arc<Service>) -> String {
     let Some(status) = status else { return text };
     let list = |of: &Value, name: &str| of[name].as_array().cloned().unwrap_or_default();
     let (tables, nodes) = (list(&status, "tables"), list(&status, "nodes"));
+    gauge("cluster_problems", vec![(String::new(), list(&status, "problems").len() as u64)]);
     let per_table = |value: &dyn Fn(&Value) -> u64| {
         tables.iter().map(|table| (format!("table={}", table["name"]), value(table))).collect()
     };

@@ -7,6 +7,8 @@ use super::{
 use baton_catalog::{Node, Role};
 use baton_storage::{DirStore, Identity, JoinError};
 use baton_types::Membership;
+use baton_wire::{CannotStart, Credentials, TcpTransport, Tls, TransportExt};
+use futures::future::join_all;
 use std::{future::pending, time::Duration};
 use tokio::time::timeout;
 
@@ -14,6 +16,8 @@ use tokio::time::timeout;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a log node that knows its cluster waits for deep storage, which it does not need for its work.
 const LOG_START_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node that cannot start tries to tell the coordinators so.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub enum Admitted {
     WithStorage(Joined),
@@ -21,7 +25,24 @@ pub enum Admitted {
     LogAlone(Option<Identity>),
 }
 
-pub async fn admit(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
+/// Waits without a limit for a cluster to be founded. Coordinators hear of that wait and of a mismatch, for the status.
+pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Admitted> {
+    let transport = TcpTransport::new(Credentials { tls, membership: None });
+    loop {
+        let error = match try_to_join(node, args).await {
+            Ok(admitted) => return Ok(admitted),
+            Err(error) => error,
+        };
+        let report = CannotStart { node: node.clone(), reason: format!("{error:#}") };
+        join_all(args.coordinators.iter().map(|to| transport.call(to, report.clone(), REPORT_TIMEOUT))).await;
+        if !matches!(error.downcast_ref(), Some(JoinError::NotFounded)) {
+            return Err(error);
+        }
+        tracing::warn!(error = report.reason, "cannot start yet; waiting");
+    }
+}
+
+async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
     let join = |catalog_use, patience| args.storage.join(&args.dir, catalog_use, &args.settings.security, patience);
     let catalog_use = match node.role {
         Role::Coordinator => CatalogUse::Write(&node.name),

@@ -124,7 +124,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
 
     let stop = CancellationToken::new();
     let serve = async {
-        let Some(admitted) = stop.run_until_cancelled(admission::admit(&node, &args)).await else { return Ok(()) };
+        let admit = admission::admit(&node, &args, node_tls.clone());
+        let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };
         let admitted = admitted?;
         let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
         let start = roles::start(node, &args, credentials.clone(), &admitted);

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a node looks whether a coordinator has founded the cluster. All nodes of a new one start together.
 const FOUNDING_POLL: Duration = Duration::from_millis(100);
-/// How often a node that waits for that says so.
-const REMINDER_INTERVAL: Duration = Duration::from_secs(5);
+/// How long it looks before it says that there is none.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An attempt to join that takes longer is made again, since a request to a store may hang for minutes.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a coordinator notes the catalog's version in deep storage.
@@ -83,7 +83,7 @@ impl Storage {
     }
 
     /// Fails at once if the places belong to different clusters, and after `patience` if one cannot be reached. A node
-    /// that cannot found a cluster waits for one without a limit.
+    /// that cannot found a cluster waits a few seconds for one.
     pub async fn join(
         &self,
         dir: &Path,
@@ -118,19 +118,14 @@ impl Storage {
 }
 
 async fn admit(applicant: &Applicant<'_>, patience: Duration) -> Result<Identity, JoinError> {
-    let (mut answered_at, mut reminded_at) = (Instant::now(), Instant::now());
+    let started = Instant::now();
     loop {
         let silent = |_| Err(StoreError::Failed("it does not answer".into()).into());
         match timeout(JOIN_TIMEOUT, applicant.join()).await.unwrap_or_else(silent) {
-            Err(error @ JoinError::NotFounded) if !patience.is_zero() => {
-                answered_at = Instant::now();
-                if reminded_at.elapsed() >= REMINDER_INTERVAL {
-                    tracing::warn!(%error, "cannot start yet; waiting");
-                    reminded_at = Instant::now();
-                }
+            Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(patience) => {
                 sleep(FOUNDING_POLL).await;
             }
-            Err(JoinError::Store(error)) if answered_at.elapsed() < patience => {
+            Err(JoinError::Store(error)) if started.elapsed() < patience => {
                 tracing::warn!(%error, "cannot start yet; trying again");
                 sleep(RETRY_PAUSE).await;
             }

@@ -5,6 +5,7 @@ mod documents;
 mod files;
 mod identity;
 mod kafka;
+mod problems;
 mod repeats;
 mod routes;
 mod secured;

@@ -5,7 +5,7 @@
 //! guard goes by what it read last.
 
 use super::{Identity, Mismatch, Owner};
-use crate::{Store, StoreError};
+use crate::{Store, StoreError, store::WRITE_ADVICE};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
@@ -18,12 +18,14 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How often a node reads the owner by itself. A former owner's nodes stop about this long after a takeover.
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
 /// Others wait for a read of the owner, so one that hangs is given up.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a failed write is reported, unless one succeeds. A node may have had nothing to write since.
+const WRITE_FAILURE_MEMORY: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Ownership {
@@ -41,12 +43,23 @@ pub struct GuardedStore {
     reads_begun: AtomicU64,
     /// The number of the last read of the owner that succeeded. It is locked during a read.
     last_read: tokio::sync::Mutex<u64>,
+    /// The outcomes of the last write and of the last deletion, if they failed.
+    failed_write: Mutex<Option<(StoreError, Instant)>>,
+    failed_deletion: Mutex<Option<StoreError>>,
 }
 
 impl GuardedStore {
     pub fn new(inner: Arc<dyn Store>, identity: Identity) -> Arc<Self> {
-        let (reads_begun, last_read) = Default::default();
-        Arc::new(Self { inner, identity, ownership: Mutex::new(Ownership::Ours), reads_begun, last_read })
+        let (reads_begun, last_read, failed_write, failed_deletion) = Default::default();
+        Arc::new(Self {
+            inner,
+            identity,
+            ownership: Mutex::new(Ownership::Ours),
+            reads_begun,
+            last_read,
+            failed_write,
+            failed_deletion,
+        })
     }
 
     /// Returns once another catalog owns this deep storage.
@@ -107,7 +120,12 @@ impl Store for GuardedStore {
     /// Roles write segments, whose names are random, and snapshots, whose names decide their contents.
     async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.require_ownership()?;
-        self.inner.create_unique(path, bytes).await
+        let written = self.inner.create_unique(path, bytes).await;
+        *self.failed_write.lock() = match &written {
+            Ok(()) | Err(StoreError::Exists(_)) => None,
+            Err(error) => Some((error.clone(), Instant::now())),
+        };
+        written
     }
 
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
@@ -125,12 +143,29 @@ impl Store for GuardedStore {
     async fn delete(&self, path: &str) -> Result<(), StoreError> {
         self.read_owner().await?;
         self.require_ownership()?;
-        self.inner.delete(path).await
+        let deleted = self.inner.delete(path).await;
+        *self.failed_deletion.lock() = deleted.clone().err();
+        deleted
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
         self.read_owner().await?;
         self.require_ownership()?;
         self.inner.restore(path, bytes).await
+    }
+
+    fn problems(&self) -> Vec<String> {
+        let mut problems = Vec::from_iter(self.require_ownership().err().map(|error| error.to_string()));
+        if let Some((error, at)) = &*self.failed_write.lock()
+            && at.elapsed() < WRITE_FAILURE_MEMORY
+        {
+            problems.push(format!("{error}. {WRITE_ADVICE}"));
+        }
+        if let Some(error) = &*self.failed_deletion.lock() {
+            problems.push(format!(
+                "{error}. Deep storage only grows until coordinators may delete files there (in S3, s3:DeleteObject)"
+            ));
+        }
+        problems
     }
 }

@@ -15,7 +15,10 @@
 //!   and neither does the absence of one.
 
 use super::{READ_COMMITS, checksum, witness::Witness};
-use crate::{Appended, DirStore, Read, Sequence, Store, StoreError, store::dir::Dir};
+use crate::{
+    Appended, DirStore, Read, Sequence, Store, StoreError,
+    store::{WRITE_ADVICE, dir::Dir},
+};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
@@ -165,7 +168,9 @@ impl Sequence for FileSequence {
         let stored = checksum::add(position, &commit);
         // Asking first keeps a stale writer from filling the place of a claim that the disk has lost.
         let free = !self.was_passed(position).await? && self.file(&commit_path(position)).await?.is_none();
-        let ours = free && created(self.store.create(&claim_path(position), stored.clone()).await)?;
+        let with_advice = |error| StoreError::Failed(format!("{error}. {WRITE_ADVICE}"));
+        let ours =
+            free && created(self.store.create(&claim_path(position), stored.clone()).await).map_err(with_advice)?;
         self.note_claimed(position);
         // Whoever won, readers must see the commit before the caller hears that the position is filled.
         let published = if ours { self.publish(position, stored).await } else { self.commit(position).await.map(drop) };

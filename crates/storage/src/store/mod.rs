@@ -21,6 +21,10 @@ pub enum StoreError {
     Failed(String),
 }
 
+/// Follows the error of a write to deep storage. Stores have no common way to say that they are full.
+pub(crate) const WRITE_ADVICE: &str =
+    "If deep storage is full, free some space there or enlarge it; Baton then goes on by itself";
+
 /// Deep storage, or a node's own disk. Any call may hang, so callers set their own deadlines.
 #[async_trait]
 pub trait Store: Send + Sync + 'static {
@@ -62,6 +66,11 @@ pub trait Store: Send + Sync + 'static {
     /// Puts back, in one step, the bytes that a damaged or missing file was created with. Repairs may race or arrive
     /// late, and cannot spoil a good copy: they all write what it has.
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    /// What the store has lately refused to do and what would end that, for an operator. Only deep storage keeps track.
+    fn problems(&self) -> Vec<String> {
+        Vec::new()
+    }
 
     /// Changes when anything writes to the file, so bytes that `get` has mapped are as they were while it stays the
     /// same. `None` if the file is gone, and always in stores that map nothing. It takes about a microsecond.

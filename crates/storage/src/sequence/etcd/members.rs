@@ -39,6 +39,9 @@ const PAUSE: Duration = Duration::from_millis(5);
 /// Less than the catalog waits for a call, or we would never get as far as making new connections.
 const GIVE_UP: Duration = Duration::from_millis(1500);
 const RESPONSE_BYTES: usize = 64 << 20;
+/// etcd gives the same code when it is merely too busy.
+const QUOTA_ADVICE: &str = "If its quota is full, run `etcdctl compact REVISION`, `etcdctl defrag --cluster` and \
+                            `etcdctl alarm disarm`; see docs/catalog.md";
 
 pub struct Members {
     endpoints: Vec<Endpoint>,
@@ -90,7 +93,10 @@ impl Members {
                     }
                     Err(status) => {
                         why = format!("{} says: {}", self.endpoints[answered].uri(), status.message());
-                        if matches!(status.code(), Code::InvalidArgument | Code::OutOfRange | Code::ResourceExhausted) {
+                        if status.code() == Code::ResourceExhausted {
+                            return Err(StoreError::Failed(format!("etcd refused a request: {why}. {QUOTA_ADVICE}")));
+                        }
+                        if matches!(status.code(), Code::InvalidArgument | Code::OutOfRange) {
                             return Err(StoreError::Failed(format!("etcd refused a request: {why}")));
                         }
                         if attempts.is_empty() || answered == member {

@@ -1,0 +1,93 @@
+//! Mistakes in how nodes were started, which only a coordinator can see or tell. Pure: the time is passed in.
+
+use baton_catalog::Node;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+/// A process that has sent no heartbeat for this long is forgotten.
+const PROCESS_MEMORY: Duration = Duration::from_secs(3);
+/// Two processes with one name must be heard side by side for this long. A restart and a late heartbeat overlap for less.
+const SHORTEST_OVERLAP: Duration = Duration::from_secs(1);
+/// A node that refuses to start exits, so its reason is shown for a while after it was given.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(60);
+/// Further refusals are not shown. Those of one mistake are all alike.
+const MOST_REFUSALS: usize = 32;
+
+struct Process {
+    address: String,
+    first_heard: Instant,
+    last_heard: Instant,
+}
+
+pub(crate) struct NodeProblems {
+    /// By name and incarnation.
+    processes: BTreeMap<(String, u64), Process>,
+    /// By the node's name, with when it was last given.
+    refusals: BTreeMap<String, (String, Instant)>,
+    pruned: Instant,
+}
+
+impl NodeProblems {
+    pub fn new(now: Instant) -> Self {
+        Self { processes: BTreeMap::new(), refusals: BTreeMap::new(), pruned: now }
+    }
+
+    pub fn note_heartbeat(&mut self, node: &Node, incarnation: u64, now: Instant) {
+        if now - self.pruned >= PROCESS_MEMORY {
+            self.prune(now);
+        }
+        self.refusals.remove(&node.name);
+        let new = || Process { address: node.address.clone(), first_heard: now, last_heard: now };
+        self.processes.entry((node.name.clone(), incarnation)).or_insert_with(new).last_heard = now;
+    }
+
+    pub fn note_refusal(&mut self, node: &Node, reason: &str, now: Instant) {
+        if self.refusals.len() < MOST_REFUSALS || self.refusals.contains_key(&node.name) {
+            let problem = format!("{} at {} cannot start: {reason}", node.name, node.address);
+            self.refusals.insert(node.name.clone(), (problem, now));
+        }
+    }
+
+    pub fn describe(&mut self, now: Instant) -> Vec<String> {
+        self.prune(now);
+        let mut problems = Vec::new();
+        for (((name, _), one), ((next_name, _), other)) in self.processes.iter().zip(self.processes.iter().skip(1)) {
+            let overlap =
+                one.last_heard.min(other.last_heard).saturating_duration_since(one.first_heard.max(other.first_heard));
+            if name == next_name && overlap >= SHORTEST_OVERLAP {
+                problems.push(format!(
+                    "two nodes are called {name}, at {} and at {}; stop one, and start it with another --name",
+                    one.address, other.address
+                ));
+            }
+        }
+        problems.extend(self.refusals.values().map(|(problem, _)| problem.clone()));
+        problems
+    }
+
+    fn prune(&mut self, now: Instant) {
+        self.processes.retain(|_, process| now - process.last_heard < PROCESS_MEMORY);
+        self.refusals.retain(|_, (_, given)| now - *given < REFUSAL_MEMORY);
+        self.pruned = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_catalog::Role;
+
+    #[test]
+    fn two_processes_with_one_name_are_told_from_a_restart() {
+        let node = Node { name: "s".into(), role: Role::Server, address: "a:1".into(), zone: String::new() };
+        let start = Instant::now();
+        let (mut problems, at) = (NodeProblems::new(start), |millis| start + Duration::from_millis(millis));
+        for (incarnation, millis) in [(1, 0), (1, 1_500), (2, 1_600), (1, 1_700), (2, 3_000)] {
+            problems.note_heartbeat(&node, incarnation, at(millis));
+        }
+        assert!(problems.describe(at(3_000)).is_empty());
+        problems.note_heartbeat(&node, 1, at(3_100));
+        assert!(problems.describe(at(3_100))[0].contains("two nodes are called s"));
+        assert!(problems.describe(at(9_000)).is_empty());
+    }
+}
