@@ -376,10 +376,11 @@ impl Table {
     ) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
         require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
-        let stop = tail.stop.take();
-        let is_current = stop.as_ref().is_none_or(|stop| (stop.resume, stop.log) == (resume, log));
-        require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");
-        tail.bookmarks = stop.map(|stop| stop.bookmarks).unwrap_or_default();
+        if let Some(stop) = tail.stop.take() {
+            let is_current = (stop.resume, stop.log) == (resume, log);
+            require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");
+            tail.bookmarks = stop.bookmarks;
+        }
         let from = tail.log_offset(saved);
         if from < resume {
             require!(saved < tail.our_offset(resume), Invalid, "offset {resume} is out of range");
