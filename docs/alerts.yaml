@@ -7,7 +7,7 @@ groups:
         expr: sum(rate(baton_queries_total{outcome=~"missing_data|partial|unavailable"}[5m])) > 0
         labels: {severity: page}
         annotations: {summary: "Queries cannot reach some data. Their errors name the intervals; see `baton status`."}
-      # Promise 3: events become visible. A partition is late when it has lag and has saved nothing for a while.
+      # Promise 3: events become visible. A partition is late when its lag is not known to be zero and it has saved nothing for a while.
       - alert: BatonEventsNotSaved
         expr: max by (table) (baton_table_unsaved_seconds) > 15
         for: 30s

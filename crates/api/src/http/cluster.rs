@@ -164,7 +164,8 @@ pub async fn gauges(service: Arc<Service>) -> String {
     let unsaved = |table: &Value| {
         let tails = &catalog.table(table["name"].as_str()?)?.tails;
         let waited = |(tail, partition): (&Arc<Tail>, Value)| {
-            let last = tail.stretches.last().filter(|_| partition["lag"].as_u64() > Some(0))?;
+            // Events may be waiting unless the lag is known to be zero.
+            let last = tail.stretches.last().filter(|_| partition["lag"] != 0)?;
             Some((SystemEnv.now() - last.at).max(0) as u64 / 1_000)
         };
         tails.iter().zip(list(table, "partitions")).filter_map(waited).max()
