@@ -30,6 +30,8 @@ one identity continues another, so the catalog records them and compares nothing
 librdkafka knows offsets, not topics: nothing obliges it to stop when a topic is created again under it. We ask for the topic's
 id after receiving records and before handing them on. The readers of a topic share one question every 50 ms.
 
+A topic's id does not show a log that was cut back and filled again. [diverged-logs](diverged-logs.md) is about that.
+
 We aimed at 0.6 µs a record and are a little above it, even taking 512 records a call. The profile is flat: an allocation,
 several locks and a look at the clock for each record, inside librdkafka. We guessed that the allocator mattered, since one
 thread allocates and another frees; preloading mimalloc gave 0.83 µs against 0.76. Parsing fetch responses ourselves would

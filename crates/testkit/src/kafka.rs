@@ -194,6 +194,15 @@ impl Kafka {
         self.brokers[broker - 1].process = None;
     }
 
+    /// After SIGTERM it hands its partitions over, and this returns when it has ended.
+    pub fn signal_broker(&mut self, broker: usize, signal: i32) {
+        let process = &mut self.brokers[broker - 1].process;
+        process.as_ref().expect("the broker was killed").signal(signal);
+        if let Some(process) = process.take_if(|_| signal == libc::SIGTERM) {
+            process.wait();
+        }
+    }
+
     /// Kills the broker if it runs, and starts it on its old disk.
     pub fn restart_broker(&mut self, broker: usize) {
         self.brokers[broker - 1].launch();

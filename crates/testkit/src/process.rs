@@ -73,6 +73,11 @@ impl Process {
         }
     }
 
+    /// Until it has ended, with whatever status.
+    pub fn wait(mut self) {
+        self.child.wait().unwrap();
+    }
+
     pub fn run_to_end(mut self) {
         assert!(self.child.wait().unwrap().success(), "a command failed:\n{}", self.log_tail());
     }

@@ -1,0 +1,69 @@
+# A Kafka log that diverges, and brokers that die
+
+## The problem
+
+Kafka can lose its newest records and give their offsets to others: after an unclean election, or when a broker that does not sync loses
+power. In trials with three brokers 8,000 of 20,000 new events were never counted, and after a loss of power 4,000 of 12,000. The status
+was clean both times. We had known of this gap and had written it into the documents as unlikely. That was a wrong guess: producers come
+back faster than ingesters, so it is the usual outcome. Worse, a partition that did stop knew so only in one reader's memory, and went on by
+itself two seconds later if the log had grown.
+
+## What identifies our place
+
+| Option | Why not, or why |
+|---|---|
+| The leader epoch, checked by librdkafka as Kafka intends | The client forgets it with each new consumer. It also misses an epoch that is used twice, which happens when a broker starts twice from one disk image |
+| A hash of the last record | It shows that the log is another, but not from where. The operator could only choose between missing events and reading everything again |
+| A hash of every record or batch, in deep storage | Always exact, but it is a second file for each checkpoint, kept for as long as Kafka might go back |
+| **Up to 32 bookmarks: a record's hash, with the epoch and the highest timestamp of the records up to it** | Chosen. It takes under 1 kB a partition. Hashes show that the log diverged, and epochs show where |
+
+Only the last was built. The others fail by argument, and no measurement would change that.
+
+Bookmarks thin out with age, so that a loss of any depth has an intact one not far before it. After a day of checkpoints the nearest is
+within three times the depth (a test in `catalog/src/bookmark.rs`). The last record of each of the last dozen epochs keeps its bookmark.
+From the newest intact one we read forward while the records have the epoch that we saw there. That finds the exact offset even in the
+middle of a checkpoint. If a record has that epoch and yet cannot be ours, the epoch was used twice, and we fall back to the bookmark.
+Some events then count twice, and the status says so. We prefer that to missing any, since a replacement can remove a duplicate.
+
+An absent record proves nothing, because compaction removes records. The nearest records before it decide instead.
+
+## When to look
+
+Comparing at every fetch would read a batch twice each time. But a log can diverge only when its broker restarts or another takes over, and
+both can be seen: as a new connection, or a new epoch. librdkafka reconnects in silence, so we count its connections through an interceptor
+(`log/src/kafka/client.rs`). What arrives after either sign is dropped, and fetched again once the bookmarks have been checked.
+
+Reading costs what it did: 0.66, 0.70 and 1.0 µs of CPU a record without compression, with lz4 and with zstd, all within the ranges in
+[logs](logs.md). That is one run of `read_cost`, at a load average of 85 on 32 cores.
+
+## A stop is a commit
+
+It holds the reason, where a skip will read on, and the bookmarks for that place. We first meant it to be fixed. But an operator who gave a
+wrong address, and then the right one, would have been offered only a skip to the start of the wrong topic. So the leader looks again every
+3 s and revises the stop. It keeps its first finding of a divergence, since producers overwrite the evidence.
+
+The simulation loses tails, with and without a new epoch, and runs the real comparison. It checks that every event which the log still has is
+saved in the end, and exactly once unless an epoch was reused. Seeds 2,000 to 4,999 had 841 such losses, and none failed. Two earlier
+failures were mistakes in the new checker: it applied one table's offsets to another, and overlooked a loss of nothing but transaction markers.
+
+## One dead broker stopped everything
+
+Records are handed on only after Kafka has confirmed the topic's id. librdkafka sends that question to one broker that it takes for the
+controller, and goes on waiting for it for minutes. We now name the broker ourselves, and ask the next as well after 250 ms. A partition
+that has been silent for 2 s asks its leader for its end, or a dead leader would look like a lag of zero.
+
+The table has the longest wait from Kafka's acknowledgement until the event was saved, while each of three brokers in turn was out for 25 s.
+It is one run a row, at about 2,000 events/s and a load average of 70 to 90. Every event was counted once, in every run.
+
+| Fault | Kafka's session timeout | Broker 1 | Broker 2 | Broker 3 |
+|---|---|---|---|---|
+| SIGKILL, before (465df4a) | 4 s | 33.6 s | 27.2 s | 29.1 s |
+| SIGKILL | 4 s | 6.7 s | 6.7 s | 7.3 s |
+| SIGSTOP | 4 s | 1.9 s | 6.0 s | 6.6 s |
+| SIGTERM: a rolling restart | 4 s | 3.0 s | 1.7 s | 2.2 s |
+| SIGKILL | 9 s, the default | 2.1 s | 10.8 s | 10.0 s |
+| SIGSTOP | 9 s | 1.5 s | 12.7 s | 12.4 s |
+
+Before, the wait lasted as long as the outage. Now the long waits follow Kafka's own timeout: an event that a leader acknowledged just before
+it died cannot be read until there is another. `cargo run --release -p baton-testkit --example broker_outages -- target/release/baton kill`
+repeats a row. For the last two, set `broker.session.timeout.ms` to 9000 and the heartbeat to 2000 in `testkit/src/kafka.rs`.
