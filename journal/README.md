@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [placement](placement.md) | Each part on its own against placement groups; storms |
 | [summary-forest](summary-forest.md) | What a summary covers, and how history changes |
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
+| [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |

@@ -33,6 +33,9 @@ pub struct Settings {
     /// What all scans on an ingester or server may use together [default: 4GiB, or 30% of --memory]
     #[arg(long, value_name = "SIZE")]
     scan_memory: Option<Size>,
+    /// What an ingester may fetch ahead from Kafka; partitions with a backlog take turns beyond it [default: 10% of --memory]
+    #[arg(long, value_name = "SIZE")]
+    kafka_memory: Option<Size>,
     /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<Size>,
@@ -65,6 +68,10 @@ impl Settings {
 
     pub fn scan_memory(&self) -> usize {
         self.scan_memory.map_or((4 << 30).min(self.memory() / 10 * 3), |size| size.0)
+    }
+
+    pub fn kafka_memory(&self) -> usize {
+        self.kafka_memory.map_or(self.memory() / 10, |size| size.0)
     }
 
     pub fn query_memory(&self) -> usize {

@@ -3,7 +3,7 @@
 use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Offset, Offsets, Partition, TableId};
+use baton_types::{Budget, Offset, Offsets, Partition, TableId};
 use baton_wire::Transport;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -22,6 +22,12 @@ impl Logs {
     /// Adds librdkafka's properties, such as those for TLS and SASL. They cannot change what counts as committed.
     pub fn with_kafka(mut self, properties: Vec<(String, String)>) -> Self {
         self.kafka.properties = properties;
+        self
+    }
+
+    /// Bounds what Kafka's readers fetch ahead, together.
+    pub fn with_kafka_memory(mut self, bytes: u64) -> Self {
+        self.kafka.buffers = Budget::new(bytes);
         self
     }
 }

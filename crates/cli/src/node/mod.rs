@@ -3,6 +3,8 @@
 mod admission;
 mod drain;
 mod observe;
+#[cfg(target_os = "linux")]
+mod pressure;
 mod roles;
 mod storage;
 

@@ -43,8 +43,13 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     let (threads, memory) = (settings.threads(), settings.memory());
     #[cfg(target_os = "linux")]
     crate::allocator::limit_spares(memory / 100 * SPARE_PERCENT);
+    #[cfg(target_os = "linux")]
+    if matches!(node.role, Role::Ingester | Role::Server | Role::Log) {
+        super::pressure::watch(memory);
+    }
     let kafka = settings.security.kafka()?;
-    let log = || Arc::new(Logs::new(transport.clone(), args.log.clone()).with_kafka(kafka));
+    let logs = Logs::new(transport.clone(), args.log.clone());
+    let log = || Arc::new(logs.with_kafka(kafka).with_kafka_memory(settings.kafka_memory() as u64));
     // The other half is for tables that double, and for merges.
     let pool = || Pool::new(threads, settings.scan_memory() / 2);
     let disk = args.dir.join("data");

@@ -5,6 +5,7 @@
 mod advise;
 mod bench;
 mod bounds;
+mod files;
 mod history;
 mod illness;
 mod queries;

@@ -1,10 +1,11 @@
 //! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
 //!
-//! `topic` asks what a topic is, `reader` decides what can be handed on, and `probe` reads for its checks. `client` and
-//! `native` hold the unsafe calls.
+//! `topic` asks what a topic is, `reader` decides what can be handed on, and `probe` reads for its checks. `prefetch`
+//! bounds the readers' memory. `client` and `native` hold the unsafe calls.
 
 mod client;
 mod native;
+mod prefetch;
 mod probe;
 mod reader;
 mod sample;
@@ -12,7 +13,7 @@ mod topic;
 
 use crate::{LogError, Reader};
 use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Offset, Partition};
+use baton_types::{Budget, Offset, Partition};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -27,10 +28,17 @@ const UNUSED: Duration = Duration::from_secs(120);
 /// By servers and name, with the time of the last use.
 type Known = BTreeMap<(String, String), (Arc<Topic>, Instant)>;
 
-#[derive(Default)]
 pub struct Topics {
     known: Mutex<Known>,
     pub properties: Vec<(String, String)>,
+    /// For what all the readers have fetched ahead.
+    pub buffers: Budget,
+}
+
+impl Default for Topics {
+    fn default() -> Self {
+        Self { known: Mutex::default(), properties: Vec::new(), buffers: Budget::new(u64::MAX) }
+    }
 }
 
 impl Topics {
@@ -62,6 +70,6 @@ impl Topics {
         expected: Option<LogIdentity>,
         bookmarks: Bookmarks,
     ) -> Box<dyn Reader> {
-        Box::new(reader::start(self.get(servers, name), partition, from, expected, bookmarks))
+        Box::new(reader::start(self.get(servers, name), partition, from, expected, bookmarks, self.buffers.clone()))
     }
 }

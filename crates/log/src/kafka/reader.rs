@@ -1,4 +1,4 @@
-//! Reads one partition ahead, on a thread of its own.
+//! Reads one partition, on a thread of its own.
 //!
 //! librdkafka carries on at the same offset when a topic is deleted and made again, or when a broker comes back with
 //! other records there, and it skips what it cannot decompress. So there are three rules:
@@ -10,6 +10,7 @@
 
 use super::{
     native::{Description, Failure, Item, PartitionConsumer},
+    prefetch::Prefetch,
     probe::Probe,
     topic::{PATIENCE, Topic},
 };
@@ -19,10 +20,13 @@ use crate::{
 };
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Millis, Offset, Offsets, Partition};
+use baton_types::{Budget, Millis, Offset, Offsets, Partition};
 use bytes::Bytes;
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        mpsc::{RecvTimeoutError, Sender, channel},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -34,6 +38,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// After this long without records, the partition's leader is asked for its end. librdkafka waits for a dead leader in
 /// silence, which would look like a lag of zero.
 const IDLE_CHECK_AFTER: Duration = Duration::from_secs(2);
+/// A consumer that nobody has emptied for this long may be filling up.
+const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// A fetch of this size says that its consumer has a backlog, or so many events that it soon could.
+const BUSY_BYTES: usize = 512 << 10;
+/// A reader that has waited this long for memory says so.
+const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 
 const SETTINGS: &[(&str, &str)] = &[
     ("isolation.level", "read_committed"),
@@ -54,13 +64,23 @@ const SETTINGS: &[(&str, &str)] = &[
 
 pub struct KafkaReader {
     topic: Arc<Topic>,
+    /// The thread fetches only on demand, so no records pile up here.
+    demands: Sender<()>,
+    /// The answer to a demand is still to be received.
+    has_asked: bool,
     fetched: mpsc::Receiver<Result<Fetched, LogError>>,
 }
 
 #[async_trait]
 impl Reader for KafkaReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
+        if !self.has_asked {
+            self.has_asked = self.demands.send(()).is_ok();
+        }
         let fetched = timeout(2 * PATIENCE, self.fetched.recv()).await.ok().flatten();
+        if fetched.is_some() {
+            self.has_asked = false;
+        }
         fetched.unwrap_or_else(|| Err(self.topic.unavailable("it does not answer")))
     }
 }
@@ -71,14 +91,25 @@ pub fn start(
     next: Offset,
     expected: Option<LogIdentity>,
     bookmarks: Bookmarks,
+    buffers: Budget,
 ) -> KafkaReader {
+    let (demands, demanded) = channel();
     let (hand_on, fetched) = mpsc::channel(1);
-    let reader = KafkaReader { topic: topic.clone(), fetched };
+    let reader = KafkaReader { topic: topic.clone(), demands, has_asked: false, fetched };
     thread::spawn(move || {
         let leader_epoch = bookmarks.as_slice().last().and_then(|last| last.leader_epoch);
+        let prefetch = Prefetch::new(buffers);
         let mut cursor =
-            Cursor { topic, partition, next, expected, bookmarks, leader_epoch, session: None, loss: None };
+            Cursor { topic, partition, next, expected, bookmarks, leader_epoch, session: None, prefetch, loss: None };
         loop {
+            match demanded.recv_timeout(STALLED_AFTER) {
+                Ok(()) => {}
+                Err(RecvTimeoutError::Timeout) => {
+                    cursor.stall();
+                    continue;
+                }
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
             let fetched = cursor.advance();
             let failed = fetched.is_err();
             if hand_on.blocking_send(fetched).is_err() {
@@ -103,6 +134,7 @@ struct Cursor {
     /// Only records of this epoch are handed on. The log is verified each time that it changes.
     leader_epoch: Option<u32>,
     session: Option<Session>,
+    prefetch: Prefetch,
     /// A loss is final for this reader, even if the log later grows past `next` again.
     loss: Option<LogError>,
 }
@@ -169,7 +201,32 @@ impl Cursor {
         if let Err(loss @ LogError::Lost { .. }) = &fetched {
             self.loss = Some(loss.clone());
         }
+        self.settle_turn(fetched.as_ref().map_or(&[], |fetched| &fetched.records));
         fetched
+    }
+
+    /// After a fetch: a consumer that is busy goes on only with a turn, and one that keeps up needs none.
+    fn settle_turn(&mut self, records: &[(Offset, Bytes)]) {
+        let Some(session) = &self.session else { return self.prefetch.end_turn() };
+        let bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
+        if bytes >= BUSY_BYTES || records.len() >= FETCH_RECORDS {
+            self.close_unless_its_turn();
+        } else if self.next >= session.end || self.prefetch.has_had_its_time() {
+            self.prefetch.end_turn();
+        }
+    }
+
+    /// Nobody is asking for records.
+    fn stall(&mut self) {
+        self.prefetch.leave_queue();
+        self.close_unless_its_turn();
+    }
+
+    /// The next fetch opens a new consumer at `next`, and verifies the log as after any other interruption.
+    fn close_unless_its_turn(&mut self) {
+        if self.session.is_some() && !self.prefetch.keep_turn() {
+            self.session = None;
+        }
     }
 
     fn fetch(&mut self) -> Result<Fetched, LogError> {
@@ -180,6 +237,9 @@ impl Cursor {
                 if self.partition.0 >= topic.partitions && self.next == Offset(0) {
                     // It has no events until it is added to the topic.
                     return Ok(self.hand_on(topic.identity, Arrived::default(), self.next));
+                }
+                if !self.prefetch.wait_for_turn(TURN_TIMEOUT) {
+                    return Err(self.topic.unavailable("it waits its turn while other partitions fill --kafka-memory"));
                 }
                 self.verify(self.connect()?, topic.identity)?
             }

@@ -3,7 +3,7 @@
 use super::{reader, topic::Topic};
 use crate::{LogError, Reader};
 use baton_catalog::Bookmarks;
-use baton_types::{Offset, Offsets, Partition};
+use baton_types::{Budget, Offset, Offsets, Partition};
 use bytes::Bytes;
 use std::{
     sync::Arc,
@@ -24,7 +24,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
         .into_iter()
         .map(|(partition, held)| {
             let from = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
-            (reader::start(topic.clone(), partition, from, None, Bookmarks::default()), held.end)
+            (reader::start(topic.clone(), partition, from, None, Bookmarks::default(), Budget::new(u64::MAX)), held.end)
         })
         .collect();
     let mut records = Vec::new();

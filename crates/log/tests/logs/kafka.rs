@@ -100,3 +100,21 @@ async fn reads_every_kind_of_producer_and_new_partitions() {
     let absent = Stream::Kafka { servers: broker.kafka.address(), topic: "absent".into() };
     assert!(broker.logs.partitions(&absent).await.unwrap_err().to_string().contains("Unknown topic"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partitions_take_turns_when_there_is_memory_for_only_one() {
+    let mut broker = Broker::start("turns");
+    broker.logs = Logs::new(Arc::new(TcpTransport::default()), None).with_kafka_memory(1 << 20);
+    let long = || (0..1_500).map(|i| Bytes::from(format!("{i:010}").repeat(1_000))).collect();
+    let sent = [broker.produce(0, long()).await, broker.produce(1, long()).await];
+    let (mut first, mut second) = (broker.reader(0, 0, None), broker.reader(1, 0, None));
+
+    // The first takes the only turn and is then left alone, so it must give the turn up, and later go on where it was.
+    let mut begun = Vec::new();
+    while begun.is_empty() {
+        begun = fetch(&mut *first).await.unwrap().records;
+    }
+    assert!(read(&mut *second, 0..1_500).await.0 == sent[1]);
+    begun.extend(read(&mut *first, begun.len() as u64..1_500).await.0);
+    assert!(begun == sent[0]);
+}

@@ -1,0 +1,47 @@
+//! Makes the allocators give freed memory back at once while a node is short of it.
+//!
+//! Budgets bound the bytes that are in use. But mimalloc keeps freed pages for a second, and the C library, which
+//! librdkafka uses, keeps them for each thread. A node that works through a gigabyte a second can so hold twice its
+//! `--memory`. Giving pages back costs page faults, so it is done only under pressure. See journal/bytes.md.
+
+use libmimalloc_sys::{mi_collect, mi_option_get, mi_option_purge_delay, mi_option_set};
+use std::{thread, time::Duration};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Of the node's memory: pressure begins above the first, and ends below the second.
+const BEGIN_PERCENT: usize = 50;
+const END_PERCENT: usize = 40;
+
+pub fn watch(memory: usize) {
+    thread::spawn(move || {
+        // SAFETY: takes a plain integer.
+        let usual_delay = unsafe { mi_option_get(mi_option_purge_delay) };
+        let mut is_pressed = false;
+        loop {
+            let resident = anonymous_bytes().unwrap_or(0);
+            let was_pressed = is_pressed;
+            is_pressed = resident > memory / 100 * if was_pressed { END_PERCENT } else { BEGIN_PERCENT };
+            // SAFETY: all take plain integers, and may be called while other threads allocate.
+            unsafe {
+                if is_pressed != was_pressed {
+                    mi_option_set(mi_option_purge_delay, if is_pressed { 0 } else { usual_delay });
+                    // A huge page stays whole while any part of it is in use.
+                    libc::prctl(libc::PR_SET_THP_DISABLE, libc::c_ulong::from(is_pressed), 0, 0, 0);
+                }
+                if is_pressed {
+                    mi_collect(true);
+                    #[cfg(target_env = "gnu")]
+                    libc::malloc_trim(0);
+                }
+            }
+            thread::sleep(CHECK_INTERVAL);
+        }
+    });
+}
+
+/// The resident memory that is not mapped from files.
+fn anonymous_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kib = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.trim().strip_suffix(" kB")?;
+    Some(kib.parse::<usize>().ok()? << 10)
+}

@@ -1,0 +1,72 @@
+//! Shares the memory for librdkafka's queues among the partitions that can fill them.
+//!
+//! A consumer with a backlog fetches ahead until its queue is full, so hundreds of them would take gigabytes. One that
+//! keeps up has only what arrived in the last moment. So a consumer needs a *turn* while it has a backlog or nobody
+//! empties it, and is closed if it cannot have one. While there are turns enough for all, nobody waits.
+
+use baton_types::{Budget, Reservation};
+use futures::{FutureExt, future::BoxFuture};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+/// A full queue with its bookkeeping, one more reply from Kafka, and the fetch that is made of them.
+const TURN_BYTES: u64 = 16 << 20;
+/// While memory is short, a turn ends after this long. Opening a consumer again takes a small share of that.
+const TURN_LENGTH: Duration = Duration::from_secs(2);
+const POLL_PAUSE: Duration = Duration::from_millis(10);
+
+/// One reader's claim on the memory.
+pub struct Prefetch {
+    budget: Budget,
+    turn: Option<(Reservation, Instant)>,
+    /// Its place in the queue, which it keeps from one wait to the next.
+    queued: Option<BoxFuture<'static, Reservation>>,
+}
+
+impl Prefetch {
+    pub fn new(budget: Budget) -> Self {
+        Self { budget, turn: None, queued: None }
+    }
+
+    /// Blocks for at most `timeout`. Returns whether this reader has a turn.
+    pub fn wait_for_turn(&mut self, timeout: Duration) -> bool {
+        let (deadline, budget) = (Instant::now() + timeout, self.budget.clone());
+        let mut queued = self.queued.take().unwrap_or_else(|| async move { budget.reserve(TURN_BYTES).await }.boxed());
+        self.turn = None;
+        while Instant::now() < deadline {
+            if let Some(reservation) = (&mut queued).now_or_never() {
+                self.turn = Some((reservation, Instant::now()));
+                return true;
+            }
+            thread::sleep(POLL_PAUSE);
+        }
+        self.queued = Some(queued);
+        false
+    }
+
+    /// Whether this reader has a turn or can have one at once. Ends a turn that is up, if others may be waiting.
+    pub fn keep_turn(&mut self) -> bool {
+        match &self.turn {
+            None => self.turn = self.budget.try_reserve(TURN_BYTES).map(|reservation| (reservation, Instant::now())),
+            Some((_, since)) if since.elapsed() > TURN_LENGTH && self.budget.available() < TURN_BYTES => {
+                self.turn = None
+            }
+            Some(_) => {}
+        }
+        self.turn.is_some()
+    }
+
+    pub fn end_turn(&mut self) {
+        self.turn = None;
+    }
+
+    pub fn leave_queue(&mut self) {
+        self.queued = None;
+    }
+
+    pub fn has_had_its_time(&self) -> bool {
+        self.turn.as_ref().is_some_and(|(_, since)| since.elapsed() > TURN_LENGTH)
+    }
+}

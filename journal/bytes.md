@@ -1,0 +1,58 @@
+# Bounds in bytes
+
+**The problem.** Checkpoints, seals, merges and files were bounded in rows. Unique strings of 10 kB made merges that killed one server
+after another, and 5 MB of events for a table of 2,000 columns killed both ingesters. [docs/memory.md](../docs/memory.md) says what
+holds now. This page says why.
+
+## What was measured
+
+Each run is `baton up --memory 1GiB --threads 4`, on a busy machine, once. The figures are the highest `RssAnon` of any node of a role
+in MiB, sampled every 20 ms. A node was killed at 2,500. `audit/run --hostile --attackers 0 --trials 0` sends events of the same kinds.
+
+| Events | | Ingester | Server | Log | Broker |
+|---|---|---|---|---|---|
+| Unique strings of 10 kB and 1 MB, in appends of 30 MB from 24 clients | Before, with only 69% of the events taken | 1,204 | 1,806 | 817 | 1,153 |
+| | After, 2.1 GB | 474 | 230 | 179 | 136 |
+| A backlog of 1 GB on 256 partitions | Before | 1,991 | 970 | 1,396 | 102 |
+| | After | 652 | 231 | 488 | 102 |
+| 1.6 million events, each with two of 2,000 columns | Before | both killed | | 273 | 375 |
+| | After | 494 | 187 | 207 | 198 |
+| 200 Kafka tables of 4 partitions, with a backlog of 8 MB on each | After | 835 | 69 | 15 | 32 |
+
+The backlog on 256 partitions settled 9 s after the ingesters were woken, where it had taken 5 s with twice the memory.
+
+## Decisions
+
+**Reserve first, from a budget for each kind of work.** One budget for a whole ingester would waste less. But a seal runs at low
+priority and may wait long for deep storage, and checkpoints, or the repair that would free it, would queue behind it.
+
+**Files are no larger than the smallest server can rewrite.** Servers fetch files whole, and merge them in memory. Streaming both would
+allow any size, but needs another writer and ranged reads. So servers report their `job-memory`, and the coordinator lowers its limits.
+Small nodes pay with more files. The policy counts a file's size in rows, of which long ones count for several, so the tiers that made
+compaction converge before still do.
+
+**The writer can give up.** No estimate from the inputs is safe: a column that is constant in each input takes nothing there and eight
+bytes a row when they are merged, and a lone value in a block of nulls takes 150 bytes. The worst case is so far from the usual one that
+reserving for it would make every wide table's files tiny. So work reserves for a guess, the writer fails when its output passes that,
+and the rows are written again in halves. Only a checkpoint, which cannot be cut once it has been fetched, is charged the worst case.
+
+**Absent fields take no memory.** Ending a checkpoint when its padded columns are full would have left 1,800 rows in each, at 2,000
+columns. A column now records the runs of rows that lack it.
+
+**Only partitions that are behind take turns.** Reserving for every fetch would let idle partitions' long polls hold all the memory. A
+partition that keeps up can get only what arrived in the last moment, so the rate of events bounds those together. The same goes for
+Kafka's consumers, which are closed while they have a backlog and no turn.
+
+## What went wrong
+
+- **Budgets alone did not hold for Kafka.** With its buffers bounded, the ingester of the last row still passed 1,800 MiB. It read about
+  a gigabyte a second on 400 threads, and both allocators kept what had been freed. With two arenas and a fixed threshold for mappings
+  in the C library it passed 1,800 too; without huge pages as well it took 1,592; and with mimalloc's delay before it returns pages
+  set to zero as well, 527. Those settings cost page faults, so a node uses their like only above half of its memory
+  (`cli/src/node/pressure.rs`). That gives the 835.
+- **A leader that inherited more than fits was slow to recover.** It used to fetch all unsealed checkpoints whatever its memory. Once it
+  fetched only what fits, it sealed one checkpoint each time that it looked, twice a second, and the simulation found events that took
+  over 15 s to appear. It now seals as soon as a checkpoint arrives.
+
+Each Kafka partition still has a client of its own, with four threads. Sharing one among a cluster's partitions would save about a
+megabyte each, and was not tried.
