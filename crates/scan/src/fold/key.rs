@@ -5,15 +5,15 @@ use crate::{
     error::Result,
     partial::dictionary::{Dictionary, UNKNOWN, look_up},
     select::{
-        batch::{Batch, cell},
+        batch::{Batch, values_of_keys},
         cost::RowCost,
         term::Term,
     },
-    vector::{Cell, Vector},
+    vector::Vector,
 };
 use baton_segment::{BLOCK, Column, Mask, Section, vectorized};
 use baton_types::{
-    Grain, Interval, Level, Millis,
+    ColumnType, Grain, Interval, Level, Millis,
     scan::Expr,
     time::{HOUR, MINUTE, Period},
 };
@@ -120,12 +120,16 @@ impl<'a> Slots<'a> {
         Ok(())
     }
 
-    #[inline]
-    fn value(&self, slot: u32) -> Cell<'a> {
+    /// Replaces `to` with what some slots stand for.
+    fn values(&self, slots: &[u32], to: &mut Vector) {
+        let slots = slots.iter().map(|&slot| i64::from(slot));
+        to.reset(ColumnType::Long);
         match *self {
-            Self::Hashes => Cell::Word(slot.into()),
-            Self::Keys(column) => cell(column, column.min() + i64::from(slot)),
-            Self::Times { grain, origin, unit, .. } => Cell::Word(grain.floor(origin + i64::from(slot) * unit)),
+            Self::Hashes => to.words.extend(slots),
+            Self::Keys(column) => values_of_keys(column, slots.map(|slot| column.min() + slot), to),
+            Self::Times { grain, origin, unit, .. } => {
+                to.words.extend(slots.map(|slot| grain.floor(origin + slot * unit)));
+            }
         }
     }
 }
@@ -169,7 +173,10 @@ impl<'a> Key<'a> {
         let rows_needed = if numbering.is_some() { count * NUMBERED_ROWS_PER_SLOT } else { count / SLOTS_PER_ROW };
         let mut find = |wanted: &[u32], ids: &mut Vec<u32>| match (&mut numbering, slots) {
             (Some(numbering), Slots::Keys(column)) => numbering.ids_of_slots(column, wanted, dictionary, ids),
-            _ => dictionary.intern_cells(wanted.len(), |row| slots.value(wanted[row]), ids),
+            _ => {
+                slots.values(wanted, values);
+                dictionary.intern(values, ids);
+            }
         };
         if self.rows_seen < rows_needed || !self.has_room_for_ids {
             find(wanted, ids);

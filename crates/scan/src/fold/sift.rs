@@ -12,11 +12,7 @@ use crate::{
         state::State,
         totals::{Counts, Targets},
     },
-    select::{
-        batch::{Batch, cell},
-        full_column,
-        term::Term,
-    },
+    select::{batch::Batch, full_column, term::Term},
     sieve::Ranking,
     sketch::{hash_text, hash_word},
     summary,
@@ -73,6 +69,15 @@ fn hash(cell: Cell) -> u32 {
     }
 }
 
+/// From the least code that the column has.
+fn hash_of_each_code(column: &Column) -> Arc<[u32]> {
+    let mut hashes = Vec::with_capacity((column.max() - column.min()) as usize + 1);
+    column.dictionary().for_each(column.min() as u32..column.max() as u32 + 1, |code, text| {
+        hashes.push(hash(if code == 0 { Cell::Null } else { Cell::Text(text) }));
+    });
+    hashes.into()
+}
+
 /// Adds a key to the hash of the keys before it. The bucket is the top bits.
 #[inline(always)]
 fn combine(before: u32, key: u32) -> u32 {
@@ -87,7 +92,7 @@ impl<'a> Hashed<'a> {
         {
             if self.by_code.is_none() {
                 let pays = column.dictionary().len() <= self.rows_seen * STRINGS_PER_ROW;
-                let make = || (column.min()..=column.max()).map(|code| hash(cell(column, code))).collect();
+                let make = || hash_of_each_code(column);
                 self.by_code = if pays { Some(tables.get_or_make(column, make)) } else { tables.get(column) };
             }
             if let Some(by_code) = &self.by_code {

@@ -5,7 +5,7 @@
 //! group by these numbers, and strings are put back once, at the end. See journal/kernels.md.
 
 use super::tables::CodeTables;
-use crate::{partial::dictionary::Dictionary, select::batch::cell, vector::Vector};
+use crate::{partial::dictionary::Dictionary, select::batch::values_of_keys, vector::Vector};
 use baton_segment::{Column, prefetch};
 use baton_types::ColumnType;
 use parking_lot::Mutex;
@@ -112,8 +112,13 @@ impl<'a> Numbering<'a> {
             let mut missing = std::mem::take(&mut self.missing);
             missing.clear();
             missing.extend((0..).zip(&*ids).filter(|it| *it.1 == u32::MAX).map(|it| it.0));
-            let value = |i: usize| cell(column, column.min() + i64::from(slots[missing[i] as usize]));
-            self.learn(|strings, found| strings.intern_cells(missing.len(), value, found));
+            let mut values = Vector::default();
+            values_of_keys(
+                column,
+                missing.iter().map(|&row| column.min() + i64::from(slots[row as usize])),
+                &mut values,
+            );
+            self.learn(|strings, found| strings.intern(&values, found));
             for (&row, &number) in missing.iter().zip(&self.found) {
                 table[slots[row as usize] as usize].store(number + 1, Relaxed);
                 ids[row as usize] = number;

@@ -3,7 +3,7 @@
 
 use crate::{
     error::Result,
-    vector::{Cell, Vector, to_word},
+    vector::{Vector, to_word},
 };
 use baton_segment::{BLOCK, Block, Column, Kind, Mask, vectorized};
 use std::{
@@ -375,10 +375,7 @@ impl Batch {
         to.clear_text(column.kind().is_coded());
         self.keys(column, &mut to.words);
         if to.is_text {
-            for word in &mut to.words {
-                to.bytes.extend_from_slice(column.dictionary().bytes(*word as u32));
-                *word = to.bytes.len() as i64;
-            }
+            column.dictionary().gather(&mut to.words, &mut to.bytes);
         } else if column.kind() == Kind::Double {
             to.words.iter_mut().for_each(|word| *word = to_word(column.double(*word)));
         }
@@ -392,13 +389,17 @@ pub(crate) fn take<T: Copy>(items: &[T], positions: &[u16], taken: &mut Vec<T>) 
     taken.extend(positions.iter().map(|&position| items[usize::from(position)]));
 }
 
-/// What one of a column's keys stands for.
-#[inline(always)]
-pub(crate) fn cell(column: &Column, key: i64) -> Cell<'_> {
-    match column.kind() {
-        Kind::String | Kind::Binary if key == 0 => Cell::Null,
-        Kind::String | Kind::Binary => Cell::Text(column.dictionary().bytes(key as u32)),
-        Kind::Double => Cell::Word(to_word(column.double(key))),
-        Kind::Long | Kind::Boolean => Cell::Word(key),
+/// Replaces `to` with what some of a column's keys stand for.
+pub(crate) fn values_of_keys(column: &Column, keys: impl Iterator<Item = i64>, to: &mut Vector) {
+    to.clear_text(column.kind().is_coded());
+    to.words.clear();
+    to.words.extend(keys);
+    if to.is_text {
+        if column.has_nulls() {
+            to.nulls.extend(to.words.iter().map(|&code| code == 0));
+        }
+        column.dictionary().gather(&mut to.words, &mut to.bytes);
+    } else if column.kind() == Kind::Double {
+        to.words.iter_mut().for_each(|word| *word = to_word(column.double(*word)));
     }
 }

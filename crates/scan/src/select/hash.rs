@@ -48,8 +48,9 @@ impl<'a> Hash<'a> {
             match term {
                 Term::Column(column) if (1..=*rows_seen * STRINGS_PER_ROW).contains(&column.dictionary().len()) => {
                     if by_code.is_empty() {
-                        let codes = 0..=column.dictionary().len() as i64;
-                        by_code.extend(codes.map(|code| number(super::batch::cell(column, code)) as u32));
+                        by_code.push(number(Cell::Null) as u32);
+                        let codes = 1..column.dictionary().len() as u32 + 1;
+                        column.dictionary().for_each(codes, |_, text| by_code.push(number(Cell::Text(text)) as u32));
                     }
                     batch.keys(column, &mut part.words);
                     part.words.iter_mut().for_each(|word| *word = by_code[*word as usize].into());

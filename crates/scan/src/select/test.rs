@@ -1,7 +1,7 @@
 //! A filter bound to one section: its values are turned into that section's keys, so it runs on packed blocks.
 
 use super::{
-    batch::{Batch, Picked, cell, is_cached},
+    batch::{Batch, Picked, is_cached},
     cost::RowCost,
     like::Pattern,
     term::{Term, can_fail, same_kind},
@@ -315,7 +315,9 @@ impl<'a> Test<'a> {
                 },
             ),
             (Self::Like(column, pattern, verdicts), _) => {
-                let mut passes = |code| verdicts.of(column, code, || is_like(pattern, cell(column, code)));
+                let mut passes = |code| {
+                    verdicts.of(column, code, || is_like(pattern, Cell::Text(&column.dictionary().get(code as u32))))
+                };
                 match batch {
                     Some(batch) => keep_in(batch, column, &mut picked[0].rows, passes),
                     None => stream(column, picked, |_| true, |block, rows| keep_keys(column, block, rows, &mut passes)),

@@ -286,7 +286,9 @@ impl Column {
             Kind::Long => Value::Long(key),
             Kind::Double => Value::Double(self.double(key)),
             Kind::Boolean => Value::Boolean(key != 0),
-            Kind::String if key != 0 => Value::String(self.dictionary.text(key as u32).to_owned()),
+            Kind::String if key != 0 => {
+                Value::String(String::from_utf8_lossy(&self.dictionary.get(key as u32)).into_owned())
+            }
             Kind::String | Kind::Binary => Value::Null,
         }
     }

@@ -17,8 +17,6 @@ pub struct Dictionary {
     starts: Bytes,
     values: Bytes,
     longest: usize,
-    /// Invariant: if set, every value is UTF-8.
-    is_text: bool,
 }
 
 impl Dictionary {
@@ -39,7 +37,7 @@ impl Dictionary {
             longest = longest.max(end - start);
             (start, previous) = (end, value);
         }
-        Ok(Self { len, width, starts: bytes.slice(5..), values, longest, is_text })
+        Ok(Self { len, width, starts: bytes.slice(5..), values, longest })
     }
 
     #[inline]
@@ -58,8 +56,26 @@ impl Dictionary {
         self.longest
     }
 
+    /// Appends the value of each of `codes` to `to`, and replaces the code with the length of `to` after that.
+    pub fn gather(&self, codes: &mut [i64], to: &mut Vec<u8>) {
+        for code in codes {
+            to.extend_from_slice(self.bytes(*code as u32));
+            *code = to.len() as i64;
+        }
+    }
+
+    /// Visits some codes and their values, in order.
+    pub fn for_each(&self, codes: Range<u32>, mut visit: impl FnMut(u32, &[u8])) {
+        codes.for_each(|code| visit(code, self.bytes(code)));
+    }
+
+    /// One value. For many, use [`Self::gather`] or [`Self::for_each`].
+    pub fn get(&self, code: u32) -> Vec<u8> {
+        self.bytes(code).to_vec()
+    }
+
     #[inline]
-    pub fn bytes(&self, code: u32) -> &[u8] {
+    fn bytes(&self, code: u32) -> &[u8] {
         &self.values[self.locate(code)]
     }
 
@@ -73,14 +89,6 @@ impl Dictionary {
         assert!(code <= self.len);
         let starts = Packed::new(&self.starts, self.len() + 2, self.width).expect("checked when opened");
         starts.get(code as usize) as usize..starts.get(code as usize + 1) as usize
-    }
-
-    /// Only for a column of strings.
-    #[inline]
-    pub fn text(&self, code: u32) -> &str {
-        assert!(self.is_text);
-        // SAFETY: `open` checked that the values are UTF-8 and that each ends at a character's end.
-        unsafe { str::from_utf8_unchecked(self.bytes(code)) }
     }
 
     pub fn code(&self, value: &[u8]) -> Option<u32> {

@@ -100,7 +100,8 @@ fn prefixes_are_ranges_of_codes() {
     for_columns(|_, column, _, _| {
         for prefix in ["", "a", "a\0", "é1", "z"].iter().filter(|_| column.kind() == Kind::String) {
             let dictionary = column.dictionary();
-            let codes = (1..=dictionary.len() as i64).filter(|&code| dictionary.text(code as u32).starts_with(prefix));
+            let codes = (1..=dictionary.len() as i64)
+                .filter(|&code| dictionary.get(code as u32).starts_with(prefix.as_bytes()));
             assert!(codes.eq(dictionary.with_prefix(prefix.as_bytes())));
         }
     });

@@ -163,6 +163,7 @@ fn summaries_keep_their_sections_order_and_sketches() {
     assert_eq!(sections.iter().map(|it| (it.level, it.rows)).collect::<Vec<_>>(), [(Level::Hour, 3), (Level::Day, 6)]);
     assert_eq!(spans(&file), Interval::new(0, 50).into());
     let column = file.sections()[0].column("HLL(x)").unwrap().unwrap();
-    let read = [0, 1, 2].map(|row| column.get(row).map(|code| column.dictionary().bytes(code as u32)));
+    let read = [0, 1, 2].map(|row| column.get(row).map(|code| column.dictionary().get(code as u32)));
+    let read = read.each_ref().map(Option::as_deref);
     assert_eq!(read, [Some(&b""[..]), None, Some(b"\xff\0")]);
 }
