@@ -3,6 +3,7 @@
 Every copy must get the same reply, and the late one must have no second effect.
 """
 
+import time
 import uuid
 
 from .. import faults, questions, web
@@ -10,11 +11,19 @@ from ..data import HOUR
 from ..table import now_ms, wait
 from .side_table import COLUMNS, SideTable, definite, require
 
+LOAD_TIMEOUT_SECONDS = 20  # The cluster's `--load-timeout`.
+
+
+class LoadTimedOut(Exception):
+    """The cluster is so slow that it has rightly abandoned a load."""
+
 
 class Repeater:
     def __init__(self, nemesis, table):
         self.nemesis, self.cluster, self.rng, self.table = nemesis, nemesis.cluster, nemesis.rng, table
         self.hour = (now_ms() - 3 * HOUR) // HOUR * HOUR
+        self.load_began = None
+        self.counts = {}  # What the table was last seen to hold.
 
     def change(self, method, path, body=b"", meanwhile=None, keyed=True):
         """Makes the change, and returns its reply. `meanwhile` does what a second effect would undo."""
@@ -24,43 +33,52 @@ class Repeater:
         if self.rng.random() < .25:
             self.nemesis.begin(faults.kill, self.cluster.of(self.rng.choice(["coordinator", "broker"])), 0).join()
         first = definite(self.cluster, path, body, **how)
+        self.notice_timeout(path, first[0])
         require(first[0] in (200, 201, 202), "repeat-once", f"{method} {path}, sent again after a lost reply, got {first}")
         if meanwhile:
             meanwhile()
         late = definite(self.cluster, path, body, **how)
+        if path.endswith("/files"):  # The end of a load is remembered, but the keys of its files last only as long as the load.
+            self.notice_timeout(path, late[0])
         require(late == first, "repeat-once", f"{method} {path} got {first}, and its repeat {late}")
         self.nemesis.record.add("count", counts={"changes repeated after a lost reply": 1})
         return first[1]
 
+    def notice_timeout(self, path, status):
+        if status == 404 and "/loads/" in path and time.monotonic() > self.load_began + LOAD_TIMEOUT_SECONDS:
+            self.expect(self.counts, "a load that is said to be abandoned")
+            raise LoadTimedOut
+
     def expect(self, counts, after):
+        self.counts = counts
         require((counted := self.table.counts()) == counts, "repeat-once", f"after repeats of {after}, {counted} are counted, not {counts}")
 
     def load(self, file, **options):
-        loads = f"{self.table.path}/loads"
+        loads, self.load_began = f"{self.table.path}/loads", time.monotonic()
         load = f"{loads}/{self.change('POST', loads, options)['load']}"
         self.change("POST", f"{load}/files", file)
         return load
 
     def loads(self):
-        """The file to upload is one that `baton load` has made. Returns the rows that are left."""
+        """The file to upload is one that `baton load` has made."""
         table = self.table
         number, lines = table.batch(100, self.hour)
         require(table.load(lines).returncode == 0, "recovers", "a load failed")
+        self.expect({number: 100}, "nothing")
         file = (self.cluster.deep / "segments" / table.segments()[0]).read_bytes()
         self.change("POST", f"{self.load(file)}/finish", dict(files=1), keyed=self.rng.random() < .5)
         self.expect({number: 200}, "a load")
         self.change("DELETE", self.load(file), keyed=self.rng.random() < .5)
         self.expect({number: 200}, "an abandoned load")
         replacement = self.load(file, replace=questions.interval([self.hour, self.hour + HOUR]))
-        version = definite(self.cluster, f"{replacement}/finish", dict(files=1))[1].get("version")
+        version = self.change("POST", f"{replacement}/finish", dict(files=1))["version"]
         self.expect({number: 100}, "a replacement")
         self.change("POST", f"{table.path}/rollback", dict(version=version))
         self.expect({number: 200}, "a rollback")
         require(not table.status()["loads"], "repeat-once", "a repeat has begun a second load")
-        return {number: 200}
 
-    def events(self, counts):
-        table = self.table
+    def events(self):
+        table, counts = self.table, self.counts
         number, lines = table.batch(50)
         table.await_saved(self.change("POST", f"{table.path}/events?partition=0", b"\n".join(lines))["to"])
         table.append(*table.batch(10))
@@ -92,7 +110,11 @@ def repeat_all(nemesis):
     with SideTable(nemesis, "repeated", chunk="1h") as table:
         repeater = Repeater(nemesis, table)
         repeater.change("POST", "/v1/tables", table.file)
-        repeater.events(repeater.loads())
+        try:
+            repeater.loads()
+        except LoadTimedOut:
+            nemesis.record.add("count", counts={"repeated loads that timed out": 1})
+        repeater.events()
         repeater.definition()
         repeater.drain()
     nemesis.recover()

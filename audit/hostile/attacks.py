@@ -31,9 +31,11 @@ def draw(seed, number, tables):
     rng = random.Random(f"{seed}/{number}")
     via, ending = rng.choice(PROTOCOLS), rng.choice(ENDINGS)
     attack = dict(number=number, via=via, ending=ending, broker=rng.randrange(100), copies=rng.choice([1, 1, 1, 1, 2, 4, 12]),
-                  seconds=rng.choice([.3, 1, 1, 2, 4]), cache=rng.random() < .5, hoarded=scale(rng, 10, 1000))
+                  seconds=rng.choice([.3, 1, 1, 2, 4]), cache=rng.random() < .5, hoarded=scale(rng, 2, 1000))
     # A query that its client ends has a deadline so far away that it cannot be what stops the work.
     attack["timeout"] = attack["seconds"] if ending in ("deadline", "deaf") else 60
+    if via == "pg-hoard":  # Each of its statements has a deadline of its own, so only leaving ends them all at a known moment.
+        attack |= dict(ending="leave", timeout=60)
     if via == "native":
         return attack | dict(query=native.query(rng, tables), parameters=[])
     grammar = Grammar(rng, tables, with_parameters=via != "pg" and rng.random() < .4)
@@ -70,6 +72,9 @@ class HttpClient:
     def cancel(self):
         return web.call(self.host, f"{self.cancel_path}/{self.label}", method="DELETE")[0] == 202
 
+    def close(self):
+        self.socket.close()
+
     def read(self):
         kept = b""
         while part := self.socket.recv(2**20):
@@ -103,15 +108,19 @@ class PostgresClient:
         elif attack["via"] == "pg-prepared":
             self.request = message(b"P", b"\0" + parse) + message(b"B", b"\0\0" + bind) + message(b"E", bytes(5)) + message(b"S")
         else:
-            # Many portals of one statement are bound and left open. The last one runs, and only its first row is fetched.
-            portals = [f"p{i}\0".encode() for i in range(max(1, min(attack["hoarded"], 16 * MAX_BODY_BYTES // len(bind))))]
-            self.request = (message(b"P", b"s\0" + parse) + b"".join(message(b"B", portal + b"s\0" + bind) for portal in portals)
-                            + message(b"E", portals[-1] + struct.pack("!i", 1)) + message(b"S"))
+            # Many statements are prepared, bound and left open. Each runs, and only its first row is fetched.
+            count = max(1, min(attack["hoarded"], 16 * MAX_BODY_BYTES // len(parse + bind)))
+            self.request = b"".join(message(b"P", name + parse) + message(b"B", name + name + bind) + message(b"E", name + struct.pack("!i", 1))
+                                    for name in (f"s{i}\0".encode() for i in range(count))) + message(b"S")
 
     def cancel(self):
         with socket.create_connection((self.host, PG), STUCK_SECONDS) as connection:
             connection.sendall(message(b"", struct.pack("!i", PG_CANCEL_CODE) + self.key))
         return True
+
+    def close(self):
+        self.replies.close()
+        self.socket.close()
 
     def read(self):
         """Reads until the server is ready for another query."""
@@ -138,7 +147,12 @@ def send(host, attack, copy):
     client = None
     try:
         client = (PostgresClient if attack["via"].startswith("pg") else HttpClient)(host, attack, f"attack-{attack['number']}-{copy}")
-        client.socket.sendall(client.request)
+        if attack["via"] == "pg-hoard":
+            return hoard(client, attack)
+        try:
+            client.socket.sendall(client.request)
+        except ConnectionError:  # A server may refuse a request before it has all of it, and hang up. It must still have said why.
+            return Outcome(*client.read(), time.monotonic())
         return finish(client, attack)
     except TimeoutError:
         return Outcome("stuck", f"no reply for {STUCK_SECONDS} s", time.monotonic())
@@ -147,9 +161,23 @@ def send(host, attack, copy):
         return Outcome("hung_up_on" if oversized else "no_reply", repr(error), time.monotonic())
     finally:
         if client:
-            with contextlib.suppress(OSError):
-                client.socket.shutdown(socket.SHUT_RDWR)
-            client.socket.close()
+            client.close()
+
+
+def hoard(client, attack):
+    """Sends statements without reading any reply, and then resets the connection. An orderly close would wait in line behind the
+    statements that the server has not read yet, so that the server could not know of it."""
+    end = time.monotonic() + attack["seconds"]
+    client.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.socket.settimeout(attack["seconds"])
+    try:
+        client.socket.sendall(client.request)
+    except TimeoutError:
+        pass  # The server takes no more for now.
+    except ConnectionError:
+        return Outcome(*client.read(), time.monotonic())
+    time.sleep(max(0, end - time.monotonic()))
+    return Outcome("left", "", time.monotonic())
 
 
 def finish(client, attack):

@@ -11,6 +11,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import threading
 import time
@@ -63,6 +64,7 @@ class Campaign:
         self.running = {}  # The attacks that are under way, by number.
         self.recent = collections.deque(maxlen=self.options.attackers + 1)
         self.filling = None
+        self.disk_used = 0
         self.counts, self.highest = collections.Counter(), collections.Counter()
         self.lock, self.restart_lock = threading.Lock(), threading.Lock()
         self.suspects = self.cluster.dir / "suspects"
@@ -230,23 +232,22 @@ class Campaign:
         status = self.table_status(table)
         return status and [partition["offsets"][offset] for partition in status["partitions"]] == table.sent and status
 
-    def has_room(self):
-        used = disk_bytes(self.cluster.dir)
-        self.note_highest("most MB on disk", used / 10**6)
-        return used < DISK_PAUSE_BYTES
+    def watch_disk(self, stop):
+        while not stop.wait(1):
+            self.disk_used = disk_bytes(self.cluster.dir)
+            self.note_highest("most MB on disk", self.disk_used / 10**6)
 
     def store(self, table, rng):
         """Reads the events back while they are in the tail, and again once they have been handed off and merged."""
         budget = self.options.event_mb * 10**6
         while table.bytes < budget and table.valid < events.MAX_EVENTS:
-            wait("files that are no longer used are deleted", self.has_room)
+            wait("files that are no longer used are deleted", lambda: self.disk_used < DISK_PAUSE_BYTES)
             table.append_batch(budget - table.bytes)
         wait(f"the events of {table.name} are saved", lambda: self.has_reached(table, "saved"))
         for check in table.checks(rng):
             self.expect(*check, promise="stored")
         status = wait(f"the events of {table.name} are handed off and merged",
                       lambda: (status := self.has_reached(table, "cut")) and not status["jobs_due"] and not status["under_replicated"] and status)
-        self.has_room()
         for check in table.checks(rng):
             self.expect(*check, promise="stored")
         if status["rejected"] != table.invalid:
@@ -292,11 +293,12 @@ class Campaign:
     def replay(self):
         for file in self.options.replay:
             self.await_idle()
-            self.trial(json.loads(file.read_text()))
+            self.trial(json.loads(re.sub(r"\bhostile\d+", "big", file.read_text())))
 
     def conduct(self):
         run = self.run
-        threads = [run.spawn(self.watch_nodes, run.stop)] + [run.spawn(self.watch_health, node, run.stop) for node in self.cluster.baton]
+        threads = [run.spawn(self.watch_nodes, run.stop), run.spawn(self.watch_disk, run.stop)]
+        threads += [run.spawn(self.watch_health, node, run.stop) for node in self.cluster.baton]
         try:
             honest.load_big(self.cluster)
             table = Table(self.cluster, self.record, "plain", 10 * SECOND, "skew")

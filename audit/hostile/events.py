@@ -51,7 +51,7 @@ class HostileTable:
         self.sent = [0] * shape["partitions"]
         self.present = collections.Counter()  # How many events have each of the extra columns.
         self.examples = []  # A few whole events, to be read back.
-        sketches = ["COUNT(*)", "APPROX_COUNT_DISTINCT(id)", "APPROX_QUANTILE(x, 0.5)"]
+        sketches = ["COUNT(*)", "APPROX_COUNT_DISTINCT(id)", "APPROX_QUANTILE(x)"]
         layouts = dict(sort_by=[rng.choice(["txt", "id", "country"])], indexes=rng.sample(["txt", "id", "country"], 2),
                        summaries=[dict(by=[rng.choice(["txt", "id", "k"])], aggregates=sketches)])
         self.layout = {key: value for key, value in layouts.items() if rng.random() < .35} | dict(chunk=chunk)
