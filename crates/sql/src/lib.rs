@@ -12,6 +12,7 @@
 mod bounds;
 mod cache;
 mod catalog;
+mod checked;
 mod cost;
 mod decimals;
 mod engine;
