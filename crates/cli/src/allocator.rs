@@ -43,7 +43,6 @@ pub fn exit_beyond(bytes: usize) {
 /// Called before memory is taken, so that one huge block is caught as surely as many small ones.
 #[inline]
 fn count(change: isize) {
-    baton_types::supervision::count(change);
     let limit = LIMIT.load(Relaxed);
     if limit > 0 && LIVE.fetch_add(change, Relaxed).saturating_add(change) > limit && change > 0 {
         // SAFETY: ends the process without running anything, as an allocator must: it may neither unwind nor allocate.

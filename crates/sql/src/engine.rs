@@ -82,7 +82,7 @@ impl Engine {
     pub(crate) fn with_plan_cache(limits: Limits, bytes: usize) -> Self {
         Self {
             plans: Arc::new(PlanCache::new(bytes)),
-            workers: Workers::new(limits.threads, limits.query_memory / 4 * 7),
+            workers: Workers::new(limits.threads),
             processes: None,
             rehearsed: Rehearsed::new(),
             memory: limits.query_memory,

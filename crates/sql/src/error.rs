@@ -25,7 +25,6 @@ pub fn too_large(message: impl Into<String>) -> DataFusionError {
 
 /// Charges the thread's [`work_budget`], if it has one.
 pub fn spend(steps: usize) -> Result<(), DataFusionError> {
-    baton_types::supervision::check().map_err(carry)?;
     work_budget::spend(steps).map_err(|exhausted| carry(exhausted.into()))
 }
 

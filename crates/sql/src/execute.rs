@@ -135,7 +135,7 @@ pub async fn operators(planner: &Planner, plan: &Plan, inputs: Vec<Input>, memor
         }
         Ok(Transformed::yes(LogicalPlan::TableScan(scan)))
     };
-    let logical = plan.logical.clone().transform_up_with_subqueries(fill).data().and_then(crate::checked::windows)?;
+    let logical = plan.logical.clone().transform_up_with_subqueries(fill).data()?;
     let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, &planner.state).await?;
     // A join can make billions of rows from one batch. It must yield between them, or it could not be cancelled.
     let yielding = |node: Arc<dyn ExecutionPlan>| {

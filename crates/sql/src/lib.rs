@@ -12,7 +12,6 @@
 mod bounds;
 mod cache;
 mod catalog;
-mod checked;
 mod cost;
 mod decimals;
 mod engine;

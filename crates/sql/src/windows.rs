@@ -16,8 +16,9 @@ type Node = Arc<dyn ExecutionPlan>;
 
 /// If `node` is a window, makes it fail once it has been given more than `most_bytes`.
 pub fn bound(node: Node, most_bytes: usize) -> Result<Transformed<Node>> {
-    // The inputs of the other operators are only checked for their query's supervision.
-    let most_bytes = if node.name().contains("WindowAgg") { most_bytes } else { usize::MAX };
+    if !node.name().contains("WindowAgg") {
+        return Ok(Transformed::no(node));
+    }
     node.map_children(|input| Ok(Transformed::yes(Arc::new(Counted { input, most_bytes }) as Node)))
 }
 
@@ -61,7 +62,6 @@ impl ExecutionPlan for Counted {
         let mut room = self.most_bytes;
         let counted = self.input.execute(partition, context)?.map(move |rows| {
             let rows = rows?;
-            baton_types::supervision::check().map_err(error::carry)?;
             room = room.checked_sub(execute::bytes(&rows)).ok_or_else(|| error::carry(error::out_of_memory()))?;
             Ok(rows)
         });

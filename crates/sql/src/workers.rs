@@ -1,10 +1,9 @@
 //! Threads for planning and for heavy operators, so that neither holds up the threads that serve dashboards.
 
 use crate::error;
-use baton_types::{QueryError, supervision::Supervision};
+use baton_types::QueryError;
 use futures::FutureExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, atomic::Ordering};
 use tokio::runtime::{Builder, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -12,30 +11,19 @@ use tokio_util::task::AbortOnDropHandle;
 pub const STACK_BYTES: usize = 256 << 20;
 
 /// Without a runtime, all work runs on the caller's thread. Either way a panic becomes an error.
-pub struct Workers(Option<Runtime>, usize);
-
-struct CancelOnDrop(Arc<Supervision>);
-
-impl Drop for CancelOnDrop {
-    fn drop(&mut self) {
-        self.0.cancelled.store(true, Ordering::Relaxed);
-    }
-}
+pub struct Workers(Option<Runtime>);
 
 impl Workers {
-    pub fn new(threads: usize, memory_limit: usize) -> Self {
-        Self(
-            (threads > 0).then(|| {
-                Builder::new_multi_thread()
-                    .worker_threads(threads)
-                    .max_blocking_threads(2 * threads)
-                    .thread_name("sql")
-                    .thread_stack_size(STACK_BYTES)
-                    .build()
-                    .expect("a runtime without I/O needs only threads")
-            }),
-            memory_limit,
-        )
+    pub fn new(threads: usize) -> Self {
+        Self((threads > 0).then(|| {
+            Builder::new_multi_thread()
+                .worker_threads(threads)
+                .max_blocking_threads(2 * threads)
+                .thread_name("sql")
+                .thread_stack_size(STACK_BYTES)
+                .build()
+                .expect("a runtime without I/O needs only threads")
+        }))
     }
 
     /// Has threads of its own, so that it never waits for a join.
@@ -45,11 +33,7 @@ impl Workers {
     ) -> Result<T, QueryError> {
         let work = || catch_unwind(AssertUnwindSafe(work)).map_err(error::panicked)?.map_err(error::classify);
         let Some(runtime) = &self.0 else { return work() };
-        let query = Supervision::new(self.1);
-        let _cancel = CancelOnDrop(query.clone());
-        AbortOnDropHandle::new(runtime.spawn_blocking(move || query.enter(work)))
-            .await
-            .map_err(|_| QueryError::Cancelled)?
+        AbortOnDropHandle::new(runtime.spawn_blocking(work)).await.map_err(|_| QueryError::Cancelled)?
     }
 
     pub async fn execute<T: Send + 'static>(
@@ -59,9 +43,6 @@ impl Workers {
         let work =
             async { AssertUnwindSafe(work).catch_unwind().await.map_err(error::panicked)?.map_err(error::classify) };
         let Some(runtime) = &self.0 else { return work.await };
-        let (query, mut work) = (Supervision::new(self.1), Box::pin(work));
-        let _cancel = CancelOnDrop(query.clone());
-        let work = std::future::poll_fn(move |waker| query.enter(|| work.as_mut().poll(waker)));
         AbortOnDropHandle::new(runtime.spawn(work)).await.map_err(|_| QueryError::Cancelled)?
     }
 }

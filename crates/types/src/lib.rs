@@ -9,7 +9,6 @@ pub mod panics;
 mod part;
 pub mod scan;
 mod snapshot;
-pub mod supervision;
 mod table;
 pub mod time;
 mod value;

@@ -92,9 +92,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             baton_types::in_flight::set_limit(memory / 100 * IN_FLIGHT_PERCENT);
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
             let workers = crate::sql_worker::config(memory / 100 * SQL_WORKERS_PERCENT)?;
-            let limits = Limits { query_memory: settings.query_memory(), threads };
-            let in_process = std::env::var_os("BATON_SQL_IN_PROCESS").is_some();
-            let engine = if in_process { Engine::new(limits) } else { Engine::with_processes(limits, workers) };
+            let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
             let door = Door::new(settings.security.admin_token()?.as_deref());
             let service = Some(Service::new(broker.clone(), engine, log(), door));
             Started { service, ..started(broker, Broker::is_ready) }
