@@ -3,13 +3,20 @@
 use crate::{ApiError, Code};
 use baton_types::{QueryError, in_flight::Reservation};
 use bytes::Bytes;
-use std::ops::{Deref, DerefMut};
+use std::{
+    ops::{Deref, DerefMut},
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 /// A reply is built whole before its status is sent, so that a 200 is never followed by a failure.
 const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Work on fewer bytes than this takes well under a millisecond, and stays on the threads that take requests.
 pub const INLINE_BYTES: usize = 256 << 10;
+/// A large message waits unread for this long for room in the broker's memory, and looks for it this often.
+const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
+const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 struct Counted<T> {
     bytes: T,
@@ -25,6 +32,17 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Counted<T> {
 /// Keeps `held` until the last copy or slice of the bytes is dropped.
 pub fn counted(bytes: impl AsRef<[u8]> + Send + 'static, held: Reservation) -> Bytes {
     Bytes::from_owner(Counted { bytes, _held: held })
+}
+
+/// For a message whose length is announced, and which can stay unread meanwhile.
+pub async fn wait_for_room(bytes: usize) -> Result<Reservation, QueryError> {
+    let give_up = Instant::now() + ROOM_TIMEOUT;
+    loop {
+        match Reservation::new(bytes) {
+            Err(QueryError::Overloaded(_)) if Instant::now() < give_up => sleep(ROOM_RETRY_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Runs `work`, which takes time in proportion to `bytes`. If those are many, this thread's other connections move to

@@ -13,7 +13,7 @@ use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 pub const MAX_JSON_BYTES: usize = 2 << 20;
 /// A body may take this long, and a second more for each `SLOWEST_BYTES` that have come.
@@ -21,30 +21,17 @@ const BODY_PATIENCE: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES: usize = 256 << 10;
 /// What a request with a body takes in memory beside that: its connection's buffers and its task.
 const REQUEST_BYTES: u64 = 256 << 10;
-/// A large body waits unread for this long for room in the broker's memory, and looks for it this often.
-const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
-const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// What a parsed JSON tree takes for each item, and more for each list or object, with their spare capacity.
 const JSON_ITEM_BYTES: usize = 160;
 const JSON_CONTAINER_BYTES: usize = 480;
 
 pub type Reply = Result<axum::Json<Value>, ApiError>;
 
-async fn wait_for_room(bytes: usize) -> Result<Reservation, QueryError> {
-    let give_up = Instant::now() + ROOM_TIMEOUT;
-    loop {
-        match Reservation::new(bytes) {
-            Err(QueryError::Overloaded(_)) if Instant::now() < give_up => sleep(ROOM_RETRY_INTERVAL).await,
-            outcome => return outcome,
-        }
-    }
-}
-
 /// The body counts against the broker's memory until it is dropped.
 pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
     let announced = body.size_hint().lower() as usize;
     let is_large = (buffer::INLINE_BYTES..=limit).contains(&announced);
-    let mut held = if is_large { wait_for_room(announced).await? } else { Reservation::default() };
+    let mut held = if is_large { buffer::wait_for_room(announced).await? } else { Reservation::default() };
     let bytes = receive(body, limit, |total| held.grow(total.saturating_sub(held.bytes()))).await?;
     Ok(buffer::counted(bytes, held))
 }

@@ -1,13 +1,13 @@
 //! Messages over a stream.
 
 use super::Stream;
-use crate::{ApiError, Code};
+use crate::{ApiError, Code, buffer};
 use baton_types::in_flight::Reservation;
 use bytes::BytesMut;
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion, response::ErrorResponse,
 };
-use std::io;
+use std::{io, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -16,6 +16,8 @@ const MAX_STRANGERS_BYTES: usize = 16 << 10;
 const FLUSH_BYTES: usize = 64 << 10;
 /// A long message is in the input, which may have doubled, and then in what is decoded from it and in the copies of that.
 const INPUT_COPIES: usize = 4;
+/// How long a client that is being hung up on may go on sending.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Link {
     pub context: DecodeContext,
@@ -49,9 +51,6 @@ impl Link {
     }
 
     async fn read_more(&mut self) -> io::Result<()> {
-        if let Err(refusal) = self.held.grow((self.input.len() * INPUT_COPIES).saturating_sub(self.held.bytes())) {
-            return self.hang_up(&refusal.into()).await;
-        }
         self.input.reserve(4 << 10);
         match self.stream.read_buf(&mut self.input).await? {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -59,9 +58,26 @@ impl Link {
         }
     }
 
+    /// Waits for the memory of the message that has begun to arrive, if that is long. Its length follows its type.
+    async fn make_room(&mut self) -> Result<(), ApiError> {
+        let announced =
+            self.input.get(1..).and_then(<[u8]>::first_chunk).map_or(0, |length| u32::from_be_bytes(*length));
+        let bytes = (announced as usize).min(self.most_input) * INPUT_COPIES;
+        if bytes > self.held.bytes().max(FLUSH_BYTES) {
+            self.held.shrink_to(0);
+            self.held = buffer::wait_for_room(bytes).await?;
+        }
+        Ok(())
+    }
+
     async fn hang_up<T>(&mut self, why: &ApiError) -> io::Result<T> {
         self.fail(why, "FATAL")?;
         self.flush().await?;
+        // Closing with input unread would reset the connection, and the client would never see why.
+        self.input = BytesMut::new();
+        self.held.shrink_to(0);
+        self.stream.shutdown().await?;
+        _ = tokio::time::timeout(DRAIN_TIMEOUT, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await;
         Err(io::ErrorKind::InvalidData.into())
     }
 
@@ -78,6 +94,9 @@ impl Link {
             if self.input.len() > self.most_input {
                 return self.hang_up(&Code::TooLarge.because("the message is too long")).await;
             }
+            if let Err(refusal) = self.make_room().await {
+                return self.hang_up(&refusal).await;
+            }
             self.read_more().await?;
         }
     }
@@ -85,7 +104,8 @@ impl Link {
     /// Drops `work`, and so cancels its query, if the client leaves first.
     pub async fn while_there<T>(&mut self, work: impl Future<Output = T>) -> io::Result<T> {
         let gone = async {
-            while self.input.len() <= self.most_input {
+            // What the client sends meanwhile is not counted, so only a little of it is read.
+            while self.input.len() <= FLUSH_BYTES {
                 self.read_more().await?;
             }
             std::future::pending().await

@@ -29,14 +29,16 @@ use tokio::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-/// What a worker takes beyond what it allocates: the code that it has run, its stack, and the gaps in its heap.
-const OVERHEAD_BYTES: usize = 32 << 20;
+/// What a worker takes beyond what it allocates, such as its stack and the program's own data.
+const OVERHEAD_BYTES: usize = 12 << 20;
 /// A worker that holds more than this after a job is not kept for the next.
 const MAX_IDLE_BYTES: usize = 24 << 20;
 /// The least that a job may allocate, however low `--query-memory` is. A worker needs some of it to start.
 const LEAST_JOB_BYTES: usize = 24 << 20;
 /// How often a busy worker's resident memory is read. That catches what its allocator cannot see, such as its stack.
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Each new hostile job holds a light slot for a tenth of a second, so a flood of them must not find only one or two.
+const LEAST_LIGHT_SLOTS: usize = 4;
 /// The heavy lane's part of the workers' memory.
 const HEAVY_PERCENT: usize = 60;
 /// The longest run that a job can be sure of in each lane. A light job that is preempted after so long becomes heavy.
@@ -48,7 +50,7 @@ pub struct Config {
     /// Started with `argument`, it must call [`serve`].
     pub program: PathBuf,
     pub argument: &'static str,
-    /// Bytes for all worker processes together. There is always room for two light jobs and a heavy one.
+    /// Bytes for all worker processes together. There is always room for four light jobs and a heavy one.
     pub memory: usize,
 }
 
@@ -85,11 +87,11 @@ impl Pool {
     pub fn new(config: Config, limits: &Limits) -> Self {
         let class = |memory_limit: usize, percent: usize, least_slots: usize, max_guarantee: Duration| {
             let memory_limit = memory_limit.max(LEAST_JOB_BYTES);
-            let fitting = config.memory / 100 * percent / (memory_limit + OVERHEAD_BYTES);
+            let fitting = config.memory / 100 * percent / resident_limit(memory_limit);
             Class { lane: Lane::new(fitting.min(limits.threads).max(least_slots), max_guarantee), memory_limit }
         };
         Self {
-            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, 2, LIGHT_RUN),
+            light: class(limits.query_memory / 8, 100 - HEAVY_PERCENT, LEAST_LIGHT_SLOTS, LIGHT_RUN),
             // DataFusion counts what its operators keep against the query's memory, but not what they copy on the way.
             heavy: class(limits.query_memory / 4 * 7, HEAVY_PERCENT, 1, HEAVY_RUN),
             query_memory: limits.query_memory,
@@ -184,7 +186,7 @@ impl Pool {
         let ended = tokio::select! {
             biased;
             ended = host.converse(&mut child.pipes, job) => ended.map(Attempt::Finished),
-            () = outgrown(&child.memory, job.memory_limit + OVERHEAD_BYTES) => Ok(Attempt::OutOfMemory),
+            () = outgrown(&child.memory, resident_limit(job.memory_limit)) => Ok(Attempt::OutOfMemory),
             () = preempted => Ok(Attempt::Preempted),
         };
         let is_small = || child.memory.private_bytes().is_none_or(|bytes| bytes <= MAX_IDLE_BYTES);
@@ -211,6 +213,11 @@ impl Pool {
         Child::start(&self.config)
             .map_err(|error| QueryError::Overloaded(format!("cannot start a SQL worker process: {error}")))
     }
+}
+
+/// The most that a worker may have resident while it allocates up to `memory_limit`, with an eighth for gaps in its heap.
+fn resident_limit(memory_limit: usize) -> usize {
+    memory_limit + memory_limit / 8 + OVERHEAD_BYTES
 }
 
 /// Ends once the process holds more than `limit` bytes.
