@@ -17,6 +17,8 @@ pub const INLINE_BYTES: usize = 256 << 10;
 /// A large message waits unread for this long for room in the broker's memory, and looks for it this often.
 const ROOM_TIMEOUT: Duration = Duration::from_secs(60);
 const ROOM_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+/// A body or a reply of fewer bytes is not counted. A connection has one at a time, and its own buffers are larger.
+pub const UNCOUNTED_BYTES: usize = 4 << 10;
 
 struct Counted<T> {
     bytes: T,
@@ -86,6 +88,9 @@ impl ReplyBuffer {
     }
 
     pub fn finish(mut self) -> Result<Bytes, ApiError> {
+        if self.bytes.capacity() < UNCOUNTED_BYTES {
+            return Ok(self.bytes.into());
+        }
         self.reserve_written()?;
         Ok(counted(self.bytes, self.held))
     }

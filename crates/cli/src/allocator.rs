@@ -44,7 +44,16 @@ pub fn exit_beyond(bytes: usize) {
 #[inline]
 fn count(change: isize) {
     let limit = LIMIT.load(Relaxed);
-    if limit > 0 && LIVE.fetch_add(change, Relaxed).saturating_add(change) > limit && change > 0 {
+    if limit > 0 {
+        count_against(limit, change);
+    }
+}
+
+/// Out of line, so that it costs a node's own allocations only one branch.
+#[cold]
+#[inline(never)]
+fn count_against(limit: isize, change: isize) {
+    if LIVE.fetch_add(change, Relaxed).saturating_add(change) > limit && change > 0 {
         // SAFETY: ends the process without running anything, as an allocator must: it may neither unwind nor allocate.
         unsafe { libc::_exit(baton_sql::process::OUT_OF_MEMORY) }
     }

@@ -18,15 +18,19 @@ const EXPECTED_PLANS: usize = 4_096;
 pub struct Bound {
     pub plan: Arc<Plan>,
     pub scans: Vec<Option<TableScan>>,
+    /// What making it spent of the thread's budget, which is about the bytes that it holds beside those of the cache.
+    pub steps: u64,
 }
 
 impl Bound {
     fn new(plan: Arc<Plan>, slots: &[Value]) -> Result<Self> {
+        let before = work_budget::left();
         let scans = plan.sources.iter().map(|source| match &source.origin {
             Origin::Scan(template) => template.bind(slots).map(Some),
             _ => Ok(None),
         });
-        Ok(Self { scans: scans.collect::<Result<_>>()?, plan })
+        let scans = scans.collect::<Result<_>>()?;
+        Ok(Self { plan, scans, steps: before - work_budget::left() })
     }
 
     /// The scans that running it reads.
@@ -95,7 +99,9 @@ impl PlanCache {
     pub fn afresh(&self, statement: &Statement, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Bound> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
         let query = Shape { text: statement.sql.to_string(), parameters, zone: statement.options.time_zone };
-        Bound::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])
+        let before = work_budget::left();
+        let bound = Bound::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])?;
+        Ok(Bound { steps: before - work_budget::left(), ..bound })
     }
 
     /// Whatever goes wrong here, planning the client's own text says it better.

@@ -117,6 +117,7 @@ impl Engine {
             Prepared::Here(bound) => bound,
             Prepared::InProcess(scans) => return Box::pin(self.run_in_process(&statement, scans, &snapshot)).await,
         };
+        let _held = Reservation::new(bound.steps as usize)?;
         if bound.plan.mode != Mode::Run {
             return Box::pin(self.explain(&statement, bound, snapshot)).await;
         }
@@ -268,9 +269,9 @@ impl Engine {
         bound: &Bound,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let Bound { plan, scans } = bound;
+        let Bound { plan, scans, .. } = bound;
         let (fetched, _held) = if let Some(direct) = &plan.direct {
-            let rows = read(&plan.sources[0], scans[0].as_ref(), &**snapshot).await?;
+            let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
             if !direct.computes() || plan.cost.steps([&rows].into_iter(), CALLER_STEPS).is_some() {
                 let apply = AssertUnwindSafe(|| direct.apply(rows, &plan.schema));
                 let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
@@ -280,7 +281,7 @@ impl Engine {
             (vec![Fetched::Whole(rows)], held)
         } else {
             let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
-            self.fetch(sources.map(|(source, scan)| (read(source, scan, &**snapshot), scan)).collect()).await?
+            self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot), scan)).collect()).await?
         };
         let Some(processes) = &self.processes else { return self.operators(bound, fetched, snapshot).await };
         let is_whole = fetched.iter().all(|input| input.whole().is_some());
@@ -295,10 +296,28 @@ impl Engine {
         }
     }
 
+    async fn read(
+        &self,
+        source: &Source,
+        scan: Option<&TableScan>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<RecordBatch, QueryError> {
+        match (&source.origin, scan) {
+            (_, Some(scan)) => snapshot.scan(scan).await,
+            (Origin::System(name), _) => snapshot.system_table(name).await,
+            (Origin::Information(view), _) => {
+                // It has a row for every column of every table, and a query can name it a hundred times.
+                let (view, snapshot) = (*view, snapshot.clone());
+                Box::pin(self.workers.plan(move || view.rows(&*snapshot))).await
+            }
+            _ => Err(QueryError::Internal("a table was left without a scan".into())),
+        }
+    }
+
     /// Runs DataFusion on the engine's threads.
     async fn operators(
         &self,
-        Bound { plan, scans }: &Bound,
+        Bound { plan, scans, .. }: &Bound,
         fetched: Vec<Fetched>,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
@@ -331,13 +350,4 @@ fn prefetched<'a>(scans: impl Iterator<Item = Option<&'a TableScan>>, fetched: V
         Fetched::TooLarge(error) => Some((scan?, Err(error))),
     };
     scans.zip(fetched).filter_map(pair).collect()
-}
-
-async fn read(source: &Source, scan: Option<&TableScan>, snapshot: &dyn Snapshot) -> Result<RecordBatch, QueryError> {
-    match (&source.origin, scan) {
-        (_, Some(scan)) => snapshot.scan(scan).await,
-        (Origin::System(name), _) => snapshot.system_table(name).await,
-        (Origin::Information(view), _) => view.rows(snapshot).map_err(error::classify),
-        _ => Err(QueryError::Internal("a table was left without a scan".into())),
-    }
 }

@@ -29,6 +29,9 @@ pub type Reply = Result<axum::Json<Value>, ApiError>;
 
 /// The body counts against the broker's memory until it is dropped.
 pub async fn read(body: Body, limit: usize) -> Result<Bytes, ApiError> {
+    if body.size_hint().upper().is_some_and(|bytes| bytes < buffer::UNCOUNTED_BYTES as u64) {
+        return receive(body, limit, |_| Ok(())).await;
+    }
     let announced = body.size_hint().lower() as usize;
     let is_large = (buffer::INLINE_BYTES..=limit).contains(&announced);
     let mut held = if is_large { buffer::wait_for_room(announced).await? } else { Reservation::default() };
