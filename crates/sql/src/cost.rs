@@ -15,7 +15,7 @@ use datafusion::{
         tree_node::{TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, GroupingSet, LogicalPlan, Operator, WindowFunctionDefinition},
+    logical_expr::{Expr, FetchType, GroupingSet, LogicalPlan, Operator, WindowFunctionDefinition},
 };
 
 /// Their time, and the size of their result, grow no faster than their arguments.
@@ -30,6 +30,8 @@ const LINEAR_AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or cou
     median min stddev stddev_pop sum var var_pop";
 const LINEAR_WINDOWS: &str = "cume_dist dense_rank lag lead percent_rank rank row_number";
 
+/// An operator may make room for as many rows as a `LIMIT` or an argument of a window names, however few it is given.
+const NAMED_ROW_STEPS: u64 = 16;
 /// For one value of a column or of a term.
 const VALUE_STEPS: u64 = 8;
 /// For one call of a scalar function. Ours take their arguments a row at a time.
@@ -53,6 +55,8 @@ pub struct Cost {
     /// Each may read all rows again for every row.
     window_frames: u64,
     longest_literal: u64,
+    /// See [`NAMED_ROW_STEPS`].
+    named_rows: u64,
     /// How many times longer than the longest given string a computed one can be.
     string_growth: u64,
     /// How many rows one row of the input can become through grouping sets.
@@ -91,17 +95,24 @@ impl Cost {
             LogicalPlan::Join(_) | LogicalPlan::Subquery(_) => self.has_join = true,
             LogicalPlan::Values(values) => self.constant_rows.push(values.values.len() as u64),
             LogicalPlan::EmptyRelation(_) => self.constant_rows.push(1),
+            LogicalPlan::Sort(sort) => self.add_named_rows(sort.fetch.unwrap_or(0) as u64),
+            LogicalPlan::Limit(limit) => match limit.get_fetch_type() {
+                Ok(FetchType::Literal(rows)) => self.add_named_rows(rows.unwrap_or(0) as u64),
+                _ => self.is_unbounded = true,
+            },
             LogicalPlan::Aggregate(_)
             | LogicalPlan::Filter(_)
-            | LogicalPlan::Limit(_)
             | LogicalPlan::Projection(_)
-            | LogicalPlan::Sort(_)
             | LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::TableScan(_)
             | LogicalPlan::Union(_)
             | LogicalPlan::Window(_) => {}
             _ => self.is_unbounded = true,
         }
+    }
+
+    fn add_named_rows(&mut self, rows: u64) {
+        self.named_rows = self.named_rows.saturating_add(rows);
     }
 
     fn add_term(&mut self, term: &Expr) {
@@ -123,7 +134,15 @@ impl Cost {
             }
             Expr::AggregateFunction(call) => self.is_unbounded |= !is_listed(LINEAR_AGGREGATES, call.func.name()),
             Expr::WindowFunction(call) => match &call.fun {
-                WindowFunctionDefinition::WindowUDF(function) if is_listed(LINEAR_WINDOWS, function.name()) => {}
+                WindowFunctionDefinition::WindowUDF(function) if is_listed(LINEAR_WINDOWS, function.name()) => {
+                    match call.params.args.get(1) {
+                        None => {}
+                        Some(Expr::Literal(ScalarValue::Int64(Some(offset)), _)) => {
+                            self.add_named_rows(offset.unsigned_abs())
+                        }
+                        Some(_) => self.is_unbounded = true,
+                    }
+                }
                 function if is_listed(LINEAR_AGGREGATES, function.name()) => self.window_frames += 1,
                 _ => self.is_unbounded = true,
             },
@@ -187,7 +206,7 @@ impl Cost {
             + (self.calls * CALL_STEPS) as f64
             + self.quadratic_calls as f64 * width * width
             + self.window_frames as f64 * rows * value_steps;
-        let steps = rows * row_steps;
+        let steps = rows * row_steps + self.named_rows as f64 * NAMED_ROW_STEPS as f64;
         (steps <= limit as f64).then_some(steps as u64)
     }
 }

@@ -39,6 +39,10 @@ pub fn out_of_memory() -> QueryError {
 
 pub fn panicked(cause: Box<dyn Any + Send>) -> QueryError {
     let message = cause.downcast_ref::<String>().map(String::as_str).or(cause.downcast_ref::<&str>().copied());
+    // Arrow has no error for a column with over 2 GiB of strings. It panics, and only these words tell why.
+    if message.is_some_and(|message| message.contains("offset overflow")) {
+        return out_of_memory();
+    }
     QueryError::Internal(message.unwrap_or("the SQL engine panicked").into())
 }
 

@@ -101,6 +101,8 @@ impl Planner {
         // All of a scan's columns are nullable, even those that the operators above were planned not to be.
         options.execution.skip_physical_aggregate_schema_check = true;
         options.execution.sort_spill_reservation_bytes = 0;
+        // Its table is sized by the `LIMIT` and not by the rows, so a large limit on a few rows would be refused.
+        options.optimizer.enable_topk_aggregation = false;
         let mut optimizer = Optimizer::new();
         optimizer.rules.retain(|rule| RULES.contains(&rule.name()));
         assert_eq!(optimizer.rules.len(), RULES.len(), "DataFusion has renamed a rule");

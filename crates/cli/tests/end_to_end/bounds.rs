@@ -77,6 +77,7 @@ fn what_needs_too_much_memory_is_refused_and_what_fits_is_answered() {
             "SELECT {} FROM (SELECT REPEAT(CAST(MAX(id) AS VARCHAR), 100000) s FROM t)",
             list(3_000, |_| "s".into())
         ),
+        "SELECT COUNT(DISTINCT REPEAT('a', 900000)) OVER (ORDER BY id GROUPS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM t".into(),
     ] {
         let (_, answer) = ask(&site.cluster, &sql, 120_000);
         assert_eq!(answer["code"], "too_large", "{sql:.100}");
@@ -87,6 +88,19 @@ fn what_needs_too_much_memory_is_refused_and_what_fits_is_answered() {
     });
     assert_eq!(site.cluster.post("/druid/v2", &long_name.to_string()).1["code"], "too_large");
     assert!(peak_kib(broker) < MEMORY_KIB);
+
+    // A large number alone must not size anything.
+    let few = "(SELECT CAST(id AS VARCHAR) AS s, id FROM t ORDER BY id LIMIT 3)";
+    for sql in [
+        "SELECT DISTINCT s FROM @ ORDER BY 1 LIMIT 3312979316",
+        "SELECT DISTINCT s FROM @ ORDER BY 1 LIMIT 3 + 3312979316",
+        "SELECT s, MAX(id) FROM @ GROUP BY 1 ORDER BY 2 DESC LIMIT 3312979316",
+        "SELECT LAG(s, 3312979316) OVER (ORDER BY id), LEAD(s, 3312979316) OVER (ORDER BY id) FROM @",
+        "SELECT MAX(s) OVER (ORDER BY id ROWS BETWEEN 3312979316 PRECEDING AND 3312979316 FOLLOWING) FROM @",
+        "SELECT LEFT(s, 331297931600), RIGHT(s, 331297931600), SUBSTR(s, 1, 331297931600), SPLIT_PART(s, '1', 331297931600) FROM @",
+    ] {
+        assert_eq!(site.rows(&sql.replace('@', few)).len(), 3, "{sql}");
+    }
 
     // Too much for the light lane, so it is run again in the heavy one.
     let fits = "SELECT COUNT(DISTINCT s) FROM (SELECT RPAD(CAST(id AS VARCHAR), 700, 'x') s FROM (SELECT id FROM t LIMIT 30000))";
