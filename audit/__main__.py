@@ -23,11 +23,11 @@ from .record import Record
 from .table import Table
 
 # A run that has none of one of these has not tested what it claims to.
-EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in several passes", "HAVING answered in several passes",
+EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in partitions", "HAVING answered in partitions",
             "answers from a cache, without summaries", "answers from summaries, without a cache",
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
-LONG_EVIDENCE = ["COUNT(DISTINCT) answered in several passes", "partial answers", "changes: rollback", "appends held to 15 s"]
+LONG_EVIDENCE = ["COUNT(DISTINCT) answered in partitions", "partial answers", "changes: rollback", "appends held to 15 s"]
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
 HOSTILE = dict(seconds=3600, rate=100, partitions=2, ingesters=2, servers=2, brokers=2, small_memory=None)
 SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)

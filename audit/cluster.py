@@ -86,7 +86,7 @@ class Cluster:
         for node in self.of("broker"):
             node.argv += ["--pg-port", PG]
         self.brokers = [node.host for node in self.of("broker")]
-        # The last broker gives a query so little memory on each node that large group-bys take several passes.
+        # The last broker gives a query so little memory on each node that large group-bys are partitioned.
         self.small_broker = self.brokers[-1] if options.small_memory else None
         if options.small_memory:
             self.of("broker")[-1].argv += ["--node-memory", options.small_memory]

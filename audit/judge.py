@@ -146,11 +146,11 @@ def count_answer(counts, e, rows, groups):
     large = q["kind"] == "top" and groups >= 10_000
     spared = read is not None and bool(q["keys"]) and read < rows * .8
     cached, summarised = spared and not e["summaries"] and e["cache"], spared and e["summaries"] and not e["cache"]
-    passes = e["small"] and not q["where"] and rows >= 100_000 and (read or 0) >= 6 * rows  # Each pass reads all rows.
+    partitioned = e["small"] and not q["where"] and rows >= 100_000 and bool(e.get("stats", {}).get("partitioned_bytes"))
     for name, happened in {
-        "top-N answered in several passes": passes and q["kind"] == "top",
-        "HAVING answered in several passes": passes and bool(q["having"]),
-        "COUNT(DISTINCT) answered in several passes": passes and q["kind"] == "distinct",
+        "top-N answered in partitions": partitioned and q["kind"] == "top",
+        "HAVING answered in partitions": partitioned and bool(q["having"]),
+        "COUNT(DISTINCT) answered in partitions": partitioned and q["kind"] == "distinct",
         "right answers": True, f"right answers by {e['via']}": True, f"right answers of kind {q['kind']}": True,
         "partial answers": e.get("complete") is False, "top-N over 10,000 groups or more": large,
         "top-N over 100,000 groups or more": large and groups >= 100_000, "top-N over many groups, from a cache": large and cached,

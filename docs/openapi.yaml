@@ -317,7 +317,7 @@ components:
         stats:
           description: All are null if a row filter applied
           type: object
-          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic}
+          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic, partitioned_bytes: *statistic}
         query_id: *string
     Table:
       type: object

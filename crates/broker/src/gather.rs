@@ -5,6 +5,7 @@
 
 use crate::{
     Broker, QueryOptions,
+    exchange::KeptRuns,
     memory::{OwnedReservation, Reservation},
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
@@ -20,8 +21,8 @@ use baton_scan::{
     summary,
 };
 use baton_types::{
-    EnvExt, Grain, Intervals, Missing, NodeId, QueryError, Summary,
-    scan::{Scan, Standing},
+    EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
+    scan::{Grouping, Scan, Standing},
 };
 use baton_wire::{CallError, Piece, Ping, RunScan, Scanned};
 use bytes::Bytes;
@@ -64,7 +65,6 @@ pub(crate) struct Reader<'a> {
     pub scan: &'a Arc<Scan>,
     options: QueryOptions,
     pub affinity: u64,
-    pub node_bytes: usize,
     /// That of its next read.
     pub standing: Mutex<Standing>,
     pub trace: Mutex<Trace>,
@@ -76,13 +76,13 @@ pub(crate) struct Reader<'a> {
 /// What became of some errands: each is in one of the replies or among the lost.
 #[derive(Default)]
 struct Gathered<'a> {
-    replies: Vec<Bytes>,
+    replies: Replies,
     lost: Vec<Errand<'a>>,
 }
 
 impl Gathered<'_> {
     fn with(mut self, other: Self) -> Self {
-        self.replies.extend(other.replies);
+        self.replies = self.replies.with(other.replies);
         self.lost.extend(other.lost);
         self
     }
@@ -99,15 +99,26 @@ impl<'a> Reader<'a> {
         options: QueryOptions,
     ) -> Self {
         let reserved = OwnedReservation::new(&broker.merging);
-        let (affinity, node_bytes) = (mix(scan), broker.node_bytes);
         let (standing, trace, busy) = Default::default();
-        Self { broker, catalog, table, scan, options, affinity, node_bytes, standing, trace, reserved, busy }
+        Self { broker, catalog, table, scan, options, affinity: mix(scan), standing, trace, reserved, busy }
     }
 
-    /// For one of the scans that this one is split into.
-    pub fn for_part(&self, scan: &'a Arc<Scan>, node_bytes: usize) -> Self {
+    /// For one of the steps of this scan, once it is partitioned.
+    pub fn for_step(&self, scan: &'a Arc<Scan>) -> Self {
         let standing = Standing::Continued.into();
-        Self { node_bytes, standing, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+        Self { standing, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+    }
+
+    pub fn query(&self) -> QueryId {
+        self.options.id
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.options.timeout
+    }
+
+    pub fn reserve(&self, bytes: usize) -> Result<(), QueryError> {
+        self.reserved.0.grow(bytes)
     }
 
     pub fn reservation(&self) -> Arc<Reservation> {
@@ -167,7 +178,7 @@ impl<'a> Reader<'a> {
         let round = Round { reader: self, way, standing, rows, nodes: AtomicUsize::new(0) };
         let Gathered { replies, lost } = self.broker.gate.admit(standing, rows, round.gather(errands)).await?;
         *self.standing.lock() = standing.continued();
-        if lost.is_empty() { Ok(Replies(replies)) } else { Err(self.missing(&lost)) }
+        if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
     }
 
     fn errands(&self, plan: Plan<'a>) -> Vec<Errand<'a>> {
@@ -254,7 +265,7 @@ impl<'a> Round<'_, 'a> {
                 _ => lost.push(errand),
             }
         }
-        let lost = Gathered { replies: Vec::new(), lost };
+        let lost = Gathered { replies: Replies::default(), lost };
         if others.is_empty() { Ok(lost) } else { Ok(self.gather(others).await?.with(lost)) }
     }
 
@@ -312,7 +323,7 @@ impl<'a> Round<'_, 'a> {
                 }
             }
         };
-        let Scanned { partial, decoded_bytes, declined, read, .. } = match reply {
+        let Scanned { produced, declined, read, .. } = match reply {
             Ok(scanned) => scanned,
             // A node that has become slow falls behind while the others have room.
             Err(CallError::Query(QueryError::Overloaded(why))) if is_easily_repeated(&errands) => {
@@ -325,9 +336,8 @@ impl<'a> Round<'_, 'a> {
             Err(error) => return elsewhere(&error.to_string()).await,
         };
         self.reader.trace.lock().answered(target.node, read);
-        // The reply, what it decodes to, and as much again for its share of the merged partial and of that one's indexes.
-        self.reader.reserved.0.grow(partial.len().saturating_add((decoded_bytes as usize).saturating_mul(2)))?;
-        let mine = Gathered { replies: vec![partial], lost: Vec::new() };
+        let replies = self.reader.accept(target.node, &peer, produced, self.grouping())?;
+        let mine = Gathered { replies, lost: Vec::new() };
         if declined.is_empty() {
             return Ok(mine);
         }
@@ -343,6 +353,10 @@ impl<'a> Round<'_, 'a> {
         Ok(rest.with(mine))
     }
 
+    fn grouping(&self) -> Grouping {
+        self.way.partitioned.unwrap_or(Grouping::Whole { most_groups: self.reader.broker.partitioning.most_groups })
+    }
+
     /// A reply that accounts for every piece, or an error.
     async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
@@ -353,7 +367,8 @@ impl<'a> Round<'_, 'a> {
             scan: self.way.scan.clone(),
             pieces,
             read_through: target.read_through,
-            memory_bytes: self.reader.node_bytes as u64,
+            memory_bytes: self.reader.broker.node_bytes as u64,
+            grouping: self.grouping(),
             trial: self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share),
             standing: self.standing,
         };
@@ -437,17 +452,40 @@ fn is_final(error: &CallError) -> bool {
     matches!(error, CallError::Query(error) if !matches!(error, QueryError::Overloaded(_)))
 }
 
-/// Encoded partials that together hold each row of a plan once.
+/// What together holds each row of a plan once: encoded partials or, if it was partitioned, runs that nodes keep.
 #[derive(Default)]
-pub(crate) struct Replies(Vec<Bytes>);
+pub(crate) struct Replies {
+    partials: Vec<Bytes>,
+    runs: Vec<KeptRuns>,
+}
 
 impl Replies {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn of_partial(encoded: Bytes) -> Self {
+        Self { partials: vec![encoded], runs: Vec::new() }
     }
 
+    pub fn of_runs(runs: KeptRuns) -> Self {
+        Self { partials: Vec::new(), runs: vec![runs] }
+    }
+
+    pub fn with(mut self, other: Self) -> Self {
+        self.partials.extend(other.partials);
+        self.runs.extend(other.runs);
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.partials.is_empty() && self.runs.is_empty()
+    }
+
+    /// Of the partials.
     pub fn bytes(&self) -> usize {
-        self.0.iter().map(Bytes::len).sum()
+        self.partials.iter().map(Bytes::len).sum()
+    }
+
+    pub fn into_runs(self) -> Vec<KeptRuns> {
+        assert!(self.partials.is_empty(), "the rows of a partial would be lost");
+        self.runs
     }
 
     pub fn merge_into(
@@ -456,7 +494,8 @@ impl Replies {
         scan: &Scan,
         reserved: &Reservation,
     ) -> Result<Partial, QueryError> {
-        for reply in self.0 {
+        assert!(self.runs.is_empty(), "the rows of runs would be lost");
+        for reply in self.partials {
             // The replies' memory was reserved as they arrived, so this only stops a scan that has been cancelled.
             reserved.grow(0)?;
             let partial = Partial::decode(scan, reply).map_err(|error| QueryError::Internal(error.to_string()))?;

@@ -6,6 +6,7 @@
 //! ```
 
 mod advise;
+mod exchange;
 mod gather;
 mod memory;
 mod openings;
@@ -15,7 +16,6 @@ mod pinned;
 mod quarantine;
 mod reuse;
 mod route;
-mod split;
 mod system;
 mod trace;
 mod way;
@@ -39,6 +39,7 @@ use tokio::{
 use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, way::Way};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
+pub use exchange::Partitioning;
 pub use reuse::Tending;
 pub use trace::Stats;
 
@@ -50,13 +51,14 @@ pub struct Config {
     pub cache_bytes: u64,
     /// For the partials that all running queries are merging. One query may have half of it.
     pub merge_bytes: u64,
-    /// For one query's partials on each node. The process holds up to three times this meanwhile (journal/top-n.md).
+    /// For one query's partials on each node. A group-by that needs more is partitioned.
     pub node_bytes: u64,
     /// For the bodies of all appends and uploads that are being read or passed on.
     pub upload_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
     pub sieves: SieveSizes,
+    pub partitioning: Partitioning,
     pub tending: Tending,
 }
 
@@ -67,10 +69,11 @@ impl Config {
             coordinators,
             cache_bytes: 1536 << 20,
             merge_bytes: 2 << 30,
-            node_bytes: 256 << 20,
+            node_bytes: 512 << 20,
             upload_bytes: 4 << 30,
             max_queries: 4_096,
             sieves: SieveSizes::default(),
+            partitioning: Partitioning::default(),
             tending: Tending::default(),
         }
     }
@@ -140,7 +143,7 @@ pub struct Broker {
     sieves: SieveSizes,
     running: Semaphore,
     gate: overload::Gate,
-    splitting: split::Turns,
+    partitioning: Partitioning,
     recent: advise::Recent,
 }
 
@@ -162,7 +165,7 @@ impl Broker {
             node_bytes: config.node_bytes as usize,
             sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
-            splitting: split::Turns::new(),
+            partitioning: config.partitioning,
             gate: overload::Gate::default(),
             recent: advise::Recent::default(),
             env,
@@ -212,7 +215,7 @@ impl Broker {
             let mut missing: Vec<Missing> = Vec::new();
             for round in 1.. {
                 let without = missing.iter().map(|missing| missing.interval).collect();
-                let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, deadline, without));
+                let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without));
                 match query(pinned.clone()).await {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);

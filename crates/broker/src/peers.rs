@@ -84,6 +84,17 @@ impl Peers {
         reply
     }
 
+    /// Makes a call that lasts until it is dropped, or for `at_most`, and whose outcome does not matter.
+    pub fn hold<C: Call + 'static>(
+        &self,
+        peer: &Peer,
+        call: C,
+        at_most: Duration,
+    ) -> impl Future<Output = ()> + use<C> {
+        let (transport, address) = (self.transport.clone(), peer.address.clone());
+        async move { _ = transport.call(&address, call, at_most).await }
+    }
+
     /// 0 for a healthy node, more for a worse one. Pings those that are out of favour, so that they can come back.
     pub fn disfavour(&self, peer: &Arc<Peer>, now: Instant) -> u8 {
         let health = peer.health.lock();

@@ -1,21 +1,27 @@
 //! One query's view of the cluster: one catalog version, one `NOW()`.
 
-use crate::{Broker, QueryOptions, Stats, gather::Reader, split, system, trace::Trace};
+use crate::{Broker, QueryOptions, Stats, exchange::GroupBy, gather::Reader, system, trace::Trace};
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Table};
-use baton_types::{Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec};
+use baton_scan::{partitioned::Plan, run_stage};
+use baton_types::{
+    EnvExt, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec,
+    scan::{Output, Scan},
+};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
-use tokio::{sync::mpsc::Sender, time::Instant};
+use tokio::sync::mpsc::Sender;
+
+/// A later stage runs on the thread that answers requests if it can take at most this long, in nanoseconds.
+const QUICK_STAGE_NANOS: usize = 500_000;
 
 pub(crate) struct Pinned {
     broker: Arc<Broker>,
     catalog: Arc<Catalog>,
     now: Millis,
     options: QueryOptions,
-    deadline: Instant,
     /// The time that a partial answer leaves out, of every table.
     without: Intervals,
     named: Mutex<Vec<TableId>>,
@@ -28,10 +34,9 @@ impl Pinned {
         catalog: Arc<Catalog>,
         now: Millis,
         options: QueryOptions,
-        deadline: Instant,
         without: Intervals,
     ) -> Self {
-        Self { broker, catalog, now, options, deadline, without, named: Mutex::default(), finished: Mutex::default() }
+        Self { broker, catalog, now, options, without, named: Mutex::default(), finished: Mutex::default() }
     }
 
     /// The tables that the query named, and what it read.
@@ -56,6 +61,23 @@ impl Pinned {
     }
 }
 
+/// Runs later stages over the whole result of the reader's scan, here at the broker.
+async fn run_stages(
+    reader: &Reader<'_>,
+    mut rows: RecordBatch,
+    stages: &[Arc<Scan>],
+) -> Result<RecordBatch, QueryError> {
+    for (before, stage) in std::iter::once(reader.scan).chain(stages).zip(stages) {
+        let (before, stage, reserved) = (before.clone(), stage.clone(), reader.reservation());
+        let run = move |most_nanos| run_stage(&before, &rows, &stage, most_nanos, &|bytes| reserved.grow(bytes));
+        rows = match run(QUICK_STAGE_NANOS)? {
+            Some(rows) => rows,
+            None => reader.broker.env.background(move || run(usize::MAX)).await?.expect("it has all the time"),
+        };
+    }
+    Ok(rows)
+}
+
 #[async_trait]
 impl Snapshot for Pinned {
     fn now(&self) -> Millis {
@@ -78,11 +100,16 @@ impl Snapshot for Pinned {
             _ => reader.answer(&intervals).await,
         };
         let rows = match rows {
-            Err(QueryError::TooLarge(_)) if baton_scan::split::applies(&scan.scan) => {
+            Ok(rows) if scan.stages.is_empty() => Ok(rows),
+            Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
+            failed => failed,
+        };
+        let rows = match rows {
+            Err(error @ QueryError::TooLarge(_)) => {
+                let plan = Plan::new(&scan.scan, &scan.stages).ok_or(error)?;
                 // A new reader holds none of the memory that this one reserved.
                 reader = self.reader(scan)?.0;
-                Box::pin(async { split::Rows::in_turn(&reader, &intervals, self.deadline).await?.answer().await })
-                    .await?
+                Box::pin(GroupBy { reader: &reader, intervals: &intervals, plan }.answer()).await?
             }
             rows => rows?,
         };
@@ -92,7 +119,10 @@ impl Snapshot for Pinned {
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
         let (reader, intervals) = self.reader(scan)?;
-        split::Rows::in_turn(&reader, &intervals, self.deadline).await?.stream(to).await?;
+        let plan = Plan::new(&scan.scan, &scan.stages).filter(|_| scan.is_divisible());
+        let plan = plan.ok_or_else(|| QueryError::Internal("the scan cannot be read in shares".into()))?;
+        let has_later_groups = scan.stages.iter().any(|stage| matches!(stage.output, Output::Groups { .. }));
+        GroupBy { reader: &reader, intervals: &intervals, plan }.stream(&to, has_later_groups).await?;
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
         Ok(())
     }

@@ -12,6 +12,8 @@ pub struct Stats {
     pub rows_read: u64,
     pub pieces: u64,
     pub nodes: u64,
+    /// Of the groups that nodes partitioned, because there were too many for one table.
+    pub partitioned_bytes: u64,
 }
 
 impl Stats {
@@ -20,6 +22,7 @@ impl Stats {
         for trace in traces {
             stats.rows_read += trace.read.raw + trace.read.summarised;
             stats.pieces += trace.raw_files + trace.tails + trace.summaries.values().sum::<u64>();
+            stats.partitioned_bytes += trace.run_bytes;
             nodes.extend(&trace.nodes);
         }
         Self { nodes: nodes.len() as u64, ..stats }
@@ -31,8 +34,10 @@ pub(crate) struct Trace {
     /// What the cache supplied.
     pub reused: Option<&'static str>,
     pub second_tries: u64,
-    /// How many scans it was split into, if it was too large.
-    parts: u64,
+    /// If it was partitioned: its steps, the bytes of their runs, and how many of those were on disk.
+    steps: u64,
+    run_bytes: u64,
+    spilled_bytes: u64,
     /// The open buckets of the last sieve, and all.
     sieve: Option<(usize, usize)>,
     raw_files: u64,
@@ -72,17 +77,28 @@ impl Trace {
         }
     }
 
-    pub fn add_part(&mut self, part: &Self) {
-        self.parts += 1;
+    pub fn kept(&mut self, run_bytes: u64, on_disk: u64) {
+        self.run_bytes += run_bytes;
+        self.spilled_bytes += on_disk;
+    }
+
+    pub fn add_step(&mut self, part: &Self) {
+        self.steps += 1;
+        self.kept(part.run_bytes, part.spilled_bytes);
         self.second_tries += part.second_tries;
-        (self.raw_files, self.tails, self.summaries) = (part.raw_files, part.tails, part.summaries.clone());
+        if !part.nodes.is_empty() {
+            (self.raw_files, self.tails, self.summaries) = (part.raw_files, part.tails, part.summaries.clone());
+        }
         let reads = std::iter::once(part.read).chain(std::iter::repeat(RowsRead::default()));
         part.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
     }
 
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
-        lines.extend((self.parts > 0).then(|| format!("too large for one pass: split into {} scans", self.parts)));
+        if self.steps > 0 {
+            let Self { steps, run_bytes, spilled_bytes, .. } = self;
+            lines.push(format!("partitioned: {steps} steps made {run_bytes} bytes of groups, {spilled_bytes} on disk"));
+        }
         lines.extend(
             self.sieve.map(|(open, all)| format!("sieve: groups made in {open} of {all} buckets, the rest bounded")),
         );

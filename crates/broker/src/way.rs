@@ -1,7 +1,7 @@
-//! How the rows of a scan are read: on trial, through a sieve, or whole. It can cost time, never a right answer.
+//! How the rows of a scan are read: on trial, through a sieve, whole, or in partitions. It can cost time, never a right answer.
 
 use baton_scan::sieve::Sizes;
-use baton_types::scan::{Scan, Sieve, Trial};
+use baton_types::scan::{Grouping, Scan, Sieve, Trial};
 use std::sync::Arc;
 
 /// After so many sieves in a row have proved nothing, all groups are made.
@@ -12,18 +12,19 @@ pub(crate) struct Way {
     /// With its sieve, if any.
     pub scan: Arc<Scan>,
     on_trial: bool,
+    /// Set if the groups are partitioned.
+    pub partitioned: Option<Grouping>,
     /// How many ways have failed since the last result.
     failures: u8,
 }
 
 impl Way {
     pub fn first(scan: &Arc<Scan>) -> Self {
-        Self { scan: scan.clone(), on_trial: true, failures: 0 }
+        Self { scan: scan.clone(), on_trial: true, partitioned: None, failures: 0 }
     }
 
-    /// Through the scan's own sieve, if it has one, and no other.
-    pub fn as_it_is(scan: &Arc<Scan>) -> Self {
-        Self { on_trial: false, ..Self::first(scan) }
+    pub fn partitioned(scan: &Arc<Scan>, grouping: Grouping) -> Self {
+        Self { on_trial: false, partitioned: Some(grouping), ..Self::first(scan) }
     }
 
     /// After this one has failed, and its ceilings suggest `sieve`.
@@ -35,7 +36,12 @@ impl Way {
             (_, None) => "none",
         };
         metrics::counter!("baton_broker_sieves_total", "chosen" => outcome).increment(1);
-        Self { scan: Arc::new(Scan { sieve, ..Scan::clone(&self.scan) }), on_trial: false, failures: self.failures + 1 }
+        Self {
+            scan: Arc::new(Scan { sieve, ..Scan::clone(&self.scan) }),
+            on_trial: false,
+            partitioned: None,
+            failures: self.failures + 1,
+        }
     }
 
     pub fn succeeded(&mut self) {

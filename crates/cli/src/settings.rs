@@ -30,12 +30,15 @@ pub struct Settings {
     /// `text` or `json`
     #[arg(long, value_enum, default_value = "text")]
     pub log_format: LogFormat,
-    /// What all scans on an ingester or server may use together [default: 4GiB, or 30% of --memory]
+    /// What all scans on an ingester or server may use together [default: 8GiB, or 30% of --memory]
     #[arg(long, value_name = "SIZE")]
     scan_memory: Option<Size>,
     /// What an ingester may fetch ahead from Kafka; partitions with a backlog take turns beyond it [default: 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     kafka_memory: Option<Size>,
+    /// What large group-bys may keep on the disk of an ingester or server, once they fill its memory
+    #[arg(long, value_name = "SIZE", default_value = "64GiB")]
+    pub spill_disk: Size,
     /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<Size>,
@@ -67,7 +70,7 @@ impl Settings {
     }
 
     pub fn scan_memory(&self) -> usize {
-        self.scan_memory.map_or((4 << 30).min(self.memory() / 10 * 3), |size| size.0)
+        self.scan_memory.map_or((8 << 30).min(self.memory() / 10 * 3), |size| size.0)
     }
 
     pub fn kafka_memory(&self) -> usize {
@@ -203,7 +206,7 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "The cache of partial aggregates" cache_memory: Size = cache_bytes in 10,
     "For the partials of all running queries; one may have half" merge_memory: Size = merge_bytes in 25,
     "For the bodies of all appends and uploads; further ones wait unread" upload_memory: Size = upload_bytes in 15,
-    "One query's groups on each server or ingester, which needs up to three times this; larger group-bys take several passes" node_memory: Size = node_bytes,
+    "One query's groups on each server or ingester, in one table; larger group-bys are partitioned" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,
 });
 

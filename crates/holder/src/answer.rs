@@ -1,14 +1,12 @@
 //! The reply to a scan, while it is put together.
 
-use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
+use crate::Exchange;
+use baton_scan::{Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
-use baton_wire::{CallError, RowsRead, RunScan, Scanned, answer};
+use baton_wire::{CallError, RowsRead, RunScan, Scanned};
 use bytes::Bytes;
 use metrics::counter;
 use std::sync::Arc;
-
-/// A larger partial is encoded off the threads that answer requests, and counts in the pool's memory meanwhile.
-const LARGE_BYTES: usize = 1 << 20;
 
 /// Its user either adds all the rows of a piece, or none and declines it.
 pub struct Answer {
@@ -25,7 +23,8 @@ impl Answer {
     pub fn new(request: &RunScan) -> Self {
         let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
-        let limits = Limits { memory_bytes, trial: request.trial, standing: request.standing };
+        let limits =
+            Limits { memory_bytes, trial: request.trial, standing: request.standing, grouping: request.grouping };
         Self { query, scan, asked, limits, partial: None, stats: Stats::default(), declined: Vec::new() }
     }
 
@@ -55,39 +54,17 @@ impl Answer {
         self.partial = Some(partial);
     }
 
-    /// The encoded reply. A large one counts in the pool's memory until it has been sent.
-    pub async fn finish(self, env: &dyn Env, pool: &Pool) -> Result<Bytes, CallError> {
-        let Self { query, scan, asked, partial, stats, mut declined, .. } = self;
+    /// The encoded reply.
+    pub async fn finish(self, exchange: &Arc<Exchange>) -> Result<Bytes, CallError> {
+        let Self { query, scan, asked, limits, partial, stats, mut declined } = self;
         let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
         let read = RowsRead { raw: stats.raw, summarised: stats.summarised, indexed: stats.indexed };
-        let decoded_bytes = partial.decoded_bytes() as u64;
-        let reply = move |partial| answer::<RunScan>(Scanned { partial, decoded_bytes, covered, declined, read });
-        if partial.heap_bytes() <= LARGE_BYTES {
-            return reply(partial.encode());
-        }
-        // The encoded partial is made beside it, and the reply beside that.
-        let held = pool.hold(partial.heap_bytes() + partial.decoded_bytes());
-        let encode = move || {
-            let (encoded, _until_done) = (partial.encode(), held);
-            drop(partial);
-            reply(encoded)
-        };
-        let bytes = env.compute(encode).await?;
-        Ok(Bytes::from_owner(Unsent { _held: pool.hold(bytes.len()), bytes }))
-    }
-}
-
-struct Unsent {
-    bytes: Bytes,
-    _held: Held,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        exchange
+            .reply::<RunScan>(partial, limits.grouping, move |produced| Scanned { produced, covered, declined, read })
+            .await
     }
 }
 

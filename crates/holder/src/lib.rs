@@ -2,6 +2,8 @@
 
 mod answer;
 mod deep;
+mod exchange;
 
 pub use answer::{Answer, refusal};
 pub use deep::{Deep, FetchError, Wanted};
+pub use exchange::Exchange;

@@ -108,7 +108,7 @@ impl Ingester {
         }
         let scanned = answer.scan(&self.pool, inputs.finish()).await.map_err(refusal)?;
         answer.add(&*self.env, scanned).await;
-        answer.finish(&*self.env, &self.pool).await
+        answer.finish(&self.exchange).await
     }
 
     async fn find<'a>(

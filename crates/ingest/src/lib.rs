@@ -26,7 +26,7 @@ mod write;
 
 use async_trait::async_trait;
 use baton_catalog::Node;
-use baton_holder::Deep;
+use baton_holder::{Deep, Exchange};
 use baton_log::Log;
 use baton_scan::Pool;
 use baton_storage::Store;
@@ -108,6 +108,7 @@ pub struct Ingester {
     deep: Deep,
     log: Arc<dyn Log>,
     pool: Arc<Pool>,
+    exchange: Arc<Exchange>,
     slots: RwLock<BTreeMap<(TableId, Partition), Arc<Slot>>>,
     /// The catalog version that `slots` reflect.
     version: AtomicU64,
@@ -139,6 +140,7 @@ impl Ingester {
                 Report { problem: report.problem.clone().or_else(|| store.problems().pop()), ..report }
             };
             Self {
+                exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
                 leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
                 deep: Deep::new(env.clone(), deep.clone()),
                 budgets: memory::Budgets::new(config.work_bytes),
@@ -243,7 +245,7 @@ impl Handler for Ingester {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
-            other => Err(other.misdirected()),
+            other => self.exchange.handle(other).await,
         }
     }
 }

@@ -9,7 +9,7 @@ use baton_scan::{Partial, Pool};
 use baton_storage::{MemoryStore, Store, StoreError};
 use baton_types::{
     Epoch, Intervals, NodeId, Offset, Partition, QueryId, Span, SystemEnv, TableId, TableSpec,
-    scan::{Aggregate, Filter, Function, Output, Scan},
+    scan::{Aggregate, Filter, Function, Grouping, Output, Scan},
     time::DAY,
 };
 use baton_wire::*;
@@ -192,10 +192,12 @@ impl Rig {
             read_through: false,
             memory_bytes: u64::MAX,
             trial: None,
+            grouping: Grouping::Whole { most_groups: u64::MAX },
             standing: Default::default(),
         };
         let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
-        let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
+        let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
+        let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
         reply.declined.pop().map_or(Ok(rows.column(0).as_primitive::<Int64Type>().value(0)), |(_, why)| Err(why))
     }
 }

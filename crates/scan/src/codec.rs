@@ -30,6 +30,12 @@ impl Writer {
         self.0.extend_from_slice(bytes);
     }
 
+    /// Ends a partial that starts at `start`.
+    pub fn checksum_from(&mut self, start: usize) {
+        let checksum = xxhash_rust::xxh3::xxh3_64(&self.0[start..]);
+        self.0.extend(checksum.to_le_bytes());
+    }
+
     /// The count; unless that is 0, the least, a width, and what each exceeds the least by.
     pub fn words(&mut self, words: impl ExactSizeIterator<Item = i64> + Clone) {
         self.number(words.len() as u64);
@@ -49,6 +55,12 @@ impl Writer {
             0x1_0000..=0xffff_ffff => self.narrowed::<4>(offsets),
             _ => self.narrowed::<8>(offsets),
         }
+    }
+
+    /// [`Self::words`] of a word for each of some places, each of which is looked up only once.
+    pub fn words_at(&mut self, places: &[u32], word: impl Fn(u32) -> i64) {
+        let words: Vec<_> = places.iter().map(|&place| word(place)).collect();
+        self.words(words.iter().copied());
     }
 
     fn narrowed<const WIDTH: usize>(&mut self, offsets: impl ExactSizeIterator<Item = u64>) {

@@ -1,8 +1,13 @@
 //! A column of plain values: what expressions yield, what dictionaries hold, and what results are made of.
 
 use crate::codec::{Malformed, Reader, Writer};
-use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray};
+use arrow_array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray,
+    cast::AsArray,
+    types::{Float64Type, Int64Type, TimestampMillisecondType},
+};
 use arrow_buffer::{NullBuffer, OffsetBuffer};
+use baton_segment::prefetch;
 use baton_types::{ColumnType, QueryError, Value};
 use std::{cmp::Ordering, sync::Arc};
 
@@ -27,6 +32,15 @@ pub(crate) enum Cell<'a> {
     Null,
     Word(i64),
     Text(&'a [u8]),
+}
+
+impl Cell<'_> {
+    /// Orders two cells of one column.
+    #[inline]
+    pub fn compare(self, other: Self, descending: bool, nulls_first: bool) -> Ordering {
+        let reverse = if self == Cell::Null || other == Cell::Null { !nulls_first } else { descending };
+        if reverse { other.cmp(&self) } else { self.cmp(&other) }
+    }
 }
 
 impl<'a> From<&'a Value> for Cell<'a> {
@@ -139,9 +153,36 @@ impl Vector {
 
     /// Orders two of its rows.
     pub fn compare(&self, a: u32, b: u32, descending: bool, nulls_first: bool) -> Ordering {
-        let (a, b) = (self.get(a as usize), self.get(b as usize));
-        let reverse = if a == Cell::Null || b == Cell::Null { !nulls_first } else { descending };
-        if reverse { b.cmp(&a) } else { a.cmp(&b) }
+        self.get(a as usize).compare(self.get(b as usize), descending, nulls_first)
+    }
+
+    /// The bytes of its longest string.
+    pub fn longest(&self) -> usize {
+        if !self.is_text {
+            return 0;
+        }
+        let first = self.words.first().copied().unwrap_or(0);
+        self.words.windows(2).fold(first, |longest, ends| longest.max(ends[1] - ends[0])) as usize
+    }
+
+    /// The array must be of the type that [`Self::into_arrow`] gives for `kind`.
+    pub fn from_arrow(array: &ArrayRef, kind: ColumnType) -> Self {
+        let mut vector = Self::new(kind);
+        let mut push = |cell: Option<Cell>| vector.push(cell.unwrap_or(Cell::Null));
+        match kind {
+            ColumnType::Long => array.as_primitive::<Int64Type>().iter().for_each(|it| push(it.map(Cell::Word))),
+            ColumnType::Timestamp => {
+                array.as_primitive::<TimestampMillisecondType>().iter().for_each(|it| push(it.map(Cell::Word)));
+            }
+            ColumnType::Double => {
+                array.as_primitive::<Float64Type>().iter().for_each(|it| push(it.map(to_word).map(Cell::Word)));
+            }
+            ColumnType::Boolean => array.as_boolean().iter().for_each(|it| push(it.map(i64::from).map(Cell::Word))),
+            ColumnType::String => {
+                array.as_string::<i32>().iter().for_each(|it| push(it.map(str::as_bytes).map(Cell::Text)));
+            }
+        }
+        vector
     }
 
     /// Of text, for Arrow.
@@ -175,6 +216,22 @@ impl Vector {
             to.words(self.words.iter().copied());
         }
         to.words(self.nulls.iter().map(|&null| null.into()));
+    }
+
+    /// What [`Self::write`] gives for a vector of only these rows.
+    pub fn write_rows(&self, rows: &[u32], to: &mut Writer) {
+        if self.is_text {
+            rows.iter().for_each(|&row| prefetch(&self.words, row as usize));
+            let texts: Vec<_> = rows.iter().map(|&row| self.text(row as usize)).collect();
+            texts.iter().for_each(|text| prefetch(text, 0));
+            to.words(texts.iter().map(|text| text.len() as i64));
+            to.number(texts.iter().map(|text| text.len() as u64).sum());
+            texts.iter().for_each(|text| to.0.extend_from_slice(text));
+        } else {
+            to.words_at(rows, |row| self.words[row as usize]);
+        }
+        let has_nulls = !self.nulls.is_empty() && rows.iter().any(|&row| self.is_null(row as usize));
+        to.words_at(if has_nulls { rows } else { &[] }, |row| self.is_null(row as usize).into());
     }
 
     pub fn read(kind: ColumnType, from: &mut Reader) -> Result<Self, Malformed> {

@@ -1,11 +1,15 @@
 //! Scans large enough for several lanes: their results, their limits, and how they end.
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, cast::AsArray, types::Int64Type};
-use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here};
+use baton_scan::{
+    Input, Limits, Partial, Pool, ScanError,
+    partitioned::{PARTITIONS, Plan, Spill},
+    run_here,
+};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
     ColumnType, TableSpec, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Standing, Top},
+    scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Scan, Standing, Top},
 };
 use futures::future::join_all;
 use std::{
@@ -241,4 +245,27 @@ fn a_result_asks_for_memory_before_it_repeats_a_string() {
         Ok(())
     };
     assert_eq!((partial.finish_within(&scan, &reserve).unwrap().num_rows(), asked.get()), (97, 97 * 10_000));
+}
+
+/// The pool's memory holds a tenth of the groups, and a thread's table not even one partition of them.
+#[tokio::test]
+async fn groups_that_fill_the_memory_go_to_disk_and_are_refused_only_when_that_is_full() {
+    let functions = [Function::Rows, Function::Max(text(200))];
+    let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
+    let output = Output::Groups { keys: vec![column("name"), column("id")], aggregates };
+    let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None });
+    let [name, id, rows, _] = scan.result_columns().try_into().map(|all: [_; 4]| all.map(Expr::Column)).unwrap();
+    let functions = [Function::Rows, Function::Sum(id), Function::Sum(rows), Function::CountDistinct(name)];
+    let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
+    let totals = Scan { output: Output::Groups { keys: Vec::new(), aggregates }, ..Scan::clone(&scan) };
+    let plan = Plan::new(&scan, &[Arc::new(totals)]).unwrap();
+    let limits = Limits { grouping: Grouping::Partitioned { table_groups: 1 << 18 }, ..Limits::default() };
+    let (all, inputs) = (std::slice::from_ref(&(0..PARTITIONS)), [&INPUTS[..3], &INPUTS[..1]].concat());
+
+    let pool = |bytes| Pool::with_spill(16, 24 * MIB, Some(Spill { folder: std::env::temp_dir(), bytes }));
+    let partial = plan.run_on(&pool(1 << 30), &inputs, limits, all).await.unwrap().remove(0);
+    let groups = 3 * FILE_ROWS;
+    let expected = [groups, groups * (groups - 1) / 2, groups + FILE_ROWS, NAMES];
+    assert_eq!([0, 1, 2, 3].map(|column| longs(&partial, &plan.last, column)[0]), expected);
+    assert!(matches!(plan.run_on(&pool(1 << 20), &inputs, limits, all).await, Err(ScanError::TooLarge(_))));
 }

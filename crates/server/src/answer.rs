@@ -56,7 +56,7 @@ impl Server {
             }
         }
         left.into_iter().for_each(|((position, _), why)| answer.decline(position, why));
-        answer.finish(&*self.env, &self.pool).await
+        answer.finish(&self.exchange).await
     }
 
     /// Adds to the answer the pieces that can be read. Returns the others, each with the reason.

@@ -15,7 +15,7 @@ mod summarise;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
-use baton_holder::{Deep, Wanted};
+use baton_holder::{Deep, Exchange, Wanted};
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
@@ -86,6 +86,7 @@ pub struct Server {
     leader: Arc<Leader>,
     deep: Deep,
     pool: Arc<Pool>,
+    exchange: Arc<Exchange>,
     shelf: Arc<Shelf>,
     recheck: Arc<Recheck>,
     borrowed: Borrowed,
@@ -119,6 +120,7 @@ impl Server {
             ..Report::default()
         };
         Arc::new(Self {
+            exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
             borrowed: Borrowed::new(config.read_through_bytes),
             job_memory: Budget::new(config.job_bytes),
@@ -185,7 +187,7 @@ impl Handler for Server {
                 let mend = |file| async move { self.shelf.mend(Wanted::Exactly(file)).await.map(drop) };
                 answer::<Mend>(for_all(files, mend).await?)
             }
-            other => Err(other.misdirected()),
+            other => self.exchange.handle(other).await,
         }
     }
 }

@@ -10,11 +10,11 @@ use baton_storage::{DirStore, MemoryStore, Store};
 use baton_types::{
     Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Level, Offset, PartFile,
     QueryId, SystemEnv, TableSpec, Version,
-    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
-    Call, CallError, Cut, Handler, Hold, Inventory, Job, Mend, Piece, Release, Request, RunJob, RunScan, SectionSource,
-    Transport, TransportExt,
+    Call, CallError, Cut, Handler, Hold, Inventory, Job, Mend, Piece, Produced, Release, Request, RunJob, RunScan,
+    SectionSource, Transport, TransportExt,
 };
 use bytes::Bytes;
 use std::{
@@ -153,12 +153,14 @@ impl Rig {
                 read_through,
                 memory_bytes: u64::MAX,
                 trial: None,
+                grouping: Grouping::Whole { most_groups: u64::MAX },
                 standing: Default::default(),
             })
             .await
             .unwrap();
         assert_eq!(reply.covered as usize + reply.declined.len(), files.len());
-        let rows = Partial::decode(&scan, reply.partial).unwrap().finish(&scan).unwrap();
+        let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
+        let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
         reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().value(0))
     }
 

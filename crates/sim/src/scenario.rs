@@ -1,7 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::world::{Dice, Weather, ms};
-use baton_broker::{SieveSizes, Tending};
+use baton_broker::{Partitioning, SieveSizes, Tending};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -179,6 +179,14 @@ impl Scenario {
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
         let tending = Tending { every: dice.duration(500, 5_000), rows_for_a_read: 5 };
-        baton_broker::Config { cache_bytes, sieves, tending, ..baton_broker::Config::new(node, coordinators) }
+        // So that some group-bys of a few hundred groups are partitioned, in several runs.
+        let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };
+        baton_broker::Config {
+            cache_bytes,
+            sieves,
+            partitioning,
+            tending,
+            ..baton_broker::Config::new(node, coordinators)
+        }
     }
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 25] = [
+const MUST_HAPPEN: [&str; 26] = [
     "answers that used a cache",
     "answers that used a sieve",
     "answers that used a summary",
+    "answers that were partitioned",
     "checkpoints with events too old",
     "deep files restored",
     "deleted time reopened",

@@ -244,8 +244,8 @@ impl Engine {
         let mut reads = stream::iter(reads).buffered(CONCURRENT_SCANS);
         let (mut fetched, mut held) = (Vec::<Fetched>::new(), Reservation::default());
         while let Some(rows) = reads.next().await {
-            // Only one can come in shares, after all the others: two could each have a turn that the other waits for.
-            let may_come_in_shares = scans[fetched.len()].is_some_and(|scan| scan.scan.is_divisible())
+            // Only one can come in shares, since a worker process asks for one scan's shares at a time.
+            let may_come_in_shares = scans[fetched.len()].is_some_and(TableScan::is_divisible)
                 && fetched.iter().all(|earlier| earlier.whole().is_some());
             fetched.push(match rows {
                 Ok(rows) => {

@@ -3,7 +3,7 @@
 use crate::{Rows, catalog::Source, plan::Plan};
 use baton_types::{
     ColumnType, Intervals, Snapshot, Span, TableScan, Value,
-    scan::{Aggregate, Expr, Filter, Function, Output},
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
     time::{self, Period},
 };
 use datafusion::{
@@ -58,12 +58,21 @@ fn join(parts: impl IntoIterator<Item = String>, separator: &str) -> String {
     parts.into_iter().collect::<Vec<_>>().join(separator)
 }
 
-fn scan_lines(TableScan { intervals, scan, .. }: &TableScan) -> Vec<String> {
+fn scan_lines(TableScan { intervals, scan, stages, .. }: &TableScan) -> Vec<String> {
     let time = match intervals {
         _ if *intervals == Intervals::all() => String::new(),
         _ if intervals.is_empty() => "none".into(),
         _ => intervals.to_string(),
     };
+    let mut lines = stage_lines(time, scan);
+    for stage in stages {
+        lines.push("then:".into());
+        lines.extend(stage_lines(String::new(), stage).iter().map(|line| format!("  {line}")));
+    }
+    lines
+}
+
+fn stage_lines(time: String, scan: &Scan) -> Vec<String> {
     let (label, values, aggregates) = match &scan.output {
         Output::Groups { keys, aggregates } => ("group by", keys, &aggregates[..]),
         Output::Rows(values) => ("rows of", values, &[][..]),
@@ -133,7 +142,6 @@ fn expr(value: &Expr) -> String {
         Expr::Arithmetic(left, operator, right) => {
             format!("({} {} {})", expr(left), ["+", "-", "*", "/", "%"][*operator as usize], expr(right))
         }
-        Expr::Hash(values, _) => format!("HASH({})", join(values.iter().map(expr), ", ")),
         Expr::Case(branches, otherwise) => {
             let branches = branches.iter().map(|(when, then)| format!("WHEN {} THEN {}", filter(when), expr(then)));
             format!("CASE {} ELSE {} END", join(branches, " "), expr(otherwise))

@@ -22,6 +22,8 @@ pub struct Template {
     condition: Condition,
     /// Has the filter that the condition gives if only times change, so that binding can return this very `Arc`.
     scan: Arc<Scan>,
+    /// These have no holes.
+    stages: Vec<Arc<Scan>>,
 }
 
 /// A value that is known once the query's literals, parameters and time are.
@@ -60,10 +62,10 @@ pub enum Condition {
 }
 
 impl Template {
-    pub fn new(table: String, condition: Condition, mut scan: Scan) -> Self {
+    pub fn new(table: String, condition: Condition, mut scan: Scan, stages: Vec<Arc<Scan>>) -> Self {
         let parts = if let Condition::All(parts) = &condition { &parts[..] } else { &[] };
         scan.filter = split(all(parts.iter().filter_map(|part| part.bind(&[]).ok()))).1;
-        Self { table, condition, scan: Arc::new(scan) }
+        Self { table, condition, scan: Arc::new(scan), stages }
     }
 
     pub fn bind(&self, slots: &[Value]) -> Result<TableScan> {
@@ -73,7 +75,7 @@ impl Template {
         } else {
             Arc::new(Scan { filter, output: self.scan.output.clone(), top: self.scan.top.clone(), sieve: None })
         };
-        Ok(TableScan { table: self.table.clone(), intervals, scan })
+        Ok(TableScan { table: self.table.clone(), intervals, scan, stages: self.stages.clone() })
     }
 }
 

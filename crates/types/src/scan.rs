@@ -40,6 +40,16 @@ pub struct Trial {
     pub bits: u8,
 }
 
+/// How a node keeps a scan's groups. It never changes a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grouping {
+    /// In one partial, which it sends. A thread that finds over `most_groups` groups and distinct values early on gives
+    /// the scan up as too large, since partitioning it is then faster.
+    Whole { most_groups: u64 },
+    /// In partitions, which it keeps for the next stage. A thread's table holds up to `table_groups` at a time.
+    Partitioned { table_groups: u64 },
+}
+
 /// What a read has to go on, besides its cost, when there is more work than cores. It never changes a result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
@@ -126,8 +136,6 @@ pub enum Expr {
         #[serde(deserialize_with = "nested_list")] Vec<(Filter, Expr)>,
         #[serde(deserialize_with = "nested")] Box<Expr>,
     ),
-    /// A long of 1 to 63 bits, evenly spread, and the same wherever the values are, nulls included. Never null.
-    Hash(#[serde(deserialize_with = "nested_list")] Vec<Expr>, u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -238,7 +246,7 @@ impl Expr {
             Self::TimeFloor(_) => ColumnType::Timestamp,
             Self::ToDouble(_) => ColumnType::Double,
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
-            Self::Arithmetic(..) | Self::Hash(..) => ColumnType::Long,
+            Self::Arithmetic(..) => ColumnType::Long,
             Self::Case(_, otherwise) => otherwise.kind(),
         }
     }
@@ -248,7 +256,6 @@ impl Expr {
         match self {
             Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => false,
             Self::ToDouble(inner) => inner.can_fail(),
-            Self::Hash(values, _) => values.iter().any(Self::can_fail),
             Self::Arithmetic(left, operator, right) => {
                 let divides = matches!(operator, Operator::Divide | Operator::Remainder);
                 // The least long overflows when it is divided by -1.
@@ -268,7 +275,6 @@ impl Expr {
             Self::Column(_) | Self::TimeFloor(_) => visit(self),
             Self::Literal(..) => {}
             Self::ToDouble(inner) => inner.for_each_input(visit),
-            Self::Hash(values, _) => values.iter().for_each(|value| value.for_each_input(visit)),
             Self::Arithmetic(left, _, right) => {
                 left.for_each_input(visit);
                 right.for_each_input(visit);
@@ -286,6 +292,15 @@ impl Expr {
 
 impl Function {
     pub fn argument(&self) -> Option<&Expr> {
+        use Function::*;
+        match self {
+            Rows => None,
+            Count(it) | Sum(it) | Avg(it) | Min(it) | Max(it) | CountDistinct(it) | ApproxDistinct(it) => Some(it),
+            ApproxQuantile(it, _) => Some(it),
+        }
+    }
+
+    pub fn argument_mut(&mut self) -> Option<&mut Expr> {
         use Function::*;
         match self {
             Rows => None,
@@ -328,11 +343,6 @@ impl Scan {
         counter.0
     }
 
-    /// Whether its result is that of some of the keys followed by that of the others.
-    pub fn is_divisible(&self) -> bool {
-        self.top.is_none() && matches!(&self.output, Output::Groups { keys, .. } if !keys.is_empty())
-    }
-
     /// The types of the result's columns.
     pub fn kinds(&self) -> Vec<ColumnType> {
         match &self.output {
@@ -343,9 +353,20 @@ impl Scan {
         }
     }
 
-    /// The result's columns are all nullable, and named `c0`, `c1` and so on.
+    /// The result's columns, as a later stage names them: `c0`, `c1` and so on.
+    pub fn result_columns(&self) -> Vec<Column> {
+        let column = |(position, kind)| Column { name: format!("c{position}"), kind };
+        self.kinds().into_iter().enumerate().map(column).collect()
+    }
+
+    /// Which of [`Self::result_columns`] has this name.
+    pub fn result_position(name: &str) -> Option<usize> {
+        name.strip_prefix('c')?.parse().ok()
+    }
+
+    /// Of [`Self::result_columns`], which are all nullable.
     pub fn schema(&self) -> Schema {
-        let field = |(i, kind): (usize, ColumnType)| Field::new(format!("c{i}"), kind.arrow(), true);
-        Schema::new(self.kinds().into_iter().enumerate().map(field).collect::<Vec<_>>())
+        let field = |Column { name, kind }| Field::new(name, kind.arrow(), true);
+        Schema::new(self.result_columns().into_iter().map(field).collect::<Vec<_>>())
     }
 }

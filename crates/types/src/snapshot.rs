@@ -1,6 +1,9 @@
 //! Where SQL meets the cluster.
 
-use crate::{Intervals, Millis, QueryError, TableSpec, scan::Scan};
+use crate::{
+    Intervals, Millis, QueryError, TableSpec,
+    scan::{Output, Scan},
+};
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
@@ -13,6 +16,21 @@ pub struct TableScan {
     pub table: String,
     pub intervals: Intervals,
     pub scan: Arc<Scan>,
+    /// Further scans, such as a `HAVING` or a second group-by. Each reads the [`Scan::result_columns`] of the one before,
+    /// which is a group-by without a top.
+    pub stages: Vec<Arc<Scan>>,
+}
+
+impl TableScan {
+    /// The scan whose result is that of the whole.
+    pub fn last(&self) -> &Arc<Scan> {
+        self.stages.last().unwrap_or(&self.scan)
+    }
+
+    /// Whether its result is that of some of its groups followed by that of the others.
+    pub fn is_divisible(&self) -> bool {
+        self.last().top.is_none() && matches!(&self.scan.output, Output::Groups { keys, .. } if !keys.is_empty())
+    }
 }
 
 /// The tables as of one catalog version. Every scan of one query goes through the same snapshot.
@@ -26,10 +44,10 @@ pub trait Snapshot: Send + Sync {
     /// The same `Arc` for as long as the table's definition is unchanged.
     fn table(&self, name: &str) -> Option<Arc<TableSpec>>;
 
-    /// The scan's whole, final result, with the columns that [`Scan::schema`] names.
+    /// The scan's whole, final result, with the columns that [`Scan::schema`] names for [`TableScan::last`].
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError>;
 
-    /// The result of a scan that [`Scan::is_divisible`], and is too large for [`Self::scan`], a share of its groups at a time.
+    /// The result of a scan that [`TableScan::is_divisible`], and is too large for [`Self::scan`], a share of its groups at a time.
     /// `Ok` means that every group was sent once and whole, unless the receiver went first. After an error, what was
     /// sent is no answer.
     async fn scan_in_shares(&self, _: &TableScan, _: Sender<RecordBatch>) -> Result<(), QueryError> {

@@ -3,12 +3,14 @@
 //! Every exchange is one request and one reply. Any request may be lost, repeated or arrive very late.
 
 mod call;
+mod exchange_messages;
 mod leader;
 mod log_messages;
 mod messages;
 mod tcp;
 
 pub use call::{Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
+pub use exchange_messages::*;
 pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;
 pub use messages::*;

@@ -1,13 +1,14 @@
 //! Every request that one node can send to another.
 
-use crate::{AppendLog, Call, CallError, FetchLog, LogReply, ReleaseLog};
+use crate::{
+    AppendLog, Call, CallError, FetchLog, FetchRuns, FetchedRuns, KeepRuns, LogReply, Produced, Reduce, ReleaseLog,
+};
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile,
     Partition, QueryId, SummaryId, TableId, TableSpec, Version,
-    scan::{Scan, Standing, Trial},
+    scan::{Grouping, Scan, Standing, Trial},
 };
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -52,6 +53,9 @@ requests! {
     // To servers and ingesters
     Ping -> ();
     RunScan -> Scanned;
+    KeepRuns -> ();
+    FetchRuns -> FetchedRuns;
+    Reduce -> Produced;
     // To servers
     Hold -> ();
     Release -> ();
@@ -307,6 +311,7 @@ pub struct RunScan {
     /// What its partials may take on the node.
     pub memory_bytes: u64,
     pub trial: Option<Trial>,
+    pub grouping: Grouping,
     pub standing: Standing,
 }
 
@@ -316,12 +321,10 @@ pub enum Piece {
     Tail(TailPiece),
 }
 
-/// Invariant: `partial` has all the rows of every piece that was asked for, except none of those `declined`.
+/// Invariant: `produced` has all the rows of every piece that was asked for, except none of those `declined`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Scanned {
-    pub partial: Bytes,
-    /// What `partial` takes in memory once it has been decoded.
-    pub decoded_bytes: u64,
+    pub produced: Produced,
     /// How many pieces it has. With the declined, they must add up to those asked for.
     pub covered: u32,
     /// Which pieces, by position, and why.

@@ -50,7 +50,7 @@ pub struct OnePartition {
 
 pub(super) async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
     let scan = Arc::new(Scan::count(filter));
-    let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan };
+    let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan, stages: Vec::new() };
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
     let counted = by.service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;

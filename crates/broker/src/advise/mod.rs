@@ -86,7 +86,7 @@ impl Sample<'_> {
             top: None,
             sieve: None,
         });
-        let scan = TableScan { table: self.spec.name.clone(), intervals: self.window.into(), scan };
+        let scan = TableScan { table: self.spec.name.clone(), intervals: self.window.into(), scan, stages: Vec::new() };
         let groups: RecordBatch = self.snapshot.scan(&scan).await?;
         Ok(groups.column(by.len()).as_primitive::<Int64Type>().values().iter().map(|rows| *rows as f64).collect())
     }

@@ -7,7 +7,7 @@ use baton_catalog::{Node, Replica, Role, Snapshots};
 use baton_coordinator::Coordinator;
 use baton_ingest::Ingester;
 use baton_log::{LogNode, Logs};
-use baton_scan::Pool;
+use baton_scan::{Pool, partitioned::Spill};
 use baton_server::Server;
 use baton_sql::{Engine, Limits};
 use baton_storage::{CatalogHome, DirStore, Store};
@@ -51,7 +51,8 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     let logs = Logs::new(transport.clone(), args.log.clone());
     let log = || Arc::new(logs.with_kafka(kafka).with_kafka_memory(settings.kafka_memory() as u64));
     // The other half is for tables that double, and for merges.
-    let pool = || Pool::new(threads, settings.scan_memory() / 2);
+    let spill = Spill { folder: args.dir.clone(), bytes: settings.spill_disk.0 as u64 };
+    let pool = || Pool::with_spill(threads, settings.scan_memory() / 2, Some(spill));
     let disk = args.dir.join("data");
     Ok(match node.role {
         Role::Log => {

@@ -8,6 +8,7 @@ use crate::{
         totals::Targets,
     },
     select::{
+        Columns,
         batch::{Batch, take},
         cost::RowCost,
         find_column, full_column,
@@ -17,7 +18,7 @@ use crate::{
     summary,
     vector::Vector,
 };
-use baton_segment::{BLOCK, Column, Kind, Mask, Section, vectorized};
+use baton_segment::{BLOCK, Column, Kind, Mask, vectorized};
 use baton_types::{
     ColumnType,
     scan::{Aggregate, Expr, Filter, Function},
@@ -111,31 +112,35 @@ impl<'a> Feed<'a> {
         function: &'a Function,
         filter: &'a Filter,
         before: Option<&Aggregate>,
-        section: &'a Section,
+        columns: Columns<'a>,
     ) -> Result<Self> {
         let counts = |function: &Function| matches!(function, Function::Count(_));
         let read_already = before.is_some_and(|it| {
             let alike = operand(&it.function) == operand(function) && it.filter == *filter;
-            alike && !counts(&it.function) && Source::partly(&it.function, section).is_none()
+            alike && !counts(&it.function) && Source::partly(&it.function, columns).is_none()
         });
-        let source = match (operand(function), summary::stored_in(section, function)?) {
+        let stored = match columns.summary() {
+            Some(section) => summary::stored_in(section, function)?.map(|stored| (section, stored)),
+            None => None,
+        };
+        let source = match (operand(function), stored) {
             (None, _) => Source::Rows,
-            (_, Some((nulls, state))) => Source::Stored {
+            (_, Some((section, (nulls, state)))) => Source::Stored {
                 nulls: full_column(section, &nulls)?,
                 needs_state: state.is_some(),
                 state: state.map_or(Ok(None), |state| find_column(section, &state.name, state.kind))?,
             },
-            (Some(_), None) if read_already && section.summary().is_none() => Source::Again,
-            (Some(value), None) => match Term::bind(value, section)? {
+            (Some(_), None) if read_already && columns.summary().is_none() => Source::Again,
+            (Some(value), None) => match Term::bind(value, columns)? {
                 Term::Column(column) if counts(function) => Source::Presence(column),
-                term => Source::partly(function, section).unwrap_or(Source::Values(term)),
+                term => Source::partly(function, columns).unwrap_or(Source::Values(term)),
             },
         };
-        Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, section)).transpose()?, source })
+        Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, columns)).transpose()?, source })
     }
 
     /// Adds the most that one row can cost, in the aggregate of `function`.
-    pub fn add_cost(&mut self, function: &Function, section: &Section, cost: &mut RowCost) -> Result<()> {
+    pub fn add_cost(&mut self, function: &Function, columns: Columns, cost: &mut RowCost) -> Result<()> {
         cost.add(AGGREGATE_NANOS, AGGREGATE_BYTES);
         if matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..)) {
             cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
@@ -149,7 +154,7 @@ impl<'a> Feed<'a> {
                 cost.add_text(term.longest());
             }
             (Source::Again, Some(value)) if value.kind() == ColumnType::String => {
-                cost.add_text(Term::bind(value, section)?.longest());
+                cost.add_text(Term::bind(value, columns)?.longest());
             }
             (Source::Stored { state: Some(state), .. }, _) => {
                 cost.add_text(SKETCH_GROWTH * state.dictionary().longest());
@@ -188,8 +193,9 @@ impl<'a> Feed<'a> {
 
 impl<'a> Source<'a> {
     /// A source that leaves out values that cannot change the aggregate, if there is one.
-    fn partly(function: &Function, section: &'a Section) -> Option<Self> {
-        let Expr::Column(column) = operand(function).filter(|_| section.summary().is_none())? else { return None };
+    fn partly(function: &Function, columns: Columns<'a>) -> Option<Self> {
+        let section = columns.section().filter(|section| section.summary().is_none())?;
+        let Expr::Column(column) = operand(function)? else { return None };
         let column = section.column(&column.name).ok()?.filter(|it| it.kind() == Kind::Long && !it.has_nulls())?;
         match function {
             Function::Sum(_) | Function::Avg(_) if column.is_mostly_zero() => Some(Self::Nonzero(column)),

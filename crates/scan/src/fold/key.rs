@@ -5,13 +5,14 @@ use crate::{
     error::Result,
     partial::dictionary::{Dictionary, UNKNOWN, look_up},
     select::{
+        Columns,
         batch::{Batch, values_of_keys},
         cost::RowCost,
         term::Term,
     },
-    vector::Vector,
+    vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, Column, Mask, Section, vectorized};
+use baton_segment::{BLOCK, Column, Mask, vectorized};
 use baton_types::{
     ColumnType, Grain, Interval, Level, Millis,
     scan::Expr,
@@ -33,8 +34,6 @@ const NUMBERED_ROWS_PER_SLOT: usize = 4;
 enum Slots<'a> {
     /// The key less the least.
     Keys(&'a Column),
-    /// The value itself.
-    Hashes,
     /// Stretches of time, each within one bucket.
     Times { time: &'a Column, grain: &'a Grain, origin: Millis, unit: Millis },
 }
@@ -45,6 +44,8 @@ pub(super) struct Key<'a> {
     /// Each slot's id. Empty until enough rows have come for it to pay.
     ids: Vec<u32>,
     has_room_for_ids: bool,
+    /// Whether the partial's dictionary gets the codes of its strings, and not the strings.
+    gives_codes: bool,
     rows_seen: usize,
 }
 
@@ -64,7 +65,6 @@ impl<'a> Slots<'a> {
                 return Some((Self::Keys(column), (column.max() - column.min()) as usize + 1));
             }
             Term::Column(column) if !column.has_nulls() => (Self::Keys(column), column.max().abs_diff(column.min())),
-            Term::Hash(ref hash) => (Self::Hashes, (1 << hash.bits) - 1),
             Term::TimeFloor(time, grain) => {
                 let window = Interval::new(time.min(), time.max() + 1);
                 let fits = |&(level, unit): &(Level, Millis)| {
@@ -84,14 +84,8 @@ impl<'a> Slots<'a> {
         (last < MAX_SLOTS).then(|| (slots, last as usize + 1))
     }
 
-    fn read(&self, term: &mut Term, batch: &Batch, values: &mut Vector, to: &mut Vec<u32>) -> Result<()> {
+    fn read(&self, batch: &Batch, values: &mut Vector, to: &mut Vec<u32>) {
         match *self {
-            Self::Hashes => {
-                term.eval(batch, values)?;
-                to.clear();
-                to.extend(values.words.iter().map(|&hash| hash as u32));
-            }
-
             Self::Keys(column) => batch.codes(column, column.min(), to),
             Self::Times { time, origin, unit, .. } => {
                 // Divides in doubles, converting by way of 2^52, which any vector unit can. It is exact: times span
@@ -106,8 +100,7 @@ impl<'a> Slots<'a> {
                 let (min, max) = if slot(min) == slot(max) { (min, max) } else { batch.bounds(time) };
                 to.resize(batch.len(), 0);
                 if slot(min) == slot(max) {
-                    to.fill(slot(min));
-                    return Ok(());
+                    return to.fill(slot(min));
                 }
                 let times = &mut values.words;
                 batch.keys(time, times);
@@ -117,7 +110,6 @@ impl<'a> Slots<'a> {
                 );
             }
         }
-        Ok(())
     }
 
     /// Replaces `to` with what some slots stand for.
@@ -125,7 +117,6 @@ impl<'a> Slots<'a> {
         let slots = slots.iter().map(|&slot| i64::from(slot));
         to.reset(ColumnType::Long);
         match *self {
-            Self::Hashes => to.words.extend(slots),
             Self::Keys(column) => values_of_keys(column, slots.map(|slot| column.min() + slot), to),
             Self::Times { grain, origin, unit, .. } => {
                 to.words.extend(slots.map(|slot| grain.floor(origin + slot * unit)));
@@ -135,9 +126,36 @@ impl<'a> Slots<'a> {
 }
 
 impl<'a> Key<'a> {
-    pub fn bind(expr: &'a Expr, section: &'a Section) -> Result<Self> {
-        let term = Term::bind(expr, section)?;
-        Ok(Self { slots: Slots::of(&term), term, ids: Vec::new(), has_room_for_ids: true, rows_seen: 0 })
+    pub fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
+        let term = Term::bind(expr, columns)?;
+        Ok(Self {
+            slots: Slots::of(&term),
+            term,
+            ids: Vec::new(),
+            has_room_for_ids: true,
+            gives_codes: false,
+            rows_seen: 0,
+        })
+    }
+
+    /// The column of strings that it is, if it is one.
+    pub fn coded_column(&self) -> Option<&'a Column> {
+        if let Term::Column(column) = self.term { Some(column).filter(|it| it.kind().is_coded()) } else { None }
+    }
+
+    /// If it is a column of strings, makes it give their codes, and returns the column.
+    pub fn group_by_codes(&mut self) -> Option<&'a Column> {
+        self.gives_codes = self.coded_column().is_some();
+        self.coded_column()
+    }
+
+    pub fn longest(&self) -> usize {
+        self.term.longest()
+    }
+
+    /// For when the partial's dictionary has been emptied.
+    pub fn forget_ids(&mut self) {
+        self.ids.fill(UNKNOWN);
     }
 
     /// Adds the most that one row can cost.
@@ -169,16 +187,32 @@ impl<'a> Key<'a> {
             }
             return Ok(());
         };
-        slots.read(&mut self.term, batch, values, wanted)?;
+        slots.read(batch, values, wanted);
         let rows_needed = if numbering.is_some() { count * NUMBERED_ROWS_PER_SLOT } else { count / SLOTS_PER_ROW };
+        let has_table = self.rows_seen >= rows_needed && self.has_room_for_ids;
+        if self.gives_codes && has_table && self.ids.is_empty() {
+            // From now on the table alone says which codes are new, so it must know those that are not.
+            self.ids.resize(*count, UNKNOWN);
+            let least = self.coded_column().map_or(0, Column::min);
+            (0..).zip(&dictionary.values().words).for_each(|(id, code)| self.ids[(code - least) as usize] = id);
+        }
         let mut find = |wanted: &[u32], ids: &mut Vec<u32>| match (&mut numbering, slots) {
+            (_, Slots::Keys(column)) if self.gives_codes => {
+                let code = |row: usize| column.min() + i64::from(wanted[row]);
+                if has_table {
+                    ids.clear();
+                    ids.extend((0..wanted.len()).map(|row| dictionary.add_new(code(row))));
+                } else {
+                    dictionary.intern_cells(wanted.len(), |row| Cell::Word(code(row)), ids);
+                }
+            }
             (Some(numbering), Slots::Keys(column)) => numbering.ids_of_slots(column, wanted, dictionary, ids),
             _ => {
                 slots.values(wanted, values);
                 dictionary.intern(values, ids);
             }
         };
-        if self.rows_seen < rows_needed || !self.has_room_for_ids {
+        if !has_table {
             find(wanted, ids);
             return Ok(());
         }

@@ -2,7 +2,10 @@
 
 mod feed;
 mod key;
+mod partition;
+mod rows;
 mod sift;
+mod stage;
 pub(crate) mod tables;
 pub(crate) mod vocabulary;
 
@@ -11,7 +14,7 @@ use crate::{
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
     select::{
-        Effort, Selector,
+        Columns, Effort, Selector,
         batch::Batch,
         cost::{RowCost, StepBudget},
         find_column, full_column,
@@ -20,15 +23,17 @@ use crate::{
     },
     sieve::Ranking,
     summary,
-    vector::{Cell, Vector},
+    vector::Cell,
 };
-use baton_segment::{Column, Kind, Section};
+use baton_segment::{Column, Kind};
 use baton_types::{
     ColumnType,
     scan::{Aggregate, Expr, Order, Output, Scan},
 };
 use feed::{Feed, FeedScratch, Grouped};
 use key::{Key, KeyScratch};
+use partition::Partitioner;
+use rows::RowScratch;
 use serde::{Deserialize, Serialize};
 use sift::{Sifted, Sifter};
 use std::{
@@ -93,12 +98,12 @@ impl Reading<'_> {
 
 impl<'a> Outputs<'a> {
     /// Adds the most that one row can cost.
-    fn add_cost(&mut self, scan: &Scan, section: &Section, cost: &mut RowCost) -> Result<()> {
+    fn add_cost(&mut self, scan: &Scan, columns: Columns, cost: &mut RowCost) -> Result<()> {
         match (self, &scan.output) {
             (Self::Groups { keys, feeds, .. }, Output::Groups { aggregates, .. }) => {
                 keys.iter_mut().for_each(|key| key.add_cost(cost));
                 for (feed, aggregate) in feeds.iter_mut().zip(aggregates) {
-                    feed.add_cost(&aggregate.function, section, cost)?;
+                    feed.add_cost(&aggregate.function, columns, cost)?;
                 }
             }
             (Self::Rows(terms), _) => {
@@ -113,23 +118,30 @@ impl<'a> Outputs<'a> {
         Ok(())
     }
 
-    fn bind(scan: &'a Scan, section: &'a Section) -> Result<Self> {
+    fn bind(scan: &'a Scan, columns: Columns<'a>) -> Result<Self> {
         Ok(match &scan.output {
             Output::Groups { keys, aggregates } => {
                 let feed = |(i, it): (usize, &'a Aggregate)| {
-                    Feed::bind(&it.function, &it.filter, aggregates[..i].last(), section)
+                    Feed::bind(&it.function, &it.filter, aggregates[..i].last(), columns)
                 };
                 Self::Groups {
-                    keys: keys.iter().map(|key| Key::bind(key, section)).collect::<Result<_>>()?,
+                    keys: keys.iter().map(|key| Key::bind(key, columns)).collect::<Result<_>>()?,
                     feeds: aggregates.iter().enumerate().map(feed).collect::<Result<_>>()?,
-                    weights: section.summary().map(|_| full_column(section, summary::ROWS)).transpose()?,
+                    weights: columns.summary().map(|section| full_column(section, summary::ROWS)).transpose()?,
                 }
             }
-            Output::Rows(_) if section.summary().is_some() => {
+            Output::Rows(_) if columns.summary().is_some() => {
                 return Err(crate::ScanError::Internal("a summary has no raw rows".into()));
             }
-            Output::Rows(values) => Self::Rows(values.iter().map(|it| Term::bind(it, section)).collect::<Result<_>>()?),
+            Output::Rows(values) => Self::Rows(values.iter().map(|it| Term::bind(it, columns)).collect::<Result<_>>()?),
         })
+    }
+
+    /// For when the folder's table has been emptied.
+    fn forget_ids(&mut self) {
+        if let Self::Groups { keys, .. } = self {
+            keys.iter_mut().for_each(Key::forget_ids);
+        }
     }
 }
 
@@ -143,18 +155,20 @@ pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     }
 }
 
-/// With how many groups a folder on trial gives up, as too large.
+/// With how many groups and distinct values a folder gives up, as too large.
 #[derive(Clone, Copy)]
 pub(crate) struct Patience {
     pub groups: u64,
     /// After this many rows it takes far more groups, since the work so far would be lost.
     pub early_rows: u64,
+    pub counts_sets: bool,
 }
 
 impl Patience {
-    pub const ENDLESS: Self = Self { groups: u64::MAX, early_rows: 0 };
+    pub const ENDLESS: Self = Self { groups: u64::MAX, early_rows: 0, counts_sets: false };
 
-    fn is_over(self, groups: usize, rows: u64) -> bool {
+    fn is_over(self, groups: &Groups, rows: u64) -> bool {
+        let groups = if self.counts_sets { groups.entries() } else { groups.keys.len() };
         groups as u64 / if rows <= self.early_rows { 1 } else { 16 } > self.groups
     }
 }
@@ -172,6 +186,7 @@ pub(crate) struct Folder<'a> {
     /// What the whole scan may hold.
     memory_bytes: usize,
     sifter: Option<Sifter<'a>>,
+    partitioner: Option<Partitioner<'a>>,
     /// For each key, or for none.
     numberings: Vec<Option<Numbering<'a>>>,
     batch: Batch,
@@ -185,7 +200,7 @@ struct Scratch {
     weights: Vec<i64>,
     key: KeyScratch,
     feed: FeedScratch,
-    columns: Vec<Vector>,
+    rows: RowScratch,
 }
 
 impl<'a> Folder<'a> {
@@ -202,6 +217,7 @@ impl<'a> Folder<'a> {
             budget,
             memory_bytes,
             sifter,
+            partitioner: None,
             numberings,
             batch,
             scratch,
@@ -238,11 +254,12 @@ impl<'a> Folder<'a> {
         self.partial.heap_bytes() + self.sifter.as_ref().map_or(0, Sifter::heap_bytes)
     }
 
-    pub fn end(mut self) -> (Partial, Stats) {
+    pub fn end(mut self) -> Result<(Partial, Stats)> {
+        self.end_runs()?;
         if let (Body::Groups(groups), Some(sifter)) = (&mut self.partial.0, self.sifter) {
             groups.ceilings = sifter.ceilings();
         }
-        (self.partial, self.stats)
+        Ok((self.partial, self.stats))
     }
 
     /// Whether any rows will do, and it has enough.
@@ -277,6 +294,10 @@ impl<'a> Folder<'a> {
         while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(outputs.as_mut().expect("bound once a row is selected"))?;
         }
+        if self.is_table_full() {
+            self.write_run()?;
+            outputs.iter_mut().for_each(Outputs::forget_ids);
+        }
         Ok(true)
     }
 
@@ -285,8 +306,10 @@ impl<'a> Folder<'a> {
         let (selected, section) = (self.batch.selected(), reading.selector.section);
         let is_new = selected > 0 && reading.outputs.is_none();
         if is_new {
-            let outputs = reading.outputs.insert(Outputs::bind(self.scan, section)?);
-            outputs.add_cost(self.scan, section, &mut reading.output_cost)?;
+            let outputs = reading.outputs.insert(Outputs::bind(self.scan, Columns::Section(section))?);
+            self.prepare_table(outputs, section.rows())?;
+            self.expect_keys(outputs);
+            outputs.add_cost(self.scan, Columns::Section(section), &mut reading.output_cost)?;
             reading.output_cost.check(self.memory_bytes)?;
         }
         let affordable = reading.output_cost.rows_within(self.budget);
@@ -313,19 +336,17 @@ impl<'a> Folder<'a> {
         }
     }
 
-    fn add_batch(&mut self, outputs: &mut Outputs<'a>) -> Result<()> {
+    fn add_batch(&mut self, outputs: &mut Outputs) -> Result<()> {
         let Self { scan, batch, scratch, .. } = self;
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, scratch)?;
-                if self.patience.is_over(groups.keys.len(), self.stats.selected) {
-                    return Err(crate::ScanError::TooLarge("the scan has too many groups for its trial".into()));
+                if self.patience.is_over(groups, self.stats.selected) {
+                    return Err(crate::ScanError::TooLarge("the query has too many groups for one table".into()));
                 }
             }
             (Outputs::Rows(terms), Body::Rows(rows)) => {
-                scratch.columns.resize_with(terms.len(), Vector::default);
-                terms.iter_mut().zip(&mut scratch.columns).try_for_each(|(term, to)| term.eval(batch, to))?;
-                if rows.append(scan, &scratch.columns, batch.len())
+                if rows::add_rows(rows, scan, terms, batch, &mut scratch.rows)?
                     && let Some((_, order)) = leading_column(scan)
                 {
                     let last = rows.len.checked_sub(1).map_or(Cell::Null, |last| rows.columns[order.column].get(last));

@@ -12,7 +12,7 @@ use crate::{
         state::State,
         totals::{Counts, Targets},
     },
-    select::{batch::Batch, full_column, term::Term},
+    select::{Columns, batch::Batch, full_column, term::Term},
     sieve::Ranking,
     sketch::{hash_text, hash_word},
     summary,
@@ -121,10 +121,12 @@ impl<'a> Sifter<'a> {
 
     fn bind(&self, section: &'a Section) -> Result<Sifted<'a>> {
         let Ranking { keys, function, filter, .. } = self.ranking;
-        let key = |key: &'a Expr| Ok(Hashed { term: Term::bind(key, section)?, by_code: None, rows_seen: 0 });
+        let key = |key: &'a Expr| {
+            Ok(Hashed { term: Term::bind(key, Columns::Section(section))?, by_code: None, rows_seen: 0 })
+        };
         Ok(Sifted {
             keys: keys.iter().map(key).collect::<Result<_>>()?,
-            feed: Feed::bind(function, filter, None, section)?,
+            feed: Feed::bind(function, filter, None, Columns::Section(section))?,
             weights: section.summary().map(|_| full_column(section, summary::ROWS)).transpose()?,
         })
     }

@@ -165,6 +165,15 @@ impl Dictionary {
         &self.values
     }
 
+    pub fn into_values(self) -> Vector {
+        self.values
+    }
+
+    pub fn reserve(&mut self, more: usize) {
+        self.index.reserve(more);
+        self.values.reserve(more);
+    }
+
     pub fn len(&self) -> usize {
         self.values.len()
     }

@@ -66,6 +66,30 @@ impl Keys {
         if column == 0 { combined } else { self.pairs[column - 1].as_slice()[combined as usize][1] }
     }
 
+    /// For each column, the id that each group has in its dictionary.
+    pub fn ids(&self) -> Vec<Vec<u32>> {
+        let mut combined: Vec<u32> = (0..self.len() as u32).collect();
+        let mut ids = Vec::with_capacity(self.columns.len());
+        for pairs in self.pairs.iter().rev().map(Pairs::as_slice) {
+            ids.push(combined.iter().map(|&id| pairs[id as usize][1]).collect());
+            combined.iter_mut().for_each(|id| *id = pairs[*id as usize][0]);
+        }
+        ids.push(combined);
+        ids.reverse();
+        ids
+    }
+
+    /// Makes room for about so many values in the first column.
+    pub fn reserve(&mut self, values: usize) {
+        if let Some(first) = self.columns.first_mut() {
+            first.reserve(values);
+        }
+    }
+
+    pub fn into_first_column(self) -> Option<Vector> {
+        self.columns.into_iter().next().map(Dictionary::into_values)
+    }
+
     /// The bytes of the strings that some groups have in a column of the result, if that is a key.
     pub fn text_bytes(&self, column: usize, groups: impl Iterator<Item = u32>) -> usize {
         let Some(values) = self.columns.get(column).map(Dictionary::values).filter(|it| it.is_text) else { return 0 };

@@ -9,6 +9,7 @@ pub(crate) mod totals;
 
 use crate::{
     codec::{Malformed, Reader, Writer},
+    partitioned::Runs,
     vector::Vector,
 };
 use arrow_array::{RecordBatch, RecordBatchOptions};
@@ -36,6 +37,8 @@ pub struct Partial(pub(crate) Body);
 pub(crate) enum Body {
     Groups(Groups),
     Rows(Rows),
+    /// The groups of a scan that is partitioned. They can only be merged, and then given to [`crate::Pool::reduce`].
+    Runs(Runs),
 }
 
 /// Invariant: every state has grown to the number of groups. Without `ceilings`, every row is in a group.
@@ -76,6 +79,7 @@ impl Partial {
         match &self.0 {
             Body::Groups(groups) => groups.keys.len(),
             Body::Rows(rows) => rows.len,
+            Body::Runs(runs) => runs.len(),
         }
     }
 
@@ -84,6 +88,7 @@ impl Partial {
         match &self.0 {
             Body::Groups(groups) => groups.is_empty(),
             Body::Rows(rows) => rows.len == 0,
+            Body::Runs(runs) => runs.is_empty(),
         }
     }
 
@@ -95,6 +100,8 @@ impl Partial {
                 keys.heap_bytes() + rows.heap_bytes() + ceilings + states.iter().map(State::heap_bytes).sum::<usize>()
             }
             Body::Rows(rows) => rows.columns.iter().map(Vector::heap_bytes).sum(),
+            // Runs count in their own storage.
+            Body::Runs(_) => 0,
         }
     }
 
@@ -102,7 +109,7 @@ impl Partial {
     pub fn decoded_bytes(&self) -> usize {
         match &self.0 {
             Body::Groups(groups) => self.heap_bytes() - groups.keys.index_bytes(),
-            Body::Rows(_) => self.heap_bytes(),
+            Body::Rows(_) | Body::Runs(_) => self.heap_bytes(),
         }
     }
 
@@ -113,6 +120,7 @@ impl Partial {
             _ if other.is_empty() => {}
             (Body::Groups(mine), Body::Groups(theirs)) => mine.merge(theirs),
             (Body::Rows(mine), Body::Rows(theirs)) => _ = mine.append(scan, &theirs.columns, theirs.len),
+            (Body::Runs(mine), Body::Runs(theirs)) => mine.append(theirs),
             _ => panic!("merged the partials of two different scans"),
         }
     }
@@ -146,8 +154,9 @@ impl Partial {
                 to.number(rows.len as u64);
                 rows.columns.iter().for_each(|column| column.write(&mut to));
             }
+            Body::Runs(_) => unreachable!("runs stay on their node"),
         }
-        to.0.extend(xxh3_64(&to.0).to_le_bytes());
+        to.checksum_from(0);
         to.0.into()
     }
 
@@ -172,6 +181,15 @@ impl Partial {
             }
         };
         from.end().map(|()| Self(body))
+    }
+
+    /// The runs of a scan that was partitioned. That of no rows may also be an ordinary partial, which has none.
+    pub fn into_runs(self) -> Runs {
+        match self.0 {
+            Body::Runs(runs) => runs,
+            _ if self.is_empty() => Runs::default(),
+            _ => panic!("the scan was not partitioned"),
+        }
     }
 
     pub(crate) fn ceilings(&self) -> Option<&Ceilings> {
@@ -216,6 +234,18 @@ impl Groups {
         let groups = self.keys.len();
         self.states.iter_mut().for_each(|state| state.grow(groups));
         groups
+    }
+
+    /// Its groups, and the values in their sets.
+    pub fn entries(&self) -> usize {
+        self.keys.len() + self.states.iter().map(State::set_members).sum::<usize>()
+    }
+
+    /// What [`Partial::encode`] writes between the keys and the checksum, for a partial of only these groups.
+    pub fn write_totals(&self, groups: &[u32], to: &mut Writer) {
+        self.rows.write_groups(groups, to);
+        self.states.iter().for_each(|state| state.write_groups(groups, to));
+        Ceilings::write(&None, to);
     }
 
     fn is_empty(&self) -> bool {

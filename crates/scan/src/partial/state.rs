@@ -267,11 +267,9 @@ impl State {
         }
     }
 
-    /// Replaces sets of values, if it keeps any, with their sizes. Only for an aggregate with a filter of its own.
-    pub fn count_sets(&mut self) {
-        if let Kept::Values(kept) = &self.kept {
-            *self = Self { counted: set_sizes(&kept.1), kept: Kept::Nothing };
-        }
+    /// How many values its sets have, in all groups together.
+    pub fn set_members(&self) -> usize {
+        if let Kept::Values(kept) = &self.kept { kept.1.as_slice().len() } else { 0 }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -296,6 +294,18 @@ impl State {
                 kept.0.values().write(to);
                 kept.1.write(to);
             }
+        );
+    }
+
+    /// What [`Self::write`] gives for the state of only these groups. It must not keep sets.
+    pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
+        self.counted.write_groups(groups, to);
+        match_kept!(&self.kept, sketches => groups.iter().for_each(|&group| sketches.get(group).write(to)),
+            Kept::Nothing => {}
+            Kept::LongSum(sums) => sums.write_groups(groups, to),
+            Kept::DoubleSum(sums) => to.words_at(groups, |group| to_word(sums[group as usize])),
+            Kept::Extreme { words, .. } => to.words_at(groups, |group| words[group as usize]),
+            Kept::Values(_) => unreachable!("a partitioned scan has no distinct counts"),
         );
     }
 

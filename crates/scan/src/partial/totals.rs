@@ -182,6 +182,11 @@ impl Counts {
         to.words(self.0.iter().copied());
     }
 
+    /// What [`Self::write`] gives for the counts of only these groups.
+    pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
+        to.words_at(if self.0.is_empty() { &[] } else { groups }, |group| self.get(group));
+    }
+
     pub fn read(groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
         let counts = from.words()?;
         Malformed::unless(counts.len() <= groups).map(|()| Self(counts))
@@ -264,6 +269,11 @@ impl Sums {
     pub fn write(&self, to: &mut Writer) {
         self.low.write(to);
         self.carry.write(to);
+    }
+
+    pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
+        self.low.write_groups(groups, to);
+        self.carry.write_groups(groups, to);
     }
 
     pub fn read(groups: usize, from: &mut Reader) -> Result<Self, Malformed> {

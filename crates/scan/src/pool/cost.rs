@@ -173,7 +173,6 @@ impl<'a> Tariff<'a> {
             Expr::Column(column) if section.is_open(&column.name) => {
                 section.column(&column.name).ok().flatten().map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0)
             }
-            Expr::Hash(_, bits) => f64::from(*bits).exp2(),
             _ => 100.0,
         };
         keys.iter().chain(sets.filter_map(|it| it.function.argument())).map(values).product()

@@ -2,7 +2,7 @@
 //! as they run out of work they merge in pairs, so that merging is parallel too.
 
 use super::{
-    Limits, Memory, conclude,
+    Limits, Memory, conclude, contained_lane,
     disk::{Disk, LONG, Turn},
     queue::Slice,
 };
@@ -10,18 +10,16 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{Folder, Patience, Reading, leading_column, spell, tables::CodeTables, vocabulary::Vocabulary},
+    partitioned::Storage,
     select::{STEP_ROWS, cost::StepBudget},
 };
 use baton_segment::Section;
-use baton_types::{panics::contain, scan::Scan};
+use baton_types::scan::Scan;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::VecDeque,
-    future::poll_fn,
     ops::Range,
-    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
-    task::{Context, Poll},
     time::Duration,
 };
 use tokio::sync::oneshot;
@@ -91,6 +89,9 @@ pub(super) struct Plan {
     pub patience: Patience,
     pub limits: Limits,
     pub step: StepBudget,
+    /// For a scan that is partitioned: how large a lane's table may grow, and where it then goes.
+    pub table_bytes: usize,
+    pub storage: Arc<Storage>,
     pub lanes: usize,
 }
 
@@ -166,25 +167,21 @@ impl Job {
     }
 
     pub async fn lane(self: Arc<Self>) {
-        let mut work = pin!(self.work());
-        let contained = |context: &mut Context| {
-            contain(|| work.as_mut().poll(context)).map_or_else(|it| Poll::Ready(Err(it)), |it| it.map(Ok))
-        };
-        if let Err(message) = poll_fn(contained).await {
-            self.end(Err(ScanError::Panicked(message)));
+        if let Err(error) = contained_lane(self.work()).await {
+            self.end(Err(error));
         }
     }
 
-    async fn work(&self) {
-        let Some(mut seat) = self.join() else { return };
+    async fn work(&self) -> Result<()> {
+        let Some(mut seat) = self.join() else { return Ok(()) };
+        let Plan { scan, hashes, step, table_bytes, storage, limits, vocabularies, .. } = &self.plan;
         while !seat.left {
-            let Plan { scan, hashes, step, limits, vocabularies, .. } = &self.plan;
-            let mut folder = Folder::new(scan, hashes, *step, limits.memory_bytes).numbered(vocabularies);
+            let mut folder = limits.folder(scan, hashes, *step, *table_bytes, storage).numbered(vocabularies);
             folder.patience = self.plan.patience;
-            if let Err(error) = seat.work(&mut folder).await.and_then(|()| seat.leave(folder.end())) {
-                return self.end(Err(error));
-            }
+            seat.work(&mut folder).await?;
+            seat.leave(folder.end()?)?;
         }
+        Ok(())
     }
 
     fn join(&self) -> Option<Seat<'_>> {

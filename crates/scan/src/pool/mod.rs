@@ -8,6 +8,10 @@ mod disk;
 mod job;
 mod order;
 mod queue;
+mod reduce;
+
+pub(crate) use reduce::Pace;
+pub use reduce::Reduction;
 
 use crate::{
     Input, Partial, ScanError, Stats,
@@ -18,20 +22,25 @@ use crate::{
         vocabulary::{Vocabularies, Vocabulary},
     },
     partial::Body,
+    partitioned::{RunWriter, Runs, Slice, Spill, Storage},
     select::cost::StepBudget,
     sieve,
 };
 use admission::Backlog;
-use baton_types::scan::{Expr, Output, Scan, Sieve, Standing, Trial};
+use baton_types::scan::{Expr, Function, Grouping, Output, Scan, Sieve, Standing, Trial};
 use cost::Tariff;
 use disk::Disk;
 use job::{Claim, Job, Plan, goes_backwards};
 use queue::Queue;
+use reduce::ReduceJob;
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    task::{Context, Poll},
     time::Duration,
 };
 use tokio::sync::oneshot;
@@ -44,6 +53,14 @@ const WORST_ON_CALLER: u32 = 16;
 /// One step takes at most the second part of its scan's.
 const STEPS_IN_POOL: usize = 4;
 const STEPS_IN_SCAN: usize = 8;
+/// A partitioned scan's tables, one on each thread, take at most this part of the pool's memory, and each at most so many bytes.
+const TABLES_IN_POOL: usize = 3;
+const MAX_TABLE_BYTES: usize = 128 << 20;
+/// The runs of all partitioned scans may keep this part of as much memory again. Further ones go to disk.
+const RUNS_IN_POOL: usize = 2;
+/// Merging and finishing takes about a nanosecond for so many bytes of runs, and a lane gets at least the second amount.
+const REDUCED_BYTES_PER_NANO: f64 = 0.7;
+const LANE_RUN_BYTES: u64 = 256 << 10;
 /// With fewer selected rows, or fewer strings in a file, a vocabulary saves too little.
 const NUMBERED_ROWS: usize = 4_096;
 const NUMBERED_STRINGS: usize = 1_024;
@@ -55,6 +72,7 @@ pub struct Limits {
     /// With one, a scan of many groups gives a sample. See [`crate::sieve`].
     pub trial: Option<Trial>,
     pub standing: Standing,
+    pub grouping: Grouping,
 }
 
 impl Default for Limits {
@@ -65,16 +83,35 @@ impl Default for Limits {
 
 impl Limits {
     pub fn of(memory_bytes: usize) -> Self {
-        Self { memory_bytes, trial: None, standing: Standing::New }
+        Self { memory_bytes, trial: None, standing: Standing::New, grouping: Grouping::Whole { most_groups: u64::MAX } }
     }
 
     /// For a folder that will meet about so many rows.
     fn patience(&self, rows: usize) -> Patience {
-        let of = |Trial { most_groups: groups, .. }| Patience {
-            groups,
-            early_rows: groups.saturating_mul(4).max(rows as u64 / 4),
+        let (groups, counts_sets) = match (self.trial, self.grouping) {
+            (_, Grouping::Partitioned { .. }) => return Patience::ENDLESS,
+            (Some(trial), _) => (trial.most_groups, false),
+            (None, Grouping::Whole { most_groups }) => (most_groups, true),
         };
-        self.trial.map_or(Patience::ENDLESS, of)
+        Patience { groups, early_rows: groups.saturating_mul(4).max(rows as u64 / 4), counts_sets }
+    }
+
+    fn is_partitioned(&self) -> bool {
+        matches!(self.grouping, Grouping::Partitioned { .. })
+    }
+
+    /// If the scan is partitioned, its table is written to `storage` whenever it has `table_bytes`.
+    fn folder<'a>(
+        &self,
+        scan: &'a Scan,
+        hashes: &'a CodeTables<u32>,
+        step: StepBudget,
+        table_bytes: usize,
+        storage: &Arc<Storage>,
+    ) -> Folder<'a> {
+        let folder = Folder::new(scan, hashes, step, self.memory_bytes);
+        let Grouping::Partitioned { table_groups } = self.grouping else { return folder };
+        folder.partitioned(RunWriter::new(storage.clone(), 0), table_groups as usize, table_bytes)
     }
 
     fn check(&self, bytes: usize) -> Result<()> {
@@ -104,6 +141,24 @@ impl Drop for Held {
     }
 }
 
+/// Keeps slices of runs where a pool keeps its own.
+pub struct RunCopier(RunWriter);
+
+impl RunCopier {
+    /// The slice starts at partition `first`. It may have to be written to disk.
+    pub fn copy(&mut self, first: usize, slice: Slice) -> Result<()> {
+        self.0.copy(first, slice)
+    }
+
+    pub fn finish(self) -> Runs {
+        self.0.finish()
+    }
+}
+
+fn unbounded_storage() -> Arc<Storage> {
+    Storage::new(u64::MAX, None)
+}
+
 /// Clones share their threads, which end with the last.
 #[derive(Clone)]
 pub struct Pool(Option<Arc<Threads>>);
@@ -115,17 +170,25 @@ struct Threads {
     disk: Arc<Disk>,
     memory: Arc<Memory>,
     vocabularies: Vocabularies,
+    storage: Arc<Storage>,
 }
 
 impl Pool {
     /// Starts `threads` for each of three priorities: refreshes, cheap scans and expensive ones. Their partials share
-    /// `memory_bytes`, and half as much again goes to remembering what the codes of files stand for. While tables
+    /// `memory_bytes`, half as much again goes to remembering what the codes of files stand for, and as much to runs.
+    /// While tables
     /// double and lanes merge, they hold up to twice their share.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
+        Self::with_spill(threads, memory_bytes, None)
+    }
+
+    /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too large.
+    pub fn with_spill(threads: usize, memory_bytes: usize, spill: Option<Spill>) -> Self {
+        let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
         let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
         let disk = Arc::new(Disk::new(count));
         let (queue, vocabularies) = (Queue::new(count, &disk), Vocabularies::new(memory_bytes / 2));
-        Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies })))
+        Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies, storage })))
     }
 
     /// Runs every scan on its caller, with no thread and no clock: for the simulation and tests.
@@ -166,6 +229,33 @@ impl Pool {
         Ok((partial, stats))
     }
 
+    /// Merges some partitions, and folds their finished groups into a partial of the next stage. Dropping the future
+    /// stops the work within a slice.
+    pub async fn reduce(&self, reduction: Reduction, limits: Limits) -> Result<Partial> {
+        check(&reduction.next)?;
+        check_grouping(&reduction.next, limits)?;
+        let Some(threads) = &self.0 else {
+            let sizes = (StepBudget::of(0), limits.memory_bytes.min(MAX_TABLE_BYTES));
+            let (job, outcome) = ReduceJob::new(reduction, limits, sizes, unbounded_storage(), None);
+            job.lane().await;
+            return outcome.await.unwrap_or_else(|_| Err(lost()));
+        };
+        let (limits, bytes) = (threads.fitted(limits), reduction.runs.bytes(&reduction.partitions));
+        let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
+        let admitted = threads.backlog.admit(limits.standing, cost, threads.count)?;
+        let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
+        let (sizes, memory) = ((threads.step(limits), threads.table_bytes()), Some(threads.memory.clone()));
+        let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.clone(), memory);
+        threads.queue.submit(limits.standing, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
+        admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
+    }
+
+    /// For the slices that other nodes send of their runs.
+    pub fn run_copier(&self) -> RunCopier {
+        let storage = self.0.as_ref().map_or_else(unbounded_storage, |threads| threads.storage.clone());
+        RunCopier(RunWriter::new(storage, 0))
+    }
+
     /// Runs a little work on the caller, whose thread answers other requests too: so not while the disk is slow, and never
     /// for new questions, of which there can be a flood.
     async fn briefly<T: Send + 'static>(
@@ -196,10 +286,10 @@ impl Pool {
     async fn fold(&self, scan: Arc<Scan>, inputs: Arc<[Input]>, mut limits: Limits) -> Result<(Partial, Stats)> {
         let Some(threads) = &self.0 else { return run_here(&scan, &inputs, limits) };
         check(&scan)?;
-        limits.memory_bytes = limits.memory_bytes.min(threads.memory.budget);
+        check_grouping(&scan, limits)?;
+        limits = threads.fitted(limits);
         let (hashes, disk) = (threads.vocabularies.hashes(), threads.disk.clone());
-        let step_bytes = threads.memory.budget / STEPS_IN_POOL / threads.count;
-        let step = StepBudget::of(step_bytes.min(limits.memory_bytes / STEPS_IN_SCAN));
+        let step = threads.step(limits);
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
@@ -219,7 +309,7 @@ impl Pool {
         let admitted = threads.backlog.admit(limits.standing, cost, threads.count)?;
         let turn = (cost > disk::LONG).then(|| disk.turn()).transpose()?;
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
-        let many_rows = estimate.selected >= NUMBERED_ROWS;
+        let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned();
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
         let plan = Plan {
             scan,
@@ -231,6 +321,8 @@ impl Pool {
             patience: limits.patience(estimate.selected / lanes),
             limits,
             step,
+            table_bytes: threads.table_bytes(),
+            storage: threads.storage.clone(),
             lanes,
         };
         let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, turn);
@@ -243,11 +335,35 @@ fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     baton_types::panics::contain(work).map_err(ScanError::Panicked)?
 }
 
+/// Runs a lane, which may panic in any of its slices.
+async fn contained_lane<T>(lane: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut lane = pin!(lane);
+    let slice = |context: &mut Context| match baton_types::panics::contain(|| lane.as_mut().poll(context)) {
+        Ok(polled) => polled,
+        Err(message) => Poll::Ready(Err(ScanError::Panicked(message))),
+    };
+    poll_fn(slice).await
+}
+
 fn lost() -> ScanError {
     ScanError::Internal("the scan was lost".into())
 }
 
 impl Threads {
+    /// A partitioned scan's tables are bounded one by one, so together they may have all the memory.
+    fn fitted(&self, limits: Limits) -> Limits {
+        let wanted = if limits.is_partitioned() { usize::MAX } else { limits.memory_bytes };
+        Limits { memory_bytes: wanted.min(self.memory.budget), ..limits }
+    }
+
+    fn step(&self, limits: Limits) -> StepBudget {
+        StepBudget::of((self.memory.budget / STEPS_IN_POOL / self.count).min(limits.memory_bytes / STEPS_IN_SCAN))
+    }
+
+    fn table_bytes(&self) -> usize {
+        (self.memory.budget / TABLES_IN_POOL / self.count).min(MAX_TABLE_BYTES)
+    }
+
     /// For the keys that, judging by the largest input, have many strings, which repeat.
     fn vocabularies_for(&self, scan: &Scan, inputs: &[Input]) -> Vec<Option<Arc<Vocabulary>>> {
         let Output::Groups { keys, .. } = &scan.output else { return Vec::new() };
@@ -265,9 +381,12 @@ impl Threads {
 /// Runs a scan on this thread, however long it takes: for work that is already in the background.
 pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats)> {
     check(scan)?;
+    check_grouping(scan, limits)?;
     let hashes = CodeTables::default();
     let step = StepBudget::of(limits.memory_bytes / STEPS_IN_SCAN);
-    let (mut folder, backwards) = (Folder::new(scan, &hashes, step, limits.memory_bytes), goes_backwards(scan));
+    let table_bytes = (limits.memory_bytes / TABLES_IN_POOL).min(MAX_TABLE_BYTES);
+    let mut folder = limits.folder(scan, &hashes, step, table_bytes, &unbounded_storage());
+    let backwards = goes_backwards(scan);
     folder.patience = limits.patience(0);
     for mut claim in Claim::all(inputs, 0, backwards) {
         let mut reading = folder.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
@@ -276,7 +395,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
             limits.check(folder.partial_bytes())?;
         }
     }
-    conclude(scan, folder.end(), limits)
+    conclude(scan, folder.end()?, limits)
 }
 
 /// Folds the first inputs, for as long as that is cheap. Returns how many.
@@ -291,7 +410,8 @@ fn start(
     let step = StepBudget { nanos: (ON_CALLER * WORST_ON_CALLER).as_nanos() as usize, ..step };
     let (mut folder, mut done) = (Folder::new(scan, hashes, step, limits.memory_bytes), 0);
     for input in inputs {
-        let is_light = folder.worst_nanos < step.nanos && folder.partial_bytes() < step.bytes;
+        let is_light =
+            !limits.is_partitioned() && folder.worst_nanos < step.nanos && folder.partial_bytes() < step.bytes;
         let left = ON_CALLER.checked_sub(tariff.spent(done + 1, &folder.stats));
         let Some(left) = left.filter(|_| is_light && tariff.is_ready(input)) else { break };
         let mut reading = folder.open(input).map_err(|error| error.at(done))?;
@@ -304,7 +424,7 @@ fn start(
         }
         done += 1;
     }
-    Ok((done, folder.end()))
+    Ok((done, folder.end()?))
 }
 
 fn conclude(scan: &Scan, (mut partial, stats): (Partial, Stats), limits: Limits) -> Result<(Partial, Stats)> {
@@ -319,7 +439,20 @@ fn ends_early(scan: &Scan) -> bool {
     leading_column(scan).is_some() || any_will_do && matches!(scan.output, Output::Rows(_))
 }
 
-fn check(scan: &Scan) -> Result<()> {
+fn check_grouping(scan: &Scan, limits: Limits) -> Result<()> {
+    let can_be_partitioned = match &scan.output {
+        Output::Groups { aggregates, .. } => {
+            scan.sieve.is_none() && !aggregates.iter().any(|it| matches!(it.function, Function::CountDistinct(_)))
+        }
+        Output::Rows(_) => false,
+    };
+    if limits.is_partitioned() && !can_be_partitioned {
+        return Err(ScanError::Internal("the scan cannot be partitioned".into()));
+    }
+    Ok(())
+}
+
+pub(crate) fn check(scan: &Scan) -> Result<()> {
     let columns = match &scan.output {
         Output::Groups { keys, aggregates } => keys.len() + aggregates.len(),
         Output::Rows(values) => values.len(),

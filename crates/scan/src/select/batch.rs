@@ -32,6 +32,15 @@ pub(crate) struct Picked {
     pub rows: Mask,
 }
 
+impl Picked {
+    /// All the block's rows that are among `rows`.
+    #[inline]
+    pub fn among(block: usize, rows: &Range<usize>) -> Self {
+        let (from, to) = (rows.start.saturating_sub(block * BLOCK), (rows.end - block * BLOCK).min(BLOCK));
+        Self { block, rows: if from == 0 { Mask::first(to) } else { Mask::first(to).without(&Mask::first(from)) } }
+    }
+}
+
 /// Small columns are likely to be in the processor's cache, so that loading them ahead would be wasted work.
 pub(super) fn is_cached(column: &Column) -> bool {
     column.blocks() <= 32

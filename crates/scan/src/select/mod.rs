@@ -2,12 +2,11 @@
 
 pub(crate) mod batch;
 pub(crate) mod cost;
-mod hash;
 mod like;
 pub(crate) mod term;
 pub(crate) mod test;
 
-use crate::{ScanError, error::Result};
+use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME, scan::Filter};
@@ -65,6 +64,25 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
     Ok((visible.len() < selector.section.rows()).then_some(visible))
 }
 
+/// What filters and expressions are bound to.
+#[derive(Clone, Copy)]
+pub(crate) enum Columns<'a> {
+    Section(&'a Section),
+    /// For a later stage of a scan: the result of the stage before.
+    Frame(&'a Frame),
+}
+
+impl<'a> Columns<'a> {
+    pub fn section(self) -> Option<&'a Section> {
+        if let Self::Section(section) = self { Some(section) } else { None }
+    }
+
+    /// The section, if it is one of a summary.
+    pub fn summary(self) -> Option<&'a Section> {
+        self.section().filter(|section| section.summary().is_some())
+    }
+}
+
 /// `None` if it is absent or all null.
 pub(crate) fn find_column<'a>(section: &'a Section, name: &str, kind: Kind) -> Result<Option<&'a Column>> {
     match section.column(name)? {
@@ -101,7 +119,7 @@ fn offset_within(section: &Section, offsets: Offsets) -> Result<Test<'_>> {
 fn is_hidden<'a>(hidden: &'a Hidden, section: &'a Section) -> Result<Test<'a>> {
     let time = once_with(|| Ok(time_within(time_column(section)?, hidden.interval)));
     let below = hidden.below.iter().map(|&below| offset_within(section, Offset(0)..below));
-    Test::all(time.chain(below).chain(once_with(|| Test::bind(&hidden.filter, section))))
+    Test::all(time.chain(below).chain(once_with(|| Test::bind(&hidden.filter, Columns::Section(section)))))
 }
 
 /// What a selector has looked at, after pruning.
@@ -134,7 +152,11 @@ impl<'a> Selector<'a> {
         let shown = input.hidden.iter().map(|hidden| is_hidden(hidden, section).map(Test::not));
         // The filter comes last, so that it cannot fail on a row that is not part of the input.
         let test = Test::all(
-            [times].into_iter().chain(offsets).chain(shown).chain(once_with(|| Test::bind(filter, section))),
+            [times]
+                .into_iter()
+                .chain(offsets)
+                .chain(shown)
+                .chain(once_with(|| Test::bind(filter, Columns::Section(section)))),
         )?;
         let (listings, listed, picked) = Default::default();
         let mut selector = Self { section, test, cost: RowCost::within(budget), budget, listings, listed, picked };
@@ -226,11 +248,9 @@ impl<'a> Selector<'a> {
         picked.clear();
         picked.reserve(blocks.len().min(ZONE));
         self.candidates(blocks).for_each(|block| {
-            let (from, to) = (rows.start.saturating_sub(block * BLOCK), (rows.end - block * BLOCK).min(BLOCK));
             effort.blocks += 1;
-            effort.rows += (to - from) as u64;
-            let rows = if from == 0 { Mask::first(to) } else { Mask::first(to).without(&Mask::first(from)) };
-            picked.push(Picked { block, rows });
+            effort.rows += (rows.end.min((block + 1) * BLOCK) - rows.start.max(block * BLOCK)) as u64;
+            picked.push(Picked::among(block, &rows));
         });
         self.test.narrow(&mut picked)?;
         batch.select(&picked);

@@ -1,12 +1,13 @@
 //! An expression bound to one section's columns.
 
-use super::{batch::Batch, cost::RowCost, find_column, hash::Hash, test::Test, time_column};
+use super::{Columns, batch::Batch, cost::RowCost, find_column, test::Test, time_column};
 use crate::{
     ScanError,
     error::Result,
+    frame::Frame,
     vector::{Cell, Vector, to_double, to_word},
 };
-use baton_segment::{BLOCK, Column, Mask, Section};
+use baton_segment::{BLOCK, Column, Mask};
 use baton_types::{
     ColumnType, Grain, Interval, TIME,
     scan::{Expr, Operator},
@@ -20,6 +21,8 @@ const ZONED_TIME_NANOS: usize = 200;
 pub(crate) enum Term<'a> {
     Constant(Cell<'a>, ColumnType),
     Column(&'a Column),
+    /// A column of the stage before, by its position.
+    Earlier(&'a Frame, usize),
     TimeFloor(&'a Column, &'a Grain),
     ToDouble(Box<Self>),
     Arithmetic {
@@ -29,7 +32,6 @@ pub(crate) enum Term<'a> {
     },
     /// The last branch's test always holds.
     Case(Vec<(Test<'a>, Self)>, ColumnType),
-    Hash(Box<Hash<'a>>),
 }
 
 /// Whether evaluating it can be an error.
@@ -37,7 +39,6 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
     match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
         Expr::ToDouble(inner) => can_fail(inner),
-        Expr::Hash(values, _) => values.iter().any(can_fail),
         Expr::Arithmetic(..) | Expr::Case(..) => true,
     }
 }
@@ -52,34 +53,36 @@ pub(super) fn same_kind(left: &Expr, right: &Expr) -> Result<()> {
 }
 
 impl<'a> Term<'a> {
-    pub fn bind(expr: &'a Expr, section: &'a Section) -> Result<Self> {
+    pub fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
         Ok(match expr {
-            Expr::Column(column) if column.name == TIME && section.summary().is_some() => {
+            Expr::Column(column) if column.name == TIME && columns.summary().is_some() => {
                 return Err(ScanError::Internal("a summary does not know the times of its rows".into()));
             }
-            Expr::Column(column) => match find_column(section, &column.name, column.kind.into())? {
-                Some(found) => Self::Column(found),
-                None => Self::Constant(Cell::Null, column.kind),
+            Expr::Column(column) => match columns {
+                Columns::Frame(frame) => Self::Earlier(frame, frame.position(column)?),
+                Columns::Section(section) => match find_column(section, &column.name, column.kind.into())? {
+                    Some(found) => Self::Column(found),
+                    None => Self::Constant(Cell::Null, column.kind),
+                },
             },
             Expr::Literal(value, kind) => Self::Constant(value.into(), *kind),
-            Expr::TimeFloor(grain) => Self::TimeFloor(time_column(section)?, grain),
-            Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, section)?)),
+            Expr::TimeFloor(grain) => {
+                let timeless = || ScanError::Internal("a later stage does not know the times of its rows".into());
+                Self::TimeFloor(time_column(columns.section().ok_or_else(timeless)?)?, grain)
+            }
+            Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, columns)?)),
             Expr::Arithmetic(left, operator, right) => {
                 same_kind(left, right)?;
-                let sides = Box::new([Self::bind(left, section)?, Self::bind(right, section)?]);
+                let sides = Box::new([Self::bind(left, columns)?, Self::bind(right, columns)?]);
                 Self::Arithmetic { sides, operator: *operator, of_doubles: expr.kind() == ColumnType::Double }
-            }
-            Expr::Hash(values, bits) => {
-                let parts = values.iter().map(|value| Self::bind(value, section)).collect::<Result<_>>()?;
-                Self::Hash(Box::new(Hash::new(parts, *bits)))
             }
             Expr::Case(branches, otherwise) => {
                 let mut bound = Vec::with_capacity(branches.len() + 1);
                 for (when, then) in branches {
                     same_kind(then, otherwise)?;
-                    bound.push((Test::bind(when, section)?, Self::bind(then, section)?));
+                    bound.push((Test::bind(when, columns)?, Self::bind(then, columns)?));
                 }
-                bound.push((Test::Always(true), Self::bind(otherwise, section)?));
+                bound.push((Test::Always(true), Self::bind(otherwise, columns)?));
                 Self::Case(bound, expr.kind())
             }
         })
@@ -90,8 +93,9 @@ impl<'a> Term<'a> {
         match self {
             Self::Constant(Cell::Text(text), _) => text.len(),
             Self::Column(column) => column.dictionary().longest(),
+            Self::Earlier(frame, position) => frame.longest(*position),
             Self::Case(branches, _) => branches.iter().map(|(_, then)| then.longest()).max().unwrap_or(0),
-            Self::Constant(..) | Self::TimeFloor(..) | Self::ToDouble(_) | Self::Arithmetic { .. } | Self::Hash(_) => 0,
+            Self::Constant(..) | Self::TimeFloor(..) | Self::ToDouble(_) | Self::Arithmetic { .. } => 0,
         }
     }
 
@@ -99,7 +103,7 @@ impl<'a> Term<'a> {
     pub fn add_cost(&mut self, cost: &mut RowCost) {
         cost.add(VALUE_NANOS, size_of::<i64>());
         match self {
-            Self::Constant(..) | Self::Column(_) => cost.add_text(self.longest()),
+            Self::Constant(..) | Self::Column(_) | Self::Earlier(..) => cost.add_text(self.longest()),
             Self::TimeFloor(_, grain) if grain.zone.is_some() => cost.add(ZONED_TIME_NANOS, 0),
             Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
             Self::ToDouble(inner) => inner.add_cost(cost),
@@ -112,7 +116,6 @@ impl<'a> Term<'a> {
                 // The branches' values are put end to end, and then into the order of the rows.
                 cost.add_text(2 * self.longest());
             }
-            Self::Hash(hash) => hash.terms().for_each(|term| term.add_cost(cost)),
         }
     }
 
@@ -124,6 +127,7 @@ impl<'a> Term<'a> {
                 (0..batch.len()).for_each(|_| to.push(*cell));
             }
             Self::Column(column) => batch.values(column, to),
+            Self::Earlier(frame, position) => frame.values(*position, batch, to)?,
             Self::TimeFloor(time, grain) => {
                 batch.values(time, to);
                 let (mut known, mut floor) = (Interval::new(0, 0), 0);
@@ -152,7 +156,6 @@ impl<'a> Term<'a> {
                     combine_longs(to, *operator, &right.words)?;
                 }
             }
-            Self::Hash(hash) => hash.eval(batch, to)?,
             Self::Case(branches, kind) => choose(branches, *kind, batch, to)?,
         }
         Ok(())

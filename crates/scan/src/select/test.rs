@@ -1,6 +1,7 @@
 //! A filter bound to one section: its values are turned into that section's keys, so it runs on packed blocks.
 
 use super::{
+    Columns,
     batch::{Batch, Picked, is_cached},
     cost::RowCost,
     like::Pattern,
@@ -10,7 +11,7 @@ use crate::{
     error::Result,
     vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, Column, Mask, Section, vectorized};
+use baton_segment::{BLOCK, Column, Mask, vectorized};
 use baton_types::{
     Value,
     scan::{Expr, Filter},
@@ -84,16 +85,16 @@ impl Verdicts {
 }
 
 impl<'a> Test<'a> {
-    pub fn bind(filter: &'a Filter, section: &'a Section) -> Result<Self> {
-        let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, section));
+    pub fn bind(filter: &'a Filter, columns: Columns<'a>) -> Result<Self> {
+        let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, columns));
         let (value, check) = match filter {
             Filter::All(parts) => return Self::all(each(parts)),
             Filter::Any(parts) => return Self::any(each(parts)),
-            Filter::Not(inner) => return Ok(Self::bind(inner, section)?.not()),
+            Filter::Not(inner) => return Ok(Self::bind(inner, columns)?.not()),
             Filter::IsNull(value) => (value, Check::IsNull),
             Filter::In(value, values) => (value, Check::In(values, Vec::new())),
             Filter::Range(value, low, high) => {
-                if let Term::Column(column) = Term::bind(value, section)? {
+                if let Term::Column(column) = Term::bind(value, columns)? {
                     return Ok(Self::between(column, column.keys_between(low.as_ref(), high.as_ref())));
                 }
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
@@ -104,10 +105,10 @@ impl<'a> Test<'a> {
             Filter::Equal(left, right) | Filter::Less(left, right) => {
                 same_kind(left, right)?;
                 let wanted = if matches!(filter, Filter::Less(..)) { Ordering::Less } else { Ordering::Equal };
-                (left, Check::Compare(wanted, Term::bind(right, section)?))
+                (left, Check::Compare(wanted, Term::bind(right, columns)?))
             }
         };
-        Ok(match (Term::bind(value, section)?, check) {
+        Ok(match (Term::bind(value, columns)?, check) {
             (Term::Constant(Cell::Null, _), check) => Self::Always(matches!(check, Check::IsNull)),
             (Term::Column(column), Check::IsNull) => {
                 Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
@@ -438,7 +439,6 @@ impl Computed<'_> {
         }
         let likely = Some(&left.words).filter(|_| !left.is_text).and_then(|words| self.check.sift(words));
         if let Some(likely) = likely {
-            // Few rows are left for the exact check, in the scans that a large one is split into.
             *rows = Mask::NONE;
             likely.for_each(|position| {
                 if self.check.passes(left, right, position) {

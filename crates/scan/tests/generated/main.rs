@@ -2,9 +2,9 @@
 //! `SEEDS=1000` runs more of them.
 
 mod draw;
+mod partitioned;
 mod reference;
 mod sieve;
-mod split;
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use arrow_schema::DataType;

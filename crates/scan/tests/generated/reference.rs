@@ -44,7 +44,6 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
         Expr::Column(column) => row.get(column.name.as_str()).cloned().unwrap_or(Value::Null),
         Expr::Literal(value, _) => value.clone(),
         Expr::TimeFloor(grain) => Value::Long(grain.floor(long(row, TIME))),
-        Expr::Hash(..) => unreachable!("only split scans have it, and they are checked by their results"),
         Expr::ToDouble(inner) => match value(inner, row)? {
             Value::Null => Value::Null,
             long => double(number(&long)),

@@ -1,11 +1,6 @@
 //! Whatever sieve a top-N goes through, a result that is called exact is the result.
 
-use crate::{
-    draw::Draw,
-    files, for_each_seed, run_apart,
-    split::{assert_same_winners, sharpen},
-    summarise,
-};
+use crate::{draw::Draw, files, for_each_seed, lines, reference::number, run_apart, summarise};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use baton_scan::{
     Input, Limits, Partial, Pool,
@@ -14,7 +9,7 @@ use baton_scan::{
 };
 use baton_segment::{Rows, Split};
 use baton_types::{
-    Level, Measure, Summary, TIME,
+    Column, ColumnType, Level, Measure, Summary, TIME, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Sieve, Top},
 };
 use futures::executor::block_on;
@@ -145,4 +140,32 @@ fn ceilings_hold_for_sums_that_cancel_and_for_close_calls() {
             }
         }
     });
+}
+
+/// Makes it a top-N that can be sifted.
+fn sharpen(draw: &mut Draw, scan: &mut Scan) {
+    let Output::Groups { keys, aggregates } = &mut scan.output else { return };
+    let column = |(name, kind): (&str, _)| Expr::Column(Column { name: name.into(), kind });
+    let (name, numbers) =
+        (column(("name", ColumnType::String)), [("small", ColumnType::Long), ("ratio", ColumnType::Double)]);
+    let function = draw.pick(&[Function::Rows, Function::Sum(column(numbers[0])), Function::Sum(column(numbers[1]))]);
+    let function = draw.pick(&[function.clone(), function, Function::CountDistinct(name.clone())]);
+    keys.extend(Some(name).filter(|_| draw.below(2) == 0));
+    let filter = aggregates.first().map_or(Filter::TRUE, |it| it.filter.clone());
+    let column = keys.len() + aggregates.len();
+    aggregates.push(Aggregate { function, filter });
+    scan.top = Some(draw.winners_by(column));
+}
+
+fn assert_same_winners(scan: &Scan, whole: &RecordBatch, parts: &RecordBatch) {
+    let near = |(a, b): (&Value, &Value)| a == b || (number(a) - number(b)).abs() <= 1e-9 * number(a).abs().max(1.0);
+    let alike = |a: &Vec<Value>, b: &Vec<Value>| a.iter().zip(b).all(near);
+    let (whole, parts) = (lines(whole), lines(parts));
+    assert_eq!(whole.len(), parts.len(), "{scan:?}");
+    for (wanted, got) in whole.iter().zip(&parts) {
+        // Sums of doubles that differ only by rounding may sort either way.
+        let ranked = (wanted.last().unwrap(), got.last().unwrap());
+        let tied = matches!(ranked.0, Value::Double(it) if it.is_finite()) && near(ranked);
+        assert!(alike(wanted, got) || tied, "{got:?} is not {wanted:?}; {scan:?}");
+    }
 }

@@ -33,6 +33,10 @@ pub enum Shape {
     /// The sum of the column that is added later.
     Extra,
     EveryRow,
+    /// For each origin its rows and its distinct values.
+    Distinct,
+    /// For each origin how many of its values have one row, and their sum: a group-by of a group-by.
+    Singles,
 }
 
 const SERIES_KEY: i64 = 1;
@@ -53,19 +57,36 @@ pub fn key_is(key: i64) -> Filter {
     Filter::In(column("key"), vec![Value::String(key.to_string())])
 }
 
+fn unfiltered(functions: [Function; 2]) -> Vec<Aggregate> {
+    functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into()
+}
+
 impl Shape {
+    fn stages(self) -> Vec<Arc<Scan>> {
+        if self != Self::Singles {
+            return Vec::new();
+        }
+        let filter = Filter::In(column("c2"), vec![Value::Long(1)]);
+        let aggregates = unfiltered([Function::Rows, Function::Sum(column("c3"))]);
+        let output = Output::Groups { keys: vec![column("c0")], aggregates };
+        vec![Arc::new(Scan { filter, output, top: None, sieve: None })]
+    }
+
     fn scan(self) -> Scan {
         let groups = |key: Option<Expr>, summed| Output::Groups {
             keys: [column("origin")].into_iter().chain(key).collect(),
-            aggregates: [Function::Rows, Function::Sum(column(summed))]
-                .map(|function| Aggregate { function, filter: Filter::TRUE })
-                .into(),
+            aggregates: unfiltered([Function::Rows, Function::Sum(column(summed))]),
         };
         let (filter, output) = match self {
             Self::Totals => (Filter::TRUE, groups(None, "value")),
             Self::ByKey | Self::Top => (Filter::TRUE, groups(Some(column("key")), "value")),
             Self::Series(step) => (key_is(SERIES_KEY), groups(Some(Expr::TimeFloor(Grain::every(step))), "value")),
             Self::Extra => (Filter::TRUE, groups(None, "extra")),
+            Self::Distinct => {
+                let aggregates = unfiltered([Function::Rows, Function::CountDistinct(column("value"))]);
+                (Filter::TRUE, Output::Groups { keys: vec![column("origin")], aggregates })
+            }
+            Self::Singles => (Filter::TRUE, groups(Some(column("value")), "value")),
             Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
         };
         let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
@@ -82,6 +103,7 @@ impl Shape {
                 Self::Series(_) if row.key != SERIES_KEY => continue,
                 Self::Series(step) => (Some(row.time - row.time.rem_euclid(step)), Some(row.value)),
                 Self::Extra => (None, row.extra),
+                Self::Distinct | Self::Singles => (Some(row.value), Some(row.value)),
                 Self::EveryRow => {
                     lines.push([row.origin, row.time, row.value].map(Some).into());
                     continue;
@@ -89,6 +111,17 @@ impl Shape {
             };
             let (count, sum) = groups.entry((row.origin, key)).or_default();
             (*count, *sum) = (*count + 1, summed.map(|summed| summed + sum.unwrap_or(0)).or(*sum));
+        }
+        if matches!(self, Self::Distinct | Self::Singles) {
+            for ((origin, _), (rows, sum)) in std::mem::take(&mut groups) {
+                let (count, amount) = match self {
+                    Self::Distinct => (rows, 1),
+                    _ if rows == 1 => (1, sum.expect("values are never null")),
+                    _ => continue,
+                };
+                let total = groups.entry((origin, None)).or_default();
+                *total = (total.0 + count, Some(total.1.unwrap_or(0) + amount));
+            }
         }
         let line =
             |((origin, key), (count, sum))| [origin].into_iter().chain(key).chain([count]).map(Some).chain([sum]);
@@ -157,6 +190,7 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
     let (world, dice) = (&cluster.world, &cluster.world.dice);
     loop {
         let mut shapes = vec![Shape::Totals, Shape::ByKey, Shape::Top, Shape::Series(dice.one_of([MINUTE, DAY]))];
+        shapes.push(dice.one_of([Shape::Distinct, Shape::Singles]));
         shapes.extend(cluster.table().spec.column("extra").map(|_| Shape::Extra));
         let (shape, window) =
             (if dice.chance(0.04) { Shape::EveryRow } else { *dice.pick(&shapes) }, Window::draw(world));
@@ -175,7 +209,12 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
 pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options: QueryOptions) {
     let (world, head) = (&cluster.world, cluster.ledger.catalog().version);
     let (at, answers_before) = (world.elapsed(), cluster.history.lock().queries.len());
-    let scan = TableScan { table: TABLE.into(), intervals: window.into(), scan: Arc::new(shape.scan()) };
+    let scan = TableScan {
+        table: TABLE.into(),
+        intervals: window.into(),
+        scan: Arc::new(shape.scan()),
+        stages: shape.stages(),
+    };
     let query = move |snapshot: Arc<dyn Snapshot>| {
         let scan = scan.clone();
         async move { Ok((snapshot.scan(&scan).await?, snapshot.explain(&scan))) }
@@ -188,6 +227,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
         for (word, what) in [
             ("cache:", "answers that used a cache"),
             ("summary by", "answers that used a summary"),
+            ("partitioned:", "answers that were partitioned"),
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));

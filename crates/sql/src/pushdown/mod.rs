@@ -1,4 +1,7 @@
 //! Turns each table access, with as much of the operators above it as can be done exactly, into one scan.
+//!
+//! What follows a group-by, such as `HAVING` or a second group-by, becomes a later *stage* of that scan. A stage is
+//! translated like the first, with the result of the stage before for its table.
 
 mod aggregate;
 mod regroup;
@@ -46,7 +49,10 @@ pub fn push_down(plan: LogicalPlan, may_regroup: bool) -> Result<(LogicalPlan, b
 
 /// A chain of operators over one table, flattened.
 struct Access {
+    /// The table or, in a later stage, the columns of the stage before under the table's name.
     table: Arc<TableSpec>,
+    /// The stages before this one, each with its conditions. Only the first's may have holes.
+    earlier: Vec<(Condition, Scan)>,
     conditions: Vec<Condition>,
     /// The conditions that a scan cannot check. While there are any, nothing later is pushed.
     residual: Vec<Expr>,
@@ -144,18 +150,37 @@ impl Access {
             LogicalPlan::Projection(it) => {
                 access.columns = it.expr.iter().map(|expr| inline(&access, expr)).collect::<Option<_>>()?;
             }
-            LogicalPlan::Filter(it) if access.is_rows() => {
+            LogicalPlan::Filter(it) if access.top.is_none() => {
+                let was_grouped = access.grouped;
+                access = access.with_rows();
                 for part in split_conjunction_owned(inline(&access, &it.predicate)?) {
-                    match Translator(&access.table).condition(&part, true) {
+                    match access.condition(&part) {
                         Some(condition) => access.conditions.push(condition),
                         None => access.residual.push(part),
                     }
                 }
+                if was_grouped && access.conditions.is_empty() {
+                    return None;
+                }
             }
             _ if !access.residual.is_empty() => return None,
-            LogicalPlan::Aggregate(it) if access.is_rows() => aggregate::push(&mut access, it)?,
+            LogicalPlan::Aggregate(it) if access.top.is_none() => {
+                access = access.with_rows();
+                aggregate::push(&mut access, it)?;
+            }
             LogicalPlan::Sort(it) if access.top.is_none() => {
-                let order = it.expr.iter().map(|sort| access.order(sort, input.schema())).collect::<Option<_>>()?;
+                let orders = |access: &mut Self| -> Option<Vec<_>> {
+                    it.expr.iter().map(|sort| access.order(sort, input.schema())).collect()
+                };
+                let order = match orders(&mut access) {
+                    Some(order) => order,
+                    // Groups that are ordered by something computed from them need a stage to compute it.
+                    None if access.grouped && it.fetch.is_some() => {
+                        access = access.with_rows();
+                        orders(&mut access)?
+                    }
+                    None => return None,
+                };
                 access.top = Some(Top { order, limit: it.fetch.map(|rows| rows as u64) });
             }
             LogicalPlan::Limit(it) => {
@@ -179,6 +204,7 @@ impl Access {
         let Origin::Table(table) = &source.origin else { return None };
         Some(Self {
             table: table.clone(),
+            earlier: Vec::new(),
             conditions: Vec::new(),
             residual: Vec::new(),
             outputs: Outputs::default(),
@@ -191,6 +217,31 @@ impl Access {
 
     fn is_rows(&self) -> bool {
         !self.grouped && self.top.is_none()
+    }
+
+    /// If it is grouped, ends this stage and begins one that has the groups for its rows. It must have no top.
+    fn with_rows(mut self) -> Self {
+        if self.grouped {
+            let stage = self.end_stage();
+            self.table = Arc::new(TableSpec { columns: stage.1.result_columns(), ..TableSpec::clone(&self.table) });
+            self.earlier.push(stage);
+        }
+        self
+    }
+
+    fn end_stage(&mut self) -> (Condition, Scan) {
+        let Outputs { values, aggregates } = std::mem::take(&mut self.outputs);
+        let grouped = std::mem::take(&mut self.grouped);
+        let output = if grouped { Output::Groups { keys: values, aggregates } } else { Output::Rows(values) };
+        let top = self.top.take().filter(|top| top.limit.is_some() || !top.order.is_empty());
+        let scan = Scan { filter: Filter::TRUE, output, top, sieve: None };
+        (Condition::All(std::mem::take(&mut self.conditions)), scan)
+    }
+
+    /// What holds where an SQL condition on this stage's rows is true.
+    fn condition(&self, expr: &Expr) -> Option<Condition> {
+        let table = Translator(&self.table);
+        if self.earlier.is_empty() { table.condition(expr, true) } else { table.filter(expr).map(Condition::Fixed) }
     }
 
     /// An expression over the chain's columns, which `schema` names, in terms of what those are computed from.
@@ -221,7 +272,7 @@ impl Access {
             columns = columns.into_iter().map(|it| self.inputs_of(it)).collect::<Result<_>>()?;
             self.read_residual()?;
             if self.outputs.values.is_empty() {
-                self.inputs_of(column(TIME))?;
+                self.inputs_of(if self.earlier.is_empty() { column(TIME) } else { output(0) })?;
             }
         }
         project_as(self.scan()?, columns, schema)
@@ -239,13 +290,14 @@ impl Access {
     }
 
     /// The scan, then the residual conditions or the offset.
-    fn scan(self) -> Result<LogicalPlan> {
-        let Outputs { values, aggregates } = self.outputs;
-        let output = if self.grouped { Output::Groups { keys: values, aggregates } } else { Output::Rows(values) };
-        let top = self.top.filter(|top| top.limit.is_some() || !top.order.is_empty());
-        let scan = Scan { filter: Filter::TRUE, output, top, sieve: None };
-        let schema = scan.schema().into();
-        let origin = Origin::Scan(Template::new(self.table.name.clone(), Condition::All(self.conditions), scan));
+    fn scan(mut self) -> Result<LogicalPlan> {
+        let last = self.end_stage();
+        let schema = last.1.schema().into();
+        let mut stages = self.earlier.into_iter().chain([last]);
+        let (condition, first) = stages.next().expect("there is at least the last");
+        let later = |(condition, scan): (Condition, Scan)| Ok(Arc::new(Scan { filter: condition.bind(&[])?, ..scan }));
+        let later = stages.map(later).collect::<Result<_>>()?;
+        let origin = Origin::Scan(Template::new(self.table.name.clone(), condition, first, later));
         let name = datafusion::common::TableReference::bare(self.table.name.as_str());
         let mut plan = LogicalPlanBuilder::scan(name, Arc::new(Source { origin, schema }), None)?;
         if let Some(residual) = conjunction(self.residual) {

@@ -3,12 +3,16 @@
 //! `sys.plain` has the same rows, but nothing is pushed into a system table: there DataFusion does all the work.
 
 use async_trait::async_trait;
-use baton_scan::{Input, Partial, run_here, split};
+use baton_scan::{
+    Input, Pool,
+    partitioned::{PARTITIONS, Plan},
+    run_here, run_stage,
+};
 use baton_segment::{Segment, Split};
 use baton_sql::{Engine, Limits, Options, Parameter, Rows};
 use baton_types::{
     Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
-    scan::{Expr, Filter, Output, Scan},
+    scan::{Expr, Filter, Grouping, Output, Scan},
     time,
 };
 use datafusion::{
@@ -16,7 +20,10 @@ use datafusion::{
     common::ScalarValue,
 };
 use parking_lot::Mutex;
-use std::sync::{Arc, LazyLock};
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 use tokio::sync::mpsc::Sender;
 
 pub const SPEC: &str = r#"{"name": "events", "sort_by": ["domain"], "columns": [
@@ -40,33 +47,12 @@ pub struct Fixture {
 pub struct Shares {
     /// So many of the next scans that can be divided are too large to be read whole.
     pub too_large: usize,
-    /// The reads that were made for such scans. Two of each scan's come before its shares.
-    pub reads: usize,
-    /// Which of those fails, and how.
-    pub failure: Option<(usize, QueryError)>,
-}
-
-struct Window<'a>(&'a Fixture, &'a Intervals);
-
-impl split::Source for Window<'_> {
-    async fn read<T: Send + 'static>(
-        &self,
-        scan: Arc<Scan>,
-        _: usize,
-        reduce: impl FnOnce(Partial) -> Result<T, QueryError> + Send + 'static,
-    ) -> Result<T, QueryError> {
-        tokio::task::yield_now().await;
-        let Shares { reads, failure, .. } = &mut *self.0.shares.lock();
-        *reads += 1;
-        match failure.take_if(|(at, _)| at == reads) {
-            Some((_, error)) => Err(error),
-            None => reduce(self.0.partial(&scan, self.1)?),
-        }
-    }
-
-    async fn work<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        work()
-    }
+    /// Whether the other group-bys are partitioned too, and then read whole.
+    pub partitions_all: bool,
+    /// How many scans have been partitioned.
+    pub partitioned: usize,
+    /// What a scan in shares fails with, once it has sent some.
+    pub failure: Option<QueryError>,
 }
 
 impl Fixture {
@@ -100,14 +86,26 @@ impl Fixture {
         ENGINE.run(sql, parameters, options, self.clone()).await
     }
 
-    fn read(&self, scan: &Scan, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
-        self.partial(scan, intervals)?.finish(scan)
+    fn inputs(&self, intervals: &Intervals) -> Vec<Input> {
+        let input = |segment: &Segment| Input { intervals: intervals.clone(), ..Input::whole(segment.clone(), 0) };
+        self.segments.iter().map(input).collect()
     }
 
-    fn partial(&self, scan: &Scan, intervals: &Intervals) -> Result<Partial, QueryError> {
-        let input = |segment: &Segment| Input { intervals: intervals.clone(), ..Input::whole(segment.clone(), 0) };
-        let inputs: Vec<_> = self.segments.iter().map(input).collect();
-        Ok(run_here(scan, &inputs, Default::default())?.0)
+    fn read(&self, scan: &Scan, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
+        run_here(scan, &self.inputs(intervals), Default::default())?.0.finish(scan)
+    }
+
+    /// With tables so small that even a few groups make several runs.
+    async fn read_partitions(
+        &self,
+        scan: &TableScan,
+        plan: Plan,
+        shares: &[Range<usize>],
+    ) -> Result<Vec<RecordBatch>, QueryError> {
+        self.shares.lock().partitioned += 1;
+        let limits = baton_scan::Limits { grouping: Grouping::Partitioned { table_groups: 3 }, ..Default::default() };
+        let partials = plan.run_on(&Pool::inline(), &self.inputs(&scan.intervals), limits, shares).await?;
+        partials.iter().map(|partial| partial.finish(&plan.last)).collect()
     }
 }
 
@@ -127,18 +125,37 @@ impl Snapshot for Fixture {
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         self.scans.lock().push(scan.clone());
-        let too_large = &mut self.shares.lock().too_large;
-        if scan.scan.is_divisible() && *too_large > 0 {
-            *too_large -= 1;
-            return Err(QueryError::TooLarge("as the test says".into()));
+        let partitions_all = {
+            let Shares { too_large, partitions_all, .. } = &mut *self.shares.lock();
+            if scan.is_divisible() && *too_large > 0 {
+                *too_large -= 1;
+                return Err(QueryError::TooLarge("as the test says".into()));
+            }
+            *partitions_all
+        };
+        if let Some(error) = self.failure.lock().clone() {
+            return Err(error);
         }
-        self.failure.lock().clone().map_or_else(|| self.read(&scan.scan, &scan.intervals), Err)
+        if let Some(plan) = Plan::new(&scan.scan, &scan.stages).filter(|_| partitions_all) {
+            return Ok(self.read_partitions(scan, plan, std::slice::from_ref(&(0..PARTITIONS))).await?.remove(0));
+        }
+        let mut rows = self.read(&scan.scan, &scan.intervals)?;
+        for (before, stage) in std::iter::once(&scan.scan).chain(&scan.stages).zip(&scan.stages) {
+            rows = run_stage(before, &rows, stage, usize::MAX, &|_| Ok(()))?.unwrap();
+        }
+        Ok(rows)
     }
 
-    /// In so little memory that there are several shares, however few the groups.
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
-        let memory = 100 * self.read(&scan.scan, &scan.intervals)?.num_rows() + 2_000;
-        split::stream(&Window(self, &scan.intervals), &scan.scan, memory, &to).await
+        let shares: Vec<_> = (0..PARTITIONS).step_by(8).map(|first| first..first + 8).collect();
+        let plan = Plan::new(&scan.scan, &scan.stages).unwrap();
+        for (nth, share) in self.read_partitions(scan, plan, &shares).await?.into_iter().enumerate() {
+            if let Some(error) = self.shares.lock().failure.take_if(|_| nth == 4) {
+                return Err(error);
+            }
+            _ = to.send(share).await;
+        }
+        Ok(())
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

@@ -192,12 +192,12 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
             };
             let plain = answer(&sql.replace("FROM events", "FROM sys.plain"), false).await;
             let (fresh, cached) = (answer(&sql, false).await, answer(&sql, true).await);
-            *fixture.shares.lock() = Shares { too_large: 1, ..Shares::default() };
+            *fixture.shares.lock() = Shares { too_large: 1, partitions_all: true, ..Shares::default() };
             let in_shares = answer(&sql, true).await;
-            let reads = std::mem::take(&mut *fixture.shares.lock()).reads;
-            divided += usize::from(reads > 3);
+            let partitioned = std::mem::take(&mut *fixture.shares.lock()).partitioned;
+            divided += usize::from(partitioned > 0);
             // Where the groups themselves are the result, shares would not help.
-            let is_refused = reads == 0 && matches!(in_shares, Err(QueryError::TooLarge(_)));
+            let is_refused = partitioned == 0 && matches!(in_shares, Err(QueryError::TooLarge(_)));
             if plain.is_err() || plain != fresh || plain != cached || plain != in_shares && !is_refused {
                 let shown = |it| format!("{it:?}").chars().take(400).collect::<String>();
                 let [plain, fresh, cached, in_shares] = [plain, fresh, cached, in_shares].map(shown);
@@ -210,5 +210,5 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
         fixture.scans.lock().clear();
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures[..failures.len().min(12)].join("\n\n"));
-    assert!(divided * 4 >= seeds(700).count(), "only {divided} queries were read in several shares");
+    assert!(divided * 4 >= seeds(700).count(), "only {divided} queries were partitioned");
 }

@@ -6,7 +6,8 @@ use baton_types::{Interval, Missing, QueryError};
 use serde_json::json;
 use std::sync::Arc;
 
-const TWICE: &str = "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) > 1";
+/// No stage of a scan can compute `BIT_XOR`, so the broker gets all the groups.
+const ALL_GROUPS: &str = "SELECT BIT_XOR(n) FROM (SELECT big, COUNT(*) AS n FROM events GROUP BY 1)";
 
 /// Has 20,000 values of `big`. The first three occur twice.
 fn many_groups(shares: Shares) -> Arc<Fixture> {
@@ -25,36 +26,43 @@ async fn ask(fixture: &Arc<Fixture>, sql: &str) -> Result<Vec<String>, QueryErro
 }
 
 #[tokio::test]
-async fn a_share_that_fails_is_read_again_or_fails_the_query() {
+async fn all_shares_are_read_or_the_query_fails() {
     let missing = Missing { table: "events".into(), interval: Interval::new(0, 1), reason: "no server".into() };
-    let (missing, whole) = (QueryError::Missing(vec![missing]), Ok(["0", "1", "2"].map(String::from).to_vec()));
-    let cases = [
-        (QueryError::TooLarge(String::new()), &whole),
-        (QueryError::Overloaded(String::new()), &whole),
-        (missing.clone(), &Err(missing)),
-    ];
-    for (error, expected) in cases {
-        // Not the first or last share to be read: one of those is a remainder, too narrow to be halved.
-        for at in [4, 5] {
-            let fixture = many_groups(Shares { too_large: 1, reads: 0, failure: Some((at, error.clone())) });
-            assert_eq!(ask(&fixture, TWICE).await, *expected);
-            assert!(fixture.shares.lock().failure.is_none());
-        }
+    for failure in [None, Some(QueryError::Missing(vec![missing])), Some(QueryError::TooLarge(String::new()))] {
+        let fixture = many_groups(Shares { too_large: 1, failure: failure.clone(), ..Shares::default() });
+        // Three groups have two rows, and an odd number have one.
+        assert_eq!(ask(&fixture, ALL_GROUPS).await, failure.map_or(Ok(vec!["3".into()]), Err));
+    }
+}
+
+#[tokio::test]
+async fn stages_keep_the_groups_away_from_the_broker() {
+    let fixture = many_groups(Shares { partitions_all: true, ..Shares::default() });
+    let twice = "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) > 1";
+    for (sql, rows) in [
+        (twice, 3),
+        (&format!("{twice} UNION ALL {twice}"), 6),
+        ("SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = 1 LIMIT 5", 5),
+        ("SELECT big FROM events GROUP BY 1 ORDER BY COUNT(*) * big DESC LIMIT 4 OFFSET 100", 4),
+        ("SELECT n, COUNT(DISTINCT big) FROM (SELECT big, COUNT(*) AS n FROM events GROUP BY 1) GROUP BY 1", 2),
+    ] {
+        assert_eq!(ask(&fixture, sql).await.map(|lines| lines.len()), Ok(rows), "{sql}");
     }
 }
 
 #[tokio::test]
 async fn shares_end_when_no_more_rows_are_wanted() {
     let fixture = many_groups(Shares { too_large: 1, ..Shares::default() });
-    assert_eq!(ask(&fixture, "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = 1 LIMIT 5").await.unwrap().len(), 5);
+    let sql = "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = (SELECT 1) LIMIT 5";
+    assert_eq!(ask(&fixture, sql).await.unwrap().len(), 5);
 }
 
 #[tokio::test]
-async fn keeping_too_much_or_a_second_large_scan_is_refused() {
+async fn keeping_too_much_or_a_second_scan_in_shares_is_refused() {
     for sql in [
         "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = 1",
         "SELECT big, SUM(COUNT(*)) OVER () FROM events GROUP BY 1 LIMIT 1",
-        &format!("{TWICE} UNION ALL {TWICE}"),
+        &format!("{ALL_GROUPS} UNION ALL {ALL_GROUPS}"),
     ] {
         let fixture = many_groups(Shares { too_large: 2, ..Shares::default() });
         assert!(matches!(ask(&fixture, sql).await, Err(QueryError::TooLarge(_))), "{sql}");

@@ -1,0 +1,314 @@
+//! Runs a group-by that is too large for one table on the data nodes, in partitions. See `baton_scan::partitioned`.
+//!
+//! The table is read as for any scan, each piece exactly once, but nodes keep what they made. Each later step gives every
+//! partition to exactly one node. So every row is in one run, and every group is finished in one place. If anything that
+//! a node kept is lost, all of it is made again from the same version.
+
+use crate::{
+    gather::{Reader, Replies},
+    peers::Peer,
+    way::Way,
+};
+use arrow_array::RecordBatch;
+use baton_catalog::Role;
+use baton_scan::partitioned::{PARTITIONS, Plan};
+use baton_types::{
+    EnvExt, Intervals, NodeId, QueryError,
+    scan::{Grouping, Scan, Standing},
+};
+use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId};
+use futures::future::{select_all, try_join_all};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use tokio::{
+    sync::{mpsc::Sender, oneshot},
+    time::Instant,
+};
+
+/// A group-by is started at most this often. Each time but the last, a node that it needed has failed.
+const MAX_ATTEMPTS: usize = 3;
+/// A node that is silent for this long while it has a part in a group-by is given up. Starting again is dear, so this
+/// is longer than a hedge waits.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A node merges no partitions if another has this many times its runs, since fetching those would cost more than it helps.
+const FAR_LARGER: u64 = 4;
+/// A result that is sent a share at a time is made from about this many bytes of runs for each share.
+const SHARE_BYTES: u64 = 4 << 20;
+
+/// When group-bys are partitioned, and how. The simulation makes these tiny.
+#[derive(Clone, Copy, Debug)]
+pub struct Partitioning {
+    /// See [`Grouping::Whole`].
+    pub most_groups: u64,
+    /// See [`Grouping::Partitioned`].
+    pub table_groups: u64,
+}
+
+impl Default for Partitioning {
+    fn default() -> Self {
+        Self { most_groups: 1 << 17, table_groups: 1 << 18 }
+    }
+}
+
+/// Runs that a node keeps until this is dropped.
+pub(crate) struct KeptRuns {
+    node: NodeId,
+    peer: Arc<Peer>,
+    id: RunsId,
+    bytes: u64,
+    _keeps_them: oneshot::Sender<()>,
+}
+
+impl KeptRuns {
+    pub fn claim(reader: &Reader, node: NodeId, peer: Arc<Peer>, id: RunsId, bytes: u64) -> Self {
+        let (_keeps_them, dropped) = oneshot::channel::<()>();
+        let at_most = reader.timeout();
+        let keep = reader.broker.peers.hold(&peer, KeepRuns { id, at_most }, at_most);
+        reader.broker.env.start(async move {
+            tokio::select! {
+                biased;
+                // Whoever asks for runs that are gone is told so.
+                () = keep => {}
+                _ = dropped => {}
+            }
+        });
+        Self { node, peer, id, bytes, _keeps_them }
+    }
+}
+
+enum Failure {
+    /// A node failed, or lost what it kept. Starting again may help.
+    Lost(String),
+    Query(QueryError),
+}
+
+impl From<QueryError> for Failure {
+    fn from(error: QueryError) -> Self {
+        Self::Query(error)
+    }
+}
+
+/// Divides partitions among nodes in proportion to the bytes of runs that each keeps, so that few bytes travel.
+fn assign(bytes: &BTreeMap<NodeId, u64>, partitions: Range<usize>) -> Vec<(NodeId, Range<usize>)> {
+    let largest = bytes.values().copied().max().unwrap_or(0);
+    let chosen = || bytes.iter().filter(|(_, bytes)| **bytes >= largest / FAR_LARGER);
+    let total: u64 = chosen().map(|(_, bytes)| bytes).sum();
+    let (mut assigned, mut start, mut so_far) = (Vec::new(), partitions.start, 0);
+    for (&node, bytes) in chosen() {
+        so_far += bytes;
+        let end = partitions.start + (partitions.len() as u64 * so_far).div_ceil(total) as usize;
+        if start < end {
+            assigned.push((node, start..end));
+        }
+        start = end;
+    }
+    assigned
+}
+
+/// One partitioned group-by, with its later stages.
+pub(crate) struct GroupBy<'a> {
+    pub reader: &'a Reader<'a>,
+    pub intervals: &'a Intervals,
+    pub plan: Plan,
+}
+
+impl GroupBy<'_> {
+    pub async fn answer(&self) -> Result<RecordBatch, QueryError> {
+        let mut attempts = 0;
+        loop {
+            let attempt = async { self.finish(&self.make_groups().await?, 0..PARTITIONS).await };
+            match attempt.await {
+                Ok(rows) => return Ok(rows),
+                Err(failure) => self.may_start_again(failure, &mut attempts)?,
+            }
+        }
+    }
+
+    /// Sends the result a few partitions at a time, until all is sent or the receiver has gone. The last stage must have no top.
+    pub async fn stream(&self, to: &Sender<RecordBatch>, has_later_groups: bool) -> Result<(), QueryError> {
+        let (mut attempts, mut unsent) = (0, 0..PARTITIONS);
+        loop {
+            let outcome = tokio::select! {
+                biased;
+                () = to.closed() => Ok(()),
+                outcome = self.send(to, &mut unsent) => outcome,
+            };
+            match outcome {
+                Ok(()) => return Ok(()),
+                // A later stage can group by a sum of doubles, whose last bits, and so whose partition, may then differ.
+                Err(Failure::Lost(why)) if has_later_groups && unsent.start > 0 => return Err(lost(&why)),
+                Err(failure) => self.may_start_again(failure, &mut attempts)?,
+            }
+        }
+    }
+
+    async fn send(&self, to: &Sender<RecordBatch>, unsent: &mut Range<usize>) -> Result<(), Failure> {
+        let runs = self.make_groups().await?;
+        let bytes: u64 = runs.iter().map(|kept| kept.bytes).sum();
+        let share_bytes = SHARE_BYTES.min(self.reader.broker.node_bytes as u64 / 16);
+        let width = (PARTITIONS as u64 * share_bytes / bytes.max(1)).clamp(1, PARTITIONS as u64) as usize;
+        while unsent.start < unsent.end {
+            let share = unsent.start..unsent.end.min(unsent.start + width);
+            _ = to.send(self.finish(&runs, share.clone()).await?).await;
+            unsent.start = share.end;
+        }
+        Ok(())
+    }
+
+    fn may_start_again(&self, failure: Failure, attempts: &mut usize) -> Result<(), QueryError> {
+        *attempts += 1;
+        match failure {
+            Failure::Query(error) => Err(error),
+            Failure::Lost(why) if *attempts == MAX_ATTEMPTS => Err(lost(&why)),
+            Failure::Lost(_) => {
+                self.reader.trace.lock().second_tries += 1;
+                Ok(())
+            }
+        }
+    }
+
+    fn partitioned(&self) -> Grouping {
+        Grouping::Partitioned { table_groups: self.reader.broker.partitioning.table_groups }
+    }
+
+    /// Runs all the steps, and returns the runs of the last exchange.
+    async fn make_groups(&self) -> Result<Vec<KeptRuns>, Failure> {
+        metrics::counter!("baton_broker_partitioned_scans_total").increment(1);
+        let mut exchanges: Vec<Vec<KeptRuns>> = self.plan.exchanges.iter().map(|_| Vec::new()).collect();
+        for (position, step) in self.plan.steps.iter().enumerate() {
+            let reader = self.reader.for_step(&step.scan);
+            let replies = match step.input {
+                None => {
+                    reader.read(reader.plan(self.intervals), &Way::partitioned(&step.scan, self.partitioned())).await?
+                }
+                Some(input) => {
+                    let groups = &self.plan.exchanges[input];
+                    self.reduce(&reader, groups, &exchanges[input], 0..PARTITIONS, self.partitioned()).await?
+                }
+            };
+            self.reader.trace.lock().add_step(&reader.trace.lock());
+            exchanges[step.output].extend(replies.into_runs());
+            for (exchange, runs) in exchanges.iter_mut().enumerate() {
+                if !self.plan.is_needed(exchange, position + 1) {
+                    runs.clear();
+                }
+            }
+        }
+        Ok(exchanges.pop().expect("a plan has an exchange"))
+    }
+
+    /// The result's rows from some partitions of the last exchange.
+    async fn finish(&self, runs: &[KeptRuns], partitions: Range<usize>) -> Result<RecordBatch, Failure> {
+        let (reader, last) = (self.reader.for_step(&self.plan.last), self.plan.last.clone());
+        let groups = self.plan.exchanges.last().expect("a plan has an exchange");
+        let replies = self.reduce(&reader, groups, runs, partitions, Grouping::Whole { most_groups: u64::MAX }).await?;
+        let (bytes, reserved) = (replies.bytes(), reader.reservation());
+        let merge = move || replies.merge_into(None, &last, &reserved)?.finish_within(&last, &|it| reserved.grow(it));
+        Ok(reader.work(bytes, merge).await?)
+    }
+
+    /// Has the `reader`'s scan run over the finished groups of some partitions.
+    async fn reduce(
+        &self,
+        reader: &Reader<'_>,
+        groups: &Arc<Scan>,
+        runs: &[KeptRuns],
+        partitions: Range<usize>,
+        grouping: Grouping,
+    ) -> Result<Replies, Failure> {
+        let (broker, mut bytes) = (reader.broker, BTreeMap::new());
+        let mut involved: BTreeMap<_, _> = runs.iter().map(|kept| (kept.node, kept.peer.clone())).collect();
+        runs.iter().for_each(|kept| *bytes.entry(kept.node).or_default() += kept.bytes);
+        if runs.is_empty() {
+            // Even no rows can make a group, if it has no keys.
+            let (node, peer) = self.any_data_node()?;
+            bytes.insert(node, 1);
+            involved.insert(node, peer);
+        }
+        let ask = |(node, partitions): (NodeId, Range<usize>)| {
+            let address = |kept: &KeptRuns| (kept.node != node).then(|| kept.peer.address.clone());
+            let request = Reduce {
+                query: reader.query(),
+                groups: groups.clone(),
+                sources: runs.iter().map(|kept| (address(kept), kept.id)).collect(),
+                partitions: partitions.start as u16..partitions.end as u16,
+                next: reader.scan.clone(),
+                grouping,
+                memory_bytes: broker.node_bytes as u64,
+                standing: Standing::Continued,
+            };
+            let peer = &involved[&node];
+            async move {
+                match broker.peers.call(peer, request).await {
+                    Ok(produced) => Ok(reader.accept(node, peer, produced, grouping)?),
+                    Err(CallError::Query(error)) => Err(Failure::Query(error)),
+                    Err(error) => Err(Failure::Lost(format!("{}: {error}", peer.name))),
+                }
+            }
+        };
+        let silence = |peer| {
+            Box::pin(async move {
+                broker.peers.silence(peer, SILENCE_TIMEOUT).await;
+                Failure::Lost(format!("{}: it does not answer", peer.name))
+            })
+        };
+        tokio::select! {
+            biased;
+            replies = try_join_all(assign(&bytes, partitions).into_iter().map(ask)) => {
+                Ok(replies?.into_iter().fold(Replies::default(), Replies::with))
+            }
+            (silent, ..) = select_all(involved.values().map(silence)) => Err(silent),
+        }
+    }
+
+    fn any_data_node(&self) -> Result<(NodeId, Arc<Peer>), QueryError> {
+        let (catalog, peers, now) = (self.reader.catalog, &self.reader.broker.peers, Instant::now());
+        let nodes = catalog.nodes.iter().filter(|(_, node)| matches!(node.role, Role::Server | Role::Ingester));
+        let known = nodes.filter_map(|(&id, _)| Some((id, peers.get(catalog, id)?)));
+        known.min_by_key(|(_, peer)| peers.disfavour(peer, now)).ok_or_else(|| lost("no server is running"))
+    }
+}
+
+fn lost(why: &str) -> QueryError {
+    QueryError::Unavailable(format!("nodes failed while they worked on the query's groups ({why}); try again"))
+}
+
+impl Reader<'_> {
+    /// Takes what a node produced for this reader's scan, which it was asked to group in this way.
+    pub fn accept(
+        &self,
+        node: NodeId,
+        peer: &Arc<Peer>,
+        produced: Produced,
+        grouping: Grouping,
+    ) -> Result<Replies, QueryError> {
+        match (produced, grouping) {
+            (Produced::Partial { encoded, decoded_bytes }, Grouping::Whole { .. }) => {
+                // The reply, what it decodes to, and as much again for its share of the merged partial and its indexes.
+                self.reserve(encoded.len().saturating_add((decoded_bytes as usize).saturating_mul(2)))?;
+                Ok(Replies::of_partial(encoded))
+            }
+            (Produced::Runs { bytes: 0, .. }, Grouping::Partitioned { .. }) => Ok(Replies::default()),
+            (Produced::Runs { id, bytes, bytes_on_disk }, Grouping::Partitioned { .. }) => {
+                self.trace.lock().kept(bytes, bytes_on_disk);
+                Ok(Replies::of_runs(KeptRuns::claim(self, node, peer.clone(), id, bytes)))
+            }
+            _ => Err(QueryError::Internal(format!("{} did not group as it was asked to", peer.name))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_partition_goes_to_one_node_and_none_to_a_far_smaller_one() {
+        let assigned = |sizes: &[u64], partitions| {
+            let bytes = (0..).map(NodeId).zip(sizes.iter().copied()).collect();
+            assign(&bytes, partitions).into_iter().map(|(node, range)| (node.0, range)).collect::<Vec<_>>()
+        };
+        assert_eq!(assigned(&[300, 1, 100], 0..256), [(0, 0..192), (2, 192..256)]);
+        assert_eq!(assigned(&[5, 5, 5], 7..9), [(0, 7..8), (1, 8..9)]);
+        assert_eq!(assigned(&[1], 255..256), [(0, 255..256)]);
+    }
+}

@@ -1,0 +1,89 @@
+//! Folds rows that are returned as they are. With `ORDER BY` and a limit, most are dropped after a look at one column.
+
+use crate::{
+    error::Result,
+    partial::{Rows, top},
+    select::{batch::Batch, term::Term},
+    vector::{Cell, Vector},
+};
+use baton_segment::{BLOCK, Mask, vectorized};
+use baton_types::scan::{Order, Scan, Top};
+
+#[derive(Default)]
+pub(super) struct RowScratch {
+    columns: Vec<Vector>,
+    subset: Batch,
+    /// Whether the partial has been pruned. Its first rows are then the best so far, in order, as many as the limit.
+    is_pruned: bool,
+}
+
+/// Adds those of the batch's rows that may be in the result. Returns whether the partial was pruned.
+pub(super) fn add_rows(
+    partial: &mut Rows,
+    scan: &Scan,
+    terms: &mut [Term],
+    batch: &Batch,
+    scratch: &mut RowScratch,
+) -> Result<bool> {
+    scratch.columns.resize_with(terms.len(), Vector::default);
+    let mut batch = batch;
+    if let Some(top) = scan.top.as_ref().filter(|top| scratch.is_pruned && top::limit(top) > 0) {
+        let contenders = contenders(partial, top, terms, batch, scratch)?;
+        if contenders.is_empty() {
+            return Ok(false);
+        }
+        batch.subset(contenders.list(&mut [0; BLOCK]), &mut scratch.subset);
+        batch = &scratch.subset;
+    }
+    terms.iter_mut().zip(&mut scratch.columns).try_for_each(|(term, to)| term.eval(batch, to))?;
+    let was_pruned = partial.append(scan, &scratch.columns, batch.len());
+    scratch.is_pruned |= was_pruned;
+    Ok(was_pruned)
+}
+
+/// The batch's positions that do not come after the last row that is in the result so far. Each column of the order is
+/// computed only for the rows that tie in those before it.
+fn contenders(partial: &Rows, top: &Top, terms: &mut [Term], batch: &Batch, scratch: &mut RowScratch) -> Result<Mask> {
+    let (mut ahead, mut tied) = (Mask::NONE, Mask::first(batch.len()));
+    for (nth, &order) in top.order.iter().enumerate() {
+        let (last, values) =
+            (partial.columns[order.column].get(top::limit(top) - 1), &mut scratch.columns[order.column]);
+        if nth == 0 {
+            terms[order.column].eval(batch, values)?;
+            (ahead, tied) = compare(values, last, order);
+        } else {
+            let room = &mut [0; BLOCK];
+            let positions = std::mem::replace(&mut tied, Mask::NONE).list(room);
+            batch.subset(positions, &mut scratch.subset);
+            terms[order.column].eval(&scratch.subset, values)?;
+            let (before, equal) = compare(values, last, order);
+            before.for_each(|row| ahead.insert(positions[row].into()));
+            equal.for_each(|row| tied.insert(positions[row].into()));
+        }
+        if tied.is_empty() {
+            break;
+        }
+    }
+    ahead |= &tied;
+    Ok(ahead)
+}
+
+/// The values that come before `bar` in this order, and those that equal it.
+fn compare(values: &Vector, bar: Cell, order: Order) -> (Mask, Mask) {
+    if let (Cell::Word(bar), true) = (bar, values.nulls.is_empty()) {
+        let flip = if order.descending { !0 } else { 0 };
+        return vectorized(
+            #[inline(always)]
+            || (Mask::of(&values.words, |word| word ^ flip < bar ^ flip), Mask::of(&values.words, |word| word == bar)),
+        );
+    }
+    let (mut before, mut equal) = (Mask::NONE, Mask::NONE);
+    for row in 0..values.len() {
+        match values.get(row).compare(bar, order.descending, order.nulls_first) {
+            std::cmp::Ordering::Less => before.insert(row),
+            std::cmp::Ordering::Equal => equal.insert(row),
+            std::cmp::Ordering::Greater => {}
+        }
+    }
+    (before, equal)
+}

@@ -1,0 +1,69 @@
+//! Folds the rows of a [`Frame`], for the later stages of a scan.
+
+use super::{Folder, Outputs};
+use crate::{
+    error::Result,
+    frame::Frame,
+    select::{Columns, STEP_ROWS, batch::Picked, cost::RowCost, test::Test},
+};
+use baton_segment::BLOCK;
+use std::ops::Range;
+
+/// A stage bound to a frame, and how far it has got.
+pub(crate) struct FrameReading<'a> {
+    test: Test<'a>,
+    outputs: Outputs<'a>,
+    rest: Range<usize>,
+    step: usize,
+    /// What it holds between steps.
+    pub held_bytes: usize,
+    /// The most that all its rows can take.
+    pub worst_nanos: usize,
+}
+
+impl FrameReading<'_> {
+    pub fn is_done(&self) -> bool {
+        self.rest.is_empty()
+    }
+}
+
+impl<'a> Folder<'a> {
+    pub fn open_frame<'f>(&mut self, frame: &'f Frame) -> Result<FrameReading<'f>>
+    where
+        'a: 'f,
+    {
+        let columns = Columns::Frame(frame);
+        let (mut test, mut outputs) = (Test::bind(&self.scan.filter, columns)?, Outputs::bind(self.scan, columns)?);
+        self.expect_keys(&outputs);
+        let mut cost = RowCost::within(self.budget);
+        test.add_cost(&mut cost);
+        outputs.add_cost(self.scan, columns, &mut cost)?;
+        cost.check(self.memory_bytes)?;
+        Ok(FrameReading {
+            test,
+            outputs,
+            rest: 0..frame.rows(),
+            step: 1 << cost.rows_within(self.budget).min(STEP_ROWS).ilog2(),
+            held_bytes: cost.held_bytes(self.budget),
+            worst_nanos: cost.nanos.saturating_mul(frame.rows()),
+        })
+    }
+
+    /// Takes one step.
+    pub fn fold_frame(&mut self, reading: &mut FrameReading) -> Result<()> {
+        let rows = reading.rest.start..reading.rest.end.min(reading.rest.start + reading.step);
+        reading.rest.start = rows.end;
+        let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
+        let mut picked: Vec<_> = blocks.map(|block| Picked::among(block, &rows)).collect();
+        reading.test.narrow(&mut picked)?;
+        self.batch.select(&picked);
+        while !self.is_satisfied() && self.batch.advance() {
+            self.add_batch(&mut reading.outputs)?;
+        }
+        if self.is_table_full() {
+            self.write_run()?;
+            reading.outputs.forget_ids();
+        }
+        Ok(())
+    }
+}

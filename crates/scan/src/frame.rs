@@ -1,0 +1,146 @@
+//! The result of one stage of a scan, in memory, as the input of the next.
+
+use crate::{
+    Partial, Reserve, ScanError,
+    error::Result,
+    fold::Folder,
+    partial::Groups,
+    partitioned::keys,
+    select::{batch::Batch, cost::StepBudget},
+    vector::{Cell, Vector},
+};
+use arrow_array::RecordBatch;
+use baton_segment::BLOCK;
+use baton_types::{
+    Column, ColumnType, QueryError,
+    scan::{Output, Scan},
+};
+
+pub(crate) struct Frame {
+    rows: usize,
+    columns: Vec<FrameColumn>,
+    /// Several keys of each row, as [`keys::pack`] made them. They are unpacked only for the rows that are read.
+    packed_keys: Vector,
+}
+
+struct FrameColumn {
+    kind: ColumnType,
+    /// `None` for a key that is packed.
+    values: Option<Vector>,
+    /// At least the bytes of its longest string.
+    longest: usize,
+}
+
+impl FrameColumn {
+    fn new(kind: ColumnType, values: Vector) -> Self {
+        Self { kind, longest: values.longest(), values: Some(values) }
+    }
+}
+
+impl Frame {
+    fn of_result(scan: &Scan, result: &RecordBatch) -> Self {
+        let column = |(kind, array)| FrameColumn::new(kind, Vector::from_arrow(array, kind));
+        let columns = scan.kinds().into_iter().zip(result.columns()).map(column).collect();
+        Self { rows: result.num_rows(), columns, packed_keys: Vector::default() }
+    }
+
+    /// Finishes the groups of [`keys::packed_scan`] of `scan`.
+    pub fn of_packed_groups(scan: &Scan, groups: Groups) -> Result<Self> {
+        let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("they are its groups") };
+        let (rows, mut columns) = (groups.keys.len(), Vec::new());
+        let finish = |(state, aggregate): (&crate::partial::state::State, _)| {
+            let values = state.finish(aggregate, &groups.rows, 0..rows as u32);
+            let values = values.map_err(|error| ScanError::Invalid(error.to_string()))?;
+            Ok(FrameColumn::new(aggregate.function.kind(), values))
+        };
+        let finished: Vec<_> = groups.states.iter().zip(aggregates).map(finish).collect::<Result<_>>()?;
+        let mut packed_keys = groups.keys.into_first_column().unwrap_or_default();
+        if let [only] = &keys[..] {
+            columns.push(FrameColumn::new(only.kind(), std::mem::take(&mut packed_keys)));
+        } else {
+            let longest = packed_keys.longest();
+            let longest = |kind| if kind == ColumnType::String { longest } else { 0 };
+            let packed = |kind| FrameColumn { kind, values: None, longest: longest(kind) };
+            columns.extend(keys.iter().map(|key| packed(key.kind())));
+        }
+        columns.extend(finished);
+        Ok(Self { rows, columns, packed_keys })
+    }
+
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let plain = self.columns.iter().filter_map(|column| column.values.as_ref());
+        plain.chain([&self.packed_keys]).map(Vector::heap_bytes).sum()
+    }
+
+    /// The position of one of [`Scan::result_columns`].
+    pub fn position(&self, column: &Column) -> Result<usize> {
+        let has_its_type = |position: &usize| self.columns.get(*position).is_some_and(|it| it.kind == column.kind);
+        let unknown = || ScanError::Internal(format!("the stage before has no {} {}", column.kind, column.name));
+        Scan::result_position(&column.name).filter(has_its_type).ok_or_else(unknown)
+    }
+
+    pub fn longest(&self, position: usize) -> usize {
+        self.columns[position].longest
+    }
+
+    /// Replaces `to` with a column's value in each of the batch's rows.
+    pub fn values(&self, position: usize, batch: &Batch, to: &mut Vector) -> Result<()> {
+        let column = &self.columns[position];
+        to.reset(column.kind);
+        for (block, rows, _) in batch.blocks() {
+            let rows = rows.iter().map(|&row| block * BLOCK + usize::from(row));
+            match &column.values {
+                Some(values) if !values.is_text && values.nulls.is_empty() => {
+                    to.words.extend(rows.map(|row| values.words[row]));
+                }
+                Some(values) => rows.for_each(|row| to.push(values.get(row))),
+                None => {
+                    for row in rows {
+                        to.push(self.unpack(row, position, to.is_text)?);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn unpack(&self, row: usize, position: usize, is_text: bool) -> Result<Cell<'_>> {
+        let key = keys::unpack(self.packed_keys.text(row), position, is_text);
+        key.map_err(|error| ScanError::Internal(error.to_string()))
+    }
+}
+
+/// Runs a later `stage` over the whole `result` of `scan`, on this thread. Between its steps it asks `reserve` for
+/// memory, which may also stop it. Gives `None`, having done next to nothing, if it could take over `most_nanos`.
+pub fn run_stage(
+    scan: &Scan,
+    result: &RecordBatch,
+    stage: &Scan,
+    most_nanos: usize,
+    reserve: Reserve,
+) -> Result<Option<RecordBatch>, QueryError> {
+    if result.get_array_memory_size() > most_nanos {
+        return Ok(None);
+    }
+    crate::pool::check(stage)?;
+    reserve(result.get_array_memory_size())?;
+    let (frame, hashes) = (Frame::of_result(scan, result), Default::default());
+    let mut folder = Folder::new(stage, &hashes, StepBudget::of(0), usize::MAX);
+    let (mut reading, mut reserved) = (folder.open_frame(&frame)?, 0);
+    if reading.worst_nanos > most_nanos {
+        return Ok(None);
+    }
+    while !reading.is_done() {
+        let bytes = reading.held_bytes + folder.heap_bytes();
+        reserve(bytes.saturating_sub(reserved))?;
+        reserved = reserved.max(bytes);
+        folder.fold_frame(&mut reading)?;
+    }
+    let (partial, _): (Partial, _) = folder.end()?;
+    partial.finish_within(stage, reserve).map(Some)
+}

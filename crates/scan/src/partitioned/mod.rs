@@ -1,0 +1,26 @@
+//! Exact group-bys with more groups than one table should hold. See journal/many-groups.md.
+//!
+//! ```text
+//! rows ─► a small table on each thread ─► runs, split by the keys' hash ─► each partition merged and finished ─► next stage
+//!         (fold)                          (runs; in memory or on disk)     (reduce; on any thread of any node)
+//! ```
+//!
+//! A group's key decides its partition, so a partition can be finished alone: `HAVING`, a top-N or a second group-by
+//! run there, and a broker gets only what can reach the answer. The hash only places a group. Keys are always compared
+//! in full, so two keys with one hash stay apart.
+
+pub(crate) mod keys;
+mod plan;
+pub(crate) mod reduce;
+mod runs;
+mod storage;
+
+pub use plan::{Plan, Step};
+pub(crate) use runs::RunWriter;
+pub use runs::{Runs, Slice};
+pub use storage::Spill;
+pub(crate) use storage::Storage;
+
+/// How many partitions the groups are split into. A hundred million groups then make tables of some tens of megabytes.
+pub const PARTITIONS: usize = 1 << PARTITION_BITS;
+const PARTITION_BITS: u32 = 8;

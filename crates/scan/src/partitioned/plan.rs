@@ -1,0 +1,162 @@
+//! From a scan and its later stages to the steps that nodes run.
+//!
+//! An *exchange* is the partitioned groups of one group-by, on however many nodes. Each step reads the table or an
+//! earlier exchange, and adds to a later one. The last step reads an exchange and gives rows.
+//!
+//! No step keeps sets of values. `COUNT(DISTINCT x)` becomes a group-by of the keys and `x`, whose groups are then
+//! counted by the keys. So one key with very many values is spread over all partitions like any others.
+
+use super::{PARTITIONS, Runs};
+use crate::{Input, Limits, Partial, Pool, Reduction, ScanError, partial::state::operand};
+use baton_types::{
+    Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+};
+use std::{ops::Range, sync::Arc};
+
+#[derive(Clone, Debug)]
+pub struct Step {
+    /// The exchange whose finished groups it reads, or `None` for the table.
+    pub input: Option<usize>,
+    pub scan: Arc<Scan>,
+    pub output: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// For each exchange, a scan with the keys and aggregates of its groups. Those of every step into it are alike in type.
+    pub exchanges: Vec<Arc<Scan>>,
+    /// Every step into an exchange comes before any that reads it.
+    pub steps: Vec<Step>,
+    /// Makes the result's rows from the groups of the last exchange.
+    pub last: Arc<Scan>,
+}
+
+const FALSE: Filter = Filter::Any(Vec::new());
+
+fn groups(filter: Filter, keys: Vec<Expr>, aggregates: Vec<Aggregate>) -> Arc<Scan> {
+    Arc::new(Scan { filter, output: Output::Groups { keys, aggregates }, top: None, sieve: None })
+}
+
+fn not(filter: Filter) -> Filter {
+    Filter::Not(Box::new(filter))
+}
+
+/// The values that an aggregate counts distinctly, if it does.
+fn distinct_value(aggregate: &Aggregate) -> Option<&Expr> {
+    if let Function::CountDistinct(value) = &aggregate.function { Some(value) } else { None }
+}
+
+/// An aggregate that no row goes into, whose state can be merged with that of `aggregate` if that has a filter.
+fn empty_like(aggregate: &Aggregate) -> Aggregate {
+    let mut function = aggregate.function.clone();
+    let (Some(fed), Some(argument)) = (operand(&aggregate.function), function.argument_mut()) else {
+        return Aggregate { function, filter: FALSE };
+    };
+    let null = Expr::Literal(Value::Null, fed.kind());
+    *argument = if fed.kind() == argument.kind() { null } else { Expr::ToDouble(Box::new(null)) };
+    Aggregate { function, filter: FALSE }
+}
+
+impl Plan {
+    /// `None` unless the scan and all stages but the last are group-bys without a top, and the scan is a group-by.
+    pub fn new(scan: &Arc<Scan>, stages: &[Arc<Scan>]) -> Option<Self> {
+        let mut all: Vec<&Arc<Scan>> = std::iter::once(scan).chain(stages).collect();
+        let last = *all.last()?;
+        let last = match last.output {
+            Output::Rows(_) => all.pop()?.clone(),
+            Output::Groups { .. } => {
+                let output = Output::Rows(last.result_columns().into_iter().map(Expr::Column).collect());
+                Arc::new(Scan { filter: Filter::TRUE, output, top: last.top.clone(), sieve: None })
+            }
+        };
+        let without_top = all.len().min(stages.len());
+        if all.is_empty() || all[..without_top].iter().any(|scan| scan.top.is_some()) {
+            return None;
+        }
+        let mut plan = Self { exchanges: Vec::new(), steps: Vec::new(), last };
+        for scan in all {
+            let Output::Groups { keys, aggregates } = &scan.output else { return None };
+            plan.add_group_by(&scan.filter, keys, aggregates);
+        }
+        Some(plan)
+    }
+
+    fn add_exchange(&mut self, groups: &Arc<Scan>) -> usize {
+        self.exchanges.push(groups.clone());
+        self.exchanges.len() - 1
+    }
+
+    /// Adds the steps of a group-by that reads the last exchange so far, or else the table. Its own becomes the last.
+    fn add_group_by(&mut self, filter: &Filter, keys: &[Expr], aggregates: &[Aggregate]) {
+        let input = self.exchanges.len().checked_sub(1);
+        let is_only_distinct = matches!(aggregates, [only] if distinct_value(only).is_some() && only.filter.is_true());
+
+        // An aggregate without a filter counts on the rows of its group, to which the counting steps would add. So beside
+        // a distinct count each gets a filter, if only one that always holds.
+        let has_distinct = aggregates.iter().any(|it| distinct_value(it).is_some());
+        let without_sets = |aggregate: &Aggregate| match distinct_value(aggregate) {
+            Some(_) => Aggregate { function: Function::Rows, filter: FALSE },
+            None if has_distinct && aggregate.filter.is_true() => Aggregate { filter: not(FALSE), ..aggregate.clone() },
+            None => aggregate.clone(),
+        };
+        let plain: Vec<_> = aggregates.iter().map(without_sets).collect();
+
+        let mut counting = Vec::new();
+        for (position, aggregate) in aggregates.iter().enumerate() {
+            let Some(value) = distinct_value(aggregate) else { continue };
+            let wanted = Filter::All(vec![filter.clone(), aggregate.filter.clone()]);
+            let pairs = groups(wanted, keys.iter().chain([value]).cloned().collect(), Vec::new());
+            let output = self.add_exchange(&pairs);
+            let mut columns: Vec<_> = pairs.result_columns().into_iter().map(Expr::Column).collect();
+            self.steps.push(Step { input, scan: pairs, output });
+
+            let value = columns.pop().expect("the value is the last key");
+            let mut counts: Vec<_> = plain.iter().map(empty_like).collect();
+            counts[position].filter = not(Filter::IsNull(value));
+            counting.push((Some(output), groups(Filter::TRUE, columns, counts)));
+        }
+
+        let whole = groups(filter.clone(), keys.to_vec(), plain);
+        let output = self.add_exchange(&whole);
+        self.steps.extend(counting.into_iter().map(|(input, scan)| Step { input, scan, output }));
+        // A lone distinct count has met every group already, if only with null.
+        if !is_only_distinct {
+            self.steps.push(Step { input, scan: whole, output });
+        }
+    }
+
+    /// Runs all of it on one pool, as a broker would on many: for tests and measurements. Gives a partial of the last
+    /// stage for each of `shares`, which are ranges of partitions.
+    pub async fn run_on(
+        &self,
+        pool: &Pool,
+        inputs: &[Input],
+        limits: Limits,
+        shares: &[Range<usize>],
+    ) -> Result<Vec<Partial>, ScanError> {
+        let mut exchanges = vec![Runs::default(); self.exchanges.len()];
+        let reduction = |exchanges: &[Runs], input: usize, partitions, next: &Arc<Scan>| {
+            let (groups, runs) = (self.exchanges[input].clone(), exchanges[input].clone());
+            Reduction { groups, runs, partitions, next: next.clone() }
+        };
+        for Step { input, scan, output } in &self.steps {
+            let partial = match *input {
+                None => pool.run(scan.clone(), inputs.to_vec(), limits).await?.0,
+                Some(input) => pool.reduce(reduction(&exchanges, input, 0..PARTITIONS, scan), limits).await?,
+            };
+            exchanges[*output].append(&partial.into_runs());
+        }
+        let mut partials = Vec::new();
+        for share in shares {
+            let reduction = reduction(&exchanges, exchanges.len() - 1, share.clone(), &self.last);
+            partials.push(pool.reduce(reduction, Limits::of(limits.memory_bytes)).await?);
+        }
+        Ok(partials)
+    }
+
+    /// Whether a step from `first_step` on reads the exchange, or else the result does.
+    pub fn is_needed(&self, exchange: usize, first_step: usize) -> bool {
+        exchange + 1 == self.exchanges.len() || self.steps[first_step..].iter().any(|it| it.input == Some(exchange))
+    }
+}

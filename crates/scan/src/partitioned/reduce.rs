@@ -1,0 +1,109 @@
+//! Merges one partition's chunks into whole groups, and feeds those to the next stage.
+
+use super::{RunWriter, Runs, Storage, keys};
+use crate::{
+    Partial, ScanError,
+    error::Result,
+    fold::Folder,
+    frame::Frame,
+    partial::{Body, Groups},
+    pool::Pace,
+};
+use baton_types::scan::Scan;
+use std::sync::Arc;
+
+/// One thread's work on partitions.
+pub(crate) struct Reducer<'a> {
+    /// Has the keys and aggregates of the groups.
+    groups: &'a Scan,
+    packed: Scan,
+    storage: &'a Arc<Storage>,
+    /// A partition whose table outgrows this is partitioned further.
+    table_bytes: usize,
+    /// The last partition's groups. The next will have about as many.
+    expected_groups: usize,
+    pub next: Folder<'a>,
+}
+
+/// A partition that is still to be merged, and how often its groups have been partitioned, less one.
+struct Pending {
+    runs: Runs,
+    partition: usize,
+    depth: u32,
+}
+
+fn groups_of(partial: &mut Partial) -> &mut Groups {
+    let Body::Groups(groups) = &mut partial.0 else { unreachable!("only group-bys are partitioned") };
+    groups
+}
+
+impl<'a> Reducer<'a> {
+    pub fn new(groups: &'a Scan, next: Folder<'a>, storage: &'a Arc<Storage>, table_bytes: usize) -> Self {
+        Self { groups, packed: keys::packed_scan(groups), storage, table_bytes, expected_groups: 0, next }
+    }
+
+    pub async fn reduce(&mut self, runs: &Runs, partition: usize, pace: &mut Pace<'_>) -> Result<()> {
+        let mut pending = vec![Pending { runs: runs.clone(), partition, depth: 0 }];
+        while let Some(partition) = pending.pop() {
+            match self.merge(&partition, pace).await? {
+                // Without keys there is one group even if there were no rows, and it belongs to the first partition.
+                Merged::Whole(whole) if whole.is_empty() && partition.partition > 0 => {}
+                Merged::Whole(whole) => self.feed(whole, pace).await?,
+                Merged::Split(runs) => {
+                    let depth = partition.depth + 1;
+                    let parts = 0..super::PARTITIONS;
+                    pending.extend(parts.map(|partition| Pending { runs: runs.clone(), partition, depth }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn merge(&mut self, Pending { runs, partition, depth }: &Pending, pace: &mut Pace<'_>) -> Result<Merged> {
+        let (mut table, mut finer) = (Partial::empty(&self.packed), None::<RunWriter>);
+        groups_of(&mut table).keys.reserve(std::mem::take(&mut self.expected_groups));
+        let reserved = table.heap_bytes();
+        for run in 0..runs.len() {
+            let chunk = runs.chunk(run, *partition)?;
+            if chunk.is_empty() {
+                continue;
+            }
+            let damaged = |_| ScanError::Overloaded("some of the query's groups were damaged on a node's disk".into());
+            table.merge(&self.packed, &Partial::decode(&self.packed, chunk).map_err(damaged)?);
+            let bytes = table.heap_bytes();
+            if bytes > self.table_bytes.max(reserved) && table.len() > 1 && *depth < RunWriter::MAX_DEPTH {
+                let finer = finer.get_or_insert_with(|| RunWriter::new(self.storage.clone(), depth + 1));
+                write(finer, std::mem::replace(&mut table, Partial::empty(&self.packed)))?;
+            }
+            pace.step(bytes + self.next.heap_bytes()).await?;
+        }
+        let Some(mut finer) = finer else {
+            self.expected_groups = table.len();
+            return Ok(Merged::Whole(table));
+        };
+        write(&mut finer, table)?;
+        Ok(Merged::Split(finer.finish()))
+    }
+
+    async fn feed(&mut self, whole: Partial, pace: &mut Pace<'_>) -> Result<()> {
+        let Body::Groups(groups) = whole.0 else { unreachable!("only group-bys are partitioned") };
+        let frame = Frame::of_packed_groups(self.groups, groups)?;
+        let (mut reading, frame_bytes) = (self.next.open_frame(&frame)?, frame.heap_bytes());
+        while !reading.is_done() {
+            pace.step(frame_bytes + reading.held_bytes + self.next.heap_bytes()).await?;
+            self.next.fold_frame(&mut reading)?;
+        }
+        Ok(())
+    }
+}
+
+enum Merged {
+    Whole(Partial),
+    /// It was too large, and its groups are now in the partitions of these runs.
+    Split(Runs),
+}
+
+fn write(to: &mut RunWriter, mut table: Partial) -> Result<()> {
+    let groups = &*groups_of(&mut table);
+    to.write(Some(groups.keys.columns[0].values()), groups)
+}

@@ -1,0 +1,96 @@
+//! Partitioned group-bys, with and without later stages, must give what one table gives.
+
+use crate::{draw::Draw, files, for_each_seed, lines, reference::number, run_apart};
+use baton_scan::{
+    Limits, Partial, Pool,
+    partitioned::{PARTITIONS, Plan},
+    run_stage,
+};
+use baton_types::{
+    Value,
+    scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Scan, Top},
+};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+/// Whether a result depends on the order in which doubles were added, so that it can be neither grouped by nor compared exactly.
+fn adds_doubles(scan: &Scan) -> bool {
+    let Output::Groups { aggregates, .. } = &scan.output else { return false };
+    let adds = |it: &Aggregate| matches!(&it.function, Function::Sum(value) | Function::Avg(value) if value.kind() == baton_types::ColumnType::Double);
+    aggregates.iter().any(adds)
+}
+
+/// A `HAVING` with a top, or a second group-by with a distinct count, over the result of `scan`.
+fn stage(draw: &mut Draw, scan: &Scan) -> Scan {
+    let columns: Vec<_> = scan.result_columns().into_iter().map(Expr::Column).collect();
+    let [first, second, third] = [(); 3].map(|()| columns[draw.below(columns.len())].clone());
+    let filter = if draw.below(2) == 0 { Filter::TRUE } else { Filter::Not(Box::new(Filter::IsNull(first))) };
+    if draw.below(2) == 0 {
+        let order = |_| Order { column: draw.below(columns.len()), descending: draw.below(2) == 0, nulls_first: true };
+        let top = Top { order: (0..2).map(order).collect(), limit: Some(draw.pick(&[1, 7, 300])) };
+        return Scan { filter, output: Output::Rows(columns), top: Some(top), sieve: None };
+    }
+    let functions = [Function::CountDistinct(third.clone()), Function::Rows, Function::Max(third)];
+    let aggregates =
+        functions.into_iter().take(1 + draw.below(3)).map(|function| Aggregate { function, filter: Filter::TRUE });
+    let output = Output::Groups { aggregates: aggregates.collect(), keys: vec![second; draw.below(2)] };
+    Scan { filter, output, top: None, sieve: None }
+}
+
+fn is_near(a: &Value, b: &Value) -> bool {
+    a == b
+        || matches!((a, b), (Value::Double(_), Value::Double(_)) if (number(a) - number(b)).abs() <= 1e-6 * number(a).abs())
+}
+
+#[test]
+fn partitions_agree_with_one_table() {
+    let pools = [Pool::inline(), Pool::new(3, 1 << 30)];
+    let compared = AtomicUsize::new(0);
+    for_each_seed(|seed| {
+        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+        let spec = draw.table();
+        let files = files(&mut draw, &spec);
+        for _ in 0..30 {
+            let mut scan = draw.scan(&[]);
+            if matches!(scan.output, Output::Rows(_)) || scan.kinds().is_empty() {
+                continue;
+            }
+            let is_exact = !adds_doubles(&scan);
+            let stages = Vec::from_iter((is_exact && draw.below(2) == 0).then(|| Arc::new(stage(&mut draw, &scan))));
+            scan.top = scan.top.filter(|top| is_exact && stages.is_empty() && !top.order.is_empty());
+            let (scan, inputs) = (Arc::new(scan), files.iter().map(|file| draw.part_of(&file.0)).collect::<Vec<_>>());
+
+            let mut whole = run_apart(&mut draw, &scan, &inputs).and_then(|partial| partial.finish(&scan));
+            if let (Ok(rows), Some(stage)) = (&whole, stages.first()) {
+                whole = run_stage(&scan, rows, stage, usize::MAX, &|_| Ok(())).map(Option::unwrap);
+            }
+            let Ok(whole) = whole else { continue };
+
+            let (plan, pool) = (Plan::new(&scan, &stages).unwrap(), &pools[draw.below(pools.len())]);
+            let grouping = Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]) };
+            let (limits, middle) = (Limits { grouping, ..Limits::default() }, 1 + draw.below(PARTITIONS - 1));
+            let partials = runtime.block_on(plan.run_on(pool, &inputs, limits, &[0..middle, middle..PARTITIONS]));
+            let context = format!("seed {seed}: {scan:?} then {stages:?}");
+            let partials = partials.expect(&context);
+            let mut merged = Partial::empty(&plan.last);
+            partials.into_iter().for_each(|partial| merged.absorb(&plan.last, partial));
+            let (mut expected, mut got) = (lines(&whole), lines(&merged.finish(&plan.last).unwrap()));
+            if plan.last.top.is_none() {
+                expected.sort();
+                got.sort();
+            }
+            assert_eq!(got.len(), expected.len(), "{context}");
+            for (got, expected) in got.iter().zip(&expected) {
+                // Sums of doubles that cancel can differ by any factor. The other tests bound those.
+                let is_same = |column: usize| {
+                    is_near(&got[column], &expected[column]) || !is_exact && matches!(got[column], Value::Double(_))
+                };
+                assert!((0..got.len()).all(is_same), "{got:?} is not {expected:?}; {context}");
+            }
+            compared.fetch_add(1, Relaxed);
+        }
+    });
+    assert!(compared.into_inner() > 400);
+}
