@@ -14,6 +14,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 const RUNS_KEPT: usize = 4096;
 /// An identity is a random lineage, which lasts as long as the disk, above these bits for the time of the start.
 const TIME_BITS: u32 = 42;
+/// Where the clock cannot tell two runs apart, an identity is the last one plus a random number below this.
+const MAX_RANDOM_STEP: u64 = 1 << 22;
 
 /// A partition of a table.
 pub type Lane = (TableId, Partition);
@@ -98,7 +100,10 @@ impl Index {
     pub fn begin_run(&mut self, now: Millis, random: u64) {
         self.previous_run = self.runs.back().copied().filter(|last| *last == self.run);
         let lineage = if self.run.0 == 0 { random } else { self.run.0 } >> TIME_BITS << TIME_BITS;
-        self.run = LogIdentity((lineage | (now as u64 % (1 << TIME_BITS))).max(self.run.0 + 1));
+        let by_clock = lineage | (now as u64 % (1 << TIME_BITS));
+        // If the clock is behind the last run, counting on would give two starts from copies of one disk the same identity.
+        let by_chance = self.run.0.saturating_add(1 + random % MAX_RANDOM_STEP);
+        self.run = LogIdentity(if by_clock > self.run.0 { by_clock } else { by_chance });
         self.runs.push_back(self.run);
         self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
     }
@@ -181,5 +186,21 @@ impl Index {
 
     pub fn files_in_use(&self) -> BTreeSet<u64> {
         self.lanes.values().flat_map(|lane| &lane.batches).map(|stored| stored.file).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_starts_from_one_disk_differ_although_the_clock_was_once_ahead() {
+        let start_after_a_jump = |random| {
+            let mut index = Index::default();
+            index.begin_run(2_000_000, 7 << TIME_BITS);
+            index.begin_run(1_000_000, random);
+            index.run
+        };
+        assert_ne!(start_after_a_jump(11), start_after_a_jump(12));
     }
 }
