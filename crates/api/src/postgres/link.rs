@@ -6,9 +6,13 @@ use baton_types::in_flight::Reservation;
 use bytes::BytesMut;
 use pgwire::messages::{
     DecodeContext, Message, PgWireFrontendMessage as Front, ProtocolVersion, response::ErrorResponse,
+    startup::ParameterStatus,
 };
 use std::{io, time::Duration};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{Instant, sleep_until},
+};
 
 const MAX_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_STRANGERS_BYTES: usize = 16 << 10;
@@ -18,6 +22,8 @@ const FLUSH_BYTES: usize = 64 << 10;
 const INPUT_COPIES: usize = 4;
 /// How long a client that is being hung up on may go on sending.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a client whose further messages wait unread is checked for having left.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Link {
     pub context: DecodeContext,
@@ -27,6 +33,8 @@ pub struct Link {
     most_input: usize,
     /// For the input, and for the message that was last taken from it.
     held: Reservation,
+    /// When the client was last checked for having left.
+    probed: Instant,
 }
 
 impl Link {
@@ -39,6 +47,7 @@ impl Link {
             output: BytesMut::new(),
             most_input: MAX_STRANGERS_BYTES,
             held: Reservation::default(),
+            probed: Instant::now(),
         }
     }
 
@@ -108,7 +117,13 @@ impl Link {
             while self.input.len() <= FLUSH_BYTES {
                 self.read_more().await?;
             }
-            std::future::pending().await
+            // A close now waits behind unread input. A write finds it out, and a client must take this message at any time.
+            loop {
+                sleep_until(self.probed + PROBE_INTERVAL).await;
+                self.probed = Instant::now();
+                self.send(ParameterStatus::new("server_encoding".into(), "UTF8".into()))?;
+                self.flush().await?;
+            }
         };
         tokio::select! {
             biased;
