@@ -30,6 +30,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | **Answering** | |
 | [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
 | [subqueries](subqueries.md) | `IN`, `EXISTS`, `ANY` and `ALL` in linear time |
+| [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |
 | [clients](clients.md) | Druid's native queries and PostgreSQL's protocol, and what a real Druid answered |
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
@@ -60,4 +61,5 @@ One file for each key decision: the problem, the options with their numbers, and
 | 5 | [Which replica, and when to hedge](scale-out.md) | Affinity, with hedges | 287cfa4 |
 | 6 | [The checkpoint interval](tail.md) | 1 s | A setting |
 
-Also [our own frames, or gRPC](wire.md): ours; baf00cf has both.
+Also [our own frames, or gRPC](wire.md): ours; baf00cf has both. And [checked budgets, or a process that can be killed](runaway-queries.md):
+the process, with budgets for small work; 116a17d has both.
