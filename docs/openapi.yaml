@@ -66,7 +66,8 @@ paths:
   /v1/tables/{table}:
     parameters: [&table {name: table, in: path, required: true, schema: {type: string}}]
     get:
-      summary: A table's file
+      summary: A table's file. With `tuned_layout`, it has the sort columns and indexes that tuning added too
+      parameters: [{name: tuned_layout, in: query, schema: {type: boolean, default: false}}]
       responses: &table_reply {"200": {description: A table file, content: *table_file}, default: *error}
     put:
       summary: Changes a table. A shorter retention needs `confirm`, and a dry run counts the rows that would expire

@@ -133,6 +133,11 @@ impl<'a> Reader<'a> {
         self.options.summaries && summary::answers(summary, self.scan)
     }
 
+    /// A second copy answers any question about its columns, so it does not make a question an expected one.
+    fn is_foreseen(&self) -> bool {
+        self.table.physical.summaries.iter().any(|it| !it.definition.is_copy() && self.answers(&it.definition))
+    }
+
     pub fn plan(&self, intervals: &Intervals) -> Plan<'a> {
         self.table.plan(self.scan, intervals, |summary| self.answers(summary))
     }
@@ -172,7 +177,7 @@ impl<'a> Reader<'a> {
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
         let standing = match *self.standing.lock() {
-            Standing::New if self.table.spec.summaries.iter().any(|it| self.answers(it)) => Standing::Foreseen,
+            Standing::New if self.is_foreseen() => Standing::Foreseen,
             standing => standing,
         };
         let round = Round { reader: self, way, standing, rows, nodes: AtomicUsize::new(0) };

@@ -67,14 +67,15 @@ impl<'a> Errand<'a> {
 
     pub fn of_part(planned: PlannedPart<'a>, table: &Table, scan: &Scan) -> Self {
         let PlannedPart { part, .. } = planned;
-        let (rows, key) = match (&part.file.content, planned.summary()) {
-            (Content::Rows { rows, key }, _) => (*rows, key.as_ref().map(|key| &key.column)),
-            (_, section) => section.map_or((0, None), |section| {
-                let index = table.summary_ids.iter().position(|id| *id == section.summary);
-                (section.rows, index.and_then(|index| table.spec.summaries[index].by.first()))
+        let (rows, seeks) = match (&part.file.content, planned.summary()) {
+            (Content::Rows { rows, key, .. }, _) => {
+                (*rows, key.as_ref().is_some_and(|key| scan.filter.values_of(&key.column).is_some()))
+            }
+            (_, section) => section.map_or((0, false), |section| {
+                let kept = table.physical.summary(section.summary);
+                (section.rows, kept.is_some_and(|it| it.definition.values_picked_by(&scan.filter).is_some()))
             }),
         };
-        let seeks = key.is_some_and(|key| scan.filter.values_of(key).is_some());
         let rows = share(rows, &part.file.spans, &planned.piece.intervals) / if seeks { 8 } else { 1 };
         let errand = Self::new(Piece::File(planned.piece), Some(&part.file.spans), rows, part.holders.clone());
         Self { part: Some(part), ..errand }

@@ -4,7 +4,7 @@ use crate::Broker;
 use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use arrow_schema::SchemaRef;
 use baton_catalog::{Catalog, Part, Table};
-use baton_types::{Content, EnvExt, Interval, Millis, NodeId, QueryError, TableId};
+use baton_types::{Content, EnvExt, Interval, Level, Millis, NodeId, QueryError, TableId};
 use baton_wire::{Ingestion, Status};
 use std::{
     collections::BTreeSet,
@@ -123,8 +123,8 @@ fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
     let sections = |table: &Table, part: &Part| {
         let Content::Summaries(sections) = &part.file.content else { return None };
         joined(sections.iter().filter_map(|section| {
-            let index = table.summary_ids.iter().position(|id| *id == section.summary)?;
-            Some(format!("{index}/{}: {}", section.level.name(), section.rows))
+            let index = table.physical.summaries.iter().position(|it| it.id == section.summary)?;
+            Some(format!("{index}/{}: {}", section.level.map_or("copy", Level::name), section.rows))
         }))
     };
     per_table(catalog, |table| table.timeline.iter())

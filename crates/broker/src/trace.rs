@@ -42,7 +42,7 @@ pub(crate) struct Trace {
     sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
-    summaries: BTreeMap<(SummaryId, Level), u64>,
+    summaries: BTreeMap<(SummaryId, Option<Level>), u64>,
     read: RowsRead,
     nodes: Vec<NodeId>,
 }
@@ -103,8 +103,9 @@ impl Trace {
             self.sieve.map(|(open, all)| format!("sieve: groups made in {open} of {all} buckets, the rest bounded")),
         );
         for ((id, level), pieces) in &self.summaries {
-            let by = table.spec.summary(*id).map(|summary| summary.by.join(", ")).unwrap_or_default();
-            lines.push(format!("summary by ({by}) per {}: {pieces} pieces", level.name()));
+            let summary = table.physical.summary(*id).map(|it| it.definition.to_string()).unwrap_or_default();
+            let level = level.map(|level| format!(" per {}", level.name())).unwrap_or_default();
+            lines.push(format!("{summary}{level}: {pieces} pieces"));
         }
         lines.push(format!("raw: {} files, {} tails", self.raw_files, self.tails));
         if ran {

@@ -4,8 +4,8 @@
 
 use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Stop, Table, Tick, UserOp};
 use baton_types::{
-    Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId, TableSpec,
-    Version, scan::Filter,
+    Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId,
+    TableSpec, Version, scan::Filter,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -158,6 +158,11 @@ pub enum TableOp {
         saved: Offset,
         stop: Stop,
     },
+    /// Replaces what tuning has chosen, if [`crate::Physical::revision`] is still `revision`.
+    Tune {
+        revision: u64,
+        choices: Arc<Choices>,
+    },
 }
 
 /// Why an op changed nothing.
@@ -278,7 +283,7 @@ impl Catalog {
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
                 self.last_table = id;
-                self.tables.insert(id, Arc::new(Table::new(id, spec)));
+                self.tables.insert(id, Arc::new(Table::new(id, spec)?));
             }
             Op::DropTable(id) => {
                 let table = self.tables.remove(&id).ok_or_else(no_table)?;

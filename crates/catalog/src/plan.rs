@@ -179,7 +179,7 @@ impl Table {
                 let (_, seeks) = usable.summaries.iter().find(|(id, _)| *id == section.summary)?;
                 Some(section.rows * if *seeks { 1 } else { SEEK_GAIN })
             };
-            let at_level = (0..).zip(sections).filter(|(_, section)| section.level == level);
+            let at_level = (0..).zip(sections).filter(|(_, section)| section.level == Some(level));
             let Some((_, section)) = at_level.filter_map(|(i, it)| Some((cost(it)?, i))).min() else { continue };
             // A bucket will do if all that the part has in it is still wanted, and up to date.
             let grain = level.grain();
@@ -198,8 +198,8 @@ impl Table {
         let Output::Groups { keys, aggregates } = &scan.output else {
             return Usable { summaries: Vec::new(), levels: Vec::new() };
         };
-        let seeks = |summary: &Summary| summary.by.first().is_some_and(|key| scan.filter.values_of(key).is_some());
-        let declared = self.spec.summaries.iter().zip(self.summary_ids.iter());
+        let seeks = |summary: &Summary| summary.values_picked_by(&scan.filter).is_some();
+        let declared = self.physical.summaries.iter().map(|it| (&*it.definition, &it.id));
         let summaries = declared.filter(|(it, _)| answers(it)).map(|(it, id)| (*id, seeks(it))).collect::<Vec<_>>();
         let mut levels = if summaries.is_empty() { Vec::new() } else { Level::FINE_TO_COARSE.to_vec() };
         let mut narrow = |input: &Expr| {

@@ -48,6 +48,7 @@ fn is_tiled(tail: &Tail) -> bool {
 
 fn table(table: &Table) -> Result<(), Refusal> {
     table.spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
+    require!(!table.physical.layouts.is_empty(), Invalid, "the table has no layout");
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
     in_tails.chain(table.loads.values().flat_map(|load| load.files.values())).try_for_each(file)?;

@@ -1,13 +1,13 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Expiry, Mask, Refusal, RequestKey, TableOp, Tail, Timeline,
+    Expiry, Mask, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
 use baton_types::{
-    FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, SummaryId,
-    TableId, TableSpec, Version,
+    FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, TableId,
+    TableSpec, Version,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -16,11 +16,9 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
+    /// As its owner declared it. Files are written by [`Physical::spec`].
     pub spec: Arc<TableSpec>,
-    /// Of `spec.summaries`, in order.
-    pub summary_ids: Arc<[SummaryId]>,
-    /// When the sort key or the indexes last changed. Parts from before are laid out the old way.
-    pub layout_at: Version,
+    pub physical: Arc<Physical>,
     /// By partition.
     pub tails: Vec<Arc<Tail>>,
     pub timeline: Timeline,
@@ -66,12 +64,11 @@ impl Load {
 }
 
 impl Table {
-    pub(crate) fn new(id: TableId, spec: Arc<TableSpec>) -> Self {
+    pub(crate) fn new(id: TableId, spec: Arc<TableSpec>) -> Result<Self, Refusal> {
         let mut table = Self {
             id,
             spec: spec.clone(),
-            summary_ids: Arc::default(),
-            layout_at: Version::default(),
+            physical: Arc::new(Physical::of(&spec)?),
             tails: Vec::new(),
             timeline: Timeline::default(),
             masks: Vec::new(),
@@ -84,14 +81,8 @@ impl Table {
             changes: Changes::default(),
             ended_loads: RecentMap::default(),
         };
-        table.define(spec);
-        table
-    }
-
-    fn define(&mut self, spec: Arc<TableSpec>) {
-        self.summary_ids = spec.summaries.iter().map(|summary| summary.id()).collect();
-        self.grow(spec.source.builtin_partitions().unwrap_or(0));
-        self.spec = spec;
+        table.grow(spec.source.builtin_partitions().unwrap_or(0));
+        Ok(table)
     }
 
     fn grow(&mut self, partitions: u32) {
@@ -104,7 +95,7 @@ impl Table {
 
     /// Names the set of summaries that the table declares.
     pub fn definitions(&self) -> u64 {
-        self.summary_ids.iter().fold(0, |all, id| all ^ id.0)
+        self.physical.summaries.iter().fold(0, |all, it| all ^ it.id.0)
     }
 
     /// The rows in the timeline and in the tails, with those that are hidden but not yet purged.
@@ -129,14 +120,13 @@ impl Table {
             TableOp::Update(spec) => {
                 require!(spec.name == self.spec.name, Invalid, "name: a table cannot be renamed");
                 self.spec.validate_change(&spec).map_err(|error| Refusal::Invalid(error.0))?;
-                if (&spec.sort_by, &spec.indexes) != (&self.spec.sort_by, &self.spec.indexes) {
-                    self.layout_at = step.version;
-                }
+                self.physical = Arc::new(self.physical.redeclared(&spec)?);
                 if spec.source != self.spec.source {
                     self.restart_readers();
                 }
                 let moves_horizon = (spec.retention, spec.chunk) != (self.spec.retention, self.spec.chunk);
-                self.define(spec);
+                self.grow(spec.source.builtin_partitions().unwrap_or(0));
+                self.spec = spec;
                 if moves_horizon { self.apply_retention(self.expiry.clock, step) } else { Ok(()) }
             }
             TableOp::Partitions(count) => {
@@ -167,6 +157,10 @@ impl Table {
             }
             TableOp::Summarise { read_at, definitions, covers, absorbs, file } => {
                 self.summarise(read_at, definitions, &covers, &absorbs, file, step)
+            }
+            TableOp::Tune { revision, choices } => {
+                self.physical = Arc::new(self.physical.tuned(&self.spec, revision, choices)?);
+                Ok(())
             }
             TableOp::Dissolve(id) => self.dissolve(id, step),
         }

@@ -1,7 +1,9 @@
 //! A table's parts below `cut`, as a forest: raw files are the leaves, and each summary is the parent of what it covers.
 
 use crate::{Refusal, commit::require};
-use baton_types::{Content, FileId, Interval, Millis, NodeId, Offsets, PartFile, Partition, Version};
+use baton_types::{
+    Content, FileId, Interval, Millis, NodeId, Offsets, PartFile, Partition, SummaryId, SummarySection, Version,
+};
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -64,6 +66,14 @@ impl Part {
 
     pub fn is_summary(&self) -> bool {
         matches!(self.file.content, Content::Summaries(_))
+    }
+
+    /// Empty for raw rows.
+    pub fn sections(&self) -> &[SummarySection] {
+        match &self.file.content {
+            Content::Summaries(sections) => sections,
+            Content::Rows { .. } => &[],
+        }
     }
 
     /// The raw rows that it holds or, when it was made, stood for.
@@ -158,6 +168,10 @@ impl Timeline {
             next += 1;
         }
         found
+    }
+
+    pub fn has_section(&self, part: &Part, summary: SummaryId) -> bool {
+        part.sections().iter().any(|section| section.summary == summary)
     }
 
     /// The summaries above `part`, nearest first.

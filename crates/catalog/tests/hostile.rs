@@ -19,7 +19,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         file,
         decoded_bytes: file.bytes,
         spans: Interval::new(0, 1).into(),
-        content: Content::Rows { rows, key: None },
+        content: Content::Rows { rows, key: None, layout: Default::default() },
     };
     TableOp::Checkpoint(Checkpoint {
         partition: PARTITION,

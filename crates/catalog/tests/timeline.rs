@@ -93,7 +93,10 @@ impl World {
     fn write(&mut self, rows: Vec<Row>, sections: Option<Box<[SummarySection]>>) -> PartFile {
         let id = FileId { stamp: self.catalog.version, nonce: self.random.random() };
         let spans = rows.iter().map(|row| Interval::new(row.time, row.time + 1)).collect::<Intervals>().coarsen(2);
-        let content = sections.map_or(Content::Rows { rows: rows.len() as u64, key: None }, Content::Summaries);
+        let content = sections.map_or(
+            Content::Rows { rows: rows.len() as u64, key: None, layout: Default::default() },
+            Content::Summaries,
+        );
         self.files.insert(id, rows);
         PartFile { file: FileRef { id, bytes: 1, checksum: 0 }, decoded_bytes: 1, spans, content }
     }
@@ -172,7 +175,7 @@ impl World {
         let fits = |it: &&Arc<baton_catalog::Part>| if compacts { !it.is_summary() } else { it.parent == first.parent };
         let chosen: Vec<_> = parts.iter().copied().filter(fits).filter(|_| self.random.random_bool(0.4)).collect();
         let planned = table.plan_parts(chosen.iter().copied(), &count(), &Intervals::all(), |_| true);
-        let rows = planned.iter().flat_map(|it| self.read(&it.piece, it.summary().map(|section| section.level)));
+        let rows = planned.iter().flat_map(|it| self.read(&it.piece, it.summary().and_then(|section| section.level)));
         let rows: Vec<_> = rows.map(|row| Row { offset: None, ..row }).collect();
         let ids: Vec<_> = chosen.iter().map(|part| part.id()).collect();
         let op = if compacts {
@@ -180,8 +183,15 @@ impl World {
             TableOp::Compact { read_at, inputs: ids, outputs, shards: false }
         } else {
             let levels = Level::FINE_TO_COARSE.into_iter().filter(|_| self.random.random_bool(0.5));
-            let sections =
-                levels.map(|level| SummarySection { summary: table.summary_ids[0], level, rows: 1 }).collect();
+            let sections = levels
+                .map(|level| SummarySection {
+                    summary: table.physical.summaries[0].id,
+                    level: Some(level),
+                    rows: 1,
+                    bytes: 1,
+                    rows_per_value: 1,
+                })
+                .collect();
             let absorbed = chosen.iter().filter(|part| part.is_summary() && self.random.random_bool(0.5));
             let absorbs = absorbed.map(|part| part.id()).collect();
             TableOp::Summarise { read_at, definitions: 0, covers: ids, absorbs, file: self.write(rows, Some(sections)) }
@@ -263,7 +273,7 @@ impl World {
         for (wanted, summaries) in [(&wanted, true), (&wanted, false), (&Intervals::all(), true)] {
             let plan = table.plan(&count(), wanted, |_| summaries);
             let parts =
-                plan.parts.iter().flat_map(|it| self.read(&it.piece, it.summary().map(|section| section.level)));
+                plan.parts.iter().flat_map(|it| self.read(&it.piece, it.summary().and_then(|section| section.level)));
             let rows = parts.chain(self.read_tails(&table, &plan.tails)).collect();
             assert_eq!(names(rows), truth(wanted), "seed {seed}, version {}", self.catalog.version);
         }

@@ -73,7 +73,7 @@ struct Running {
 
 /// Whether what is due differs for a reason other than the parts.
 fn rules_differ(before: &Table, after: &Table) -> bool {
-    before.spec != after.spec
+    before.physical.revision != after.physical.revision
         || before.masks != after.masks
         || !before.loads.keys().eq(after.loads.keys())
         || before.kept() != after.kept()

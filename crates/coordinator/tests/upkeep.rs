@@ -50,7 +50,8 @@ impl World {
     fn hand_off(&mut self, partition: Partition, span: Interval, rows: u64) {
         let tail = self.table().tails[partition.0 as usize].clone();
         let (epoch, offsets) = (tail.epoch, tail.saved..Offset(tail.saved.0 + rows));
-        let [small, sealed] = [(); 2].map(|()| self.file(span.into(), Content::Rows { rows, key: None }));
+        let [small, sealed] =
+            [(); 2].map(|()| self.file(span.into(), Content::Rows { rows, key: None, layout: Default::default() }));
         let (file, log, rejects) = (Some(small), LogIdentity(0), Vec::new());
         let checkpoint = Checkpoint {
             partition,
@@ -90,12 +91,18 @@ impl World {
                         let (count, Interval { from, .. }) = (task.rows.div_ceil(file_rows), task.interval);
                         let (rows, time) =
                             (|i| task.rows * i / count, |i| from + task.interval.length() * i as i64 / count as i64);
-                        let content = |i| Content::Rows { rows: rows(i + 1) - rows(i), key: None };
+                        let content =
+                            |i| Content::Rows { rows: rows(i + 1) - rows(i), key: None, layout: Default::default() };
                         (0..count).map(|i| self.file(Interval::new(time(i), time(i + 1)).into(), content(i))).collect()
                     }
                     Job::Summarise { sections, spans } => {
-                        let sections =
-                            sections.iter().map(|it| SummarySection { summary: it.summary, level: it.level, rows: 1 });
+                        let sections = sections.iter().map(|it| SummarySection {
+                            summary: it.summary.id(),
+                            level: Some(it.level),
+                            rows: 1,
+                            bytes: 1,
+                            rows_per_value: 1,
+                        });
                         vec![self.file(spans, Content::Summaries(sections.collect()))]
                     }
                 };

@@ -3,12 +3,15 @@
 use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
 use baton_segment::{Rows, Segment, Split, SummaryWriter};
 use baton_types::{
-    Column, ColumnType, Grain, Intervals, Level, Offset, TableSpec, Value,
+    Column, ColumnType, Grain, Intervals, Level, Offset, Summary, TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::HOUR,
 };
 use serde_json::json;
-use std::{ops::Bound, sync::LazyLock};
+use std::{
+    ops::Bound,
+    sync::{Arc, LazyLock},
+};
 
 /// It has the columns that the SQL crate's cases use.
 pub const TABLE_FILE: &str = r#"{"name": "events", "columns": [
@@ -22,6 +25,8 @@ pub const TABLE_FILE: &str = r#"{"name": "events", "columns": [
 pub const AWKWARD_EVENTS: &str = include_str!("../../sql/tests/sql/events.ndjson");
 
 pub static TABLE: LazyLock<TableSpec> = LazyLock::new(|| TableSpec::from_json(TABLE_FILE).expect("it is valid"));
+pub static SUMMARIES: LazyLock<Vec<Arc<Summary>>> =
+    LazyLock::new(|| TABLE.summary_definitions().expect("it is valid").into_iter().flatten().collect());
 
 pub fn write(events: impl IntoIterator<Item = impl AsRef<[u8]>>) -> baton_segment::Result<Segment> {
     let mut rows = Rows::with_offsets(&TABLE);
@@ -53,9 +58,10 @@ pub fn fold(scan: &Scan, input: Input) -> Result<Partial, ScanError> {
 /// A file with each of a table's summaries, by the hour and the day.
 pub fn summarise(table: &TableSpec, rows: &Segment) -> anyhow::Result<Segment> {
     let mut file = SummaryWriter::default();
-    for (definition, level) in table.summaries.iter().flat_map(|it| [(it, Level::Hour), (it, Level::Day)]) {
-        let partial = fold(&summary::scan(table, definition, level), Input::whole(rows.clone(), 0))?;
-        summary::section(&mut file, table, definition, level, &partial)?;
+    let definitions: Vec<_> = table.summary_definitions()?.into_iter().flatten().filter(|it| !it.is_copy()).collect();
+    for (definition, level) in definitions.iter().flat_map(|it| [(it, Level::Hour), (it, Level::Day)]) {
+        let partial = fold(&summary::scan(definition, level), Input::whole(rows.clone(), 0))?;
+        summary::section(&mut file, definition, level, &partial)?;
     }
     Ok(file.finish(&Intervals::all())?)
 }
@@ -80,7 +86,7 @@ pub fn filters(column: &Column) -> Vec<Filter> {
 
 /// Together they filter, group, aggregate and list each column.
 pub fn scans() -> Vec<Scan> {
-    let mut scans = vec![summary::scan(&TABLE, &TABLE.summaries[0], Level::Day)];
+    let mut scans = vec![summary::scan(&SUMMARIES[0], Level::Day)];
     let top = Top { order: vec![Order { column: 0, descending: true, nulls_first: false }], limit: Some(5) };
     for column in &TABLE.columns {
         let it = Expr::Column(column.clone());

@@ -6,7 +6,7 @@
 use crate::bundle::Place;
 use baton_catalog::{Stretch, Tail};
 use baton_segment::Segment;
-use baton_types::{Epoch, FileId, Intervals, Millis, Offset, Offsets, PartFile, TableSpec};
+use baton_types::{Content, Epoch, FileId, Intervals, Layout, LayoutId, Millis, Offset, Offsets, PartFile, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -69,6 +69,7 @@ pub enum Lack {
 
 pub struct Held {
     pub spec: Arc<TableSpec>,
+    layouts: Arc<[(LayoutId, Layout)]>,
     /// Events with an earlier time are too old for the table.
     pub accepted_from: Millis,
     /// The newest that this node has heard of.
@@ -96,6 +97,7 @@ impl Held {
     pub fn new(spec: Arc<TableSpec>) -> Self {
         Self {
             spec,
+            layouts: Arc::default(),
             accepted_from: Millis::MIN,
             tail: Arc::default(),
             leads_in: None,
@@ -120,11 +122,22 @@ impl Held {
         self.copies.get(&file)
     }
 
+    /// The table as it was laid out when one of the tail's files was written.
+    pub fn spec_of(&self, tail: &Tail, id: FileId) -> Arc<TableSpec> {
+        let file = tail.stretches.iter().flat_map(|stretch| &stretch.files).find(|file| file.file.id == id);
+        let layout = file.and_then(|file| match &file.content {
+            Content::Rows { layout, .. } => self.layouts.iter().find(|(id, _)| *id == layout.id),
+            Content::Summaries(_) => None,
+        });
+        layout.map_or_else(|| self.spec.clone(), |(_, layout)| Arc::new(self.spec.with_layout(layout.clone())))
+    }
+
     /// Returns whether anything changed.
     pub fn assign(&mut self, table: &AssignedTable, assigned: &AssignedPartition, now: Clock) -> bool {
         let leads_in = assigned.leads.then_some(assigned.tail.epoch);
         let changed = self.leads_in != leads_in || self.spec != table.spec;
         (self.leads_in, self.spec) = (leads_in, table.spec.clone());
+        self.layouts = table.layouts.clone();
         self.accepted_from = table.accepted_from;
         self.learn(&assigned.tail, now) || changed
     }

@@ -91,7 +91,7 @@ impl Ingester {
         let same = |segments: Vec<Segment>| segments.into_iter().find(|it| it.file_ref(file.id) == file);
         let (spec, batches) = {
             let held = slot.held.borrow();
-            (held.spec.clone(), held.select(offsets).map(<[_]>::to_vec))
+            (held.spec_of(tail, file.id), held.select(offsets).map(<[_]>::to_vec))
         };
         if let Ok(batches) = batches {
             let (spec, offsets) = (Arc::clone(&spec), offsets.clone());

@@ -61,6 +61,7 @@ impl Transport for Rig {
                     sealers: self.sealers.lock().clone(),
                 }];
                 let tables = vec![AssignedTable {
+                    layouts: Arc::default(),
                     id: TABLE,
                     spec: table.spec.clone(),
                     accepted_from: table.expiry.accepted_from,

@@ -1,14 +1,15 @@
 //! What writer and reader agree on. The footer is postcard, so the order of fields and variants here is the format.
 
-use baton_types::{ColumnType, Level, Millis};
+use baton_types::{ColumnType, Layout, Level, Millis, Summary};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// The rows in a block. Only a section's last block may have fewer.
 pub const BLOCK: usize = 1_024;
 pub const MAX_SECTION_ROWS: usize = 1 << 25;
 
 pub(crate) const MAGIC: [u8; 4] = *b"BSEG";
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 /// The footer's length and checksum, the version, and the magic.
 pub(crate) const TRAILER_BYTES: usize = 20;
 pub(crate) const MAX_FOOTER_BYTES: usize = 16 << 20;
@@ -55,15 +56,16 @@ pub(crate) struct Footer {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Holds {
-    /// One section of raw rows, and the first column that they are sorted by.
-    Rows { key: Option<String> },
+    /// One section of raw rows, and how they are sorted and indexed.
+    Rows(Layout),
     /// The times of the rows that were summarised.
     Summaries { spans: Vec<(Millis, Millis)> },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SectionEntry {
-    pub summary: Option<(u64, Level)>,
+    /// With its id and its definition, so that the file can be read without the catalog.
+    pub summary: Option<(u64, Level, Arc<Summary>)>,
     pub rows: u32,
     /// In order of name. Columns that are all null are left out.
     pub columns: Vec<ColumnEntry>,
@@ -85,6 +87,10 @@ pub(crate) struct ColumnEntry {
 impl ColumnEntry {
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         [Some(self.blocks), self.dictionary, self.index].into_iter().flatten()
+    }
+
+    pub fn extents_mut(&mut self) -> impl Iterator<Item = &mut Extent> {
+        [Some(&mut self.blocks), self.dictionary.as_mut(), self.index.as_mut()].into_iter().flatten()
     }
 }
 

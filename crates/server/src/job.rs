@@ -157,7 +157,7 @@ impl Server {
         sources: &[SectionSource],
         spans: &Intervals,
     ) -> Result<SummaryWriter, CallError> {
-        let definition = run.spec.summary(sources[0].summary).ok_or_else(|| failed("an unknown summary"))?;
+        let definition = &sources[0].summary;
         let mut allowance = Allowance::first(run.memory);
         loop {
             let candidate = |it: &SectionSource| Candidate {
@@ -167,9 +167,9 @@ impl Server {
             };
             let candidates: Vec<_> = sources.iter().map(candidate).collect();
             let memory = allowance.memory(&candidates);
-            let (spec, definition, spans) = (run.spec.clone(), definition.clone(), spans.clone());
+            let (definition, spans) = (definition.clone(), spans.clone());
             let turn = self.summarisers.clone().acquire_owned().await;
-            let build = move || (summarise::sections(&spec, &definition, candidates, &spans, allowance), turn).0;
+            let build = move || (summarise::sections(&definition, candidates, &spans, allowance), turn).0;
             match self.step(run, memory, build).await?.0 {
                 Ok(sections) => return Ok(sections),
                 Err(Failure::NeedsMore(more)) => allowance = more,

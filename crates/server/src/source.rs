@@ -30,7 +30,7 @@ impl Source {
 
     pub fn input(&self, piece: &FilePiece) -> Input {
         let FilePiece { file: _, section, intervals, offsets, hidden } = piece.clone();
-        Input { segment: self.segment().clone(), section: section.into(), intervals, offsets, hidden }
+        Input { segment: self.segment().clone(), section: section.into(), intervals, offsets, hidden, rewritten: None }
     }
 }
 

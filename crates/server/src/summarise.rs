@@ -7,8 +7,8 @@ use crate::source::private;
 use baton_scan::{Input, Limits, Partial, ScanError, Stats, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
-    Intervals, Level, Measure, Summary, TableSpec,
-    scan::{Filter, Output, Scan},
+    Intervals, Level, Summary,
+    scan::{Aggregate, Function, Output, Scan},
 };
 
 /// A section whose groups need more memory than this is not built; queries read what is below it.
@@ -91,7 +91,6 @@ struct Room {
 
 /// `candidates` run from coarse to fine, and `spans` holds all their rows.
 pub(crate) fn sections(
-    spec: &TableSpec,
     definition: &Summary,
     candidates: Vec<Candidate>,
     spans: &Intervals,
@@ -99,7 +98,7 @@ pub(crate) fn sections(
 ) -> Result<SummaryWriter, Failure> {
     let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
     for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
-        let (scan, mut most) = (summary::scan(spec, definition, level), (rows / Summary::SHRINK) as usize);
+        let (scan, mut most) = (summary::scan(definition, level), (rows / Summary::SHRINK) as usize);
         if let Some((finer_level, finer)) = &finer {
             // A coarser level is worth its bytes only if it at least halves the rows.
             if buckets(spans, *finer_level) <= 2 * buckets(spans, level) {
@@ -116,7 +115,7 @@ pub(crate) fn sections(
         }
         let Some(partial) = fold(&scan, &inputs, room)?.filter(|partial| partial.len() <= most) else { continue };
         let mut section = SummaryWriter::default();
-        if summary::section(&mut section, spec, definition, level, &partial)? {
+        if summary::section(&mut section, definition, level, &partial)? {
             file.append(&section);
             finer = Some((level, Input::whole(section.finish(spans)?, 0)));
         }
@@ -135,9 +134,9 @@ fn buckets(spans: &Intervals, level: Level) -> i64 {
 }
 
 fn worthwhile_bytes(definition: &Summary, groups: usize) -> u64 {
-    let sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
-    let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates.len()).saturating_add(8 << 20);
-    if definition.aggregates.iter().any(sketch) { u64::MAX } else { room as u64 }
+    let sketch = |it: &Aggregate| matches!(it.function, Function::ApproxDistinct(_) | Function::ApproxQuantile(..));
+    let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates().len()).saturating_add(8 << 20);
+    if definition.aggregates().iter().any(sketch) { u64::MAX } else { room as u64 }
 }
 
 /// Scans checked copies of the inputs, a few at a time.
@@ -170,6 +169,8 @@ fn fold(scan: &Scan, inputs: &[Input], room: Room) -> Result<Option<Partial>, Fa
             Some(more) if room.allowance.group_bytes < room.worthwhile_bytes => Err(Failure::NeedsMore(more)),
             _ => Ok(None),
         },
+        // An expression failed on some row. Queries that meet that row will say so, and the others read raw rows.
+        Err(ScanError::Invalid(_) | ScanError::TooCostly) => Ok(None),
         folded => Ok(Some(folded?.0)),
     }
 }
@@ -183,7 +184,7 @@ fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, room: R
     let sample: Vec<_> = inputs.iter().map(within).collect();
 
     let nothing = Scan {
-        filter: Filter::TRUE,
+        filter: scan.filter.clone(),
         output: Output::Groups { keys: vec![], aggregates: vec![] },
         top: None,
         sieve: None,

@@ -326,7 +326,7 @@ async fn a_start_reads_no_file() {
 async fn no_job_copies_rot() {
     let compact = |file| Job::Compact { inputs: vec![piece(&file)], cut: Cut::Time };
     let summarise = |file| {
-        let (summary, inputs) = (spec().summaries[0].id(), vec![piece(&file)]);
+        let (summary, inputs) = (spec().summary_definitions().unwrap().remove(0).unwrap(), vec![piece(&file)]);
         let sections = vec![SectionSource { summary, level: Level::Day, inputs, rows: ROWS as u64 }];
         Job::Summarise { sections, spans: Interval::new(0, 1).into() }
     };

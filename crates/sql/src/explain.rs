@@ -2,9 +2,8 @@
 
 use crate::{Rows, catalog::Source, plan::Plan};
 use baton_types::{
-    ColumnType, Intervals, Snapshot, Span, TableScan, Value,
-    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
-    time::{self, Period},
+    Intervals, Snapshot, TableScan,
+    scan::{Aggregate, Expr, Filter, Output, Scan},
 };
 use datafusion::{
     arrow::{
@@ -15,7 +14,7 @@ use datafusion::{
     error::Result,
     logical_expr::LogicalPlan,
 };
-use std::{ops::Bound, sync::Arc};
+use std::sync::Arc;
 
 pub fn schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("PLAN", DataType::Utf8, true)]))
@@ -91,91 +90,13 @@ fn stage_lines(time: String, scan: &Scan) -> Vec<String> {
             if scan.filter.is_true() {
                 String::new()
             } else {
-                join(scan.filter.conjuncts().into_iter().map(filter), " AND ")
+                join(scan.filter.conjuncts().into_iter().map(Filter::to_string), " AND ")
             },
         ),
-        (label, numbered(0, values.iter().map(expr).collect())),
-        ("aggregates", numbered(values.len(), aggregates.iter().map(aggregate).collect())),
+        (label, numbered(0, values.iter().map(Expr::to_string).collect())),
+        ("aggregates", numbered(values.len(), aggregates.iter().map(Aggregate::to_string).collect())),
         ("order by", join(order, ", ")),
         ("limit", scan.top.as_ref().and_then(|top| top.limit).map_or(String::new(), |limit| limit.to_string())),
     ];
     lines.into_iter().filter(|(_, text)| !text.is_empty()).map(|(label, text)| format!("{label}: {text}")).collect()
-}
-
-fn aggregate(Aggregate { function, filter: condition }: &Aggregate) -> String {
-    let argument = function.argument().map_or("*".into(), expr);
-    let call = match function {
-        Function::Rows | Function::Count(_) => format!("COUNT({argument})"),
-        Function::Sum(_) => format!("SUM({argument})"),
-        Function::Avg(_) => format!("AVG({argument})"),
-        Function::Min(_) => format!("MIN({argument})"),
-        Function::Max(_) => format!("MAX({argument})"),
-        Function::CountDistinct(_) => format!("COUNT(DISTINCT {argument})"),
-        Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
-        Function::ApproxQuantile(_, millionths) => {
-            format!("APPROX_QUANTILE({argument}, {})", f64::from(*millionths) / 1e6)
-        }
-    };
-    if condition.is_true() { call } else { format!("{call} FILTER (WHERE {})", filter(condition)) }
-}
-
-fn literal(value: &Value, kind: ColumnType) -> String {
-    match value {
-        Value::Long(millis) if kind == ColumnType::Timestamp => time::format(*millis),
-        other => other.to_string(),
-    }
-}
-
-fn expr(value: &Expr) -> String {
-    match value {
-        Expr::Column(column) => column.name.clone(),
-        Expr::Literal(value, kind) => literal(value, *kind),
-        Expr::TimeFloor(grain) => {
-            let period = match grain.period {
-                Period::Fixed { length, origin: 0 } => Span(length).to_string(),
-                Period::Fixed { length, origin } => format!("{} + {}", Span(length), Span(origin)),
-                Period::Months(months) => format!("{months}mo"),
-            };
-            format!("FLOOR(__time TO {period}{})", grain.zone.map_or(String::new(), |zone| format!(" IN {zone}")))
-        }
-        Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
-        Expr::Arithmetic(left, operator, right) => {
-            format!("({} {} {})", expr(left), ["+", "-", "*", "/", "%"][*operator as usize], expr(right))
-        }
-        Expr::Case(branches, otherwise) => {
-            let branches = branches.iter().map(|(when, then)| format!("WHEN {} THEN {}", filter(when), expr(then)));
-            format!("CASE {} ELSE {} END", join(branches, " "), expr(otherwise))
-        }
-    }
-}
-
-fn filter(condition: &Filter) -> String {
-    match condition {
-        Filter::All(parts) | Filter::Any(parts) if parts.is_empty() => condition.is_true().to_string(),
-        Filter::All(parts) => format!("({})", join(parts.iter().map(filter), " AND ")),
-        Filter::Any(parts) => format!("({})", join(parts.iter().map(filter), " OR ")),
-        Filter::Not(inner) => format!("NOT {}", filter(inner)),
-        Filter::IsNull(value) => format!("{} IS NULL", expr(value)),
-        Filter::In(value, list) => {
-            format!("{} IN ({})", expr(value), join(list.iter().map(|it| literal(it, value.kind())), ", "))
-        }
-        Filter::Range(value, from, to) => {
-            let side = |bound: &Bound<Value>, sign: &str| match bound {
-                Bound::Included(it) => Some(format!("{} {sign}= {}", expr(value), literal(it, value.kind()))),
-                Bound::Excluded(it) => Some(format!("{} {sign} {}", expr(value), literal(it, value.kind()))),
-                Bound::Unbounded => None,
-            };
-            join(side(from, ">").into_iter().chain(side(to, "<")), " AND ")
-        }
-        Filter::Like { value, pattern, ignore_case } => {
-            format!(
-                "{} {} {}",
-                expr(value),
-                if *ignore_case { "ILIKE" } else { "LIKE" },
-                Value::String(pattern.clone())
-            )
-        }
-        Filter::Equal(left, right) => format!("{} = {}", expr(left), expr(right)),
-        Filter::Less(left, right) => format!("{} < {}", expr(left), expr(right)),
-    }
 }

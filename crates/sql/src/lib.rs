@@ -31,6 +31,7 @@ mod rewrite;
 mod shape;
 mod shares;
 mod subqueries;
+mod summary;
 mod template;
 mod values;
 mod windows;

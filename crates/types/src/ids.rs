@@ -34,6 +34,8 @@ number! {
     LoadId(u64);
     /// A summary, by the hash of its definition.
     SummaryId(u64);
+    /// A sort order and a set of indexes, by their hash.
+    LayoutId(u64);
     /// A query, in the logs of every node that works for it. Drawn at random.
     QueryId(u64);
 }

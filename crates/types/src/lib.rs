@@ -5,10 +5,12 @@ mod env;
 mod error;
 mod ids;
 pub mod in_flight;
+mod layout;
 pub mod panics;
 mod part;
 pub mod scan;
 mod snapshot;
+mod summary;
 mod table;
 pub mod time;
 mod value;
@@ -18,12 +20,14 @@ pub use budget::{Budget, Reservation};
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
 pub use ids::{
-    ClusterId, Epoch, FileId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId, SummaryId, TableId,
-    Version,
+    ClusterId, Epoch, FileId, LayoutId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId, SummaryId,
+    TableId, Version,
 };
-pub use part::{Content, FileLimits, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
+pub use layout::{Choices, Layout, TuningMode};
+pub use part::{Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
 pub use snapshot::{Snapshot, TableScan};
-pub use table::{Column, ColumnType, Measure, Source, Span, SpecError, Summary, TableSpec};
+pub use summary::{DeclaredSummary, Summary, SummaryShape};
+pub use table::{Column, ColumnType, Source, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use value::Value;
 

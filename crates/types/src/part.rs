@@ -1,6 +1,6 @@
 //! What is known about a file without opening it.
 
-use crate::{FileId, Interval, Intervals, Level, Offset, Partition, SummaryId, Value, scan::Filter};
+use crate::{FileId, Interval, Intervals, LayoutId, Level, Offset, Partition, SummaryId, Value, scan::Filter};
 use serde::{Deserialize, Serialize};
 
 /// Enough to fetch a file and to know that it is the right one, whole.
@@ -85,9 +85,18 @@ impl FileLimits {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Content {
     /// One section of raw rows.
-    Rows { rows: u64, key: Option<Box<KeyRange>> },
+    Rows { rows: u64, key: Option<Box<KeyRange>>, layout: FileLayout },
     /// The file's sections, in order.
     Summaries(Box<[SummarySection]>),
+}
+
+/// How a raw file is sorted and indexed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileLayout {
+    pub id: LayoutId,
+    /// For each of [`crate::Layout::seekable_columns`], about how many rows share the value of a row picked at random.
+    /// Frequent values weigh more in that than in a plain mean, as they do in queries.
+    pub rows_per_value: Box<[u32]>,
 }
 
 /// The least and greatest value, nulls aside, of the first column that a file is sorted by.
@@ -98,12 +107,16 @@ pub struct KeyRange {
     pub max: Value,
 }
 
-/// One summary at one level. Its `__time` column holds the start of each row's bucket.
+/// One summary at one level.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SummarySection {
     pub summary: SummaryId,
-    pub level: Level,
+    /// Its `__time` column holds the start of each row's bucket. `None` in a second copy, whose rows keep their times.
+    pub level: Option<Level>,
     pub rows: u64,
+    pub bytes: u64,
+    /// As in [`FileLayout`], for what it is sorted by first.
+    pub rows_per_value: u32,
 }
 
 /// Rows that are still in a file but no longer in the table: those that meet all three conditions.

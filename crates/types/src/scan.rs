@@ -3,6 +3,11 @@
 //! Whoever builds a scan has resolved its types: both sides of a comparison or of arithmetic have the same type, with
 //! timestamps counting as longs. A column that a file lacks reads as null.
 
+mod implies;
+mod text;
+
+pub use text::Sql;
+
 use crate::{Column, ColumnType, Grain, Value};
 use arrow_schema::{Field, Schema};
 use serde::{Deserialize, Serialize};
@@ -186,6 +191,9 @@ fn nested_list<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -
     nested::<D, LinkedList<T>>(from).map(Vec::from_iter)
 }
 
+/// Gives what is to stand in the place of an expression or a filter.
+pub type Replace<'a, T> = &'a mut dyn FnMut(&T) -> Option<T>;
+
 impl Filter {
     pub const TRUE: Self = Self::All(Vec::new());
 
@@ -208,6 +216,32 @@ impl Filter {
             Self::In(Expr::Column(it), values) if it.name == column => Some(values),
             _ => None,
         }
+    }
+
+    /// The only values of `value` for which this can hold, if it lists them.
+    pub fn values_of_expr(&self, value: &Expr) -> Option<&[Value]> {
+        match self {
+            Self::All(parts) => parts.iter().find_map(|part| part.values_of_expr(value)),
+            Self::In(it, values) if it == value => Some(values),
+            _ => None,
+        }
+    }
+
+    /// A copy with the expressions and filters directly inside it replaced. `None` if any replacement is.
+    pub fn map_children(&self, expr: Replace<Expr>, filter: Replace<Self>) -> Option<Self> {
+        Some(match self {
+            Self::All(parts) => Self::All(parts.iter().map(filter).collect::<Option<_>>()?),
+            Self::Any(parts) => Self::Any(parts.iter().map(filter).collect::<Option<_>>()?),
+            Self::Not(inner) => Self::Not(Box::new(filter(inner)?)),
+            Self::IsNull(value) => Self::IsNull(expr(value)?),
+            Self::In(value, list) => Self::In(expr(value)?, list.clone()),
+            Self::Range(value, from, to) => Self::Range(expr(value)?, from.clone(), to.clone()),
+            Self::Like { value, pattern, ignore_case } => {
+                Self::Like { value: expr(value)?, pattern: pattern.clone(), ignore_case: *ignore_case }
+            }
+            Self::Equal(left, right) => Self::Equal(expr(left)?, expr(right)?),
+            Self::Less(left, right) => Self::Less(expr(left)?, expr(right)?),
+        })
     }
 
     /// Whether some row could make evaluating it an error.
@@ -239,6 +273,31 @@ impl Filter {
 }
 
 impl Expr {
+    /// A boolean that says whether the filter holds. As a key, it lets a summary serve that filter and its complement.
+    pub fn condition(filter: Filter) -> Self {
+        let boolean = |value| Self::Literal(Value::Boolean(value), ColumnType::Boolean);
+        Self::Case(vec![(filter, boolean(true))], Box::new(boolean(false)))
+    }
+
+    pub fn as_column(&self) -> Option<&Column> {
+        if let Self::Column(column) = self { Some(column) } else { None }
+    }
+
+    /// A copy with the expressions and filters directly inside it replaced. `None` if any replacement is.
+    pub fn map_children(&self, expr: Replace<Self>, filter: Replace<Filter>) -> Option<Self> {
+        Some(match self {
+            Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => self.clone(),
+            Self::ToDouble(inner) => Self::ToDouble(Box::new(expr(inner)?)),
+            Self::Arithmetic(left, operator, right) => {
+                Self::Arithmetic(Box::new(expr(left)?), *operator, Box::new(expr(right)?))
+            }
+            Self::Case(branches, otherwise) => {
+                let branches = branches.iter().map(|(when, then)| Some((filter(when)?, expr(then)?)));
+                Self::Case(branches.collect::<Option<_>>()?, Box::new(expr(otherwise)?))
+            }
+        })
+    }
+
     pub fn kind(&self) -> ColumnType {
         match self {
             Self::Column(column) => column.kind,
@@ -341,6 +400,20 @@ impl Scan {
         let mut counter = Counter(0);
         std::hash::Hash::hash(self, &mut counter);
         counter.0
+    }
+
+    /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
+    pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        self.filter.for_each_input(visit);
+        let (values, aggregates) = match &self.output {
+            Output::Groups { keys, aggregates } => (keys, &aggregates[..]),
+            Output::Rows(values) => (values, &[][..]),
+        };
+        values.iter().for_each(|value| value.for_each_input(visit));
+        for Aggregate { function, filter } in aggregates {
+            function.argument().into_iter().for_each(|value| value.for_each_input(visit));
+            filter.for_each_input(visit);
+        }
     }
 
     /// The types of the result's columns.

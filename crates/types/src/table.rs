@@ -1,12 +1,12 @@
 //! A table as its owner declares it.
 
 use crate::{
-    Millis, SummaryId, TIME,
+    DeclaredSummary, Layout, Millis, Summary, TIME, TuningMode,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, fmt, str::FromStr};
+use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 
 /// The table file. It travels as JSON in the catalog and between nodes too, so new optional fields break nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,7 +29,12 @@ pub struct TableSpec {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub indexes: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub summaries: Vec<Summary>,
+    pub summaries: Vec<DeclaredSummary>,
+    /// How far back existing files are rewritten to get the declared `sort_by` and `indexes`. `None` is all the way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rewrite: Option<Span>,
+    #[serde(default, skip_serializing_if = "TuningMode::is_auto")]
+    pub tuning: TuningMode,
 }
 
 fn default_chunk() -> Span {
@@ -45,7 +50,8 @@ impl Serialize for TableSpec {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
-        to.serialize_str(&serde_json::to_string(self).map_err(serde::ser::Error::custom)?)
+        let compiled: Vec<_> = self.summaries.iter().map(|summary| &summary.compiled).collect();
+        (serde_json::to_string(self).map_err(serde::ser::Error::custom)?, compiled).serialize(to)
     }
 }
 
@@ -54,7 +60,10 @@ impl<'de> Deserialize<'de> for TableSpec {
         if from.is_human_readable() {
             return Self::deserialize(from);
         }
-        serde_json::from_str(&String::deserialize(from)?).map_err(serde::de::Error::custom)
+        let (text, compiled) = <(String, Vec<Option<Arc<Summary>>>)>::deserialize(from)?;
+        let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
+        spec.summaries.iter_mut().zip(compiled).for_each(|(summary, compiled)| summary.compiled = compiled);
+        Ok(spec)
     }
 }
 
@@ -66,10 +75,11 @@ pub struct SpecError(pub String);
 macro_rules! require {
     ($holds:expr, $($message:tt)*) => {
         if !$holds {
-            return Err(SpecError(format!($($message)*)));
+            return Err($crate::SpecError(format!($($message)*)));
         }
     };
 }
+pub(crate) use require;
 
 impl TableSpec {
     pub const MAX_COLUMNS: usize = 2_000;
@@ -101,8 +111,27 @@ impl TableSpec {
         self.columns.iter().find(|column| self.field_of(&column.name) == field)
     }
 
-    pub fn summary(&self, id: SummaryId) -> Option<&Summary> {
-        self.summaries.iter().find(|summary| summary.id() == id)
+    pub fn layout(&self) -> Layout {
+        Layout { sort_by: self.sort_by.clone(), indexes: self.indexes.clone() }
+    }
+
+    pub fn with_layout(&self, Layout { sort_by, indexes }: Layout) -> Self {
+        Self { sort_by, indexes, ..self.clone() }
+    }
+
+    /// The definitions of the declared summaries, in order. `None` for each whose SQL has not been compiled.
+    pub fn summary_definitions(&self) -> Result<Vec<Option<Arc<Summary>>>, SpecError> {
+        let mut definitions = Vec::new();
+        for (i, declared) in self.summaries.iter().enumerate() {
+            let placed = |error| SpecError(format!("summaries[{i}]: {error}"));
+            let definition = declared.definition(self).map_err(placed)?;
+            if let Some(summary) = &definition {
+                summary.validate(self).map_err(placed)?;
+                require!(!definitions.contains(&definition), "summaries[{i}]: repeats an earlier one; remove it");
+            }
+            definitions.push(definition);
+        }
+        Ok(definitions)
     }
 
     pub fn arrow_schema(&self) -> Schema {
@@ -138,22 +167,7 @@ impl TableSpec {
         self.validate_dimensions("sort_by", &self.sort_by)?;
         self.validate_dimensions("indexes", &self.indexes)?;
         require!(self.summaries.len() <= Self::MAX_SUMMARIES, "summaries: keep at most {}", Self::MAX_SUMMARIES);
-        for (i, summary) in self.summaries.iter().enumerate() {
-            self.validate_dimensions(&format!("summaries[{i}].by"), &summary.by)?;
-            require!(
-                self.summaries[..i].iter().all(|earlier| earlier.id() != summary.id()),
-                "summaries[{i}]: repeats an earlier one; remove it"
-            );
-            for measure in &summary.aggregates {
-                let Some(name) = measure.column() else { continue };
-                let kind = self.known(&format!("summaries[{i}].aggregates"), name)?.kind;
-                require!(
-                    kind.is_number() || !measure.needs_number(),
-                    "summaries[{i}].aggregates: {measure} needs a long or double column"
-                );
-            }
-        }
-        Ok(())
+        self.summary_definitions().map(drop)
     }
 
     fn validate_columns(&self) -> Result<(), SpecError> {
@@ -178,7 +192,7 @@ impl TableSpec {
         Ok(())
     }
 
-    fn validate_dimensions(&self, place: &str, names: &[String]) -> Result<(), SpecError> {
+    pub fn validate_dimensions(&self, place: &str, names: &[String]) -> Result<(), SpecError> {
         for (i, name) in names.iter().enumerate() {
             self.known(place, name)?;
             require!(name != TIME, "{place}: leave out __time, which is always included");
@@ -291,103 +305,6 @@ impl Source {
             TableSpec::MAX_PARTITIONS
         );
         Ok(())
-    }
-}
-
-/// Aggregates that are kept per time bucket and per combination of `by`. Sorted by `by[0]`, then time, then the rest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Summary {
-    #[serde(default)]
-    pub by: Vec<String>,
-    pub aggregates: Vec<Measure>,
-}
-
-impl Summary {
-    /// A level is kept only where it has this many times fewer rows than a query would read without it.
-    pub const SHRINK: u64 = 5;
-
-    /// Stored in files: the way it is computed must never change.
-    pub fn id(&self) -> SummaryId {
-        let measures: BTreeSet<_> = self.aggregates.iter().map(Measure::to_string).collect();
-        let text = self.by.iter().chain(&measures).fold(String::new(), |text, name| text + name + "\n");
-        SummaryId(xxhash_rust::xxh3::xxh3_64(text.as_bytes()))
-    }
-}
-
-/// One aggregate of a summary, written as in SQL.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Measure {
-    Rows,
-    Count(String),
-    Sum(String),
-    /// Kept as a sum and a count.
-    Avg(String),
-    Min(String),
-    Max(String),
-    ApproxDistinct(String),
-    /// A sketch that serves every fraction.
-    ApproxQuantile(String),
-}
-
-impl Measure {
-    pub fn column(&self) -> Option<&str> {
-        use Measure::*;
-        match self {
-            Rows => None,
-            Count(c) | Sum(c) | Avg(c) | Min(c) | Max(c) | ApproxDistinct(c) | ApproxQuantile(c) => Some(c),
-        }
-    }
-
-    fn needs_number(&self) -> bool {
-        matches!(self, Self::Sum(_) | Self::Avg(_) | Self::ApproxQuantile(_))
-    }
-
-    fn function(&self) -> &'static str {
-        match self {
-            Self::Rows | Self::Count(_) => "COUNT",
-            Self::Sum(_) => "SUM",
-            Self::Avg(_) => "AVG",
-            Self::Min(_) => "MIN",
-            Self::Max(_) => "MAX",
-            Self::ApproxDistinct(_) => "APPROX_COUNT_DISTINCT",
-            Self::ApproxQuantile(_) => "APPROX_QUANTILE",
-        }
-    }
-}
-
-impl fmt::Display for Measure {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}({})", self.function(), self.column().unwrap_or("*"))
-    }
-}
-
-impl From<Measure> for String {
-    fn from(measure: Measure) -> Self {
-        measure.to_string()
-    }
-}
-
-impl TryFrom<String> for Measure {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let call = text.trim().strip_suffix(')').and_then(|call| call.split_once('('));
-        let (function, column) = call.map_or(("", ""), |(function, column)| (function.trim(), column.trim()));
-        if column == "*" && function.eq_ignore_ascii_case("COUNT") {
-            return Ok(Self::Rows);
-        }
-        [Self::Count, Self::Sum, Self::Avg, Self::Min, Self::Max, Self::ApproxDistinct, Self::ApproxQuantile]
-            .map(|measure| measure(column.trim_matches('"').to_owned()))
-            .into_iter()
-            .find(|measure| measure.function().eq_ignore_ascii_case(function))
-            .ok_or_else(|| {
-                format!(
-                    "{text:?} is not an aggregate that a summary can keep; use COUNT(*), or COUNT, SUM, AVG, MIN, MAX, \
-                     APPROX_COUNT_DISTINCT or APPROX_QUANTILE of one column"
-                )
-            })
     }
 }
 

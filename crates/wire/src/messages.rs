@@ -5,8 +5,8 @@ use crate::{
 };
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
-    Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Level, Millis, NodeId, Offset, Offsets, PartFile,
-    Partition, QueryId, SummaryId, TableId, TableSpec, Version,
+    Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset, Offsets,
+    PartFile, Partition, QueryId, Summary, TableId, TableSpec, Version,
     scan::{Grouping, Scan, Standing, Trial},
 };
 use serde::{Deserialize, Serialize};
@@ -185,7 +185,10 @@ pub struct Assignments {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AssignedTable {
     pub id: TableId,
+    /// With the layout that new files get.
     pub spec: Arc<TableSpec>,
+    /// Those that earlier files may have. A lost file must be rebuilt in its own layout.
+    pub layouts: Arc<[(LayoutId, Layout)]>,
     /// Events with an earlier time are counted as too old, and not stored.
     pub accepted_from: Millis,
     pub partitions: Vec<AssignedPartition>,
@@ -409,7 +412,7 @@ pub enum Cut {
 /// Where the rows for one summary at one level come from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SectionSource {
-    pub summary: SummaryId,
+    pub summary: Arc<Summary>,
     pub level: Level,
     pub inputs: Vec<FilePiece>,
     /// How many rows a query reads instead, if this section is not kept.

@@ -15,12 +15,21 @@ pub async fn list(Known { caller, .. }: Known) -> Reply {
     Ok(known.map(|table| json!(table.spec)).collect::<Value>().into())
 }
 
-pub async fn show(named: Looking) -> Reply {
-    Ok(json!(named.table.spec).into())
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShowMode {
+    /// With the sort columns and indexes that tuning has added: how new files are to be written.
+    #[serde(default)]
+    tuned_layout: bool,
+}
+
+pub async fn show(named: Looking, Options(mode): Options<ShowMode>) -> Reply {
+    Ok(json!(if mode.tuned_layout { &named.table.physical.spec } else { &named.table.spec }).into())
 }
 
 pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
     spec.validate()?;
+    let spec = by.service.engine.compile_summaries(spec).await?;
     if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
@@ -43,6 +52,8 @@ pub async fn update(named: Ruling, Options(mode): Options<UpdateMode>, Json(spec
     if spec.source.kafka != named.table.spec.source.kafka {
         named.caller.require_admin()?;
     }
+    spec.validate()?;
+    let spec = named.service.engine.compile_summaries(spec).await?;
     if mode.dry_run {
         named.table.spec.validate_change(&spec)?;
         let expiring = Interval::new(Interval::ALL.from, retained_from(&spec, SystemEnv.now()));

@@ -9,7 +9,7 @@ use crate::{Broker, QueryOptions};
 use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use baton_catalog::Table;
 use baton_types::{
-    Interval, Millis, QueryError, QueryId, Snapshot, Summary, TableId, TableScan, TableSpec,
+    Interval, Millis, QueryError, QueryId, Snapshot, TableId, TableScan, TableSpec,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use futures::{StreamExt, stream};
@@ -18,6 +18,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
+use summaries::Summary;
 
 const QUERIES_KEPT: usize = 20_000;
 /// Of the scans that are kept. Fewer are, if they have long lists of values.
@@ -196,5 +197,6 @@ async fn advise(
     let candidates = wanted.into_iter().filter_map(candidate).collect();
     let summaries = summaries::choose(candidates, &mut demands, &spreads, budget * bytes_per_row);
     let (sort_by, indexes) = layout::choose(&demands, &spreads, rows_per_ms);
+    let summaries = summaries.into_iter().map(Into::into).collect();
     Ok(TableSpec { sort_by, indexes, summaries, ..(*table.spec).clone() })
 }

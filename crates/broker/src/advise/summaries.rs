@@ -1,10 +1,9 @@
 //! Chooses the summaries that save the most reading for their bytes.
 
 use super::{Demand, layout::Spread};
-use baton_scan::summary::answers;
 use baton_types::{
-    Level, Measure, Summary, TIME, TableSpec,
-    scan::{Expr, Function, Output, Scan},
+    DeclaredSummary, Level, TIME, TableSpec,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +11,46 @@ use std::collections::{BTreeMap, BTreeSet};
 const MOST_CANDIDATES: usize = 96;
 /// A summary that saves less than this share of what is still read is not worth its upkeep.
 const LEAST_SAVING: f64 = 0.005;
+
+/// A summary of plain columns, which is all that advice considers.
+#[derive(Clone)]
+pub(super) struct Summary {
+    pub by: Vec<String>,
+    aggregates: Vec<Measure>,
+}
+
+/// An aggregate in its stored form, as a table file has it.
+type Measure = String;
+
+const ROWS: &str = "COUNT(*)";
+
+fn is_sketch(measure: &Measure) -> bool {
+    measure.starts_with("APPROX_")
+}
+
+fn measure(function: &Function) -> Measure {
+    match baton_types::Summary::stored_form(function) {
+        Function::ApproxQuantile(value, _) => format!("APPROX_QUANTILE({value})"),
+        function => Aggregate { function, filter: Filter::TRUE }.to_string(),
+    }
+}
+
+fn answers(summary: &Summary, scan: &Scan) -> bool {
+    let Output::Groups { aggregates, .. } = &scan.output else { return false };
+    let mut keys = Vec::new();
+    scan.for_each_input(&mut |input| {
+        keys.extend(input.as_column().filter(|it| summary.by.contains(&it.name)).map(|_| input.clone()));
+    });
+    let kept = aggregates.iter().filter(|it| summary.aggregates.contains(&measure(&it.function)));
+    let kept = kept.map(|it| Aggregate { function: it.function.clone(), filter: Filter::TRUE });
+    baton_scan::summary::answers(&baton_types::Summary::groups(Filter::TRUE, keys, kept), scan)
+}
+
+impl From<Summary> for DeclaredSummary {
+    fn from(Summary { by, aggregates }: Summary) -> Self {
+        Self { by, aggregates, ..Self::default() }
+    }
+}
 
 /// How the number of groups grows with the number of rows: as their power.
 #[derive(Clone, Copy)]
@@ -31,7 +70,7 @@ impl Growth {
             let exponent = 0.9 * if rows < self.rows { self.exponent.max(0.1).sqrt() } else { self.exponent };
             (length, (self.groups * (rows / self.rows).powf(exponent) / rows).min(1.0))
         };
-        let pays = |(_, share): &(f64, f64)| share * Summary::SHRINK as f64 <= 1.0;
+        let pays = |(_, share): &(f64, f64)| share * baton_types::Summary::SHRINK as f64 <= 1.0;
         Level::FINE_TO_COARSE.map(level).into_iter().filter(pays).collect()
     }
 }
@@ -65,9 +104,9 @@ impl Candidate {
     /// What it adds to the summaries that are chosen, for each raw row. One with the same columns shares its rows.
     fn bytes(&self, chosen: &[Summary]) -> f64 {
         let size = |measure: &Measure| match measure {
-            Measure::Rows | Measure::Count(_) => 1.2,
+            _ if measure.starts_with("COUNT") => 1.2,
             // A sketch grows with its group, up to a few kilobytes.
-            Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_) => (3.0 / self.stored.max(1e-9)).min(4_000.0),
+            _ if is_sketch(measure) => (3.0 / self.stored.max(1e-9)).min(4_000.0),
             _ => 2.2,
         };
         let (keys, kept) = match chosen.iter().find(|other| other.by == self.summary.by) {
@@ -89,25 +128,16 @@ fn needed(scan: &Scan, spreads: &BTreeMap<String, Spread>) -> Option<Summary> {
     };
     keys.iter().for_each(|key| key.for_each_input(&mut note));
     aggregates.iter().map(|it| &it.filter).chain([&scan.filter]).for_each(|filter| filter.for_each_input(&mut note));
-    let mut measures = BTreeSet::from([Measure::Rows]);
+    let mut measures = BTreeSet::from([ROWS.to_owned()]);
     for aggregate in aggregates {
         let Some(argument) = aggregate.function.argument() else { continue };
         let inner = if let Expr::ToDouble(inner) = argument { inner } else { argument };
         let Expr::Column(column) = inner else { return None };
-        let name = column.name.clone();
-        measures.insert(match aggregate.function {
-            Function::Count(_) => Measure::Count(name),
-            Function::Sum(_) => Measure::Sum(name),
-            Function::Avg(_) => Measure::Avg(name),
-            Function::Min(_) => Measure::Min(name),
-            Function::Max(_) => Measure::Max(name),
-            Function::ApproxDistinct(_) => Measure::ApproxDistinct(name),
-            Function::ApproxQuantile(..) => Measure::ApproxQuantile(name),
-            Function::Rows | Function::CountDistinct(_) => {
-                by.insert(name);
-                Measure::Rows
-            }
-        });
+        if matches!(aggregate.function, Function::CountDistinct(_)) {
+            by.insert(column.name.clone());
+        } else {
+            measures.insert(measure(&aggregate.function));
+        }
     }
     let mut by: Vec<_> = by.into_iter().collect();
     by.sort_by(|a, b| picked_share(scan, Some(a), spreads).total_cmp(&picked_share(scan, Some(b), spreads)));
@@ -142,7 +172,6 @@ pub(super) fn candidates(demands: &[Demand], spreads: &BTreeMap<String, Spread>)
             *wanted.entry((by, aggregates)).or_default() += demand.rows;
         }
     }
-    let is_sketch = |it: &Measure| matches!(it, Measure::ApproxDistinct(_) | Measure::ApproxQuantile(_));
     let mut widened = BTreeMap::<_, f64>::new();
     for ((by, own), rows) in &wanted {
         let fits = |other: &Vec<String>| other.first() == by.first() && other.iter().all(|name| by.contains(name));
@@ -217,7 +246,7 @@ fn add(chosen: &mut Vec<Summary>, summary: Summary) -> usize {
 
 /// Without the aggregates that none of these scans needs, since later choices took over the others that it served.
 fn trimmed(mut summary: Summary, scans: &[&Scan]) -> Option<Summary> {
-    for measure in summary.aggregates.clone().into_iter().filter(|it| *it != Measure::Rows) {
+    for measure in summary.aggregates.clone().into_iter().filter(|it| it != ROWS) {
         let mut leaner = summary.clone();
         leaner.aggregates.retain(|it| *it != measure);
         if scans.iter().all(|scan| answers(&leaner, scan)) {

@@ -72,7 +72,8 @@ struct Load {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (started, client) = (Instant::now(), Client::new(&args.connection)?);
-    let spec: Arc<TableSpec> = serde_json::from_value(client.get(&["tables", &args.table]).await.map_err(harmless)?)?;
+    let table = client.request(Method::GET, &["tables", &args.table]).query(&[("tuned_layout", true)]);
+    let spec: Arc<TableSpec> = serde_json::from_value(client.send(table).await.map_err(harmless)?)?;
     let (inputs, slices) = survey(&args, &spec)?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);

@@ -35,7 +35,7 @@ fn advice_makes_queries_cheaper_and_no_less_right() {
     assert!(frugal["summaries"].as_array().is_none_or(Vec::is_empty), "{frugal}");
     assert!(frugal["sort_by"].as_array().unwrap().contains(&json!("tenant")), "{frugal}");
     let advice = advise("0.5");
-    let shared = json!({"by": ["tenant", "flag"], "aggregates": ["COUNT(*)", "SUM(price)", "MAX(small)"]});
+    let shared = json!({"by": ["tenant", "flag"], "aggregates": ["COUNT(*)", "MAX(small)", "SUM(price)"]});
     assert_eq!(advice["summaries"], json!([shared]));
 
     site.succeed(&["table", "update", &site.file("advice.json", &advice.to_string())]);

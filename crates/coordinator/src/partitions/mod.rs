@@ -150,7 +150,8 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &sealers::Seale
         let partitions: Vec<_> = assigned.collect();
         (!partitions.is_empty()).then(|| AssignedTable {
             id: table.id,
-            spec: table.spec.clone(),
+            spec: table.physical.spec.clone(),
+            layouts: table.physical.layouts.clone(),
             accepted_from: table.expiry.accepted_from,
             partitions,
         })

@@ -2,7 +2,7 @@
 
 use super::{Task, View, Work, home::Home, runs, tier};
 use baton_catalog::Part;
-use baton_types::{Intervals, Level, time::DAY};
+use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
 
 /// Merging stops here, whatever it would gain. Purging and a new sort key do not.
@@ -44,7 +44,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     let merges = runs(&merged, size, 2 * policy.file.rows).filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 
-    if !table.spec.sort_by.is_empty() && !home.is_open() {
+    if !table.physical.spec.sort_by.is_empty() && !home.is_open() {
         let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|part| policy.is_full(part)).collect();
         whole.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         let length = |run: &[&Part]| run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull().length();
@@ -57,11 +57,22 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     for part in raw().filter(|part| !taken.contains(&part.id())) {
         if table.masks.iter().any(|mask| mask.over(part).is_some()) {
             tasks.push(task("purge", &[part]));
-        } else if policy.compaction && part.as_of < table.layout_at {
+        } else if policy.compaction && needs_sorting(view, part) {
             tasks.push(task("sort", &[part]));
         } else if policy.compaction && part.rewrites() == 0 && splits(size(part)) {
             tasks.push(task("split", &[part]));
         }
     }
     tasks
+}
+
+/// Whether a raw part lacks a layout that the table file or tuning asks for in its time.
+fn needs_sorting(View { table, now, .. }: &View, part: &Part) -> bool {
+    let Content::Rows { layout, .. } = &part.file.content else { return false };
+    let (physical, spans, unknown) = (&table.physical, &part.file.spans, Layout::default());
+    let (has, &(current, ref tuned)) = (physical.layout(layout.id).unwrap_or(&unknown), physical.current_layout());
+    let declared_from = table.spec.rewrite.map_or(Interval::ALL.from, |span| now.saturating_sub(span.0));
+    layout.id != current
+        && (spans.meets(&physical.choices.rewrite) && !has.satisfies(tuned)
+            || spans.hull().to > declared_from && !has.satisfies(&table.spec.layout()))
 }

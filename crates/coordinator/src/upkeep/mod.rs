@@ -144,7 +144,13 @@ impl Task {
                 Job::Summarise { sections, spans: spans.coarsen(PartFile::MAX_SPANS) }
             }
         };
-        RunJob { limits: self.limits, memory_bytes: u64::MAX, read_at: self.read_at, spec: table.spec.clone(), job }
+        RunJob {
+            limits: self.limits,
+            memory_bytes: u64::MAX,
+            read_at: self.read_at,
+            spec: table.physical.spec.clone(),
+            job,
+        }
     }
 
     pub fn op(&self, mut outputs: Vec<PartFile>) -> TableOp {

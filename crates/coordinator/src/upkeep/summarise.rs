@@ -33,7 +33,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
     let mut tasks: Vec<_> = ready.map(|part| task("renew summary", &[part], true)).collect();
-    if settling && !home.is_open() || matches!(home, Home::Under(_)) || table.summary_ids.is_empty() {
+    if settling && !home.is_open() || matches!(home, Home::Under(_)) || table.physical.summaries.is_empty() {
         return tasks;
     }
 
@@ -81,16 +81,22 @@ pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId], 
     let rows = |planned: &PlannedPart| planned.summary().map_or(planned.part.rows(), |section| section.rows);
 
     let mut sources = Vec::new();
-    for (definition, &summary) in table.spec.summaries.iter().zip(table.summary_ids.iter()) {
+    for definition in table.physical.summaries.iter().map(|it| &it.definition).filter(|it| !it.is_copy()) {
         for level in Level::FINE_TO_COARSE.into_iter().rev().filter(|level| *level <= coarsest) {
             // The planner looks only at the time buckets of a scan, and asks which summaries will do.
             let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates: Vec::new() };
             let scan = Scan { filter: Filter::TRUE, output, top: None, sieve: None };
             let plan = |tops: &[&'_ Arc<Part>]| {
-                let planned = table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), |it| it == definition);
+                let planned =
+                    table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), |it| *it == **definition);
                 (planned.iter().map(rows).sum(), planned.into_iter().map(|planned| planned.piece).collect())
             };
-            sources.push(SectionSource { summary, level, inputs: plan(covers).1, rows: plan(&below).0 });
+            sources.push(SectionSource {
+                summary: definition.clone(),
+                level,
+                inputs: plan(covers).1,
+                rows: plan(&below).0,
+            });
         }
     }
     sources

@@ -158,7 +158,7 @@ impl Handler for Server {
 async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval, rows: u64) -> PartFile {
     let id = env.new_file(stamp);
     deep.create(&id.path(), Bytes::new()).await.unwrap();
-    let content = Content::Rows { rows, key: None };
+    let content = Content::Rows { rows, key: None, layout: Default::default() };
     PartFile { file: FileRef { id, bytes: rows, checksum: 0 }, decoded_bytes: rows, spans: span.into(), content }
 }
 

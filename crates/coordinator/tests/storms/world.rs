@@ -42,7 +42,7 @@ pub fn file(number: u64) -> PartFile {
     let bytes = (60_000_000 + (mix(!number - 1) >> 20) % 180_000_000) / if number.is_multiple_of(8) { 100 } else { 1 };
     let from = (number / PARTS_A_CHUNK as u64) as i64 * 10 * MINUTE;
     let id = FileId { stamp: Version(number / 4), nonce: mix(number) };
-    let content = Content::Rows { rows: bytes / 4, key: None };
+    let content = Content::Rows { rows: bytes / 4, key: None, layout: Default::default() };
     PartFile {
         decoded_bytes: bytes,
         file: FileRef { id, bytes, checksum: mix(bytes) },
@@ -107,7 +107,8 @@ impl World {
         let mut merged = self.new_files(1, 1).remove(0);
         merged.file.bytes = inputs.iter().map(|it| it.file.bytes).sum();
         merged.spans = inputs.iter().flat_map(|it| it.spans.iter()).collect();
-        merged.content = Content::Rows { rows: inputs.iter().map(PartFile::rows).sum(), key: None };
+        merged.content =
+            Content::Rows { rows: inputs.iter().map(PartFile::rows).sum(), key: None, layout: Default::default() };
         let (read_at, inputs) = (self.catalog.version, inputs.iter().map(|it| it.file.id).collect());
         let (bytes, outputs) = (merged.file.bytes, vec![merged.clone()]);
         self.place_after(vec![TableOp::Compact { read_at, inputs, outputs, shards: false }], &[merged]);

@@ -118,7 +118,7 @@ impl History {
 }
 
 fn query(catalog: &Catalog) {
-    let scan = summary::scan(&TABLE, &TABLE.summaries[0], Level::Day);
+    let scan = summary::scan(&sample::SUMMARIES[0], Level::Day);
     catalog.files().for_each(drop);
     for table in catalog.tables.values() {
         for intervals in [Intervals::all(), Interval::new(1_500, HOUR).into()] {

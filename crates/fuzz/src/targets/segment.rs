@@ -8,7 +8,7 @@ use crate::{
 use anyhow::Result;
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{FileId, Interval, Offset, scan::Scan};
+use baton_types::{FileId, Interval, Offset, Summary, scan::Scan};
 use rand::{RngExt, rngs::SmallRng, seq::IndexedRandom};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -21,13 +21,13 @@ const SCANS_EACH: usize = 6;
 /// As in docs/segment-format.md.
 #[derive(Serialize, Deserialize)]
 struct Footer(Holds, Vec<Section>);
-type Section = (Option<(u64, u32)>, u32, Vec<Column>);
+type Section = (Option<(u64, u32, Summary)>, u32, Vec<Column>);
 type Column = (String, u32, Option<u8>, Option<i64>, Extent, Option<Extent>, Option<Extent>);
 type Extent = (usize, usize, u64);
 
 #[derive(Serialize, Deserialize)]
 enum Holds {
-    Rows(Option<String>),
+    Rows(Vec<String>, Vec<String>),
     Summaries(Vec<(i64, i64)>),
 }
 
@@ -78,7 +78,7 @@ impl Segments {
         let some = Input { intervals: Interval::new(5_000, 2_000_000).into(), offsets, ..whole.clone() };
         _ = visible_rows(&some);
         let raw = file.sections()[section].summary().is_none();
-        let usable = |scan: &&Scan| raw || baton_scan::summary::answers(&TABLE.summaries[0], scan);
+        let usable = |scan: &&Scan| raw || baton_scan::summary::answers(&sample::SUMMARIES[0], scan);
         let scans: Vec<_> = self.scans.iter().filter(usable).collect();
         let first = xxh3_64(file.bytes()) as usize % scans.len();
         for (i, scan) in scans.iter().cycle().skip(first).take(SCANS_EACH).enumerate() {

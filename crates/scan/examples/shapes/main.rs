@@ -110,9 +110,10 @@ fn open(dir: &Path, week: i64) -> Input {
 
 fn summarise(inputs: &[Input]) -> Input {
     let (spec, mut file) = (data::table(), SummaryWriter::default());
-    let scan = summary::scan(&spec, &spec.summaries[0], Level::Day);
+    let definition = spec.summary_definitions().unwrap().remove(0).unwrap();
+    let scan = summary::scan(&definition, Level::Day);
     let (partial, _) = run_here(&scan, inputs, Limits::default()).unwrap();
-    summary::section(&mut file, &spec, &spec.summaries[0], Level::Day, &partial).unwrap();
+    summary::section(&mut file, &definition, Level::Day, &partial).unwrap();
     Input::whole(file.finish(&Intervals::all()).unwrap(), 0)
 }
 

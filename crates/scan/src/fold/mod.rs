@@ -69,6 +69,8 @@ impl AddAssign for Stats {
 /// A scan bound to one input. What it has learned of codes and ids ties it to the folder that it is first used with.
 pub(crate) struct Reading<'a> {
     pub selector: Selector<'a>,
+    /// The scan in terms of this input's columns.
+    scan: &'a Scan,
     /// Bound only once a row is selected, so that other columns are not even opened before.
     outputs: Option<Outputs<'a>>,
     /// The most that a selected row can cost, once the outputs are bound.
@@ -234,10 +236,11 @@ impl<'a> Folder<'a> {
 
     /// Binds the scan to an input.
     pub fn open(&self, input: &'a Input) -> Result<Reading<'a>> {
-        let selector = Selector::new(input, &self.scan.filter, self.budget)?;
+        let scan = input.scan(self.scan)?;
+        let selector = Selector::new(input, &scan.filter, self.budget)?;
         selector.cost.check(self.memory_bytes)?;
         let (step, output_cost) = (selector.step(), RowCost::within(self.budget));
-        Ok(Reading { selector, outputs: None, output_cost, step, sifted: None, bar: i64::MAX })
+        Ok(Reading { selector, scan, outputs: None, output_cost, step, sifted: None, bar: i64::MAX })
     }
 
     /// What reading an input holds between steps, beside the folder's own memory.
@@ -284,12 +287,12 @@ impl<'a> Folder<'a> {
         if !self.can_afford(reading, asked)? {
             return Ok(false);
         }
-        let Reading { outputs, sifted, .. } = reading;
+        let Reading { outputs, sifted, scan, .. } = reading;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
         if let Some(sifter) = &mut self.sifter {
             self.stats.selected += self.batch.selected() as u64;
-            self.batch.retain(|batch| sifter.sift(sifted, section, batch))?;
+            self.batch.retain(|batch| sifter.sift(sifted, scan, section, batch))?;
         }
         while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(outputs.as_mut().expect("bound once a row is selected"))?;
@@ -306,10 +309,10 @@ impl<'a> Folder<'a> {
         let (selected, section) = (self.batch.selected(), reading.selector.section);
         let is_new = selected > 0 && reading.outputs.is_none();
         if is_new {
-            let outputs = reading.outputs.insert(Outputs::bind(self.scan, Columns::Section(section))?);
+            let outputs = reading.outputs.insert(Outputs::bind(reading.scan, Columns::Section(section))?);
             self.prepare_table(outputs, section.rows())?;
             self.expect_keys(outputs);
-            outputs.add_cost(self.scan, Columns::Section(section), &mut reading.output_cost)?;
+            outputs.add_cost(reading.scan, Columns::Section(section), &mut reading.output_cost)?;
             reading.output_cost.check(self.memory_bytes)?;
         }
         let affordable = reading.output_cost.rows_within(self.budget);

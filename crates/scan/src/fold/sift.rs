@@ -19,7 +19,7 @@ use crate::{
     vector::{Cell, Vector},
 };
 use baton_segment::{Column, Mask, Section, vectorized};
-use baton_types::scan::{Expr, Function, Sieve};
+use baton_types::scan::{Expr, Function, Scan, Sieve};
 use std::sync::Arc;
 
 /// A dictionary is hashed whole once a scan has met one row for this many of its strings. Later scans gain too.
@@ -119,8 +119,8 @@ impl<'a> Sifter<'a> {
         self.rows.heap_bytes() + self.state.heap_bytes()
     }
 
-    fn bind(&self, section: &'a Section) -> Result<Sifted<'a>> {
-        let Ranking { keys, function, filter, .. } = self.ranking;
+    fn bind(scan: &'a Scan, section: &'a Section) -> Result<Sifted<'a>> {
+        let Ranking { keys, function, filter, .. } = Ranking::of(scan).expect("rewriting keeps a scan's order");
         let key = |key: &'a Expr| {
             Ok(Hashed { term: Term::bind(key, Columns::Section(section))?, by_code: None, rows_seen: 0 })
         };
@@ -132,10 +132,16 @@ impl<'a> Sifter<'a> {
     }
 
     /// Counts all the batch's rows in the ceilings, and returns the positions of those in open buckets.
-    pub fn sift(&mut self, bound: &mut Option<Sifted<'a>>, section: &'a Section, batch: &Batch) -> Result<Mask> {
+    pub fn sift(
+        &mut self,
+        bound: &mut Option<Sifted<'a>>,
+        scan: &'a Scan,
+        section: &'a Section,
+        batch: &Batch,
+    ) -> Result<Mask> {
         let Sifted { keys, feed, weights } = match bound {
             Some(sifted) => sifted,
-            None => bound.insert(self.bind(section)?),
+            None => bound.insert(Self::bind(scan, section)?),
         };
         let Self { sieve, buckets, scratch, .. } = self;
         let (groups, shift) = (1 << sieve.bits, 32 - u32::from(sieve.bits));

@@ -106,20 +106,14 @@ impl<'a> Tariff<'a> {
 
     /// Whether the input can be read without first checking many bytes.
     pub fn is_ready(&self, input: &Input) -> bool {
-        self.can_select(input)
-            && are_open(input, |visit| match &self.scan.output {
-                Output::Rows(values) => values.iter().for_each(|value| value.for_each_input(&mut |it| visit(it))),
-                Output::Groups { keys, aggregates } => {
-                    let values = keys.iter().chain(aggregates.iter().filter_map(|it| it.function.argument()));
-                    values.for_each(|value| value.for_each_input(&mut |it| visit(it)));
-                    aggregates.iter().for_each(|it| it.filter.for_each_input(&mut |it| visit(it)));
-                }
-            })
+        let scan = input.rewritten.as_deref().unwrap_or(self.scan);
+        self.can_select(input) && are_open(input, |visit| scan.for_each_input(&mut |it| visit(it)))
     }
 
     /// Likewise, but only as far as finding its rows.
     fn can_select(&self, input: &Input) -> bool {
-        let filters = input.hidden.iter().map(|hidden| &hidden.filter).chain([&self.scan.filter]);
+        let scan = input.rewritten.as_deref().unwrap_or(self.scan);
+        let filters = input.hidden.iter().map(|hidden| &hidden.filter).chain([&scan.filter]);
         are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }
 
@@ -148,7 +142,7 @@ impl<'a> Tariff<'a> {
                 continue;
             }
             let (left, rows) = match self.can_select(input) {
-                true => sample(&mut Selector::new(input, &self.scan.filter, StepBudget::of(0))?),
+                true => sample(&mut Selector::new(input, &input.scan(self.scan)?.filter, StepBudget::of(0))?),
                 false => (1.0, BLIND_SHARE * BLOCK as f64),
             };
             blocks += weight * left;

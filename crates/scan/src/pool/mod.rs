@@ -24,7 +24,7 @@ use crate::{
     partial::Body,
     partitioned::{RunWriter, Runs, Slice, Spill, Storage},
     select::cost::StepBudget,
-    sieve,
+    sieve, summary,
 };
 use admission::Backlog;
 use baton_types::scan::{Expr, Function, Grouping, Output, Scan, Sieve, Standing, Trial};
@@ -205,7 +205,8 @@ impl Pool {
     }
 
     /// Folds all of `inputs` into one partial, or fails. Dropping the future stops the work within a slice.
-    pub async fn run(&self, scan: Arc<Scan>, inputs: Vec<Input>, limits: Limits) -> Result<(Partial, Stats)> {
+    pub async fn run(&self, scan: Arc<Scan>, mut inputs: Vec<Input>, limits: Limits) -> Result<(Partial, Stats)> {
+        summary::prepare(&scan, &mut inputs);
         let inputs: Arc<[Input]> = inputs.into();
         let trial = match (self.fold(scan.clone(), inputs.clone(), limits).await, limits.trial) {
             (Err(ScanError::TooLarge(_)), Some(trial)) => trial,
@@ -382,6 +383,8 @@ impl Threads {
 pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partial, Stats)> {
     check(scan)?;
     check_grouping(scan, limits)?;
+    let inputs = &mut inputs.to_vec();
+    summary::prepare(scan, inputs);
     let hashes = CodeTables::default();
     let step = StepBudget::of(limits.memory_bytes / STEPS_IN_SCAN);
     let table_bytes = (limits.memory_bytes / TABLES_IN_POOL).min(MAX_TABLE_BYTES);

@@ -9,10 +9,13 @@ pub(crate) mod test;
 use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
-use baton_types::{Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME, scan::Filter};
+use baton_types::{
+    Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
+    scan::{Filter, Scan},
+};
 use cost::{RowCost, StepBudget};
 use smallvec::SmallVec;
-use std::{iter::once_with, ops::Range};
+use std::{iter::once_with, ops::Range, sync::Arc};
 use test::Test;
 
 /// The rows that are selected from at a time, unless they are costly.
@@ -30,12 +33,14 @@ pub struct Input {
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
     pub hidden: Vec<Hidden>,
+    /// The scan in terms of a summary's own columns, where those differ. Whatever runs the scan fills it in.
+    pub rewritten: Option<Arc<Scan>>,
 }
 
 impl Input {
     /// Every row of a section.
     pub fn whole(segment: Segment, section: usize) -> Self {
-        Self { segment, section, intervals: Intervals::all(), offsets: None, hidden: Vec::new() }
+        Self { segment, section, intervals: Intervals::all(), offsets: None, hidden: Vec::new(), rewritten: None }
     }
 
     pub(crate) fn section(&self) -> Result<&Section> {

@@ -5,7 +5,7 @@ use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch,
 use baton_scan::Input;
 use baton_segment::{Rows, Split};
 use baton_types::{
-    Column, ColumnType, Grain, Hidden, Interval, Level, Measure, OFFSET, Offset, Summary, TIME, TableSpec, Value,
+    Column, ColumnType, Grain, Hidden, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, Period},
 };
@@ -241,20 +241,72 @@ impl Draw {
         let mut by = self.several(3, |it| it.pick(&["tenant", "word", "small", "flag", "ratio"]).to_owned());
         by.sort();
         by.dedup();
+        let column = |name: &str| {
+            let (_, kind) = COLUMNS.iter().find(|(known, _)| *known == name).unwrap();
+            Expr::Column(Column { name: name.into(), kind: *kind })
+        };
         let aggregates = self.several(12, |draw| {
             let (name, kind) = draw.pick(&[0, 2, 3, 4, 5, 6, 8].map(|i| COLUMNS[i]));
-            let measures = [
-                Measure::Count,
-                Measure::Min,
-                Measure::Max,
-                Measure::ApproxDistinct,
-                Measure::Sum,
-                Measure::Avg,
-                Measure::ApproxQuantile,
+            let measures: [fn(Expr) -> Function; 7] = [
+                Function::Count,
+                Function::Min,
+                Function::Max,
+                Function::ApproxDistinct,
+                Function::Sum,
+                Function::Avg,
+                |value| Function::ApproxQuantile(value, 0),
             ];
-            draw.pick(&measures[..if kind.is_number() { 7 } else { 4 }])(name.into())
+            let function = draw.pick(&measures[..if kind.is_number() { 7 } else { 4 }])(column(name));
+            Aggregate { function, filter: Filter::TRUE }
         });
-        (Summary { by, aggregates }, self.pick(&Level::FINE_TO_COARSE))
+        let keys = by.iter().map(|name| column(name)).collect();
+        (Summary::groups(Filter::TRUE, keys, aggregates), self.pick(&Level::FINE_TO_COARSE))
+    }
+
+    /// A summary that answers a scan of groups. Each condition becomes part of its filter, or a key in one of two ways.
+    pub fn summary_for(&mut self, scan: &Scan) -> Option<Summary> {
+        let Output::Groups { keys, aggregates } = &scan.output else { return None };
+        let (mut keys, mut kept, mut own_filter) = (keys.clone(), Vec::new(), Vec::new());
+        for condition in scan.filter.conjuncts() {
+            match self.below(3) {
+                0 => own_filter.push(condition.clone()),
+                1 => keys.push(Expr::condition(condition.clone())),
+                _ => condition.for_each_input(&mut |input| keys.push(input.clone())),
+            }
+        }
+        for Aggregate { function, filter } in aggregates {
+            let is_set = matches!(function, Function::CountDistinct(_));
+            if is_set || self.below(3) == 0 {
+                keys.push(Expr::condition(filter.clone()));
+                kept.push(Aggregate { function: function.clone(), filter: Filter::TRUE });
+            } else {
+                kept.push(Aggregate { function: function.clone(), filter: filter.clone() });
+            }
+            keys.extend(function.argument().filter(|_| is_set).cloned());
+        }
+        kept.retain(|it| !matches!(it.function, Function::CountDistinct(_)));
+        let distinct = keys.iter().enumerate().filter(|(i, key)| !keys[..*i].contains(key));
+        Some(Summary::groups(Filter::All(own_filter), distinct.map(|(_, key)| key.clone()).collect(), kept))
+    }
+
+    /// Like `scan`, but with other conditions and aggregates, which the summary may or may not be able to serve.
+    pub fn variation_of(&mut self, scan: &Scan, summary: &Summary) -> Scan {
+        let (Output::Groups { keys, aggregates }, other) = (&scan.output, self.scan(&[])) else { unreachable!() };
+        let own = aggregates.iter().map(|it| &it.filter).chain([&scan.filter]).flat_map(Filter::conjuncts);
+        let mut conditions: Vec<_> = own.chain([&other.filter]).cloned().collect();
+        conditions.extend(summary.keys().iter().cloned().map(Filter::IsNull));
+        conditions.extend(conditions.clone().into_iter().map(|it| Filter::Not(Box::new(it))));
+        conditions.retain(|it| !it.can_fail());
+        conditions.push(Filter::TRUE);
+        let mut vary = |filter: &Filter| match self.below(6) {
+            0 => self.pick(&conditions),
+            1 => Filter::All(vec![filter.clone(), self.pick(&conditions)]),
+            2 => Filter::Any(vec![filter.clone(), self.pick(&conditions)]),
+            _ => filter.clone(),
+        };
+        let aggregate = |it: &Aggregate| Aggregate { function: it.function.clone(), filter: vary(&it.filter) };
+        let output = Output::Groups { keys: keys.clone(), aggregates: aggregates.iter().map(aggregate).collect() };
+        Scan { filter: vary(&scan.filter), output, ..scan.clone() }
     }
 }
 

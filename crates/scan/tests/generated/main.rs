@@ -8,7 +8,7 @@ mod sieve;
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use arrow_schema::DataType;
-use baton_scan::{Input, Limits, Partial, Pool, run_here, summary, visible_rows};
+use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here, summary, visible_rows};
 use baton_segment::SummaryWriter;
 use baton_types::{
     Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
@@ -141,26 +141,24 @@ fn raw_rows_agree_with_the_reference() {
     });
 }
 
-/// The input itself if its sums do not fit.
-fn summarise(spec: &TableSpec, definition: &Summary, level: Level, input: Input) -> Input {
-    let scan = summary::scan(spec, definition, level);
+/// The input itself if its sums do not fit, or if an expression fails on one of its rows.
+fn summarise(definition: &Summary, level: Level, input: Input) -> Input {
+    let scan = summary::scan(definition, level);
     assert!(summary::answers(definition, &scan));
-    let (partial, _) = run_here(&scan, std::slice::from_ref(&input), Limits::default()).unwrap();
+    let partial = match run_here(&scan, std::slice::from_ref(&input), Limits::default()) {
+        Err(ScanError::Invalid(_)) => return input,
+        folded => folded.unwrap().0,
+    };
     let mut file = SummaryWriter::default();
-    match summary::section(&mut file, spec, definition, level, &partial).unwrap() {
+    match summary::section(&mut file, definition, level, &partial).unwrap() {
         true => Input::whole(file.finish(&Intervals::all()).unwrap(), 0),
         false => input,
     }
 }
 
 fn suits(scan: &Scan, level: Level, window: Interval) -> bool {
-    let Output::Groups { keys, aggregates } = &scan.output else { return false };
     let mut suits = true;
-    let visit = &mut |it: &Expr| suits &= !matches!(it, Expr::TimeFloor(grain) if !grain.is_made_of(level, window));
-    keys.iter()
-        .chain(aggregates.iter().filter_map(|it| it.function.argument()))
-        .for_each(|it| it.for_each_input(visit));
-    aggregates.iter().map(|it| &it.filter).chain([&scan.filter]).for_each(|it| it.for_each_input(visit));
+    scan.for_each_input(&mut |it| suits &= !matches!(it, Expr::TimeFloor(grain) if !grain.is_made_of(level, window)));
     suits
 }
 
@@ -177,17 +175,51 @@ fn summaries_agree_with_their_rows() {
         // Each file stays raw, or is summarised directly, or by way of the finest level.
         let mut build = |input: &Input| {
             let levels = &[Level::Minute, level][draw.pick(&[0, 0, 1, 1, 2])..];
-            levels.iter().fold(input.clone(), |input, &level| summarise(&spec, &definition, level, input))
+            levels.iter().fold(input.clone(), |input, &level| summarise(&definition, level, input))
         };
         let mixed: Vec<_> = raw.iter().map(&mut build).collect();
-        let measured = definition.aggregates.iter().filter_map(|it| spec.column(it.column()?).cloned());
+        let measured = definition.aggregates().iter().filter_map(|it| it.function.argument()?.as_column().cloned());
         let measured: Vec<_> = measured.collect();
-        draw.columns.retain(|column| definition.by.contains(&column.name));
+        draw.columns.retain(|column| definition.keys().contains(&Expr::Column(column.clone())));
         let window = window.widen(&level.grain()).hull();
         let scans: Vec<_> = (0..200).map(|_| draw.scan(&measured)).collect();
         for scan in scans.iter().filter(|it| summary::answers(&definition, it) && suits(it, level, window)).take(50) {
             let results = [&raw, &mixed].map(|inputs| check(seed, scan, &rows, run_apart(&mut draw, scan, inputs)));
             assert_same_estimates(scan, results);
+        }
+    });
+}
+
+/// The summary is made of one scan's own expressions. It must answer that scan, and variations on it, as raw rows do.
+#[test]
+fn computed_and_filtered_summaries_agree_with_their_rows() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let files = files(&mut draw, &spec);
+        let rows: Vec<_> = files.iter().flat_map(|file| &file.1).collect();
+        let raw: Vec<_> = files.iter().map(|file| file.0.clone()).collect();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let pool = Pool::new(2, 1 << 30);
+        for _ in 0..12 {
+            let scan = draw.scan(&[]);
+            let Some(definition) = draw.summary_for(&scan).filter(|it| it.validate(&spec).is_ok()) else { continue };
+            assert!(summary::answers(&definition, &scan), "seed {seed}: {definition:?} does not answer {scan:?}");
+            let level = draw.pick(&Level::FINE_TO_COARSE);
+            let mut build = |input: &Input| {
+                let levels = &[Level::Minute, level][draw.pick(&[0, 0, 1, 1, 2])..];
+                levels.iter().fold(input.clone(), |input, &level| summarise(&definition, level, input))
+            };
+            let mixed: Vec<_> = raw.iter().map(&mut build).collect();
+            let mut scans: Vec<_> = (0..10).map(|_| draw.variation_of(&scan, &definition)).collect();
+            scans.retain(|it| summary::answers(&definition, it) && suits(it, level, Interval::ALL));
+            for scan in [scan].into_iter().chain(scans) {
+                let results =
+                    [&raw, &mixed].map(|inputs| check(seed, &scan, &rows, run_apart(&mut draw, &scan, inputs)));
+                assert_same_estimates(&scan, results);
+                let pooled = runtime.block_on(pool.run(scan.clone().into(), mixed.clone(), Limits::default()));
+                check(seed, &scan, &rows, pooled.map(|it| it.0).map_err(Into::into));
+            }
         }
     });
 }

@@ -9,7 +9,7 @@ use baton_scan::{
 };
 use baton_segment::{Rows, Split};
 use baton_types::{
-    Column, ColumnType, Level, Measure, Summary, TIME, Value,
+    Column, ColumnType, Level, Summary, TIME, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Sieve, Top},
 };
 use futures::executor::block_on;
@@ -83,10 +83,10 @@ fn sifted_scans_agree_with_whole_ones() {
         }
 
         let (definition, level) = draw.summary();
-        let summaries: Vec<_> = inputs.iter().map(|it| summarise(&spec, &definition, level, it.clone())).collect();
-        let measured = definition.aggregates.iter().filter_map(|it| spec.column(it.column()?).cloned());
+        let summaries: Vec<_> = inputs.iter().map(|it| summarise(&definition, level, it.clone())).collect();
+        let measured = definition.aggregates().iter().filter_map(|it| it.function.argument()?.as_column().cloned());
         let measured: Vec<_> = measured.collect();
-        draw.columns.retain(|column| definition.by.contains(&column.name));
+        draw.columns.retain(|column| definition.keys().contains(&Expr::Column(column.clone())));
         for _ in 0..200 {
             let mut scan = draw.scan(&measured);
             let Output::Groups { keys, aggregates } = &scan.output else { continue };
@@ -95,6 +95,15 @@ fn sifted_scans_agree_with_whole_ones() {
             if summary::answers(&definition, &scan) {
                 try_sieves(&mut draw, pool, &scan, &summaries, &of_summaries);
             }
+        }
+
+        draw.columns = spec.columns.clone();
+        for _ in 0..10 {
+            let mut scan = draw.scan(&[]);
+            sharpen(&mut draw, &mut scan);
+            let Some(computed) = draw.summary_for(&scan).filter(|it| it.validate(&spec).is_ok()) else { continue };
+            let summaries: Vec<_> = inputs.iter().map(|it| summarise(&computed, level, it.clone())).collect();
+            try_sieves(&mut draw, pool, &scan, &summaries, &of_summaries);
         }
     });
     for Tally { proved, unproved } in [of_rows, of_summaries] {
@@ -122,12 +131,13 @@ fn ceilings_hold_for_sums_that_cancel_and_for_close_calls() {
         let raw = Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0);
         for summed in ["small", "ratio"] {
             let column = |name| Expr::Column(spec.column(name).unwrap().clone());
-            let aggregates = vec![Aggregate { function: Function::Sum(column(summed)), filter: Filter::TRUE }];
+            let sum = Aggregate { function: Function::Sum(column(summed)), filter: Filter::TRUE };
+            let aggregates = vec![sum.clone()];
             let top = Top { order: vec![Order { column: 1, descending: true, nulls_first: false }], limit: Some(1) };
             let output = Output::Groups { keys: vec![column("name")], aggregates };
             let scan = Scan { filter: Filter::TRUE, output, top: Some(top), sieve: None };
-            let definition = Summary { by: vec!["name".into()], aggregates: vec![Measure::Sum(summed.into())] };
-            for input in [summarise(&spec, &definition, Level::Day, raw.clone()), raw.clone()] {
+            let definition = Summary::groups(Filter::TRUE, vec![column("name")], [sum]);
+            for input in [summarise(&definition, Level::Day, raw.clone()), raw.clone()] {
                 let inputs = &[input];
                 let whole = run_apart(&mut draw, &scan, inputs).unwrap().finish(&scan).unwrap();
                 for open in 0..16 {

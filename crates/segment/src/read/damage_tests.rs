@@ -4,7 +4,7 @@ use super::*;
 use crate::{Mask, Rows, Split};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-const SAMPLE: &[u8] = include_bytes!("../../tests/samples/v1.seg");
+const SAMPLE: &[u8] = include_bytes!("../../tests/samples/v2.seg");
 
 fn footer_start() -> usize {
     let end = SAMPLE.len() - format::TRAILER_BYTES;

@@ -3,7 +3,8 @@
 use super::{Column, Section, Segment};
 use crate::{BLOCK, Error, Kind, Result, format::Holds};
 use baton_types::{
-    Content, FileId, Interval, Intervals, KeyRange, PartFile, SummarySection, TIME, Value, time::SECOND,
+    Content, FileId, FileLayout, Interval, Intervals, KeyRange, PartFile, Summary, SummarySection, TIME, TableSpec,
+    Value, time::SECOND,
 };
 
 /// Longer strings would bloat the catalog.
@@ -14,18 +15,18 @@ const COLUMN_METADATA_BYTES: u64 = 640;
 impl Segment {
     pub fn describe(&self, id: FileId) -> Result<PartFile> {
         let (spans, content) = match &self.0.holds {
-            Holds::Rows { key } => {
+            Holds::Rows(layout) => {
                 let section = &self.sections()[0];
-                let key = key.as_deref().map(|name| key_range(section, name)).transpose()?.flatten();
-                (spans(section.times()?), Content::Rows { rows: section.rows() as u64, key })
+                let key = layout.sort_by.first().map(|name| key_range(section, name)).transpose()?.flatten();
+                // A file from outside may list any number of indexes, and its checks must stay bounded.
+                let seekable = layout.seekable_columns().take(TableSpec::MAX_COLUMNS + 1);
+                let rows_per_value = seekable.map(|name| rows_per_value(section, name)).collect::<Result<_>>()?;
+                let layout = FileLayout { id: layout.id(), rows_per_value };
+                (spans(section.times()?), Content::Rows { rows: section.rows() as u64, key, layout })
             }
             Holds::Summaries { spans } => {
-                let describe = |section: &Section| {
-                    let (summary, level) = section.summary().expect("checked when opened");
-                    SummarySection { summary, level, rows: section.rows() as u64 }
-                };
                 let spans = spans.iter().map(|&(from, to)| Interval::new(from, to)).collect();
-                (spans, Content::Summaries(self.sections().iter().map(describe).collect()))
+                (spans, Content::Summaries(self.sections().iter().map(describe_summary).collect::<Result<_>>()?))
             }
         };
         let spans = spans.coarsen(PartFile::MAX_SPANS);
@@ -51,6 +52,31 @@ impl Section {
         let times = self.column(TIME)?.filter(|it| it.kind() == Kind::Long && !it.has_nulls() && in_range(it));
         times.ok_or_else(|| Error::Corrupt("some rows have no valid time".into()))
     }
+}
+
+fn describe_summary(section: &Section) -> Result<SummarySection> {
+    let ((summary, level), definition) = section.summary().zip(section.definition()).expect("checked when opened");
+    let first_key = definition.keys().first().map_or(String::new(), |key| Summary::key_name(0, key));
+    let (rows, bytes) = (section.rows() as u64, section.stored_bytes());
+    Ok(SummarySection {
+        summary,
+        level: Some(level),
+        rows,
+        bytes,
+        rows_per_value: rows_per_value(section, &first_key)?,
+    })
+}
+
+/// About how many rows share the value of a row that is picked at random, judged by pairs of evenly spaced rows.
+fn rows_per_value(section: &Section, name: &str) -> Result<u32> {
+    const MOST_SAMPLES: usize = 1_024;
+    let rows = section.rows();
+    let Some(column) = section.column(name)? else { return Ok(rows as u32) };
+    let step = rows.div_ceil(MOST_SAMPLES);
+    let mut sample: Vec<_> = (0..rows).step_by(step).map(|row| column.get(row)).collect();
+    sample.sort_unstable();
+    let pairs: usize = sample.chunk_by(|a, b| a == b).map(|equal| equal.len() * (equal.len() - 1)).sum();
+    Ok((pairs * step / sample.len() + 1) as u32)
 }
 
 fn key_range(section: &Section, name: &str) -> Result<Option<Box<KeyRange>>> {

@@ -21,7 +21,7 @@ use crate::{
     format::{self, BLOCK, ColumnEntry, Extent, Footer, Holds, Kind, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
-use baton_types::{FileId, FileRef, Level, SummaryId};
+use baton_types::{FileId, FileRef, Level, Summary, SummaryId};
 use bytes::Bytes;
 use std::{
     fmt,
@@ -65,7 +65,7 @@ impl Segment {
         check!(format::checksum(footer) == checksum, "the footer fails its checksum");
         let Footer { holds, sections } =
             postcard::from_bytes(footer).map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
-        let raw = matches!(holds, Holds::Rows { .. });
+        let raw = matches!(holds, Holds::Rows(_));
         check!(!raw || sections.len() == 1, "raw rows come in one section");
         check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");
         // Else columns could share their bytes, and checking a small file take any amount of work.
@@ -176,7 +176,27 @@ impl Section {
     }
 
     pub fn summary(&self) -> Option<(SummaryId, Level)> {
-        self.entry.summary.map(|(id, level)| (SummaryId(id), level))
+        self.entry.summary.as_ref().map(|(id, level, _)| (SummaryId(*id), *level))
+    }
+
+    pub fn definition(&self) -> Option<&Summary> {
+        self.entry.summary.as_ref().map(|(_, _, definition)| &**definition)
+    }
+
+    /// What its columns take in the file.
+    pub fn stored_bytes(&self) -> u64 {
+        self.entry.columns.iter().flat_map(ColumnEntry::extents).map(|extent| extent.bytes).sum()
+    }
+
+    /// Its entry, and a checked copy of its columns' bytes that the entry's extents count from.
+    pub(crate) fn copy_out(&self) -> Result<(SectionEntry, Vec<u8>)> {
+        let (mut entry, mut bytes, body) = ((*self.entry).clone(), Vec::new(), self.body.copying());
+        for extent in entry.columns.iter_mut().flat_map(ColumnEntry::extents_mut) {
+            let copied = body.fetch(*extent)?;
+            extent.at = bytes.len() as u64;
+            bytes.extend_from_slice(&copied[..extent.bytes as usize]);
+        }
+        Ok((entry, bytes))
     }
 
     /// Those that are not all null.

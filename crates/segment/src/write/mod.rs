@@ -8,14 +8,14 @@ mod split;
 pub use split::{Split, bucket_rows};
 
 use crate::{
-    Error, Result, Rows, Segment,
+    Error, Result, Rows, Section, Segment,
     format::{self, ColumnEntry, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
-use baton_types::{Intervals, Level, SummaryId};
+use baton_types::{Intervals, Layout, Level, Summary};
 use bytes::Bytes;
 use sort::Sorter;
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 impl Rows {
     /// Writes raw files, sorted by time bucket, the table's `sort_by`, and time. No rows give no files.
@@ -35,7 +35,8 @@ impl Rows {
         drop(times);
         let mut files: Vec<_> = cuts.iter().map(|_| File::default()).collect();
         self.encode(&sorter.finish(), &cuts, None, &mut files)?;
-        files.into_iter().map(|file| file.finish(Holds::Rows { key: self.sort_by.first().cloned() })).collect()
+        let layout = Layout { sort_by: self.sort_by.clone(), indexes: self.indexes.clone() };
+        files.into_iter().map(|file| file.finish(Holds::Rows(layout.clone()))).collect()
     }
 
     /// Adds a section to each file, with the rows that its cut of `order` lists.
@@ -43,12 +44,13 @@ impl Rows {
         &self,
         order: &[u32],
         cuts: &[Range<usize>],
-        summary: Option<(u64, Level)>,
+        summary: Option<(u64, Level, Arc<Summary>)>,
         files: &mut [File],
     ) -> Result<()> {
         let mut fields: Vec<_> = self.fields().iter().enumerate().filter(|(i, _)| !self.lacks(*i)).collect();
         fields.sort_by_key(|(_, field)| &field.name);
-        let section = |cut: &Range<usize>| SectionEntry { summary, rows: cut.len() as u32, columns: Vec::new() };
+        let section =
+            |cut: &Range<usize>| SectionEntry { summary: summary.clone(), rows: cut.len() as u32, columns: Vec::new() };
         let mut sections: Vec<_> = cuts.iter().map(section).collect();
         for (i, field) in fields {
             let (loaded, indexed) = (self.load(i)?, self.indexes.contains(&field.name));
@@ -69,7 +71,7 @@ pub struct SummaryWriter(File);
 impl SummaryWriter {
     /// Adds a section sorted by the columns in `order`, nulls first, unless there are no rows.
     /// After an error, drop the writer.
-    pub fn push(&mut self, summary: SummaryId, level: Level, rows: &Rows, order: &[&str]) -> Result<()> {
+    pub fn push(&mut self, summary: &Summary, level: Level, rows: &Rows, order: &[&str]) -> Result<()> {
         if rows.len() > MAX_SECTION_ROWS {
             return Err(Error::Input(format!("a summary section holds at most {MAX_SECTION_ROWS} rows")));
         }
@@ -81,7 +83,8 @@ impl SummaryWriter {
             sorter.by(&rows.load(rows.position(name)?)?.keys);
         }
         let all = 0..rows.len();
-        rows.encode(&sorter.finish(), &[all], Some((summary.0, level)), std::slice::from_mut(&mut self.0))
+        let summary = (summary.id().0, level, Arc::new(summary.clone()));
+        rows.encode(&sorter.finish(), &[all], Some(summary), std::slice::from_mut(&mut self.0))
     }
 
     /// About what [`Segment::decoded_bytes`] will give for the sections so far.
@@ -92,11 +95,18 @@ impl SummaryWriter {
     /// Adds the other's sections.
     pub fn append(&mut self, other: &Self) {
         let (start, mut sections) = (self.0.bytes.len() as u64, other.0.sections.clone());
-        for ColumnEntry { blocks, dictionary, index, .. } in sections.iter_mut().flat_map(|it| &mut it.columns) {
-            [blocks].into_iter().chain(dictionary).chain(index).for_each(|extent| extent.at += start);
+        for extent in sections.iter_mut().flat_map(|it| &mut it.columns).flat_map(ColumnEntry::extents_mut) {
+            extent.at += start;
         }
         self.0.bytes.extend_from_slice(&other.0.bytes);
         self.0.sections.extend(sections);
+    }
+
+    /// Adds a section of another file of summaries, byte for byte.
+    pub fn push_section(&mut self, section: &Section) -> Result<()> {
+        let (entry, bytes) = section.copy_out()?;
+        self.append(&Self(File { bytes, sections: vec![entry] }));
+        Ok(())
     }
 
     /// `spans` holds the time of every row that was summarised.

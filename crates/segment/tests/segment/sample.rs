@@ -22,8 +22,8 @@ fn rows() -> Vec<Row> {
 }
 
 #[test]
-fn version_1_is_readable() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/v1.seg");
+fn version_2_is_readable() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/samples/v2.seg");
     let mut spec = model::spec(&["s"]);
     spec.columns.push(baton_types::Column { name: "e".into(), kind: baton_types::ColumnType::Double });
     if std::env::var_os("BATON_WRITE_SAMPLE").is_some() {

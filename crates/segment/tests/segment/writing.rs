@@ -4,7 +4,8 @@ use crate::model::{self, Row, for_seeds, time};
 use arrow_array::{ArrayRef, BinaryArray, Float64Array, Int64Array, RecordBatch};
 use baton_segment::{Error, Rows, Segment, Split, SummaryWriter};
 use baton_types::{
-    Content, FileId, Interval, Intervals, Level, OFFSET, Offset, PartFile, SummaryId, TIME, Value,
+    Content, FileId, Interval, Intervals, Level, OFFSET, Offset, PartFile, Summary, TIME, Value,
+    scan::Filter,
     time::{DAY, SECOND},
 };
 use rand::{RngExt, seq::IndexedRandom};
@@ -155,12 +156,15 @@ fn summaries_keep_their_sections_order_and_sketches() {
     let batch = RecordBatch::try_from_iter(columns).unwrap();
     let (mut rows, mut writer) = (Rows::with_schema(&batch.schema()).unwrap(), SummaryWriter::default());
     for level in [Level::Minute, Level::Hour, Level::Day] {
-        writer.push(SummaryId(9), level, &rows, &[TIME]).unwrap();
+        writer.push(&Summary::groups(Filter::TRUE, Vec::new(), []), level, &rows, &[TIME]).unwrap();
         rows.push_batch(&batch).unwrap();
     }
     let file = writer.finish(&Interval::new(0, 50).into()).unwrap();
     let Content::Summaries(sections) = file.describe(FileId::default()).unwrap().content else { panic!() };
-    assert_eq!(sections.iter().map(|it| (it.level, it.rows)).collect::<Vec<_>>(), [(Level::Hour, 3), (Level::Day, 6)]);
+    assert_eq!(
+        sections.iter().map(|it| (it.level, it.rows)).collect::<Vec<_>>(),
+        [(Some(Level::Hour), 3), (Some(Level::Day), 6)]
+    );
     assert_eq!(spans(&file), Interval::new(0, 50).into());
     let column = file.sections()[0].column("HLL(x)").unwrap().unwrap();
     let read = [0, 1, 2].map(|row| column.get(row).map(|code| column.dictionary().get(code as u32)));

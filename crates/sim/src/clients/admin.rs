@@ -10,7 +10,7 @@ use baton_catalog::{FilePiece, Op, Role, TableOp};
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    Column, ColumnType, EnvExt, Interval, LoadId, Measure, Millis, Offset, Span, Summary, TableSpec,
+    Column, ColumnType, DeclaredSummary, EnvExt, Interval, LoadId, Millis, Offset, Span, TableSpec,
     scan::Filter,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -42,9 +42,9 @@ pub async fn create_table(cluster: &Cluster) {
     }
 }
 
-fn summary(by: &[&str], summed: &str) -> Summary {
+fn summary(by: &[&str], summed: &str) -> DeclaredSummary {
     let by = by.iter().map(|name| name.to_string()).collect();
-    Summary { by, aggregates: vec![Measure::Rows, Measure::Sum(summed.into())] }
+    DeclaredSummary { by, aggregates: vec!["COUNT(*)".into(), format!("SUM({summed})")], ..DeclaredSummary::default() }
 }
 
 /// Runs until it is dropped. Changes overlap.

@@ -1,0 +1,123 @@
+//! A table's physical design: what its owner declared together with what tuning chose, and how far that is built.
+
+use crate::{Refusal, Table, commit::require};
+use baton_types::{Choices, Content, Intervals, Layout, LayoutId, SpecError, Summary, SummaryId, TableSpec};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// A file whose layout is older than so many changes is planned as if it were neither sorted nor indexed.
+const LAYOUTS_KEPT: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Physical {
+    /// Rises whenever the choices or the declaration change.
+    pub revision: u64,
+    pub choices: Arc<Choices>,
+    /// The declaration with the chosen sort columns and indexes added. Whoever writes raw files goes by this.
+    pub spec: Arc<TableSpec>,
+    /// The declared summaries, in order, and then the chosen ones.
+    pub summaries: Vec<KeptSummary>,
+    /// The layouts that files may have, oldest first. The last is the current one.
+    pub layouts: Arc<[(LayoutId, Layout)]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptSummary {
+    pub id: SummaryId,
+    pub definition: Arc<Summary>,
+    pub is_declared: bool,
+}
+
+fn invalid(error: SpecError) -> Refusal {
+    Refusal::Invalid(error.0)
+}
+
+impl Physical {
+    pub(crate) fn of(declared: &Arc<TableSpec>) -> Result<Self, Refusal> {
+        let (choices, summaries, layouts) = Default::default();
+        Self { revision: 0, choices, spec: declared.clone(), summaries, layouts }.redeclared(declared)
+    }
+
+    pub(crate) fn redeclared(&self, declared: &TableSpec) -> Result<Self, Refusal> {
+        self.next(declared, if declared.tuning.is_auto() { self.choices.clone() } else { Arc::default() })
+    }
+
+    pub(crate) fn tuned(&self, declared: &TableSpec, revision: u64, choices: Arc<Choices>) -> Result<Self, Refusal> {
+        require!(revision == self.revision, Stale, "the table's design is at revision {}", self.revision);
+        require!(declared.tuning.is_auto(), Invalid, "the table's tuning is off");
+        require!(choices.summaries.len() <= TableSpec::MAX_SUMMARIES, Invalid, "too many summaries were chosen");
+        declared.validate_dimensions("sort_by", &choices.layout.sort_by).map_err(invalid)?;
+        declared.validate_dimensions("indexes", &choices.layout.indexes).map_err(invalid)?;
+        choices.summaries.iter().try_for_each(|summary| summary.validate(declared)).map_err(invalid)?;
+        self.next(declared, choices)
+    }
+
+    fn next(&self, declared: &TableSpec, choices: Arc<Choices>) -> Result<Self, Refusal> {
+        let definitions: Option<Vec<_>> = declared.summary_definitions().map_err(invalid)?.into_iter().collect();
+        let definitions = definitions.ok_or_else(|| Refusal::Invalid("a summary's SQL was not compiled".into()))?;
+        let mut summaries = Vec::<KeptSummary>::new();
+        for (position, definition) in definitions.iter().chain(&choices.summaries).enumerate() {
+            let (id, is_declared) = (definition.id(), position < definitions.len());
+            if summaries.iter().all(|earlier| earlier.id != id) {
+                summaries.push(KeptSummary { id, definition: definition.clone(), is_declared });
+            }
+        }
+
+        let layout = declared.layout().extended_by(&choices.layout);
+        let spec = declared.with_layout(layout.clone());
+        let mut layouts: Vec<_> = self.layouts.iter().filter(|(_, earlier)| *earlier != layout).cloned().collect();
+        layouts.push((layout.id(), layout));
+        layouts.drain(..layouts.len().saturating_sub(LAYOUTS_KEPT));
+        // Ingesters are told anew whenever the address changes, so it stays if only summaries were chosen.
+        let spec = if spec == *self.spec { self.spec.clone() } else { Arc::new(spec) };
+        Ok(Self { revision: self.revision.saturating_add(1), choices, spec, summaries, layouts: layouts.into() })
+    }
+
+    pub fn summary(&self, id: SummaryId) -> Option<&KeptSummary> {
+        self.summaries.iter().find(|summary| summary.id == id)
+    }
+
+    pub fn current_layout(&self) -> &(LayoutId, Layout) {
+        self.layouts.last().expect("a table always has a layout")
+    }
+
+    pub fn layout(&self, id: LayoutId) -> Option<&Layout> {
+        self.layouts.iter().rev().find(|(known, _)| *known == id).map(|(_, layout)| layout)
+    }
+}
+
+/// How much of one summary exists.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Coverage {
+    /// Of one copy of all its sections.
+    pub bytes: u64,
+    pub rows: u64,
+    /// The raw rows that some level of it stands for. Those that are in several levels count once.
+    pub covered_rows: u64,
+    /// The time that those rows are in. Other rows of the same time, such as late ones, may not be covered yet.
+    pub intervals: Intervals,
+}
+
+impl Table {
+    /// For each summary that has any section, also if it has been dropped since. It looks at every part.
+    pub fn coverage(&self) -> BTreeMap<SummaryId, Coverage> {
+        let (mut all, mut spans) = (BTreeMap::<_, Coverage>::new(), BTreeMap::<_, Vec<_>>::new());
+        for part in self.timeline.iter() {
+            let Content::Summaries(sections) = &part.file.content else { continue };
+            for levels in sections.chunk_by(|a, b| a.summary == b.summary) {
+                let id = levels[0].summary;
+                let coverage = all.entry(id).or_default();
+                coverage.bytes += levels.iter().map(|it| it.bytes).sum::<u64>();
+                coverage.rows += levels.iter().map(|it| it.rows).sum::<u64>();
+                if !self.timeline.ancestors(part).any(|above| self.timeline.has_section(above, id)) {
+                    coverage.covered_rows += part.rows();
+                    spans.entry(id).or_default().extend(part.file.spans.iter());
+                }
+            }
+        }
+        for (id, spans) in spans {
+            all.entry(id).or_default().intervals = spans.into_iter().collect();
+        }
+        all
+    }
+}

@@ -1,0 +1,185 @@
+//! Which scans a summary answers, how it is built, and how its columns are named.
+//!
+//! A summary's section has its keys, `__time`, `COUNT(*)`, and for each column `x` that it aggregates `NULLS(x)`
+//! and whichever of `SUM(x)`, `MIN(x)`, `MAX(x)`, `DISTINCT(x)` and `QUANTILES(x)` it keeps. No table's column has a
+//! bracket in its name. Counting nulls rather than values makes that column a constant, and free, when there are none.
+//!
+//! A computed key is the column `KEY(n)`. An aggregate of an expression, or one with a filter, is stored as if it were
+//! of a column `VALUE(n)` that is null where the filter does not hold. A scan is rewritten to name those columns.
+
+mod rewrite;
+
+use crate::{
+    Input, Partial, ScanError,
+    error::Result,
+    partial::{Body, state::operand},
+    vector::Vector,
+};
+use arrow_array::{ArrayRef, BinaryArray, RecordBatch};
+use baton_segment::{Field, Kind, MAX_SECTION_ROWS, Rows, Section, SummaryWriter};
+use baton_types::{
+    Column, ColumnType, Level, QueryError, Summary, SummaryId, SummaryShape, TIME,
+    scan::{Aggregate, Expr, Function, Output, Scan},
+};
+use std::sync::Arc;
+
+pub(crate) const ROWS: &str = "COUNT(*)";
+
+fn named(what: &str, column: &str) -> String {
+    [what, "(", column, ")"].concat()
+}
+
+/// What a summary must keep for a function of `column`, beside the nulls.
+fn state_field(function: &Function, column: &Column) -> Option<Field> {
+    let (state, kind) = match function {
+        Function::Rows | Function::Count(_) | Function::CountDistinct(_) => return None,
+        Function::Sum(_) | Function::Avg(_) => ("SUM", column.kind.into()),
+        Function::Min(_) => ("MIN", column.kind.into()),
+        Function::Max(_) => ("MAX", column.kind.into()),
+        Function::ApproxDistinct(_) => ("DISTINCT", Kind::Binary),
+        Function::ApproxQuantile(..) => ("QUANTILES", Kind::Binary),
+    };
+    Some(Field { name: named(state, &column.name), kind })
+}
+
+/// The columns of nulls and of states that serve a function. `None` in raw rows, and for functions of keys.
+pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option<(String, Option<Field>)>> {
+    let can_be_stored = section.summary().is_some() && !matches!(function, Function::CountDistinct(_));
+    let Some(column) = operand(function).and_then(Expr::as_column).filter(|_| can_be_stored) else { return Ok(None) };
+    let nulls = named("NULLS", &column.name);
+    // Files leave out columns that are all null. So a key may be absent too, but then it needs no state.
+    let is_key = column.name != TIME && section.column(&column.name)?.is_some();
+    Ok((!is_key && section.column(&nulls)?.is_some()).then(|| (nulls, state_field(function, column))))
+}
+
+/// The column, real or not, that a summary's aggregate is stored as a function of.
+fn value_column(position: usize, aggregate: &Aggregate) -> Column {
+    match aggregate.function.argument() {
+        Some(Expr::Column(column)) if aggregate.filter.is_true() => column.clone(),
+        value => Column { name: format!("VALUE({position})"), kind: value.map_or(ColumnType::Long, Expr::kind) },
+    }
+}
+
+/// Whether its columns have the names that a scan of raw rows uses, so that scans need no rewriting.
+fn is_plain(summary: &Summary) -> bool {
+    let is_of_column = |it: &Aggregate| it.filter.is_true() && matches!(it.function.argument(), Some(Expr::Column(_)));
+    summary.filter.is_true()
+        && summary.keys().iter().all(|key| key.as_column().is_some())
+        && summary.aggregates().iter().all(is_of_column)
+}
+
+/// Whether the summary's rows give the scan's exact result, provided that its level's buckets make up both the scan's
+/// intervals and the buckets of every [`Expr::TimeFloor`].
+pub fn answers(summary: &Summary, scan: &Scan) -> bool {
+    let mut has_columns = true;
+    match &summary.shape {
+        SummaryShape::Copy { columns, .. } => {
+            let is_kept = |column: &Column| column.name == TIME || columns.contains(column);
+            scan.for_each_input(&mut |input| has_columns &= input.as_column().is_none_or(is_kept));
+            has_columns && scan.filter.implies(&summary.filter)
+        }
+        SummaryShape::Groups { keys, .. } => {
+            // Every query is compared with every summary. Most lack a column of its filter, which is cheap to see.
+            scan.filter.for_each_input(&mut |input| {
+                let mut is_read = !has_columns || input.as_column().is_none();
+                keys.iter().for_each(|key| key.for_each_input(&mut |it| is_read = is_read || it == input));
+                summary.filter.for_each_input(&mut |it| is_read = is_read || it == input);
+                has_columns &= is_read;
+            });
+            has_columns && rewrite::rewrite(summary, scan).is_some()
+        }
+    }
+}
+
+/// Sets [`Input::rewritten`] for `scan`. Inputs of the same summary share one rewritten scan.
+pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
+    let mut known = Vec::<(SummaryId, Option<Arc<Scan>>)>::new();
+    for input in inputs {
+        let Ok(section) = input.section() else { continue };
+        let (Some((id, _)), Some(summary)) = (section.summary(), section.definition()) else { continue };
+        let position = known.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
+            let rewritten = if is_plain(summary) { None } else { rewrite::rewrite(summary, scan) };
+            known.push((id, rewritten.map(Arc::new)));
+            known.len() - 1
+        });
+        input.rewritten = known[position].1.clone();
+    }
+}
+
+impl Input {
+    /// What to bind to its section in the place of `scan`, once it has been through [`prepare`].
+    pub(crate) fn scan<'a>(&'a self, scan: &'a Scan) -> Result<&'a Scan> {
+        match &self.rewritten {
+            Some(rewritten) => Ok(rewritten),
+            // Columns that a section lacks read as null, so going on would give a wrong answer.
+            None if self.section()?.definition().is_some_and(|summary| !is_plain(summary)) => {
+                Err(ScanError::Internal("a summary was asked for a scan that it does not answer".into()))
+            }
+            None => Ok(scan),
+        }
+    }
+}
+
+/// What to run to build one level of a summary of groups, over raw rows or over sections that answer it.
+pub fn scan(summary: &Summary, level: Level) -> Scan {
+    let keys = summary.keys().iter().cloned().chain([Expr::TimeFloor(level.grain())]).collect();
+    let output = Output::Groups { keys, aggregates: summary.aggregates().to_vec() };
+    Scan { filter: summary.filter.clone(), output, top: None, sieve: None }
+}
+
+/// Adds to `file` the section that holds a partial of [`scan`], sorted by the first key, time, and the other keys.
+/// Returns false, and adds none, if it has no rows or too many, or if a sum does not fit 64 bits.
+pub fn section(file: &mut SummaryWriter, summary: &Summary, level: Level, partial: &Partial) -> Result<bool> {
+    if partial.is_empty() || partial.len() > MAX_SECTION_ROWS {
+        return Ok(false);
+    }
+    let names: Vec<_> = summary.keys().iter().enumerate().map(|(i, key)| Summary::key_name(i, key)).collect();
+    // The only errors are sums that overflow, and columns of more than 2 GiB.
+    let Ok(columns) = columns(&names, &scan(summary, level), partial) else { return Ok(false) };
+    let unfit = |error: &dyn std::fmt::Display| ScanError::Internal(format!("cannot write a summary: {error}"));
+    let batch = RecordBatch::try_from_iter(columns).map_err(|error| unfit(&error))?;
+    let mut order: Vec<&str> = names.iter().map(String::as_str).collect();
+    order.insert(order.len().min(1), TIME);
+    let mut rows = Rows::with_schema(&batch.schema()).map_err(|error| unfit(&error))?;
+    rows.push_batch(&batch).and_then(|()| file.push(summary, level, &rows, &order)).map_err(|it| unfit(&it))?;
+    Ok(true)
+}
+
+fn columns(key_names: &[String], scan: &Scan, partial: &Partial) -> Result<Vec<(String, ArrayRef)>, QueryError> {
+    let (Body::Groups(groups), Output::Groups { keys, aggregates }) = (&partial.0, &scan.output) else {
+        panic!("not the partial of a summary's scan");
+    };
+    let all: Vec<u32> = (0..partial.len() as u32).collect();
+    let longs = |value: &dyn Fn(u32) -> i64| {
+        Vector { words: all.iter().map(|&group| value(group)).collect(), ..Vector::default() }
+            .into_arrow(ColumnType::Long)
+    };
+    // Only `__time` may be a timestamp in a file.
+    let stored_kind = |kind| if kind == ColumnType::Timestamp { ColumnType::Long } else { kind };
+    let mut columns = vec![(ROWS.to_owned(), longs(&|group| groups.rows.get(group))?)];
+    for (i, (name, key)) in key_names.iter().map(String::as_str).chain([TIME]).zip(keys).enumerate() {
+        let kind = if name == TIME { key.kind() } else { stored_kind(key.kind()) };
+        columns.push((name.to_owned(), groups.column(aggregates, i, all.iter().copied())?.into_arrow(kind)?));
+    }
+    for (position, (aggregate, state)) in aggregates.iter().zip(&groups.states).enumerate() {
+        let column = value_column(position, aggregate);
+        let nulls = named("NULLS", &column.name);
+        if columns.iter().all(|(name, _)| *name != nulls) {
+            // See `State::counted`.
+            let uncounted = |group| if aggregate.filter.is_true() { 0 } else { groups.rows.get(group) };
+            columns.push((nulls, longs(&|group| uncounted(group) - state.counted.get(group))?));
+        }
+        let Some(Field { name, kind }) = state_field(&aggregate.function, &column) else { continue };
+        let stored = state.stored(aggregate, &groups.rows, &all)?;
+        columns.push((
+            name,
+            match kind {
+                Kind::Binary => {
+                    Arc::new(BinaryArray::try_new(stored.offsets()?, stored.bytes.into(), None).expect("in order"))
+                }
+                _ => stored.into_arrow(stored_kind(column.kind))?,
+            },
+        ));
+    }
+    Ok(columns)
+}

@@ -1,0 +1,130 @@
+//! Turns a scan of raw rows into a scan of a summary's columns that gives the same partial.
+//!
+//! Expressions match by their structure. Whatever the scan reads must become a key, a stored aggregate or a time bucket.
+//! What the summary computed from raw rows is preferred to computing it again, which would see only the buckets' times.
+
+use super::value_column;
+use crate::partial::state::operand;
+use baton_types::{
+    Column, Summary, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+};
+
+/// `None` if the summary, which must be one of groups, does not answer the scan.
+pub(super) fn rewrite(summary: &Summary, scan: &Scan) -> Option<Scan> {
+    let Output::Groups { keys, aggregates } = &scan.output else { return None };
+    if !scan.filter.implies(&summary.filter) {
+        return None;
+    }
+    let rewriter = Rewriter(summary);
+    let keys = keys.iter().map(|key| rewriter.expr(key)).collect::<Option<_>>()?;
+    let filter = rewriter.filter(&scan.filter)?;
+    let aggregates = aggregates.iter().map(|it| rewriter.aggregate(it)).collect::<Option<_>>()?;
+    let output = Output::Groups { keys, aggregates };
+    Some(Scan { filter, output, top: scan.top.clone(), sieve: scan.sieve.clone() })
+}
+
+#[derive(Clone, Copy)]
+struct Rewriter<'a>(&'a Summary);
+
+impl Rewriter<'_> {
+    fn key_column(self, position: usize) -> Expr {
+        let key = &self.0.keys()[position];
+        Expr::Column(Column { name: Summary::key_name(position, key), kind: key.kind() })
+    }
+
+    fn expr(self, value: &Expr) -> Option<Expr> {
+        if let Some(position) = self.0.keys().iter().position(|key| key == value) {
+            return Some(self.key_column(position));
+        }
+        match value {
+            Expr::Column(_) => None,
+            _ => value.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it)),
+        }
+    }
+
+    fn filter(self, filter: &Filter) -> Option<Filter> {
+        if let Filter::All(_) = filter {
+            return self.conjunction(filter.conjuncts());
+        }
+        let of_keys = || filter.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it));
+        let always = || self.0.filter.implies(filter).then_some(Filter::TRUE);
+        let as_key = || Some(self.condition_keys().find(|(condition, _)| *condition == filter)?.1);
+        always().or_else(as_key).or_else(of_keys)
+    }
+
+    /// Keeps the order, since an earlier condition may guard a later one's division.
+    fn conjunction(self, parts: Vec<&Filter>) -> Option<Filter> {
+        let as_part_of_key = |part: &Filter| {
+            let mut keys = self.condition_keys();
+            let matches = |needed: Vec<&Filter>| needed.contains(&part) && needed.iter().all(|it| parts.contains(it));
+            Some(keys.find(|(condition, _)| matches(condition.conjuncts()))?.1)
+        };
+        let rewritten = parts.iter().map(|part| as_part_of_key(part).or_else(|| self.filter(part)));
+        rewritten.collect::<Option<_>>().map(Filter::All)
+    }
+
+    /// The conditions that a key records, each with the test of that key which holds for the same rows.
+    fn condition_keys(&self) -> impl Iterator<Item = (&Filter, Filter)> {
+        self.0.keys().iter().enumerate().filter_map(|(position, key)| {
+            let Expr::Case(branches, otherwise) = key else { return None };
+            let ((condition, Expr::Literal(mark, _)), others) = branches.split_first()? else { return None };
+            let differs = |value: &Expr| matches!(value, Expr::Literal(other, _) if other != mark);
+            let is_unique = others.iter().all(|(_, value)| differs(value)) && differs(otherwise);
+            let test = || Filter::In(self.key_column(position), vec![mark.clone()]);
+            (is_unique && *mark != Value::Null).then(|| (condition, test()))
+        })
+    }
+
+    fn aggregate(self, wanted: &Aggregate) -> Option<Aggregate> {
+        let stored = || self.0.aggregates().iter().enumerate();
+        let mut same_filter_first = stored().filter(|(_, it)| it.filter == wanted.filter).chain(stored());
+        let found = same_filter_first.find_map(|it| self.stored_aggregate(wanted, it));
+        let found = found.or_else(|| self.aggregate_of_keys(wanted));
+        let Aggregate { function, filter } = found?;
+        // A partial counts the values of a filtered aggregate in another way, so a filter must remain one.
+        let is_lost = filter.is_true() && !wanted.filter.is_true();
+        Some(Aggregate { function, filter: if is_lost { Filter::All(vec![Filter::TRUE]) } else { filter } })
+    }
+
+    fn aggregate_of_keys(self, wanted: &Aggregate) -> Option<Aggregate> {
+        let function = match operand(&wanted.function) {
+            Some(value) => with_operand(&wanted.function, self.expr(value)?),
+            None => Function::Rows,
+        };
+        Some(Aggregate { function, filter: self.filter(&wanted.filter)? })
+    }
+
+    fn stored_aggregate(self, wanted: &Aggregate, (position, stored): (usize, &Aggregate)) -> Option<Aggregate> {
+        // Every stored aggregate counts its values too.
+        let has_state = || {
+            matches!(wanted.function, Function::Count(_)) || Summary::stored_form(&wanted.function) == stored.function
+        };
+        if operand(&wanted.function) != operand(&stored.function) || !has_state() {
+            return None;
+        }
+        let (applied, mut remaining) = (stored.filter.conjuncts(), wanted.filter.conjuncts());
+        if !applied.iter().all(|part| remaining.contains(part)) {
+            return None;
+        }
+        remaining.retain(|part| !applied.contains(part));
+        let function = with_operand(&wanted.function, Expr::Column(value_column(position, stored)));
+        Some(Aggregate { function, filter: self.conjunction(remaining)? })
+    }
+}
+
+/// The same function of another value. A count of rows becomes a count of that value.
+fn with_operand(function: &Function, value: Expr) -> Function {
+    match function {
+        Function::Rows | Function::Count(_) => Function::Count(value),
+        Function::Sum(Expr::ToDouble(_)) => Function::Sum(Expr::ToDouble(Box::new(value))),
+        Function::Avg(Expr::ToDouble(_)) => Function::Avg(Expr::ToDouble(Box::new(value))),
+        Function::Sum(_) => Function::Sum(value),
+        Function::Avg(_) => Function::Avg(value),
+        Function::Min(_) => Function::Min(value),
+        Function::Max(_) => Function::Max(value),
+        Function::CountDistinct(_) => Function::CountDistinct(value),
+        Function::ApproxDistinct(_) => Function::ApproxDistinct(value),
+        Function::ApproxQuantile(_, fraction) => Function::ApproxQuantile(value, *fraction),
+    }
+}

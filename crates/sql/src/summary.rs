@@ -1,0 +1,117 @@
+//! Compiles the SQL in a table file's summaries.
+//!
+//! Scans match summaries by the structure of their expressions. So a summary is compiled by planning the query that it
+//! stands for, which gives its expressions the very form that they have in a client's query.
+
+use crate::{Engine, Options};
+use async_trait::async_trait;
+use baton_types::{
+    DeclaredSummary, Intervals, Millis, QueryError, Snapshot, SpecError, Summary, TableScan, TableSpec,
+    scan::{Output, Sql},
+};
+use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// Has one table and no rows, and keeps the scans that it is asked to explain.
+struct Recorder {
+    table: Arc<TableSpec>,
+    scans: Mutex<Vec<TableScan>>,
+}
+
+#[async_trait]
+impl Snapshot for Recorder {
+    fn now(&self) -> Millis {
+        0
+    }
+
+    fn tables(&self) -> Vec<Arc<TableSpec>> {
+        vec![self.table.clone()]
+    }
+
+    fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
+        (name == self.table.name).then(|| self.table.clone())
+    }
+
+    async fn scan(&self, _: &TableScan) -> Result<RecordBatch, QueryError> {
+        Err(QueryError::Invalid("a summary cannot have a subquery".into()))
+    }
+
+    fn explain(&self, scan: &TableScan) -> Vec<String> {
+        self.scans.lock().push(scan.clone());
+        Vec::new()
+    }
+
+    fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
+        Vec::new()
+    }
+
+    async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
+        Err(QueryError::Invalid(format!("a summary cannot read sys.{name}")))
+    }
+}
+
+fn invalid(error: SpecError) -> QueryError {
+    QueryError::Invalid(error.0)
+}
+
+impl Engine {
+    /// The same table file, with every summary's definition known.
+    pub async fn compile_summaries(&self, mut spec: TableSpec) -> Result<TableSpec, QueryError> {
+        spec.validate().map_err(invalid)?;
+        let table = Arc::new(spec.clone());
+        for (i, declared) in spec.summaries.iter_mut().enumerate() {
+            if declared.definition(&table).map_err(invalid)?.is_none() {
+                let compiled = self.compile_summary(declared, &table).await.map_err(|error| match error {
+                    QueryError::Invalid(why) | QueryError::Unsupported(why) => {
+                        QueryError::Invalid(format!("summaries[{i}]: {why}"))
+                    }
+                    other => other,
+                })?;
+                declared.compiled = Some(Arc::new(compiled));
+            }
+        }
+        spec.validate().map_err(invalid)?;
+        Ok(spec)
+    }
+
+    async fn compile_summary(&self, declared: &DeclaredSummary, table: &Arc<TableSpec>) -> Result<Summary, QueryError> {
+        let recorder = Arc::new(Recorder { table: table.clone(), scans: Mutex::default() });
+        let sql = format!("EXPLAIN {}", query(declared, table).map_err(invalid)?);
+        self.run(&sql, &[], Options { plan_cache: false, ..Options::default() }, recorder.clone()).await?;
+        let scans = recorder.scans.lock();
+        let cannot_be_kept = || QueryError::Invalid("some of it cannot run where the data is; see EXPLAIN".into());
+        let [TableScan { intervals, scan, .. }] = &scans[..] else { return Err(cannot_be_kept()) };
+        if *intervals != Intervals::all() {
+            return Err(QueryError::Invalid("its condition cannot restrict __time".into()));
+        }
+        match &scan.output {
+            Output::Rows(_) => Err(cannot_be_kept()),
+            Output::Groups { .. } if declared.is_copy() => declared.copy(scan.filter.clone(), table).map_err(invalid),
+            Output::Groups { keys, aggregates } => {
+                Ok(Summary::groups(scan.filter.clone(), keys.clone(), aggregates.iter().cloned()))
+            }
+        }
+    }
+}
+
+fn query(declared: &DeclaredSummary, table: &TableSpec) -> Result<String, SpecError> {
+    let mut values = Vec::new();
+    for text in &declared.by {
+        values.push(DeclaredSummary::plain_key(text, table)?.map_or(text.clone(), |key| Sql(&key).to_string()));
+    }
+    for text in &declared.aggregates {
+        values.push(DeclaredSummary::plain_aggregate(text, table)?.map_or(text.clone(), |it| Sql(&it).to_string()));
+    }
+    values.push("COUNT(*)".into());
+    let values: Vec<_> = values.iter().enumerate().map(|(i, value)| format!("{value} AS \"({i})\"")).collect();
+    let mut sql = format!("SELECT {} FROM \"{}\"", values.join(", "), table.name);
+    if let Some(condition) = &declared.condition {
+        sql += &format!(" WHERE ({condition})");
+    }
+    if !declared.by.is_empty() {
+        let places: Vec<_> = (1..=declared.by.len()).map(|place| place.to_string()).collect();
+        sql += &format!(" GROUP BY {}", places.join(", "));
+    }
+    Ok(sql)
+}

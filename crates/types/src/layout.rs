@@ -1,0 +1,62 @@
+//! How raw rows are laid out in files, and what tuning has chosen for a table.
+
+use crate::{Intervals, LayoutId, Summary};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The order of a file's rows, and its indexes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout {
+    pub sort_by: Vec<String>,
+    pub indexes: Vec<String>,
+}
+
+impl Layout {
+    pub fn id(&self) -> LayoutId {
+        let encoded = postcard::to_stdvec(self).expect("plain data");
+        LayoutId(xxhash_rust::xxh3::xxh3_64(&encoded))
+    }
+
+    /// This layout, followed by those sort columns and indexes of `more` that it lacks.
+    pub fn extended_by(&self, more: &Self) -> Self {
+        let joined = |first: &[String], second: &[String]| {
+            first.iter().chain(second.iter().filter(|name| !first.contains(name))).cloned().collect()
+        };
+        Self { sort_by: joined(&self.sort_by, &more.sort_by), indexes: joined(&self.indexes, &more.indexes) }
+    }
+
+    /// Whether a file with this layout has the order and the indexes that `wanted` asks for.
+    pub fn satisfies(&self, wanted: &Self) -> bool {
+        self.sort_by.starts_with(&wanted.sort_by) && wanted.indexes.iter().all(|name| self.indexes.contains(name))
+    }
+
+    /// The columns whose values can be found without a scan: the first of the sort key, then the indexed ones.
+    pub fn seekable_columns(&self) -> impl Iterator<Item = &String> {
+        self.sort_by.first().into_iter().chain(&self.indexes)
+    }
+}
+
+/// Whether Baton may add to what a table file declares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TuningMode {
+    #[default]
+    Auto,
+    Off,
+}
+
+impl TuningMode {
+    pub fn is_auto(&self) -> bool {
+        *self == Self::Auto
+    }
+}
+
+/// What tuning has added to a table's declaration. It changes what queries cost, never what they answer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Choices {
+    /// Its sort columns follow the declared ones. New files are written that way.
+    pub layout: Layout,
+    /// Existing files that have rows in these intervals are rewritten in the new layout too.
+    pub rewrite: Intervals,
+    pub summaries: Vec<Arc<Summary>>,
+}

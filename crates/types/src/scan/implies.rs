@@ -1,0 +1,61 @@
+//! Whether one filter passes only rows that another passes.
+
+use super::{Expr, Filter};
+use crate::Value;
+use std::ops::{Bound, RangeBounds};
+
+impl Filter {
+    /// Whether `other` holds for every row for which this holds. It may miss an implication, but never invents one.
+    /// The time that it takes is at most the product of the two sizes.
+    pub fn implies(&self, other: &Self) -> bool {
+        match (self, other) {
+            _ if self == other => true,
+            (_, Self::All(parts)) => parts.iter().all(|part| self.implies(part)),
+            (Self::Any(parts), _) => parts.iter().all(|part| part.implies(other)),
+            (Self::All(_), Self::Any(options)) if options.contains(self) => true,
+            (Self::All(parts), _) => parts.iter().any(|part| part.implies(other)),
+            (_, Self::Any(options)) => options.iter().any(|option| self.implies(option)),
+            (_, Self::Not(excluded)) => self.excludes(excluded),
+            (Self::In(value, few), Self::In(same, many)) => {
+                value == same && few.iter().all(|it| many.binary_search(it).is_ok())
+            }
+            (Self::In(value, list), Self::Range(same, from, to)) => {
+                value == same && list.iter().all(|it| (from.as_ref(), to.as_ref()).contains(it))
+            }
+            (Self::Range(value, from, to), Self::Range(same, outer_from, outer_to)) => {
+                value == same && is_inside(from, outer_from, Value::gt) && is_inside(to, outer_to, Value::lt)
+            }
+            _ => false,
+        }
+    }
+
+    fn excludes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::In(value, list), Self::In(same, others)) => {
+                value == same && list.iter().all(|it| others.binary_search(it).is_err())
+            }
+            (_, Self::IsNull(value)) => self.compared_value() == Some(value),
+            _ => false,
+        }
+    }
+
+    /// What it compares with constants. Such a comparison does not hold for null.
+    fn compared_value(&self) -> Option<&Expr> {
+        match self {
+            Self::In(value, _) | Self::Range(value, ..) | Self::Like { value, .. } => Some(value),
+            _ => None,
+        }
+    }
+}
+
+/// Whether one end of a range lets in nothing that the same end of an outer range keeps out.
+fn is_inside(inner: &Bound<Value>, outer: &Bound<Value>, is_further_in: fn(&Value, &Value) -> bool) -> bool {
+    match (inner, outer) {
+        (_, Bound::Unbounded) => true,
+        (Bound::Unbounded, _) => false,
+        (Bound::Included(inner), Bound::Excluded(outer)) => is_further_in(inner, outer),
+        (Bound::Included(inner) | Bound::Excluded(inner), Bound::Included(outer) | Bound::Excluded(outer)) => {
+            inner == outer || is_further_in(inner, outer)
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Expressions, filters and aggregates as text: briefly for people, or as [`Sql`] for a table file.
+
+use super::{Aggregate, Expr, Filter, Function};
+use crate::{ColumnType, Grain, Span, Value, time, time::Period};
+use std::{fmt, ops::Bound};
+
+/// Displays as SQL that means the same. That is longer than the plain display, which `EXPLAIN` uses.
+pub struct Sql<'a, T>(pub &'a T);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Style {
+    Brief,
+    Sql,
+}
+
+macro_rules! display {
+    ($($kind:ty: $method:ident),*) => {$(
+        impl fmt::Display for $kind {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&Style::Brief.$method(self))
+            }
+        }
+
+        impl fmt::Display for Sql<'_, $kind> {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str(&Style::Sql.$method(self.0))
+            }
+        }
+    )*};
+}
+display!(Expr: expr, Filter: filter, Aggregate: aggregate);
+
+fn join(parts: impl IntoIterator<Item = String>, separator: &str) -> String {
+    parts.into_iter().collect::<Vec<_>>().join(separator)
+}
+
+impl Style {
+    fn aggregate(self, Aggregate { function, filter }: &Aggregate) -> String {
+        let argument = function.argument().map_or("*".into(), |value| self.expr(value));
+        let call = match function {
+            Function::Rows | Function::Count(_) => format!("COUNT({argument})"),
+            Function::Sum(_) => format!("SUM({argument})"),
+            Function::Avg(_) => format!("AVG({argument})"),
+            Function::Min(_) => format!("MIN({argument})"),
+            Function::Max(_) => format!("MAX({argument})"),
+            Function::CountDistinct(_) => format!("COUNT(DISTINCT {argument})"),
+            Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
+            Function::ApproxQuantile(_, millionths) => {
+                format!("APPROX_QUANTILE({argument}, {})", f64::from(*millionths) / 1e6)
+            }
+        };
+        if filter.is_true() { call } else { format!("{call} FILTER (WHERE {})", self.filter(filter)) }
+    }
+
+    fn literal(self, value: &Value, kind: ColumnType) -> String {
+        match value {
+            Value::Long(millis) if kind == ColumnType::Timestamp => match self {
+                Self::Brief => time::format(*millis),
+                Self::Sql => format!("TIMESTAMP '{}'", time::format(*millis)),
+            },
+            Value::Double(double) if self == Self::Sql && !double.is_finite() => format!("CAST('{double}' AS DOUBLE)"),
+            other => other.to_string(),
+        }
+    }
+
+    fn time_floor(self, grain: &Grain) -> String {
+        if self == Self::Sql {
+            let (period, origin) = match grain.period {
+                Period::Fixed { length, origin } => (iso_period(length), origin),
+                Period::Months(months) => (format!("P{months}M"), 0),
+            };
+            // The origin is a time on the wall clock, so it is written without a zone.
+            let origin = format!("TIMESTAMP '{}'", time::format(origin).trim_end_matches('Z'));
+            let zone = grain.zone.map_or("UTC", |zone| zone.name());
+            let has_origin = matches!(grain.period, Period::Fixed { origin: 1.., .. });
+            return format!("TIME_FLOOR(__time, '{period}', {}, '{zone}')", if has_origin { &origin } else { "NULL" });
+        }
+        let period = match grain.period {
+            Period::Fixed { length, origin: 0 } => Span(length).to_string(),
+            Period::Fixed { length, origin } => format!("{} + {}", Span(length), Span(origin)),
+            Period::Months(months) => format!("{months}mo"),
+        };
+        format!("FLOOR(__time TO {period}{})", grain.zone.map_or(String::new(), |zone| format!(" IN {zone}")))
+    }
+
+    fn expr(self, value: &Expr) -> String {
+        let (expr, filter) = (|it: &Expr| self.expr(it), |it: &Filter| self.filter(it));
+        match value {
+            Expr::Column(column) if self == Self::Sql => format!("\"{}\"", column.name),
+            Expr::Column(column) => column.name.clone(),
+            Expr::Literal(value, kind) => self.literal(value, *kind),
+            Expr::TimeFloor(grain) => self.time_floor(grain),
+            Expr::ToDouble(long) if self == Self::Sql => format!("CAST({} AS DOUBLE)", expr(long)),
+            Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
+            Expr::Arithmetic(left, operator, right) => {
+                format!("({} {} {})", expr(left), ["+", "-", "*", "/", "%"][*operator as usize], expr(right))
+            }
+            Expr::Case(branches, otherwise) => {
+                let branches = branches.iter().map(|(when, then)| format!("WHEN {} THEN {}", filter(when), expr(then)));
+                format!("CASE {} ELSE {} END", join(branches, " "), expr(otherwise))
+            }
+        }
+    }
+
+    fn filter(self, condition: &Filter) -> String {
+        let (expr, filter) = (|it: &Expr| self.expr(it), |it: &Filter| self.filter(it));
+        match condition {
+            Filter::All(parts) | Filter::Any(parts) if parts.is_empty() => condition.is_true().to_string(),
+            Filter::All(parts) => format!("({})", join(parts.iter().map(filter), " AND ")),
+            Filter::Any(parts) => format!("({})", join(parts.iter().map(filter), " OR ")),
+            Filter::Not(inner) => match (self, &**inner) {
+                (Self::Brief, _) => format!("NOT {}", filter(inner)),
+                (Self::Sql, Filter::IsNull(value)) => format!("{} IS NOT NULL", expr(value)),
+                // Unlike SQL's NOT, ours holds for nulls.
+                (Self::Sql, _) => format!("(({}) IS NOT TRUE)", filter(inner)),
+            },
+            Filter::IsNull(value) => format!("{} IS NULL", expr(value)),
+            Filter::In(value, list) => {
+                format!("{} IN ({})", expr(value), join(list.iter().map(|it| self.literal(it, value.kind())), ", "))
+            }
+            Filter::Range(value, from, to) => {
+                let side = |bound: &Bound<Value>, sign: &str| match bound {
+                    Bound::Included(it) => Some(format!("{} {sign}= {}", expr(value), self.literal(it, value.kind()))),
+                    Bound::Excluded(it) => Some(format!("{} {sign} {}", expr(value), self.literal(it, value.kind()))),
+                    Bound::Unbounded => None,
+                };
+                join(side(from, ">").into_iter().chain(side(to, "<")), " AND ")
+            }
+            Filter::Like { value, pattern, ignore_case } => {
+                let operator = if *ignore_case { "ILIKE" } else { "LIKE" };
+                format!("{} {operator} {}", expr(value), Value::String(pattern.clone()))
+            }
+            Filter::Equal(left, right) => format!("{} = {}", expr(left), expr(right)),
+            Filter::Less(left, right) => format!("{} < {}", expr(left), expr(right)),
+        }
+    }
+}
+
+fn iso_period(length: time::Millis) -> String {
+    match length % time::DAY {
+        0 => format!("P{}D", length / time::DAY),
+        _ => format!("PT{}S", length as f64 / time::SECOND as f64),
+    }
+}

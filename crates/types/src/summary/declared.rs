@@ -1,0 +1,120 @@
+//! A summary as a table file declares it: in SQL text.
+
+use super::{Summary, SummaryShape};
+use crate::{
+    Column, SpecError, TableSpec,
+    scan::{Aggregate, Expr, Filter, Function, Sql},
+    table::require,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Either `by` and `aggregates`, or, for a second copy, `sort_by` and `columns`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeclaredSummary {
+    /// Names of columns, or SQL expressions.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub by: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aggregates: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sort_by: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub columns: Vec<String>,
+    #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
+    pub condition: Option<String>,
+    /// What the text means. The broker that takes a table file fills it in where that needs SQL's planner.
+    #[serde(skip)]
+    pub compiled: Option<Arc<Summary>>,
+}
+
+impl DeclaredSummary {
+    /// The text that declares `summary`.
+    pub fn of(summary: &Summary) -> Self {
+        let condition = (!summary.filter.is_true()).then(|| Sql(&summary.filter).to_string());
+        match &summary.shape {
+            SummaryShape::Groups { keys, aggregates } => {
+                let key = |key: &Expr| key.as_column().map_or_else(|| Sql(key).to_string(), |it| it.name.clone());
+                let aggregate = |it: &Aggregate| {
+                    let is_plain = it.filter.is_true() && it.function.argument().and_then(Expr::as_column).is_some();
+                    if is_plain { it.to_string() } else { Sql(it).to_string() }
+                };
+                let aggregates = ["COUNT(*)".to_owned()].into_iter().chain(aggregates.iter().map(aggregate)).collect();
+                Self { by: keys.iter().map(key).collect(), aggregates, condition, ..Self::default() }
+            }
+            SummaryShape::Copy { columns, sort_by } => {
+                let columns = columns.iter().map(|column| column.name.clone()).collect();
+                Self { sort_by: sort_by.clone(), columns, condition, ..Self::default() }
+            }
+        }
+    }
+
+    pub fn is_copy(&self) -> bool {
+        !self.sort_by.is_empty() || !self.columns.is_empty()
+    }
+
+    /// Its definition. `None` if its text needs SQL's planner and has not been through it.
+    pub fn definition(&self, table: &TableSpec) -> Result<Option<Arc<Summary>>, SpecError> {
+        require!(
+            self.is_copy() == self.aggregates.is_empty() && (self.by.is_empty() || !self.is_copy()),
+            "give either aggregates, with by, or for a second copy of the rows sort_by and columns"
+        );
+        if self.compiled.is_some() || self.condition.is_some() {
+            return Ok(self.compiled.clone());
+        }
+        if self.is_copy() {
+            return Ok(Some(Arc::new(self.copy(Filter::TRUE, table)?)));
+        }
+        let (mut keys, mut aggregates) = (Vec::new(), Vec::new());
+        for text in &self.by {
+            keys.push(Self::plain_key(text, table)?);
+        }
+        for text in &self.aggregates {
+            aggregates.push(Self::plain_aggregate(text, table)?);
+        }
+        let plain = Option::zip(keys.into_iter().collect(), aggregates.into_iter().collect::<Option<Vec<_>>>());
+        Ok(plain.map(|(keys, aggregates)| Arc::new(Summary::groups(Filter::TRUE, keys, aggregates))))
+    }
+
+    /// The second copy that it declares, given what its condition means.
+    pub fn copy(&self, filter: Filter, table: &TableSpec) -> Result<Summary, SpecError> {
+        let known = |names: &[String]| names.iter().map(|name| column(name, table)).collect::<Result<Vec<_>, _>>();
+        Ok(Summary::copy(filter, known(&self.columns)?, known(&self.sort_by)?))
+    }
+
+    /// A key that is the name of a column. `None` if it is other SQL.
+    pub fn plain_key(text: &str, table: &TableSpec) -> Result<Option<Expr>, SpecError> {
+        let is_word = text.chars().all(|c| c.is_alphanumeric() || c == '_');
+        if is_word || table.column(text).is_some() { Ok(Some(Expr::Column(column(text, table)?))) } else { Ok(None) }
+    }
+
+    /// `COUNT(*)`, or a function of one column, whose name needs no quotes here. `None` if it is other SQL.
+    pub fn plain_aggregate(text: &str, table: &TableSpec) -> Result<Option<Aggregate>, SpecError> {
+        let Some((name, argument)) = text.trim().strip_suffix(')').and_then(|call| call.split_once('(')) else {
+            return Ok(None);
+        };
+        let (name, argument) = (name.trim().to_ascii_uppercase(), argument.trim());
+        let function: fn(Expr) -> Function = match name.as_str() {
+            "COUNT" if argument == "*" || argument == "1" => {
+                return Ok(Some(Aggregate { function: Function::Rows, filter: Filter::TRUE }));
+            }
+            "COUNT" => Function::Count,
+            "SUM" => Function::Sum,
+            "AVG" => Function::Avg,
+            "MIN" => Function::Min,
+            "MAX" => Function::Max,
+            "APPROX_COUNT_DISTINCT" => Function::ApproxDistinct,
+            // The sketch serves every fraction.
+            "APPROX_QUANTILE" => |value| Function::ApproxQuantile(value, 0),
+            _ => return Ok(None),
+        };
+        let unquoted = argument.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(argument);
+        let value = Self::plain_key(unquoted, table)?;
+        Ok(value.map(|value| Aggregate { function: function(value), filter: Filter::TRUE }))
+    }
+}
+
+fn column(name: &str, table: &TableSpec) -> Result<Column, SpecError> {
+    table.column(name).cloned().ok_or_else(|| SpecError(format!("there is no column {name:?}; add it to columns")))
+}

@@ -1,0 +1,186 @@
+//! What a summary holds. A summary is derived from raw rows, so it can be dropped and built again.
+
+mod declared;
+
+pub use declared::DeclaredSummary;
+
+use crate::{
+    Column, ColumnType, SpecError, SummaryId, TIME, TableSpec,
+    scan::{Aggregate, Expr, Filter, Function},
+    table::require,
+};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// The definition of a summary, which is also its identity.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Summary {
+    /// It holds only the rows that pass this, and so answers only scans whose filter implies it.
+    pub filter: Filter,
+    pub shape: SummaryShape,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SummaryShape {
+    /// A row for each time bucket and combination of keys, sorted by the first key, by time, and by the other keys.
+    /// It always counts its rows, so `COUNT(*)` need not be among the aggregates.
+    Groups { keys: Vec<Expr>, aggregates: Vec<Aggregate> },
+    /// A second copy of some columns, and of `__time`, in an order of its own. It has no time buckets, so it serves any
+    /// window. `columns` includes those of `sort_by` and of the filter.
+    Copy { columns: Vec<Column>, sort_by: Vec<String> },
+}
+
+impl Summary {
+    /// A level is kept only where it has this many times fewer rows than a query would read without it.
+    pub const SHRINK: u64 = 5;
+    /// Of an encoded definition. Each section of a file carries it, and each query is compared with it.
+    pub const MAX_BYTES: usize = 16 << 10;
+
+    /// Takes aggregates as a query has them, and keeps what serves them: see [`Self::stored_form`].
+    pub fn groups(filter: Filter, keys: Vec<Expr>, wanted: impl IntoIterator<Item = Aggregate>) -> Self {
+        let is_row_count = |it: &Aggregate| it.function == Function::Rows && it.filter.is_true();
+        let stored = |it: Aggregate| Aggregate { function: Self::stored_form(&it.function), filter: it.filter };
+        let mut aggregates: Vec<_> = wanted.into_iter().map(stored).filter(|it| !is_row_count(it)).collect();
+        aggregates.sort_by_cached_key(encode);
+        aggregates.dedup();
+        Self { filter, shape: SummaryShape::Groups { keys, aggregates } }
+    }
+
+    /// A second copy of `columns`, to which it adds those of `sort_by` and of the filter.
+    pub fn copy(filter: Filter, mut columns: Vec<Column>, sort_by: Vec<Column>) -> Self {
+        filter.for_each_input(&mut |input| columns.extend(input.as_column().cloned()));
+        columns.extend(sort_by.iter().cloned());
+        columns.retain(|column| column.name != TIME);
+        columns.sort_by(|a, b| a.name.cmp(&b.name));
+        columns.dedup();
+        let sort_by = sort_by.into_iter().map(|column| column.name).collect();
+        Self { filter, shape: SummaryShape::Copy { columns, sort_by } }
+    }
+
+    /// The function whose state serves `function`. A sum serves averages, and one sketch serves every quantile.
+    pub fn stored_form(function: &Function) -> Function {
+        const MEDIAN_MILLIONTHS: u32 = 500_000;
+        match function {
+            Function::Sum(Expr::ToDouble(long)) | Function::Avg(Expr::ToDouble(long)) => {
+                Function::Sum((**long).clone())
+            }
+            Function::Avg(value) => Function::Sum(value.clone()),
+            Function::ApproxQuantile(value, _) => Function::ApproxQuantile(value.clone(), MEDIAN_MILLIONTHS),
+            other => other.clone(),
+        }
+    }
+
+    /// A hash of the definition. It takes about a microsecond, so the catalog keeps it beside the definition.
+    pub fn id(&self) -> SummaryId {
+        SummaryId(xxhash_rust::xxh3::xxh3_64(&encode(self)))
+    }
+
+    pub fn is_copy(&self) -> bool {
+        matches!(self.shape, SummaryShape::Copy { .. })
+    }
+
+    /// Empty for a copy.
+    pub fn keys(&self) -> &[Expr] {
+        match &self.shape {
+            SummaryShape::Groups { keys, .. } => keys,
+            SummaryShape::Copy { .. } => &[],
+        }
+    }
+
+    /// Empty for a copy.
+    pub fn aggregates(&self) -> &[Aggregate] {
+        match &self.shape {
+            SummaryShape::Groups { aggregates, .. } => aggregates,
+            SummaryShape::Copy { .. } => &[],
+        }
+    }
+
+    /// How many values of what the summary is sorted by first the filter lists, if it lists them.
+    pub fn values_picked_by(&self, filter: &Filter) -> Option<usize> {
+        let values = match &self.shape {
+            SummaryShape::Groups { keys, .. } => filter.values_of_expr(keys.first()?),
+            SummaryShape::Copy { sort_by, .. } => filter.values_of(sort_by.first()?),
+        };
+        values.map(<[_]>::len)
+    }
+
+    /// The name of a key's column in the summary's files. No column of a table has a bracket in its name.
+    pub fn key_name(position: usize, key: &Expr) -> String {
+        key.as_column().map_or_else(|| format!("KEY({position})"), |column| column.name.clone())
+    }
+
+    /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] that its filter, keys and aggregates read.
+    pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        self.filter.for_each_input(visit);
+        self.keys().iter().for_each(|key| key.for_each_input(visit));
+        for Aggregate { function, filter } in self.aggregates() {
+            function.argument().into_iter().for_each(|value| value.for_each_input(visit));
+            filter.for_each_input(visit);
+        }
+    }
+
+    pub fn validate(&self, table: &TableSpec) -> Result<(), SpecError> {
+        let encoded = encode(self);
+        require!(encoded.len() <= Self::MAX_BYTES, "its definition is longer than {} bytes", Self::MAX_BYTES);
+        require!(postcard::from_bytes::<Self>(&encoded).is_ok(), "its definition is nested too deeply");
+        require!(!self.filter.can_fail(), "its condition could fail on some row; cast the operands to DOUBLE");
+        let mut used = Vec::new();
+        self.for_each_input(&mut |input| used.extend(input.as_column()));
+        match &self.shape {
+            SummaryShape::Groups { keys, aggregates } => validate_groups(keys, aggregates)?,
+            SummaryShape::Copy { columns, sort_by } => {
+                table.validate_dimensions("sort_by", sort_by)?;
+                require!(columns.is_sorted_by(|a, b| a.name < b.name), "its columns are out of order");
+                require!(columns.iter().all(|it| it.name != TIME), "leave out __time, which is always included");
+                for name in sort_by.iter().chain(used.iter().map(|column| &column.name)) {
+                    require!(name == TIME || columns.iter().any(|it| it.name == *name), "it lacks the column {name:?}");
+                }
+                used.extend(columns);
+            }
+        }
+        for Column { name, kind } in used {
+            let is_known = table.column(name).is_some_and(|column| column.kind == *kind);
+            require!(is_known, "there is no {kind} column {name:?}; add it to columns");
+        }
+        Ok(())
+    }
+}
+
+fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecError> {
+    for (position, key) in keys.iter().enumerate() {
+        require!(key.as_column().is_none_or(|it| it.name != TIME), "leave out __time, which is always included");
+        require!(!keys[..position].contains(key), "{key} is there twice; remove one");
+    }
+    for (position, aggregate) in aggregates.iter().enumerate() {
+        require!(!aggregates[..position].contains(aggregate), "{aggregate} is there twice; remove one");
+        match &aggregate.function {
+            Function::CountDistinct(_) => {
+                require!(false, "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key");
+            }
+            Function::Sum(value) | Function::Avg(value) | Function::ApproxQuantile(value, _) => {
+                let is_number = matches!(value.kind(), ColumnType::Long | ColumnType::Double);
+                require!(is_number, "{aggregate} needs a long or double column");
+            }
+            _ => {}
+        }
+        require!(Summary::stored_form(&aggregate.function) == aggregate.function, "{aggregate} is not a stored form");
+    }
+    Ok(())
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data")
+}
+
+/// A short name for people, such as `summary by (country)`. [`DeclaredSummary::of`] gives the whole definition.
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.shape {
+            SummaryShape::Groups { keys, .. } => {
+                write!(f, "summary by ({})", keys.iter().map(Expr::to_string).collect::<Vec<_>>().join(", "))?;
+            }
+            SummaryShape::Copy { sort_by, .. } => write!(f, "copy sorted by ({})", sort_by.join(", "))?,
+        }
+        if self.filter.is_true() { Ok(()) } else { write!(f, " where {}", self.filter) }
+    }
+}
