@@ -31,8 +31,9 @@ pub fn filter(filter: &Filter) -> Result<(), Refusal> {
     require!(
         !filter.can_fail(),
         Invalid,
-        "the condition could fail on some row, since arithmetic on longs can overflow or divide by zero; cast its \
-         operands to DOUBLE, as in CAST(cost AS DOUBLE) / NULLIF(clicks, 0) > 100"
+        "the condition could fail on some row, since arithmetic on longs can overflow or divide by zero, and many functions \
+         refuse some arguments; cast operands to DOUBLE, as in CAST(cost AS DOUBLE) / NULLIF(clicks, 0) > 100, and keep to \
+         functions such as LOWER, LENGTH and TRY_CAST"
     );
     Ok(())
 }

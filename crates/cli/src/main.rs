@@ -103,6 +103,7 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
         _ => 2,
     };
     machine::allow_many_files();
+    baton_sql::install_functions();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(workers)
         .thread_keep_alive(IDLE_THREAD_LIFE)

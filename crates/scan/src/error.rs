@@ -15,6 +15,9 @@ pub enum ScanError {
     /// A single row could take more time or memory than a scan may, so no other way of running it would help.
     #[error("the query could take too much time or memory for a single row; use shorter strings or patterns, or fewer")]
     TooCostly,
+    /// A function refused a row as too large, as it would however the scan was run.
+    #[error("{0}")]
+    Refused(String),
     /// Ask another node, or again later.
     #[error("{0}")]
     Overloaded(String),
@@ -42,11 +45,22 @@ impl From<baton_segment::Error> for ScanError {
     }
 }
 
+/// The errors of a scalar function.
+impl From<QueryError> for ScanError {
+    fn from(error: QueryError) -> Self {
+        match error {
+            QueryError::Invalid(message) | QueryError::Unsupported(message) => Self::Invalid(message),
+            QueryError::TooLarge(message) => Self::Refused(message),
+            other => Self::Internal(other.to_string()),
+        }
+    }
+}
+
 impl From<ScanError> for QueryError {
     fn from(error: ScanError) -> Self {
         match error {
             ScanError::Invalid(message) => Self::Invalid(message),
-            ScanError::TooLarge(message) => Self::TooLarge(message),
+            ScanError::TooLarge(message) | ScanError::Refused(message) => Self::TooLarge(message),
             ScanError::TooCostly => Self::TooLarge(error.to_string()),
             ScanError::Overloaded(message) => Self::Overloaded(message),
             ScanError::Corrupt { reason: message, .. }

@@ -139,7 +139,7 @@ pub fn run_stage(
         let bytes = reading.held_bytes + folder.heap_bytes();
         reserve(bytes.saturating_sub(reserved))?;
         reserved = reserved.max(bytes);
-        folder.fold_frame(&mut reading)?;
+        baton_types::work_budget::watched(&|| reserve(0).is_ok(), || folder.fold_frame(&mut reading))?;
     }
     let (partial, _): (Partial, _) = folder.end()?;
     partial.finish_within(stage, reserve).map(Some)

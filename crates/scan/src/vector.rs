@@ -151,6 +151,20 @@ impl Vector {
         taken
     }
 
+    /// Replaces `to` with its values in some rows.
+    pub fn gather(&self, rows: &[u32], to: &mut Self) {
+        to.clear_text(self.is_text);
+        to.words.clear();
+        if self.is_text {
+            rows.iter().for_each(|&row| to.push(self.get(row as usize)));
+            return;
+        }
+        to.words.extend(rows.iter().map(|&row| self.words[row as usize]));
+        if !self.nulls.is_empty() {
+            to.nulls.extend(rows.iter().map(|&row| self.is_null(row as usize)));
+        }
+    }
+
     /// Orders two of its rows.
     pub fn compare(&self, a: u32, b: u32, descending: bool, nulls_first: bool) -> Ordering {
         self.get(a as usize).compare(self.get(b as usize), descending, nulls_first)
@@ -168,19 +182,21 @@ impl Vector {
     /// The array must be of the type that [`Self::into_arrow`] gives for `kind`.
     pub fn from_arrow(array: &ArrayRef, kind: ColumnType) -> Self {
         let mut vector = Self::new(kind);
-        let mut push = |cell: Option<Cell>| vector.push(cell.unwrap_or(Cell::Null));
         match kind {
-            ColumnType::Long => array.as_primitive::<Int64Type>().iter().for_each(|it| push(it.map(Cell::Word))),
-            ColumnType::Timestamp => {
-                array.as_primitive::<TimestampMillisecondType>().iter().for_each(|it| push(it.map(Cell::Word)));
-            }
+            ColumnType::Long => vector.words.extend(array.as_primitive::<Int64Type>().values()),
+            ColumnType::Timestamp => vector.words.extend(array.as_primitive::<TimestampMillisecondType>().values()),
             ColumnType::Double => {
-                array.as_primitive::<Float64Type>().iter().for_each(|it| push(it.map(to_word).map(Cell::Word)));
+                vector.words.extend(array.as_primitive::<Float64Type>().values().iter().map(|&it| to_word(it)));
             }
-            ColumnType::Boolean => array.as_boolean().iter().for_each(|it| push(it.map(i64::from).map(Cell::Word))),
+            ColumnType::Boolean => vector.words.extend(array.as_boolean().values().iter().map(i64::from)),
             ColumnType::String => {
-                array.as_string::<i32>().iter().for_each(|it| push(it.map(str::as_bytes).map(Cell::Text)));
+                for text in array.as_string::<i32>() {
+                    vector.push(Cell::Text(text.unwrap_or_default().as_bytes()));
+                }
             }
+        }
+        if let Some(valid) = array.nulls().filter(|valid| valid.null_count() > 0) {
+            vector.nulls.extend(valid.iter().map(|is_valid| !is_valid));
         }
         vector
     }

@@ -33,7 +33,7 @@ pub struct Source {
 pub enum Origin {
     /// Pushdown turns every one of these into a scan.
     Table(Arc<TableSpec>),
-    Scan(Template),
+    Scan(Box<Template>),
     System(&'static str),
     Information(View),
 }

@@ -20,9 +20,9 @@ use datafusion::{
 
 /// Their time, and the size of their result, grow no faster than their arguments.
 const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cbrt ceil coalesce contains_string cos cot \
-    date_ceil date_trunc degrees ends_with exp floor greatest icontains_string initcap interval_end interval_start isnan \
+    date_bin date_ceil date_trunc degrees ends_with exp floor greatest icontains_string initcap interval_end interval_start isnan \
     least left length ln log log10 log2 lower millis_to_timestamp named nullif parse_long pi power radians reverse right \
-    round signum sin split_part sqrt starts_with strpos substr tan time_ceil time_extract time_floor time_format \
+    round signum sin split_part sqrt starts_with strpos substr tan time_bucket time_ceil time_extract time_floor time_format \
     time_parse time_shift timestamp_to_millis timestampadd timestampdiff trunc upper";
 /// These may compare each character of one argument with each of another.
 const QUADRATIC_SCALARS: &str = "btrim ltrim rtrim translate";

@@ -35,6 +35,8 @@ use std::sync::Arc;
 
 /// Holds any sum of longs.
 const WIDE: DataType = DataType::Decimal128(28, 0);
+/// About 68 years, well within what `TIME_FLOOR` takes.
+const MAX_BUCKET_SECONDS: i64 = 1 << 31;
 const STRING_AGG: &str = "string_agg";
 /// These give one of their arguments as it is.
 const PICKING: [&str; 5] = ["coalesce", "nullif", "greatest", "least", canonical::NAME];
@@ -114,7 +116,8 @@ impl Rewriter<'_> {
             Expr::ScalarFunction(mut call)
                 if WHOLE.contains(&call.name()) && call.args.len() == 1 && self.is_long(&call.args[0])? =>
             {
-                call.args.swap_remove(0)
+                let whole = call.args.swap_remove(0);
+                if call.name() == "floor" { self.epoch_bucket(&whole).unwrap_or(whole) } else { whole }
             }
             Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,
             Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
@@ -130,6 +133,23 @@ impl Rewriter<'_> {
             }
             other => other,
         })
+    }
+
+    /// `EXTRACT(EPOCH FROM t) / n` as an argument of `FLOOR`, which is how PostgreSQL's tools write buckets. There the
+    /// division is exact, so times before 1970 are rounded down too, and the buckets are those of `TIME_FLOOR`.
+    fn epoch_bucket(&self, quotient: &Expr) -> Option<Expr> {
+        let [epoch, divisor @ Expr::Literal(ScalarValue::Int64(Some(seconds @ 1..=MAX_BUCKET_SECONDS)), _)] =
+            arguments_of(quotient, "divide")?
+        else {
+            return None;
+        };
+        let [time, field @ Expr::Literal(name, _)] = arguments_of(epoch, "time_extract")? else { return None };
+        if !name.try_as_str()??.eq_ignore_ascii_case("EPOCH") {
+            return None;
+        }
+        let floor = functions::call("time_floor", None, vec![time.clone(), lit(format!("PT{seconds}S"))]);
+        let epoch = functions::call("time_extract", None, vec![floor, field.clone()]);
+        Some(self.call("divide", vec![epoch, divisor.clone()]))
     }
 
     fn cast(&self, value: Expr, to: &DataType, lenient: bool) -> Result<Expr> {
@@ -193,6 +213,13 @@ impl Rewriter<'_> {
             Expr::ScalarFunction(call) if is_read(&expr) => self.call(how, call.args),
             other => other,
         }
+    }
+}
+
+fn arguments_of<'e>(expr: &'e Expr, function: &str) -> Option<&'e [Expr]> {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == function => Some(&call.args),
+        _ => None,
     }
 }
 

@@ -10,6 +10,7 @@
 //! [`engine`] says which of these steps run in a worker [`process`], where they can be stopped.
 
 mod bounds;
+mod buckets;
 mod cache;
 mod catalog;
 mod cost;
@@ -38,7 +39,10 @@ mod windows;
 mod workers;
 
 pub use engine::Engine;
-pub use functions::calendar::{parse_grain, parse_interval, parse_time, parse_zone};
+pub use functions::{
+    calendar::{parse_grain, parse_interval, parse_time, parse_zone},
+    kernel::install_functions,
+};
 
 use baton_types::{ColumnType, Millis, Value};
 use chrono_tz::Tz;

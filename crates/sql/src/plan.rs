@@ -92,6 +92,7 @@ struct Resolved {
 
 impl Planner {
     pub fn new() -> Self {
+        crate::install_functions();
         let mut config = SessionConfig::new().with_target_partitions(1);
         let options = config.options_mut();
         options.sql_parser.enable_ident_normalization = false;

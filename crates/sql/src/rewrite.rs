@@ -220,6 +220,7 @@ impl Rewriter<'_> {
             "CHAR" | "CHARACTER" | "VARCHAR" | "TEXT" | "STRING" => "VARCHAR",
             "BOOLEAN" | "BOOL" => "BOOLEAN",
             "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" => "TIMESTAMP(3)",
+            "INTERVAL" if is_string(&value) => return self.expand("INTERVAL $1", [value]),
             _ => {
                 return Err(unsupported(format!(
                     "there is no type {to}; use BIGINT, DOUBLE, VARCHAR, BOOLEAN or TIMESTAMP"
@@ -250,6 +251,9 @@ impl Rewriter<'_> {
             ("current_date", []) => {
                 let now = self.now()?;
                 return self.expand("date_trunc('day', $1)", [now]);
+            }
+            ("to_timestamp", [seconds]) if !is_string(seconds) => {
+                return self.expand("millis_to_timestamp(CAST($1 * 1000 AS BIGINT))", [take(seconds)]);
             }
             ("timestampadd" | "timestampdiff", [first, ..]) => {
                 if let Expr::Identifier(unit) = first {

@@ -4,12 +4,14 @@
 //! afresh would give, or to one that selects the same rows.
 
 use crate::{
+    buckets,
     functions::{Scalar, time},
     values,
 };
 use baton_types::{
-    ColumnType, Grain, Interval, Intervals, TIME, TableScan, Value,
+    ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value,
     scan::{Expr, Filter, Scan},
+    time::SECOND,
 };
 use datafusion::error::Result;
 use std::{
@@ -22,6 +24,8 @@ pub struct Template {
     condition: Condition,
     /// Has the filter that the condition gives if only times change, so that binding can return this very `Arc`.
     scan: Arc<Scan>,
+    /// Stands in for `scan` where the window allows. See [`buckets`].
+    since_1970: Option<Arc<Scan>>,
     /// These have no holes.
     stages: Vec<Arc<Scan>>,
 }
@@ -65,15 +69,17 @@ impl Template {
     pub fn new(table: String, condition: Condition, mut scan: Scan, stages: Vec<Arc<Scan>>) -> Self {
         let parts = if let Condition::All(parts) = &condition { &parts[..] } else { &[] };
         scan.filter = split(all(parts.iter().filter_map(|part| part.bind(&[]).ok()))).1;
-        Self { table, condition, scan: Arc::new(scan), stages }
+        let since_1970 = buckets::coarser_since_1970(&scan).map(Arc::new);
+        Self { table, condition, since_1970, scan: Arc::new(scan), stages }
     }
 
     pub fn bind(&self, slots: &[Value]) -> Result<TableScan> {
         let (intervals, filter) = split(self.condition.bind(slots)?);
-        let scan = if filter == self.scan.filter {
-            self.scan.clone()
+        let known = self.since_1970.as_ref().filter(|_| intervals.hull().from >= 0).unwrap_or(&self.scan);
+        let scan = if filter == known.filter {
+            known.clone()
         } else {
-            Arc::new(Scan { filter, output: self.scan.output.clone(), top: self.scan.top.clone(), sieve: None })
+            Arc::new(Scan { filter, output: known.output.clone(), top: known.top.clone(), sieve: None })
         };
         Ok(TableScan { table: self.table.clone(), intervals, scan, stages: self.stages.clone() })
     }
@@ -86,7 +92,8 @@ impl Hole {
             Self::Literal(value) => copy(value),
             Self::Slot(slot) => copy(slots.get(*slot).ok_or_else(unknown)?),
             Self::Call(function, arguments) => {
-                function.evaluate(&function.with(arguments.iter().map(|it| it.fill(slots)).collect::<Result<_>>()?))
+                let arguments = arguments.iter().map(|it| it.fill(slots)).collect::<Result<Vec<_>>>()?;
+                function.evaluate(&function.with(&arguments))
             }
             Self::Cast(hole, from, to) => {
                 values::value(&values::scalar(hole.fill(slots)?, *from).cast_to(&to.arrow())?).ok_or_else(unknown)
@@ -237,21 +244,22 @@ fn times(filter: &Filter) -> Option<(Intervals, bool)> {
     }
 }
 
-fn grain(value: &Expr) -> Option<Grain> {
+/// If `value` is the start of the row's bucket: those buckets, and the milliseconds in one of its units.
+fn grain(value: &Expr) -> Option<(Grain, Millis)> {
     match value {
-        Expr::Column(column) if column.name == TIME => Some(Grain::every(1)),
-        Expr::TimeFloor(grain) => Some(grain.clone()),
-        _ => None,
+        Expr::Column(column) if column.name == TIME => Some((Grain::every(1), 1)),
+        Expr::TimeFloor(grain) => Some((grain.clone(), 1)),
+        _ => buckets::floor_in_seconds(value).map(|grain| (grain.clone(), SECOND)),
     }
 }
 
 /// The times whose floor lies between the bounds. Floors never decrease, so that is one interval.
-fn span(grain: &Grain, from: Bound<&Value>, to: Bound<&Value>) -> Option<Interval> {
+fn span((grain, unit): &(Grain, Millis), from: Bound<&Value>, to: Bound<&Value>) -> Option<Interval> {
     let Interval { from: first, to: end } = Interval::ALL;
-    let reaching = |value: &Value, more: i64| match value {
-        Value::Long(time) if time.saturating_add(more) <= grain.floor(first) => Some(first),
-        Value::Long(time) => Some(time::ceil(grain, time.saturating_add(more).min(end))),
-        _ => None,
+    let reaching = |value: &Value, more: i64| {
+        let Value::Long(count) = value else { return None };
+        let time = count.saturating_mul(*unit).saturating_add(more);
+        Some(if time <= grain.floor(first) { first } else { time::ceil(grain, time.min(end)) })
     };
     let edge = |bound, unbounded, past_included: i64| match bound {
         Unbounded => Some(unbounded),

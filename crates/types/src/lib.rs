@@ -3,6 +3,7 @@
 mod budget;
 mod env;
 mod error;
+pub mod functions;
 mod ids;
 pub mod in_flight;
 mod layout;

@@ -10,6 +10,7 @@ pub use text::Sql;
 
 use crate::{Column, ColumnType, Grain, Value};
 use arrow_schema::{Field, Schema};
+use chrono_tz::Tz;
 use serde::{Deserialize, Serialize};
 use std::{cell::Cell, collections::LinkedList, ops::Bound};
 
@@ -141,6 +142,27 @@ pub enum Expr {
         #[serde(deserialize_with = "nested_list")] Vec<(Filter, Expr)>,
         #[serde(deserialize_with = "nested")] Box<Expr>,
     ),
+    Call(Box<Call>),
+}
+
+/// A scalar function of SQL, or a cast. It gives the same result for the same arguments. See [`crate::functions`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub name: String,
+    /// They have exactly the types that the function takes.
+    #[serde(deserialize_with = "nested_list")]
+    pub arguments: Vec<Expr>,
+    pub kind: ColumnType,
+    /// The query's zone, for a function of times. `None` is UTC.
+    pub zone: Option<Tz>,
+    /// Whether the function refuses some arguments. That is an error only in rows that the filters and cases select.
+    pub can_fail: bool,
+}
+
+impl Call {
+    /// The names of the casts. They convert their one argument to the call's kind.
+    pub const CAST: &str = "cast";
+    pub const TRY_CAST: &str = "try_cast";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -258,15 +280,20 @@ impl Filter {
 
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        self.walk(&mut |part| part.visit_if_input(visit));
+    }
+
+    /// Calls `visit` with every expression in it, however deep.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         match self {
-            Self::All(parts) | Self::Any(parts) => parts.iter().for_each(|part| part.for_each_input(visit)),
-            Self::Not(inner) => inner.for_each_input(visit),
+            Self::All(parts) | Self::Any(parts) => parts.iter().for_each(|part| part.walk(visit)),
+            Self::Not(inner) => inner.walk(visit),
             Self::IsNull(value) | Self::In(value, _) | Self::Range(value, ..) | Self::Like { value, .. } => {
-                value.for_each_input(visit);
+                value.walk(visit);
             }
             Self::Equal(left, right) | Self::Less(left, right) => {
-                left.for_each_input(visit);
-                right.for_each_input(visit);
+                left.walk(visit);
+                right.walk(visit);
             }
         }
     }
@@ -287,6 +314,10 @@ impl Expr {
     pub fn map_children(&self, expr: Replace<Self>, filter: Replace<Filter>) -> Option<Self> {
         Some(match self {
             Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => self.clone(),
+            Self::Call(call) => {
+                let arguments = call.arguments.iter().map(expr).collect::<Option<_>>()?;
+                Self::Call(Box::new(Call { name: call.name.clone(), arguments, ..**call }))
+            }
             Self::ToDouble(inner) => Self::ToDouble(Box::new(expr(inner)?)),
             Self::Arithmetic(left, operator, right) => {
                 Self::Arithmetic(Box::new(expr(left)?), *operator, Box::new(expr(right)?))
@@ -303,6 +334,7 @@ impl Expr {
             Self::Column(column) => column.kind,
             Self::Literal(_, kind) => *kind,
             Self::TimeFloor(_) => ColumnType::Timestamp,
+            Self::Call(call) => call.kind,
             Self::ToDouble(_) => ColumnType::Double,
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
             Self::Arithmetic(..) => ColumnType::Long,
@@ -314,6 +346,7 @@ impl Expr {
     pub fn can_fail(&self) -> bool {
         match self {
             Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => false,
+            Self::Call(call) => call.can_fail || call.arguments.iter().any(Self::can_fail),
             Self::ToDouble(inner) => inner.can_fail(),
             Self::Arithmetic(left, operator, right) => {
                 let divides = matches!(operator, Operator::Divide | Operator::Remainder);
@@ -330,20 +363,32 @@ impl Expr {
 
     /// Calls `visit` with every [`Self::Column`] and [`Self::TimeFloor`] in it.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        self.walk(&mut |part| part.visit_if_input(visit));
+    }
+
+    fn visit_if_input<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        if matches!(self, Self::Column(_) | Self::TimeFloor(_)) {
+            visit(self);
+        }
+    }
+
+    /// Calls `visit` with it, and then with every expression in it, however deep.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Self)) {
+        visit(self);
         match self {
-            Self::Column(_) | Self::TimeFloor(_) => visit(self),
-            Self::Literal(..) => {}
-            Self::ToDouble(inner) => inner.for_each_input(visit),
+            Self::Column(_) | Self::TimeFloor(_) | Self::Literal(..) => {}
+            Self::Call(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
+            Self::ToDouble(inner) => inner.walk(visit),
             Self::Arithmetic(left, _, right) => {
-                left.for_each_input(visit);
-                right.for_each_input(visit);
+                left.walk(visit);
+                right.walk(visit);
             }
             Self::Case(branches, otherwise) => {
                 for (when, then) in branches {
-                    when.for_each_input(visit);
-                    then.for_each_input(visit);
+                    when.walk(visit);
+                    then.walk(visit);
                 }
-                otherwise.for_each_input(visit);
+                otherwise.walk(visit);
             }
         }
     }
@@ -382,6 +427,19 @@ impl Scan {
     pub fn count(filter: Filter) -> Self {
         let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
         Self { filter, output: Output::Groups { keys: Vec::new(), aggregates }, top: None, sieve: None }
+    }
+
+    /// Calls `visit` with every expression in it, however deep.
+    pub fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        self.filter.walk(visit);
+        match &self.output {
+            Output::Rows(values) => values.iter().for_each(|value| value.walk(visit)),
+            Output::Groups { keys, aggregates } => {
+                let arguments = aggregates.iter().filter_map(|it| it.function.argument());
+                keys.iter().chain(arguments).for_each(|value| value.walk(visit));
+                aggregates.iter().for_each(|it| it.filter.walk(visit));
+            }
+        }
     }
 
     /// About what it takes in memory. A list of values can make that megabytes.

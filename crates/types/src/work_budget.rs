@@ -2,15 +2,19 @@
 //!
 //! Work is counted in *steps*. A step is one byte that is read or made, or about a nanosecond, so a budget bounds both
 //! time and memory. Code whose cost a user controls calls [`spend`] before it does the work. Outside of [`within`] there
-//! is no bound.
+//! is no bound, but within [`watched`] spending fails soon after nobody waits for the result.
 
 use crate::QueryError;
 use std::cell::Cell;
+
+/// Watched work is asked whether it is still wanted after this many steps.
+const STEPS_BETWEEN_CHECKS: u64 = 1 << 20;
 
 #[derive(Clone, Copy)]
 enum Budget {
     Unbounded,
     Left(u64),
+    Watched { until_check: u64, is_wanted: *const dyn Fn() -> bool },
     Exhausted,
 }
 
@@ -27,16 +31,26 @@ impl From<Exhausted> for QueryError {
     }
 }
 
+/// Puts the outer budget back, after a panic too.
+struct Restore(Budget);
+
+impl Drop for Restore {
+    fn drop(&mut self) {
+        BUDGET.set(self.0);
+    }
+}
+
+/// Runs `work` without a bound, but makes [`spend`] fail once the result is no longer wanted.
+pub fn watched<T>(is_wanted: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
+    // SAFETY: this only forgets the lifetime. `Restore` takes the pointer out of the budget before the borrow ends.
+    let is_wanted = unsafe { std::mem::transmute::<&dyn Fn() -> bool, *const dyn Fn() -> bool>(is_wanted) };
+    let _outer = Restore(BUDGET.replace(Budget::Watched { until_check: STEPS_BETWEEN_CHECKS, is_wanted }));
+    work()
+}
+
 /// Runs `work` with a budget of `steps`. If it asked for more, its result is dropped: code in between may have swallowed
 /// the error of [`spend`] and carried on with something else.
 pub fn within<T>(steps: u64, work: impl FnOnce() -> T) -> Result<T, Exhausted> {
-    /// Puts the outer budget back, after a panic too.
-    struct Restore(Budget);
-    impl Drop for Restore {
-        fn drop(&mut self) {
-            BUDGET.set(self.0);
-        }
-    }
     let _outer = Restore(BUDGET.replace(Budget::Left(steps)));
     let result = work();
     spend(0).map(|()| result)
@@ -50,7 +64,16 @@ pub fn spend(steps: usize) -> Result<(), Exhausted> {
             BUDGET.set(Budget::Left(left - steps as u64));
             Ok(())
         }
-        Budget::Left(_) | Budget::Exhausted => {
+        Budget::Watched { until_check, is_wanted } if steps as u64 <= until_check => {
+            BUDGET.set(Budget::Watched { until_check: until_check - steps as u64, is_wanted });
+            Ok(())
+        }
+        // SAFETY: the pointer is in the budget only while `watched`, which borrows what it points to, runs on this thread.
+        Budget::Watched { is_wanted, .. } if unsafe { (*is_wanted)() } => {
+            BUDGET.set(Budget::Watched { until_check: STEPS_BETWEEN_CHECKS, is_wanted });
+            Ok(())
+        }
+        Budget::Left(_) | Budget::Watched { .. } | Budget::Exhausted => {
             BUDGET.set(Budget::Exhausted);
             Err(Exhausted)
         }
@@ -60,7 +83,7 @@ pub fn spend(steps: usize) -> Result<(), Exhausted> {
 /// The steps that may still be spent. Two readings tell what the work between them cost.
 pub fn left() -> u64 {
     match BUDGET.get() {
-        Budget::Unbounded => u64::MAX,
+        Budget::Unbounded | Budget::Watched { .. } => u64::MAX,
         Budget::Left(left) => left,
         Budget::Exhausted => 0,
     }
@@ -74,6 +97,17 @@ mod tests {
     fn a_swallowed_error_still_fails_the_work_and_the_budget_ends_with_it() {
         assert_eq!(within(10, || spend(10).is_ok()), Ok(true));
         assert_eq!(within(10, || spend(11).is_ok()), Err(Exhausted));
+        assert_eq!(spend(usize::MAX), Ok(()));
+    }
+
+    #[test]
+    fn watched_work_goes_on_for_as_long_as_it_is_wanted() {
+        let is_wanted = Cell::new(true);
+        watched(&|| is_wanted.get(), || {
+            assert_eq!(spend(usize::MAX), Ok(()));
+            is_wanted.set(false);
+            assert_eq!(spend(STEPS_BETWEEN_CHECKS as usize + 1), Err(Exhausted));
+        });
         assert_eq!(spend(usize::MAX), Ok(()));
     }
 }

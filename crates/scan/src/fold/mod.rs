@@ -1,5 +1,6 @@
 //! Folds the selected rows of one input after another into a partial, on one thread.
 
+mod computed_key;
 mod feed;
 mod key;
 mod partition;
@@ -287,12 +288,12 @@ impl<'a> Folder<'a> {
         if !self.can_afford(reading, asked)? {
             return Ok(false);
         }
-        let Reading { outputs, sifted, scan, .. } = reading;
+        let Reading { outputs, sifted, scan, output_cost, .. } = reading;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
         if let Some(sifter) = &mut self.sifter {
             self.stats.selected += self.batch.selected() as u64;
-            self.batch.retain(|batch| sifter.sift(sifted, scan, section, batch))?;
+            self.batch.retain(|batch| sifter.sift(sifted, scan, section, batch, output_cost))?;
         }
         while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(outputs.as_mut().expect("bound once a row is selected"))?;

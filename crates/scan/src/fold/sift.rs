@@ -12,7 +12,14 @@ use crate::{
         state::State,
         totals::{Counts, Targets},
     },
-    select::{Columns, batch::Batch, full_column, term::Term},
+    select::{
+        Columns,
+        batch::Batch,
+        cost::RowCost,
+        full_column,
+        memo::{Inputs, Memo},
+        term::Term,
+    },
     sieve::Ranking,
     sketch::{hash_text, hash_word},
     summary,
@@ -57,6 +64,8 @@ pub(super) struct Sifted<'a> {
 struct Hashed<'a> {
     term: Term<'a>,
     by_code: Option<Arc<[u32]>>,
+    /// For a computed key of a single input: the hash for each value of that.
+    memo: Option<Box<Memo<'a>>>,
     rows_seen: usize,
 }
 
@@ -85,6 +94,16 @@ fn combine(before: u32, key: u32) -> u32 {
 }
 
 impl<'a> Hashed<'a> {
+    fn bind(key: &'a Expr, columns: Columns<'a>, cost: &mut RowCost) -> Result<Self> {
+        let mut term = Term::bind(key, columns)?;
+        let mut memo = if matches!(key, Expr::Column(_)) { None } else { Memo::of(Inputs::of([key]), columns)? };
+        match &mut memo {
+            Some(memo) => memo.add_cost(0, cost, |cost| term.add_cost(cost)),
+            None => term.add_cost(cost),
+        }
+        Ok(Self { term, by_code: None, memo, rows_seen: 0 })
+    }
+
     fn read(&mut self, batch: &Batch, tables: &CodeTables<u32>, scratch: &mut Scratch) -> Result<()> {
         self.rows_seen += batch.len();
         if let Term::Column(column) = self.term
@@ -102,10 +121,11 @@ impl<'a> Hashed<'a> {
                 return Ok(());
             }
         }
-        self.term.eval(batch, &mut scratch.values)?;
-        scratch.hashes.clear();
-        scratch.hashes.extend((0..batch.len()).map(|row| hash(scratch.values.get(row))));
-        Ok(())
+        Memo::look_up_or_compute(&mut self.memo, batch, &mut scratch.hashes, |rows, hashes| {
+            self.term.eval(rows, &mut scratch.values)?;
+            hashes.extend((0..rows.len()).map(|row| hash(scratch.values.get(row))));
+            Ok(())
+        })
     }
 }
 
@@ -119,14 +139,14 @@ impl<'a> Sifter<'a> {
         self.rows.heap_bytes() + self.state.heap_bytes()
     }
 
-    fn bind(scan: &'a Scan, section: &'a Section) -> Result<Sifted<'a>> {
+    fn bind(scan: &'a Scan, section: &'a Section, cost: &mut RowCost) -> Result<Sifted<'a>> {
         let Ranking { keys, function, filter, .. } = Ranking::of(scan).expect("rewriting keeps a scan's order");
-        let key = |key: &'a Expr| {
-            Ok(Hashed { term: Term::bind(key, Columns::Section(section))?, by_code: None, rows_seen: 0 })
-        };
+        let columns = Columns::Section(section);
+        let mut feed = Feed::bind(function, filter, None, columns)?;
+        feed.add_cost(function, columns, cost)?;
         Ok(Sifted {
-            keys: keys.iter().map(key).collect::<Result<_>>()?,
-            feed: Feed::bind(function, filter, None, Columns::Section(section))?,
+            keys: keys.iter().map(|key| Hashed::bind(key, columns, cost)).collect::<Result<_>>()?,
+            feed,
             weights: section.summary().map(|_| full_column(section, summary::ROWS)).transpose()?,
         })
     }
@@ -138,10 +158,11 @@ impl<'a> Sifter<'a> {
         scan: &'a Scan,
         section: &'a Section,
         batch: &Batch,
+        cost: &mut RowCost,
     ) -> Result<Mask> {
         let Sifted { keys, feed, weights } = match bound {
             Some(sifted) => sifted,
-            None => bound.insert(Self::bind(scan, section)?),
+            None => bound.insert(Self::bind(scan, section, cost)?),
         };
         let Self { sieve, buckets, scratch, .. } = self;
         let (groups, shift) = (1 << sieve.bits, 32 - u32::from(sieve.bits));

@@ -45,7 +45,7 @@ impl<'a> Folder<'a> {
             rest: 0..frame.rows(),
             step: 1 << cost.rows_within(self.budget).min(STEP_ROWS).ilog2(),
             held_bytes: cost.held_bytes(self.budget),
-            worst_nanos: cost.nanos.saturating_mul(frame.rows()),
+            worst_nanos: if cost.may_overrun { usize::MAX } else { cost.nanos.saturating_mul(frame.rows()) },
         })
     }
 

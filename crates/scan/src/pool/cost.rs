@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_segment::{BLOCK, Section, ZONE};
 use baton_types::{
-    OFFSET, TIME,
+    OFFSET, TIME, functions,
     scan::{Expr, Filter, Function, Output, Scan},
 };
 use std::time::Duration;
@@ -21,6 +21,9 @@ const PER_BLOCK: f64 = 350.0;
 const PER_VALUE: f64 = 1.5;
 /// For sketches and sets, and for each value that is returned as it is.
 const PER_SLOW_VALUE: f64 = 8.0;
+/// For a call of a function, between one that is looked up and one that is computed for each row.
+const PER_CALL: f64 = 5.0;
+const PER_PATTERN: f64 = 100.0;
 /// To find a group in one file, and to merge it with other lanes'.
 const PER_GROUP: f64 = 50.0;
 const PER_BUCKET: f64 = 4.0;
@@ -43,6 +46,8 @@ pub(super) struct Tariff<'a> {
     scan: &'a Scan,
     per_input: f64,
     per_row: f64,
+    /// Set if a function must run where it can be stopped, which is in a lane.
+    may_overrun: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -93,7 +98,15 @@ impl<'a> Tariff<'a> {
             Output::Rows(_) => 0,
         };
         let per_input = PER_INPUT + (conditions(&scan.filter) + filters) as f64 * PER_CONDITION;
-        Self { scan, per_input, per_row }
+        let (mut per_row, mut may_overrun) = (per_row, false);
+        scan.walk(&mut |part| {
+            if let Expr::Call(call) = part {
+                let overruns = functions::kernel(call).is_ok_and(|kernel| kernel.may_overrun());
+                per_row += if overruns { PER_PATTERN } else { PER_CALL };
+                may_overrun |= overruns;
+            }
+        });
+        Self { scan, per_input, per_row, may_overrun }
     }
 
     fn price(&self, inputs: usize, blocks: f64, selected: f64) -> f64 {
@@ -114,7 +127,8 @@ impl<'a> Tariff<'a> {
     fn can_select(&self, input: &Input) -> bool {
         let scan = input.rewritten.as_deref().unwrap_or(self.scan);
         let filters = input.hidden.iter().map(|hidden| &hidden.filter).chain([&scan.filter]);
-        are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
+        !self.may_overrun
+            && are_open(input, |visit| filters.for_each(|filter| filter.for_each_input(&mut |it| visit(it))))
     }
 
     /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected, and

@@ -167,7 +167,7 @@ impl Job {
     }
 
     pub async fn lane(self: Arc<Self>) {
-        if let Err(error) = contained_lane(self.work()).await {
+        if let Err(error) = contained_lane(self.work(), || self.shared.lock().is_wanted()).await {
             self.end(Err(error));
         }
     }

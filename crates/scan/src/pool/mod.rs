@@ -337,9 +337,11 @@ fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 }
 
 /// Runs a lane, which may panic in any of its slices.
-async fn contained_lane<T>(lane: impl Future<Output = Result<T>>) -> Result<T> {
+async fn contained_lane<T>(lane: impl Future<Output = Result<T>>, is_wanted: impl Fn() -> bool) -> Result<T> {
     let mut lane = pin!(lane);
-    let slice = |context: &mut Context| match baton_types::panics::contain(|| lane.as_mut().poll(context)) {
+    let slice = |context: &mut Context| match baton_types::panics::contain(|| {
+        baton_types::work_budget::watched(&is_wanted, || lane.as_mut().poll(context))
+    }) {
         Ok(polled) => polled,
         Err(message) => Poll::Ready(Err(ScanError::Panicked(message))),
     };

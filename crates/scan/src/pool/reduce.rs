@@ -69,7 +69,7 @@ impl Pace<'_> {
             }
         }
         if slice.over().is_some() {
-            if self.job.shared.lock().reply.as_ref().is_none_or(|reply| reply.is_closed()) {
+            if !self.job.is_wanted() {
                 return Err(ScanError::Internal("nobody is waiting".into()));
             }
             slice.renew().await;
@@ -100,9 +100,13 @@ impl ReduceJob {
         (Arc::new(Self { reduction, limits, step, table_bytes, storage, memory, shared: Mutex::new(shared) }), outcome)
     }
 
+    fn is_wanted(&self) -> bool {
+        self.shared.lock().reply.as_ref().is_some_and(|reply| !reply.is_closed())
+    }
+
     /// It is pending only when it has used up a slice of time.
     pub async fn lane(self: Arc<Self>) {
-        match super::contained_lane(self.work()).await {
+        match super::contained_lane(self.work(), || self.is_wanted()).await {
             Ok(None) => {}
             Ok(Some(whole)) => self.end(Ok(whole)),
             Err(error) => self.end(Err(error)),

@@ -43,6 +43,8 @@ pub(crate) struct RowCost {
     fixed_bytes: usize,
     /// What is left for tables with an entry for each code of a dictionary.
     table_allowance: usize,
+    /// Set if `nanos` holds only for ordinary rows. See [`baton_types::functions::Kernel::may_overrun`].
+    pub may_overrun: bool,
 }
 
 impl RowCost {
@@ -76,6 +78,13 @@ impl RowCost {
         self.table_allowance = left;
         self.add_fixed(bytes);
         true
+    }
+
+    /// Grants no table to what `add` visits.
+    pub fn without_tables(&mut self, add: impl FnOnce(&mut Self)) {
+        let allowance = std::mem::take(&mut self.table_allowance);
+        add(self);
+        self.table_allowance = allowance;
     }
 
     /// How many rows a step may have. It is at least one, or nothing could be scanned.

@@ -1,8 +1,12 @@
 //! Finds an input's rows that pass a filter: by the bounds of zones and blocks, by an index, then on packed keys.
 
+mod arithmetic;
 pub(crate) mod batch;
+mod call;
 pub(crate) mod cost;
 mod like;
+pub(crate) mod memo;
+pub(crate) mod slots;
 pub(crate) mod term;
 pub(crate) mod test;
 

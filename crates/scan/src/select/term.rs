@@ -1,11 +1,14 @@
 //! An expression bound to one section's columns.
 
-use super::{Columns, batch::Batch, cost::RowCost, find_column, test::Test, time_column};
+use super::{
+    Columns, arithmetic, batch::Batch, call::BoundCall, cost::RowCost, find_column, memo::Memoized, test::Test,
+    time_column,
+};
 use crate::{
     ScanError,
     error::Result,
     frame::Frame,
-    vector::{Cell, Vector, to_double, to_word},
+    vector::{Cell, Vector, to_word},
 };
 use baton_segment::{BLOCK, Column, Mask};
 use baton_types::{
@@ -24,6 +27,8 @@ pub(crate) enum Term<'a> {
     /// A column of the stage before, by its position.
     Earlier(&'a Frame, usize),
     TimeFloor(&'a Column, &'a Grain),
+    Call(Box<BoundCall<'a>>),
+    Memoized(Box<Memoized<'a>>),
     ToDouble(Box<Self>),
     Arithmetic {
         sides: Box<[Self; 2]>,
@@ -39,12 +44,12 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
     match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
         Expr::ToDouble(inner) => can_fail(inner),
-        Expr::Arithmetic(..) | Expr::Case(..) => true,
+        Expr::Arithmetic(..) | Expr::Case(..) | Expr::Call(_) => true,
     }
 }
 
 /// Refuses operands that would be misread.
-pub(super) fn same_kind(left: &Expr, right: &Expr) -> Result<()> {
+pub(crate) fn same_kind(left: &Expr, right: &Expr) -> Result<()> {
     let stored = |expr: &Expr| baton_segment::Kind::from(expr.kind());
     if stored(left) != stored(right) {
         return Err(ScanError::Internal(format!("the scan mixes {} and {}", left.kind(), right.kind())));
@@ -70,6 +75,7 @@ impl<'a> Term<'a> {
                 let timeless = || ScanError::Internal("a later stage does not know the times of its rows".into());
                 Self::TimeFloor(time_column(columns.section().ok_or_else(timeless)?)?, grain)
             }
+            Expr::Call(call) => Memoized::wrap(Self::Call(Box::new(BoundCall::bind(call, columns)?)), expr, columns)?,
             Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, columns)?)),
             Expr::Arithmetic(left, operator, right) => {
                 same_kind(left, right)?;
@@ -83,7 +89,7 @@ impl<'a> Term<'a> {
                     bound.push((Test::bind(when, columns)?, Self::bind(then, columns)?));
                 }
                 bound.push((Test::Always(true), Self::bind(otherwise, columns)?));
-                Self::Case(bound, expr.kind())
+                Memoized::wrap(Self::Case(bound, expr.kind()), expr, columns)?
             }
         })
     }
@@ -94,6 +100,8 @@ impl<'a> Term<'a> {
             Self::Constant(Cell::Text(text), _) => text.len(),
             Self::Column(column) => column.dictionary().longest(),
             Self::Earlier(frame, position) => frame.longest(*position),
+            Self::Call(call) => call.longest(),
+            Self::Memoized(memoized) => memoized.longest(),
             Self::Case(branches, _) => branches.iter().map(|(_, then)| then.longest()).max().unwrap_or(0),
             Self::Constant(..) | Self::TimeFloor(..) | Self::ToDouble(_) | Self::Arithmetic { .. } => 0,
         }
@@ -106,6 +114,8 @@ impl<'a> Term<'a> {
             Self::Constant(..) | Self::Column(_) | Self::Earlier(..) => cost.add_text(self.longest()),
             Self::TimeFloor(_, grain) if grain.zone.is_some() => cost.add(ZONED_TIME_NANOS, 0),
             Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
+            Self::Call(call) => call.add_cost(cost),
+            Self::Memoized(memoized) => memoized.add_cost(cost),
             Self::ToDouble(inner) => inner.add_cost(cost),
             Self::Arithmetic { sides, .. } => sides.iter_mut().for_each(|side| side.add_cost(cost)),
             Self::Case(branches, _) => {
@@ -124,8 +134,13 @@ impl<'a> Term<'a> {
         match self {
             Self::Constant(cell, kind) => {
                 to.reset(*kind);
-                (0..batch.len()).for_each(|_| to.push(*cell));
+                match *cell {
+                    Cell::Word(word) => to.words.resize(batch.len(), word),
+                    cell => (0..batch.len()).for_each(|_| to.push(cell)),
+                }
             }
+            Self::Call(call) => call.eval(batch, to)?,
+            Self::Memoized(memoized) => memoized.eval(batch, to)?,
             Self::Column(column) => batch.values(column, to),
             Self::Earlier(frame, position) => frame.values(*position, batch, to)?,
             Self::TimeFloor(time, grain) => {
@@ -148,48 +163,16 @@ impl<'a> Term<'a> {
                 let mut right = Vector::default();
                 sides[0].eval(batch, to)?;
                 sides[1].eval(batch, &mut right)?;
-                (0..right.nulls.len()).filter(|&row| right.nulls[row]).for_each(|row| to.set_null(row));
                 if *of_doubles {
-                    let apply = |a, b| to_word(of_two_doubles(to_double(a), *operator, to_double(b)));
-                    to.words.iter_mut().zip(&right.words).for_each(|(left, &right)| *left = apply(*left, right));
+                    arithmetic::of_doubles(to, *operator, &right);
                 } else {
-                    combine_longs(to, *operator, &right.words)?;
+                    arithmetic::of_longs(to, *operator, &right)?;
                 }
             }
             Self::Case(branches, kind) => choose(branches, *kind, batch, to)?,
         }
         Ok(())
     }
-}
-
-fn of_two_doubles(left: f64, operator: Operator, right: f64) -> f64 {
-    match operator {
-        Operator::Add => left + right,
-        Operator::Subtract => left - right,
-        Operator::Multiply => left * right,
-        Operator::Divide => left / right,
-        Operator::Remainder => left % right,
-    }
-}
-
-fn combine_longs(left: &mut Vector, operator: Operator, right: &[i64]) -> Result<()> {
-    for (row, &right) in right.iter().enumerate() {
-        let word = left.words[row];
-        let result = match operator {
-            Operator::Add => word.checked_add(right),
-            Operator::Subtract => word.checked_sub(right),
-            Operator::Multiply => word.checked_mul(right),
-            Operator::Divide => word.checked_div(right),
-            Operator::Remainder => (right != 0).then(|| word.wrapping_rem(right)),
-        };
-        match result {
-            Some(result) => left.words[row] = result,
-            None if left.is_null(row) => {}
-            None if right == 0 => return Err(ScanError::Invalid("division by zero; guard it with NULLIF".into())),
-            None => return Err(ScanError::Invalid("arithmetic overflows 64 bits; cast to DOUBLE first".into())),
-        }
-    }
-    Ok(())
 }
 
 /// Evaluates each branch only in the rows that take it.
@@ -201,11 +184,19 @@ fn choose(branches: &mut [(Test, Term)], kind: ColumnType, batch: &Batch, to: &m
         let passed = when.passing(batch, rest)?;
         rest = rest.without(&passed);
         let positions = passed.list(room);
+        if positions.is_empty() {
+            continue;
+        }
+        if let Term::Constant(cell, _) = then {
+            positions.iter().for_each(|&row| places[usize::from(row)] = all.len() as u32);
+            all.push(*cell);
+            continue;
+        }
         batch.subset(positions, &mut taken);
         then.eval(&taken, to)?;
         positions.iter().zip(all.len() as u32..).for_each(|(&row, place)| places[usize::from(row)] = place);
         all.append(to);
     }
-    *to = all.take(places.into_iter());
+    all.gather(&places, to);
     Ok(())
 }

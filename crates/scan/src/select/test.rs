@@ -5,6 +5,7 @@ use super::{
     batch::{Batch, Picked, is_cached},
     cost::RowCost,
     like::Pattern,
+    memo::{Inputs, Memo},
     term::{Term, can_fail, same_kind},
 };
 use crate::{
@@ -48,6 +49,9 @@ pub(crate) struct Computed<'a> {
     left: Term<'a>,
     check: Check<'a>,
     can_fail: bool,
+    /// If it has a single input: 1 for each value of that with which it holds, and 0 for the others.
+    memo: Option<Box<Memo<'a>>>,
+    verdicts: Vec<u32>,
     batch: Batch,
     values: [Vector; 2],
 }
@@ -125,8 +129,9 @@ impl<'a> Test<'a> {
                     Filter::Equal(left, right) | Filter::Less(left, right) => [left, right],
                     _ => [value; 2],
                 };
-                let (can_fail, (batch, values)) = (sides.into_iter().any(can_fail), Default::default());
-                Self::Computed(Box::new(Computed { left, check, can_fail, batch, values }))
+                let (can_fail, (verdicts, batch, values)) = (sides.into_iter().any(can_fail), Default::default());
+                let memo = Memo::of(Inputs::of(sides), columns)?;
+                Self::Computed(Box::new(Computed { left, check, can_fail, memo, verdicts, batch, values }))
             }
         })
     }
@@ -214,15 +219,12 @@ impl<'a> Test<'a> {
                 add_cost_of_like(pattern, column.dictionary().longest(), cost);
             }
             Self::Computed(computed) => {
-                let Computed { left, check, .. } = &mut **computed;
-                left.add_cost(cost);
+                let Computed { left, check, memo, .. } = &mut **computed;
                 cost.add(CHECK_NANOS, 0);
                 cost.add_fixed(COMPUTED_BYTES);
-                match check {
-                    Check::IsNull | Check::Range(..) => {}
-                    Check::In(values, _) => cost.add_search(left.longest(), values.len().max(1).ilog2() as usize),
-                    Check::Like(pattern) => add_cost_of_like(pattern, left.longest(), cost),
-                    Check::Compare(_, right) => right.add_cost(cost),
+                match memo {
+                    Some(memo) => memo.add_cost(0, cost, |cost| check.add_cost(left, cost)),
+                    None => check.add_cost(left, cost),
                 }
             }
         }
@@ -423,7 +425,7 @@ fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
 
 impl Computed<'_> {
     fn narrow(&mut self, outer: Option<&Batch>, picked: &mut Picked) -> Result<()> {
-        let Self { batch, values: [left, right], .. } = self;
+        let Self { left, check, memo, verdicts, batch, values, .. } = self;
         let room = &mut [0; BLOCK];
         let listed = picked.rows.list(room);
         if let Some(outer) = outer {
@@ -432,27 +434,54 @@ impl Computed<'_> {
             batch.select(&[*picked]);
             batch.advance();
         }
-        let rows = &mut picked.rows;
-        self.left.eval(batch, left)?;
-        if let Check::Compare(_, term) = &mut self.check {
-            term.eval(batch, right)?;
-        }
-        let likely = Some(&left.words).filter(|_| !left.is_text).and_then(|words| self.check.sift(words));
-        if let Some(likely) = likely {
-            *rows = Mask::NONE;
-            likely.for_each(|position| {
-                if self.check.passes(left, right, position) {
-                    rows.insert(listed[position].into());
-                }
-            });
+        let passed = match memo.as_mut().and_then(|memo| memo.pays_for(batch).then_some(memo)) {
+            Some(memo) => {
+                memo.look_up(batch, verdicts, |firsts, verdicts| {
+                    let passed = check.passing(left, firsts, values)?;
+                    verdicts.extend((0..firsts.len()).map(|position| u32::from(passed.contains(position))));
+                    Ok(())
+                })?;
+                vectorized(
+                    #[inline(always)]
+                    || Mask::of(verdicts, |verdict| verdict == 1),
+                )
+            }
+            None => check.passing(left, batch, values)?,
+        };
+        if listed.len() == BLOCK {
+            picked.rows = passed;
         } else {
-            keep(rows, |position, _| self.check.passes(left, right, position));
+            picked.rows = Mask::NONE;
+            passed.for_each(|position| picked.rows.insert(listed[position].into()));
         }
         Ok(())
     }
 }
 
 impl Check<'_> {
+    /// Adds the most that one row can cost, with the value that is checked.
+    fn add_cost(&mut self, value: &mut Term, cost: &mut RowCost) {
+        value.add_cost(cost);
+        match self {
+            Self::IsNull | Self::Range(..) => {}
+            Self::In(values, _) => cost.add_search(value.longest(), values.len().max(1).ilog2() as usize),
+            Self::Like(pattern) => add_cost_of_like(pattern, value.longest(), cost),
+            Self::Compare(_, right) => right.add_cost(cost),
+        }
+    }
+
+    /// The batch's positions at which `value` passes.
+    fn passing(&mut self, value: &mut Term, batch: &Batch, [left, right]: &mut [Vector; 2]) -> Result<Mask> {
+        value.eval(batch, left)?;
+        if let Self::Compare(_, term) = self {
+            term.eval(batch, right)?;
+        }
+        let likely = if left.is_text { None } else { self.sift(&left.words) };
+        let mut passed = likely.unwrap_or_else(|| Mask::first(batch.len()));
+        keep(&mut passed, |_, position| self.passes(left, right, position));
+        Ok(passed)
+    }
+
     /// The positions of at least those words that pass, if that is quickly told.
     fn sift(&mut self, words: &[i64]) -> Option<Mask> {
         let word = |bound: &Bound<Cell>, open: i64| match bound {

@@ -44,6 +44,7 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
         Expr::Column(column) => row.get(column.name.as_str()).cloned().unwrap_or(Value::Null),
         Expr::Literal(value, _) => value.clone(),
         Expr::TimeFloor(grain) => Value::Long(grain.floor(long(row, TIME))),
+        Expr::Call(_) => unreachable!("the tests of SQL draw calls, since the functions are there"),
         Expr::ToDouble(inner) => match value(inner, row)? {
             Value::Null => Value::Null,
             long => double(number(&long)),

@@ -8,7 +8,10 @@ use baton_types::{
 };
 use chrono::{DateTime, Months, NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, TimeZone, Weekday};
 use chrono_tz::Tz;
-use datafusion::error::{DataFusionError, Result};
+use datafusion::{
+    arrow::compute::kernels::cast_utils::parse_interval_month_day_nano,
+    error::{DataFusionError, Result},
+};
 
 /// 5 January 1970.
 const FIRST_MONDAY: Millis = 4 * DAY;
@@ -182,6 +185,18 @@ impl Length {
             Some(length)
         };
         read().ok_or_else(|| invalid(format!("{text:?} is not a period; write it like PT15M, PT1H, P1D or P3M")))
+    }
+
+    /// Takes the text of an `INTERVAL`, such as `15 minutes` or `300s`.
+    pub fn in_words(text: &str) -> Result<Self> {
+        const NANOS_PER_MILLI: i64 = 1_000_000;
+        match parse_interval_month_day_nano(text) {
+            Ok(it) if it.nanoseconds % NANOS_PER_MILLI == 0 => {
+                let millis = it.nanoseconds / NANOS_PER_MILLI;
+                Ok(Self { months: it.months.into(), days: it.days.into(), millis, weeks: 0 })
+            }
+            _ => Err(invalid(format!("{text:?} is not an interval of whole milliseconds; write it like 15 minutes"))),
+        }
     }
 
     /// Takes a word such as `hour`.

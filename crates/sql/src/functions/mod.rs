@@ -3,9 +3,11 @@
 pub mod calendar;
 pub mod canonical;
 mod cursor;
+pub mod kernel;
 pub mod moving;
 mod numeric;
 mod pattern;
+mod regexp;
 mod rounding;
 mod scalar;
 mod text;
@@ -28,7 +30,10 @@ use datafusion::{
     },
 };
 use scalar::Definition;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
 
 /// None of these reads a file or a clock, is random, or can return much more than it was given.
 const SCALARS: &str = "abs acos asin atan atan2 btrim cbrt ceil coalesce cos cot degrees ends_with exp floor greatest \
@@ -80,7 +85,7 @@ impl Library {
 }
 
 fn definitions() -> impl Iterator<Item = &'static Definition> {
-    [time::FUNCTIONS, text::FUNCTIONS, numeric::FUNCTIONS].into_iter().flatten()
+    [time::FUNCTIONS, text::FUNCTIONS, regexp::FUNCTIONS, numeric::FUNCTIONS].into_iter().flatten()
 }
 
 pub fn scalar_names() -> impl Iterator<Item = &'static str> {
@@ -89,8 +94,9 @@ pub fn scalar_names() -> impl Iterator<Item = &'static str> {
 
 /// One of our functions, working in `zone` unless a call names another.
 pub fn scalar(name: &str, zone: Option<Tz>) -> Option<Arc<ScalarUDF>> {
-    let definition = definitions().find(|it| it.names.split(' ').any(|it| it == name))?;
-    Some(Arc::new(Scalar::new(definition, zone).into()))
+    static BY_NAME: LazyLock<BTreeMap<&str, &Definition>> =
+        LazyLock::new(|| definitions().flat_map(|it| it.names.split(' ').map(move |name| (name, it))).collect());
+    Some(Arc::new(Scalar::new(BY_NAME.get(name)?, zone).into()))
 }
 
 /// A call to one of ours, with arguments of exactly the right types.

@@ -41,11 +41,25 @@ impl Mode {
             .map_err(|_| invalid(format!("ROUND({number}, {places}) overflows a 64-bit integer; cast to DOUBLE first")))
     }
 
+    /// Multiplying by a power of ten is right, and much faster, where its error cannot carry the number over an edge.
+    fn far_from_an_edge(self, number: f64, places: i64) -> Option<f64> {
+        /// Below this, a product errs by far less than the margin.
+        const LARGEST: f64 = 1e11;
+        const MARGIN: f64 = 1e-3;
+        let scale = 10_i64.checked_pow(u32::try_from(places).ok()?)? as f64;
+        let round = |scaled: f64| if self == Self::TowardsZero { scaled.trunc() } else { scaled.round() };
+        let scaled = number * scale;
+        (scaled.abs() < LARGEST && round(scaled - MARGIN) == round(scaled + MARGIN)).then(|| round(scaled) / scale)
+    }
+
     fn double(self, number: f64, places: i64) -> f64 {
         match (self, places) {
             (Self::HalfAwayFromZero, 0) => number.round(),
             (Self::TowardsZero, 0) => number.trunc(),
             _ => {
+                if let Some(rounded) = self.far_from_an_edge(number, places) {
+                    return rounded;
+                }
                 let Some((digits, exponent)) = shortest_decimal(number) else { return number };
                 let kept = self.drop_digits(digits, (-exponent).saturating_sub(places));
                 format!("{kept}e{exponent}").parse().unwrap_or(number)

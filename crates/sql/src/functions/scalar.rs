@@ -1,4 +1,4 @@
-//! Scalar functions written for one row at a time. They see groups and results, seldom a table's rows.
+//! Scalar functions written for one row at a time.
 
 use super::calendar;
 use crate::{
@@ -8,9 +8,11 @@ use crate::{
 use baton_types::{ColumnType, Interval, Millis, Value};
 use chrono_tz::Tz;
 use datafusion::{
-    arrow::datatypes::DataType,
-    common::ScalarValue,
-    error::Result,
+    arrow::{
+        array::{ArrayRef, AsArray, StringArray},
+        datatypes::{DataType, Float64Type, Int64Type, TimestampMillisecondType},
+    },
+    error::{DataFusionError, Result},
     logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDFImpl, Signature, Volatility, expr::ScalarFunction},
 };
 use std::{
@@ -48,8 +50,8 @@ pub const fn define(
 }
 
 /// One row's arguments.
-pub struct Call {
-    arguments: Vec<Value>,
+pub struct Call<'a> {
+    arguments: Vec<Argument<'a>>,
     zone: Option<Tz>,
     /// What arguments were last parsed into, by place. Patterns and zones seldom change from row to row.
     parsed: RefCell<Vec<Parsed>>,
@@ -57,17 +59,70 @@ pub struct Call {
 
 type Parsed = Option<(String, Rc<dyn Any>)>;
 
-impl Call {
+/// A [`Value`] whose string is borrowed.
+#[derive(Clone, Copy)]
+enum Argument<'a> {
+    Null,
+    Long(i64),
+    Double(f64),
+    Text(&'a str),
+}
+
+impl<'a> From<&'a Value> for Argument<'a> {
+    fn from(value: &'a Value) -> Self {
+        match value {
+            Value::Null => Self::Null,
+            Value::Boolean(boolean) => Self::Long((*boolean).into()),
+            Value::Long(long) => Self::Long(*long),
+            Value::Double(double) => Self::Double(*double),
+            Value::String(text) => Self::Text(text),
+        }
+    }
+}
+
+/// An argument that differs from row to row.
+enum Column<'a> {
+    Longs(&'a [i64]),
+    Doubles(&'a [f64]),
+    Texts(&'a StringArray),
+}
+
+impl<'a> Column<'a> {
+    fn of(array: &'a ArrayRef) -> Result<Self> {
+        match values::kind(array.data_type()) {
+            Some(ColumnType::Long) => Ok(Self::Longs(array.as_primitive::<Int64Type>().values())),
+            Some(ColumnType::Timestamp) => Ok(Self::Longs(array.as_primitive::<TimestampMillisecondType>().values())),
+            Some(ColumnType::Double) => Ok(Self::Doubles(array.as_primitive::<Float64Type>().values())),
+            Some(ColumnType::String) => Ok(Self::Texts(array.as_string())),
+            _ => Err(wrong_type()),
+        }
+    }
+
+    /// The row must not be null.
+    fn get(&self, row: usize) -> Argument<'a> {
+        match self {
+            Self::Longs(longs) => Argument::Long(longs[row]),
+            Self::Doubles(doubles) => Argument::Double(doubles[row]),
+            Self::Texts(texts) => Argument::Text(texts.value(row)),
+        }
+    }
+}
+
+fn wrong_type() -> DataFusionError {
+    invalid("an argument has the wrong type")
+}
+
+impl Call<'_> {
     pub fn count(&self) -> usize {
         self.arguments.len()
     }
 
     pub fn optional_long(&self, place: usize) -> Option<i64> {
-        if let Some(Value::Long(long)) = self.arguments.get(place) { Some(*long) } else { None }
+        if let Some(Argument::Long(long)) = self.arguments.get(place) { Some(*long) } else { None }
     }
 
     pub fn optional_text(&self, place: usize) -> Option<&str> {
-        if let Some(Value::String(text)) = self.arguments.get(place) { Some(text) } else { None }
+        if let Some(Argument::Text(text)) = self.arguments.get(place) { Some(text) } else { None }
     }
 
     pub fn long(&self, place: usize) -> i64 {
@@ -75,7 +130,7 @@ impl Call {
     }
 
     pub fn double(&self, place: usize) -> f64 {
-        if let Some(Value::Double(double)) = self.arguments.get(place) { *double } else { 0.0 }
+        if let Some(Argument::Double(double)) = self.arguments.get(place) { *double } else { 0.0 }
     }
 
     pub fn text(&self, place: usize) -> &str {
@@ -136,15 +191,19 @@ impl Scalar {
         (call.func.inner().as_ref() as &dyn Any).downcast_ref()
     }
 
-    pub fn with(&self, arguments: Vec<Value>) -> Call {
-        Call { arguments, zone: self.zone, parsed: RefCell::default() }
+    pub fn zone(&self) -> Option<Tz> {
+        self.zone
+    }
+
+    pub fn with<'a>(&self, arguments: &'a [Value]) -> Call<'a> {
+        Call { arguments: arguments.iter().map(Argument::from).collect(), zone: self.zone, parsed: RefCell::default() }
     }
 
     pub fn evaluate(&self, call: &Call) -> Result<Value> {
-        if call.arguments.iter().take(*self.definition.count.start()).any(|it| matches!(it, Value::Null)) {
+        if call.arguments.iter().take(*self.definition.count.start()).any(|it| matches!(it, Argument::Null)) {
             return Ok(Value::Null);
         }
-        spend(CALL_STEPS + call.arguments.iter().map(Value::text_bytes).sum::<usize>())?;
+        spend(CALL_STEPS + (0..call.count()).map(|place| call.text(place).len()).sum::<usize>())?;
         let result = (self.definition.body)(call)?;
         spend(result.text_bytes()).map(|()| result)
     }
@@ -180,21 +239,24 @@ impl ScalarUDFImpl for Scalar {
     }
 
     fn invoke_with_args(&self, batch: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let value =
-            |scalar: &ScalarValue| values::value(scalar).ok_or_else(|| invalid("an argument has the wrong type"));
         let constant = |argument: &ColumnarValue| match argument {
-            ColumnarValue::Scalar(scalar) => value(scalar),
+            ColumnarValue::Scalar(scalar) => values::value(scalar).ok_or_else(wrong_type),
             ColumnarValue::Array(_) => Ok(Value::Null),
         };
-        let mut call = self.with(batch.args.iter().map(constant).collect::<Result<_>>()?);
-        if batch.args.iter().all(|argument| matches!(argument, ColumnarValue::Scalar(_))) {
+        let constants = batch.args.iter().map(constant).collect::<Result<Vec<_>>>()?;
+        let (mut call, mut columns) = (self.with(&constants), Vec::new());
+        for (place, argument) in batch.args.iter().enumerate() {
+            if let ColumnarValue::Array(array) = argument {
+                columns.push((place, Column::of(array)?, array.nulls()));
+            }
+        }
+        if columns.is_empty() {
             return Ok(ColumnarValue::Scalar(values::scalar(self.evaluate(&call)?, self.definition.gives)));
         }
         let results = (0..batch.number_rows).map(|row| {
-            for (argument, column) in call.arguments.iter_mut().zip(&batch.args) {
-                if let ColumnarValue::Array(array) = column {
-                    *argument = value(&ScalarValue::try_from_array(array, row)?)?;
-                }
+            for (place, column, nulls) in &columns {
+                let is_null = nulls.is_some_and(|nulls| nulls.is_null(row));
+                call.arguments[*place] = if is_null { Argument::Null } else { column.get(row) };
             }
             self.evaluate(&call)
         });

@@ -1,18 +1,12 @@
 //! String functions. Lengths and places count characters, from 1.
 
 use super::scalar::{Call, Definition, check_length, define};
-use crate::error::{invalid, spend};
+use crate::error::invalid;
 use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
     Value,
 };
 use datafusion::error::Result;
-use regex::{Regex, RegexBuilder};
-use std::rc::Rc;
-
-const MAX_REGEX_BYTES: usize = 1 << 20;
-/// A short pattern can compile to the largest program, so each is charged as if it did.
-const COMPILE_STEPS: usize = 4 * MAX_REGEX_BYTES;
 
 /// The functions whose result can be much longer than any argument.
 pub const GROWING: [&str; 7] = ["concat", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
@@ -51,12 +45,6 @@ pub const FUNCTIONS: &[Definition] = &[
         let digits = c.text(0).strip_prefix("0x").filter(|_| radix == 16).unwrap_or(c.text(0));
         Ok(i64::from_str_radix(digits, radix as u32).map_or(Value::Null, Value::Long))
     }),
-    define("regexp_like", &[Text, Text], 2..=2, Boolean, |c| Ok(Value::Boolean(regex(c)?.is_match(c.text(0))))),
-    define("regexp_extract", &[Text, Text, Long], 2..=3, Text, |c| {
-        let group = regex(c)?.captures(c.text(0)).and_then(|groups| groups.get(usize::try_from(c.long(2)).ok()?));
-        Ok(group.map_or(Value::Null, |group| Value::String(group.as_str().into())))
-    }),
-    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, regexp_replace),
     define("like_escape", &[Text, Text], 2..=2, Text, like_escape),
 ];
 
@@ -74,38 +62,6 @@ fn pad(call: &Call, join: fn(&str, String) -> String) -> Result<Value> {
     let text: String = call.text(0).chars().take(length).collect();
     let padding = call.optional_text(2).unwrap_or(" ").chars().cycle().take(length - text.chars().count());
     Ok(Value::String(join(&text, padding.collect())))
-}
-
-fn regex(call: &Call) -> Result<Rc<Regex>> {
-    spend(call.text(0).len().saturating_mul(call.text(1).len()))?;
-    call.parsed(1, |pattern| {
-        spend(COMPILE_STEPS)?;
-        RegexBuilder::new(pattern).size_limit(MAX_REGEX_BYTES).build().map_err(|error| invalid(error.to_string()))
-    })
-}
-
-/// Replaces every match. `$1` is the first group, and a backslash takes the next character as it is.
-fn regexp_replace(call: &Call) -> Result<Value> {
-    let (text, mut result, mut copied) = (call.text(0), String::new(), 0);
-    for groups in regex(call)?.captures_iter(text) {
-        // Finding the next match may read all the rest of the text.
-        spend(text.len() - copied + call.text(2).len())?;
-        result += &text[copied..groups.get_match().start()];
-        copied = groups.get_match().end();
-        let mut replacement = call.text(2).chars().peekable();
-        while let Some(c) = replacement.next() {
-            match (c, replacement.peek().and_then(|next| next.to_digit(10))) {
-                ('$', Some(group)) => {
-                    replacement.next();
-                    result += groups.get(group as usize).map_or("", |group| group.as_str());
-                }
-                ('\\', _) => result.extend(replacement.next()),
-                _ => result.push(c),
-            }
-            check_length(result.len())?;
-        }
-    }
-    Ok(Value::String(result + &text[copied..]))
 }
 
 /// A `LIKE` pattern with its own escape character, as one that escapes with a backslash.

@@ -20,6 +20,9 @@ pub const ROUND_UP: &str = "to_timestamp_up";
 /// Gives a time that equals no other.
 pub const ROUND_NEVER: &str = "to_timestamp_exact";
 
+/// Monday, 3 January 2000, from which TimescaleDB counts its buckets.
+const TIME_BUCKET_ORIGIN: Millis = 10_959 * DAY;
+
 pub const FUNCTIONS: &[Definition] = &[
     define("time_floor", &[Timestamp, Text, Timestamp, Text], 2..=4, Timestamp, |c| {
         Ok(Value::Long(period_grain(c)?.floor(c.time(0)?)))
@@ -29,6 +32,12 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
     define("date_trunc", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
         Ok(Value::Long(unit_grain(c)?.floor(c.time(1)?)))
+    }),
+    define("date_bin", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
+        Ok(Value::Long(stride_grain(c, 0)?.floor(c.time(1)?)))
+    }),
+    define("time_bucket", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
+        Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN)?.floor(c.time(1)?)))
     }),
     define("date_ceil", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
         Ok(Value::Long(ceil(&unit_grain(c)?, c.time(1)?)))
@@ -84,6 +93,11 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
 ];
 
+/// Whether it names one of these functions. No other depends on the query's zone.
+pub fn defines(name: &str) -> bool {
+    FUNCTIONS.iter().any(|function| function.names == name)
+}
+
 fn period_grain(call: &Call) -> Result<Grain> {
     let origin = call.optional_long(2).map(|_| call.time(2)).transpose()?;
     call.parsed(1, Length::parse)?.grain(origin, call.zone(3)?)
@@ -91,6 +105,13 @@ fn period_grain(call: &Call) -> Result<Grain> {
 
 fn unit_grain(call: &Call) -> Result<Grain> {
     call.parsed(0, Length::unit)?.grain(None, call.zone(2)?)
+}
+
+/// PostgreSQL's buckets, which are all equally long whatever the zone. Months are counted from January.
+fn stride_grain(call: &Call, default_origin: Millis) -> Result<Grain> {
+    let stride = *call.parsed(0, Length::in_words)?;
+    let origin = call.optional_long(2).map(|_| call.time(2)).transpose()?;
+    stride.grain(origin.or(stride.fixed().map(|_| default_origin)), None)
 }
 
 /// The first start of a bucket at or after `time`.
@@ -114,6 +135,10 @@ fn difference(call: &Call) -> Result<Value> {
 }
 
 type Field = fn(&chrono::DateTime<chrono_tz::Tz>) -> i64;
+
+pub fn is_field(name: &str) -> bool {
+    field(name).is_ok()
+}
 
 /// How to extract a field, and a length of wall time over which it does not change.
 fn field(name: &str) -> Result<(Field, Millis)> {
@@ -152,6 +177,8 @@ pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
     Some(match name {
         "time_floor" => (0, Effect::Floor(period_grain(call).ok()?)),
         "date_trunc" => (1, Effect::Floor(unit_grain(call).ok()?)),
+        "date_bin" => (1, Effect::Floor(stride_grain(call, 0).ok()?)),
+        "time_bucket" => (1, Effect::Floor(stride_grain(call, TIME_BUCKET_ORIGIN).ok()?)),
         "time_extract" => (0, within(field(call.text(1)).ok()?.1, call.zone(2).ok()?)),
         "time_format" => (0, within(Pattern::parse(call.optional_text(1)?).ok()?.finest(), call.zone(2).ok()?)),
         "time_shift" if call.zone(3).ok()?.is_none() => {

@@ -6,7 +6,10 @@ use baton_types::{
     ColumnType, TIME, Value,
     scan::{self, Filter, Function},
 };
-use datafusion::logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when};
+use datafusion::{
+    common::Column,
+    logical_expr::{Aggregate, Expr, expr::AggregateFunction, lit, when},
+};
 
 pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
     // A key that is named twice has only one column, and the optimiser has to take the other out first.
@@ -15,8 +18,17 @@ pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
     }
     let schema = aggregate.input.schema();
     let (table, mut outputs, mut columns) = (Translator(&access.table), Outputs::default(), Vec::new());
-    for key in &aggregate.group_expr {
-        columns.push(outputs.value(table.value(&access.inline(key, schema)?)?));
+    let keys = aggregate.group_expr.iter().map(|key| access.inline(key, schema)).collect::<Option<Vec<_>>>()?;
+    for key in &keys {
+        let value = table.value(key)?;
+        // Such a key makes no further groups, so it is computed for each group and not for each row.
+        let is_implied = |column: &Column| keys.contains(&Expr::Column(column.clone()));
+        let inputs = key.column_refs();
+        if key.try_as_col().is_none() && !inputs.is_empty() && inputs.into_iter().all(is_implied) {
+            columns.push(outputs.columns_of(key.clone(), table).ok()?);
+        } else {
+            columns.push(outputs.value(value));
+        }
     }
     for call in &aggregate.aggr_expr {
         let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };

@@ -99,10 +99,20 @@ impl Outputs {
         output(self.values.len() + place_in(&mut self.aggregates, scan::Aggregate { function, filter }))
     }
 
+    /// Asks the scan for the columns that `expr` reads, as they are, and refers to those instead.
+    fn columns_of(&mut self, expr: Expr, table: Translator) -> Result<Expr> {
+        expr.transform_up(|expr| match expr {
+            Expr::Column(_) => self.inputs_of(expr, table).map(Transformed::yes),
+            other => Ok(Transformed::no(other)),
+        })
+        .data()
+    }
+
     /// Asks the scan for what `expr` is computed from, with time as coarse as will do, and refers to that instead.
     fn inputs_of(&mut self, expr: Expr, table: Translator) -> Result<Expr> {
         expr.transform_down(|expr| {
-            let replaced = match (translate::resolution(&expr), &expr) {
+            let grain = if let Expr::ScalarFunction(call) = &expr { translate::resolution(call) } else { None };
+            let replaced = match (grain, &expr) {
                 (Some(grain), _) => {
                     let floor = scan::Expr::TimeFloor(grain);
                     let is_floor = table.value(&expr).as_ref() == Some(&floor);
@@ -269,13 +279,25 @@ impl Access {
     fn finish(mut self, schema: &DFSchema) -> Result<LogicalPlan> {
         let mut columns = std::mem::take(&mut self.columns);
         if !self.grouped {
-            columns = columns.into_iter().map(|it| self.inputs_of(it)).collect::<Result<_>>()?;
+            columns = columns.into_iter().map(|it| self.row_output(it)).collect::<Result<_>>()?;
             self.read_residual()?;
             if self.outputs.values.is_empty() {
                 self.inputs_of(if self.earlier.is_empty() { column(TIME) } else { output(0) })?;
             }
         }
         project_as(self.scan()?, columns, schema)
+    }
+
+    /// Has the scan compute a column of the rows, unless only some of its rows will be kept: then fewer need it afterwards.
+    fn row_output(&mut self, expr: Expr) -> Result<Expr> {
+        let keeps_all =
+            self.residual.is_empty() && self.skip == 0 && self.top.as_ref().is_none_or(|it| it.limit.is_none());
+        match Translator(&self.table).value(&expr) {
+            Some(value) if keeps_all && expr.any_column_refs() || self.outputs.values.contains(&value) => {
+                Ok(self.outputs.value(value))
+            }
+            _ => self.inputs_of(expr),
+        }
     }
 
     fn inputs_of(&mut self, expr: Expr) -> Result<Expr> {
@@ -297,7 +319,7 @@ impl Access {
         let (condition, first) = stages.next().expect("there is at least the last");
         let later = |(condition, scan): (Condition, Scan)| Ok(Arc::new(Scan { filter: condition.bind(&[])?, ..scan }));
         let later = stages.map(later).collect::<Result<_>>()?;
-        let origin = Origin::Scan(Template::new(self.table.name.clone(), condition, first, later));
+        let origin = Origin::Scan(Box::new(Template::new(self.table.name.clone(), condition, first, later)));
         let name = datafusion::common::TableReference::bare(self.table.name.as_str());
         let mut plan = LogicalPlanBuilder::scan(name, Arc::new(Source { origin, schema }), None)?;
         if let Some(residual) = conjunction(self.residual) {

@@ -1,5 +1,5 @@
-//! For a `GROUP BY` that cannot be pushed whole: the scan groups by what the keys and the residual conditions are
-//! computed from, and those finer groups are grouped again. `UPPER(country)` then costs a row per country.
+//! For a `GROUP BY` that cannot be pushed whole, because of its grouping sets, an aggregate such as `LATEST`, or a
+//! condition with a subquery. The scan groups by all that those need, and the finer groups are grouped again.
 
 use super::{Access, Translator, aggregate, column, place_in, project_as, translate};
 use crate::functions::{self, APPROX_DISTINCT};
@@ -79,29 +79,22 @@ pub fn in_two_steps(aggregate: &Aggregate) -> Result<Option<LogicalPlan>> {
     project_as(plan, columns, &aggregate.schema).map(Some)
 }
 
-/// Whether a scan may compute this also for rows that a condition above it will drop.
-fn cannot_fail(expr: &Expr) -> bool {
-    let can_fail = |expr: &Expr| {
-        Ok(matches!(expr, Expr::ScalarFunction(call) if functions::CHECKED.iter().any(|op| op.1 == call.name())))
-    };
-    !expr.exists(can_fail).unwrap_or(true)
-}
-
+/// A key that can fail must not be computed for rows that a condition above the scan will drop.
 fn finer_key(key: Expr, access: &mut Access) -> Result<Expr> {
-    match Translator(&access.table).value(&key).filter(|_| access.residual.is_empty() || cannot_fail(&key)) {
+    match Translator(&access.table).value(&key).filter(|value| access.residual.is_empty() || !value.can_fail()) {
         Some(value) => Ok(access.outputs.value(value)),
         None => access.inputs_of(key),
     }
 }
 
 fn step(expr: Expr, access: &Access) -> Option<Step> {
-    let safe = cannot_fail(&expr);
     let Expr::AggregateFunction(call) = expr else { return None };
     let table = Translator(&access.table);
     let mut pushed = call.clone();
     let above = pushed.params.filter.take_if(|filter| table.filter(filter).is_none()).map(|filter| *filter);
-    if (safe || (access.residual.is_empty() && above.is_none()))
-        && let Some((function, filter)) = aggregate::translate(&pushed, table)
+    let sees_only_its_rows = access.residual.is_empty() && above.is_none();
+    if let Some((function, filter)) = aggregate::translate(&pushed, table)
+        && (sees_only_its_rows || !(filter.can_fail() || function.argument().is_some_and(scan::Expr::can_fail)))
         && !matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
     {
         return Some(Step::Merge(function, filter, above));

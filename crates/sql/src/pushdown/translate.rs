@@ -1,8 +1,9 @@
 //! DataFusion's expressions as a scan's. `None` means that a scan cannot compute exactly the same.
 
 use crate::{
+    buckets,
     functions::{
-        CHECKED, Scalar, canonical,
+        CHECKED, Scalar, canonical, kernel,
         time::{self, Effect},
     },
     template::{self, Comparison, Condition, Hole},
@@ -14,9 +15,14 @@ use baton_types::{
     time::Period,
 };
 use datafusion::{
+    arrow::datatypes::{DataType, Field},
     common::DFSchema,
-    logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, expr::ScalarFunction, utils::split_binary},
+    logical_expr::{
+        BinaryExpr, Case, Expr, ExprSchemable, Operator, ReturnFieldArgs, Volatility, expr::ScalarFunction, lit,
+        utils::split_binary,
+    },
 };
+use std::sync::Arc;
 
 /// Translates expressions over this table's columns.
 #[derive(Clone, Copy)]
@@ -154,7 +160,7 @@ impl Translator<'_> {
     }
 
     fn plain(self, expr: &Expr) -> Option<scan::Expr> {
-        let arithmetic = |left, operator, right| {
+        let arithmetic = |left: &Expr, operator, right: &Expr| {
             let (left, right) = (self.plain(left)?, self.plain(right)?);
             let fits = left.kind().is_number() && left.kind() == right.kind();
             fits.then(|| scan::Expr::Arithmetic(Box::new(left), operator, Box::new(right)))
@@ -163,10 +169,10 @@ impl Translator<'_> {
             Expr::Alias(alias) => self.plain(&alias.expr),
             Expr::Column(column) => self.0.column(&column.name).cloned().map(scan::Expr::Column),
             Expr::Literal(it, _) => Some(scan::Expr::Literal(values::value(it)?, values::kind(&it.data_type())?)),
-            Expr::Cast(cast) if values::kind(cast.field.data_type()) == Some(ColumnType::Double) => {
-                let long = self.plain(&cast.expr).filter(|value| value.kind() == ColumnType::Long)?;
-                Some(scan::Expr::ToDouble(Box::new(long)))
-            }
+            Expr::Cast(cast) => self.cast(scan::Call::CAST, &cast.expr, cast.field.data_type()),
+            Expr::TryCast(cast) => self.cast(scan::Call::TRY_CAST, &cast.expr, cast.field.data_type()),
+            // The negative of a long is a subtraction by now.
+            Expr::Negative(double) => arithmetic(double, scan::Operator::Multiply, &lit(-1.0)),
             Expr::BinaryExpr(it) => arithmetic(&it.left, CHECKED.iter().find(|op| op.0 == it.op)?.2, &it.right),
             Expr::Case(case) => self.case(case),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..], effect(call)) {
@@ -179,11 +185,42 @@ impl Translator<'_> {
                         Box::new(value),
                     ))
                 }
-                (name, [left, right], _) => arithmetic(left, CHECKED.iter().find(|op| op.1 == name)?.2, right),
-                _ => None,
+                (name, [left, right], _) if let Some(op) = CHECKED.iter().find(|op| op.1 == name) => {
+                    arithmetic(left, op.2, right)
+                }
+                _ => self.call(call),
             },
             _ => None,
         }
+    }
+
+    fn cast(self, name: &str, value: &Expr, to: &DataType) -> Option<scan::Expr> {
+        let (value, kind) = (self.plain(value)?, values::kind(to)?);
+        if (value.kind(), kind) == (ColumnType::Long, ColumnType::Double) {
+            return Some(scan::Expr::ToDouble(Box::new(value)));
+        }
+        // Between times and strings there are our own functions. What is left of such casts is DataFusion's affair.
+        if [value.kind(), kind].contains(&ColumnType::Timestamp) {
+            return None;
+        }
+        Some(kernel::call(name, vec![value], kind, None))
+    }
+
+    fn call(self, call: &ScalarFunction) -> Option<scan::Expr> {
+        if call.func.signature().volatility != Volatility::Immutable {
+            return None;
+        }
+        let mut arguments = call.args.iter().map(|argument| self.plain(argument)).collect::<Option<Vec<_>>>()?;
+        // A function that needs only the hour of a row reads only that. Then summaries serve it, and it is computed once for each hour.
+        if let Some(grain) = resolution(call).filter(|grain| *grain != Grain::every(1)) {
+            arguments.iter_mut().for_each(|argument| buckets::coarsen(argument, &grain));
+        }
+        let fields: Vec<_> = arguments.iter().map(|it| Arc::new(Field::new("", it.kind().arrow(), true))).collect();
+        let types = ReturnFieldArgs { arg_fields: &fields, scalar_arguments: &vec![None; fields.len()] };
+        let kind = values::kind(call.func.return_field_from_args(types).ok()?.data_type())?;
+        let name = call.name();
+        let zone = Scalar::of(call).filter(|_| time::defines(name)).and_then(Scalar::zone);
+        Some(kernel::call(name, arguments, kind, zone))
     }
 
     fn case(self, case: &Case) -> Option<scan::Expr> {
@@ -236,15 +273,14 @@ pub fn is_time(expr: &Expr) -> bool {
 /// For a call that is all literals but for its time: that time, and what is done with it.
 fn effect(call: &ScalarFunction) -> Option<(&Expr, Effect)> {
     let arguments: Vec<_> = call.args.iter().map(literal).collect();
-    let known = Scalar::of(call)?.with(arguments.iter().map(|it| it.clone().unwrap_or(Value::Null)).collect());
-    let (time, effect) = time::effect(call.name(), &known)?;
+    let known: Vec<_> = arguments.iter().map(|it| it.clone().unwrap_or(Value::Null)).collect();
+    let (time, effect) = time::effect(call.name(), &Scalar::of(call)?.with(&known))?;
     let others_known = arguments.iter().enumerate().all(|(place, it)| place == time || it.is_some());
     others_known.then(|| (&call.args[time], effect))
 }
 
-/// Buckets within which `expr` is the same, if it is a function of `__time` alone and we know of any.
-pub fn resolution(expr: &Expr) -> Option<Grain> {
-    let Expr::ScalarFunction(call) = expr else { return None };
+/// Buckets within which `call` gives the same, if it is a function of `__time` alone and we know of any.
+pub fn resolution(call: &ScalarFunction) -> Option<Grain> {
     let (time, Effect::Floor(grain) | Effect::Within(grain)) = effect(call)? else { return None };
     if is_time(time) {
         return Some(grain);

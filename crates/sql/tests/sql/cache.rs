@@ -92,7 +92,7 @@ async fn a_sliding_window_keeps_its_scan() {
     for (condition, with_parameter) in [
         ("__time >= TIMESTAMP '@' AND __time < NOW()", false),
         ("\"__time\" BETWEEN '@' AND CURRENT_TIMESTAMP - INTERVAL '1' HOUR AND won", false),
-        ("__time >= CAST(TIME_PARSE('@') AS DATE) AND UPPER(Country) = 'DE'", false),
+        ("__time >= CAST(TIME_PARSE('@') AS DATE) AND (Country LIKE domain OR Country = 'DE')", false),
         ("TIME_IN_INTERVAL(__time, '@/P1Y') -- asked at @", false),
         ("__time > ?", true),
     ] {

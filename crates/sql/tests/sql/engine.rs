@@ -75,10 +75,18 @@ fn a_condition_becomes_a_whole_filter_or_an_error() {
     assert_eq!(ENGINE.filter("domain IN ('b', 'a') AND __time < DATE '1970-01-02'", &spec), Ok(expected));
     assert_eq!(ENGINE.filter("1 = 1", &spec), Ok(Filter::TRUE));
     assert_eq!(ENGINE.filter("cost = NULL", &spec), Ok(Filter::Any(Vec::new())));
+    let can_fail = |text| ENGINE.filter(text, &spec).unwrap().can_fail();
+    for text in ["UPPER(domain) = 'A'", "LENGTH(LOWER(domain)) > 3", "TRY_CAST(domain AS BIGINT) = 1", "LN(price) > 0"]
+    {
+        assert!(!can_fail(text), "{text}");
+    }
+    for text in ["REGEXP_LIKE(domain, 'a')", "CAST(domain AS BIGINT) = 1", "SQRT(price) > 1", "REPEAT(domain, 9) = ''"]
+    {
+        assert!(can_fail(text), "{text}");
+    }
     for text in [
         "",
-        "UPPER(domain) = 'A'",
-        "won AND REGEXP_LIKE(domain, 'a')",
+        "won AND domain LIKE Country",
         "nothing = 1",
         "cost",
         "cost = ?",

@@ -59,14 +59,16 @@ const GRAMMAR: &[(&str, &str)] = &[
         {long} {not} IN ({n}, NULL)\n{long} {not} BETWEEN {n} AND {n}\n{value} IS {not} NULL\ncost {op} '{n}'
         {string} IS {not} DISTINCT FROM {s}\n{long} IS {not} DISTINCT FROM {long}\nwon {op} FALSE\n{n} {op} {n}
         {string} {not} LIKE {like}\n{string} {not} ILIKE {like}\nREGEXP_LIKE(domain, '^[ab]')
-        CONTAINS_STRING({string}, {s})\ndomain = {s} AND domain = {s}",
+        CONTAINS_STRING({string}, {s})\ndomain = {s} AND domain = {s}\nICONTAINS_STRING({string}, {s})
+        STARTS_WITH({string}, {s})\nENDS_WITH({string}, {string})\nREGEXP_LIKE({string}, {regex})\nISNAN({double})
+        CAST({long} AS BOOLEAN)\nTRY_CAST({string} AS BOOLEAN)\nCASE WHEN cost >= 0 THEN SQRT(cost) END > {d}",
     ),
     (
         "when",
         "__time {op} {t}\n{time} {op} {t}\n{t} {op} {time}\n{time} {not} BETWEEN {t} AND {t}\n{time} {not} IN ({t}, {t})
         ({when} OR {when})\nNOT ({when})\n(__time >= {t} AND __time < {t} AND {test} OR __time > {t})
         TIME_IN_INTERVAL({time}, '2026-11-01T0{digit}/PT{digit}H')\nTIMESTAMP_TO_MILLIS(__time) {op} {ms}
-        EXTRACT(HOUR FROM __time) {op} {n}",
+        EXTRACT(HOUR FROM __time) {op} {n}\nEXTRACT(EPOCH FROM {time}) {op} {seconds}\n{bucket} {op} {seconds}",
     ),
     (
         "t",
@@ -77,32 +79,75 @@ const GRAMMAR: &[(&str, &str)] = &[
     ("op", "=\n<>\n<\n<=\n>\n>="),
     ("not", " \nNOT"),
     ("like", "'a%'\n'%'\n'_.com'\n'%\\_\\%%'\n''\n'%E'\n'ü%'\n'a.com'"),
-    ("key", "domain\nCountry\n{value}\n{value}\n{floor}\n({test})\nbig"),
+    ("regex", "'[a-c]'\n'(?i)(d)(E)?'\n'^$'\n''\n'\\w\\w'\n'(.)\\.(.*)$'\n'本|ü'"),
+    ("key", "domain\nCountry\n{value}\n{value}\n{floor}\n({test})\nbig\n{bucket}"),
+    (
+        "bucket",
+        "FLOOR(EXTRACT(EPOCH FROM __time) / 3600) * 3600\nTIMESTAMP_TO_MILLIS(__time) / 1000 / 900 * 900
+        FLOOR(EXTRACT(EPOCH FROM __time) / 86400.0) * 86400\nEXTRACT(EPOCH FROM {floor})
+        (EXTRACT(EPOCH FROM __time) - EXTRACT(EPOCH FROM __time) % 7200)\nEXTRACT(EPOCH FROM {floor}) / 7 * 7",
+    ),
     ("value", "won\n{string}\n{long}\n{double}\n{time}"),
     (
         "string",
         "domain\nCountry\ndomain\nUPPER({string})\nCOALESCE({string}, {s})\nCASE WHEN {test} THEN {string} ELSE {s} END
-        NULLIF({string}, {s})\nSUBSTRING({string}, 1, 1)\n{string} || Country\nTIME_FORMAT(__time, 'EEE HH')",
+        NULLIF({string}, {s})\nSUBSTRING({string}, 1, 1)\n{string} || Country\nTIME_FORMAT(__time, 'EEE HH')
+        {string_call}\n{string_call}\n{string_call}\n{string_call}",
+    ),
+    (
+        "string_call",
+        "LOWER(domain)\nLOWER({string})\nINITCAP({string})\nREVERSE({string})\nTRIM({string})\nBTRIM({string}, {s})
+        LTRIM({string}, {string})\nRTRIM({string}, 'mgE')\nLEFT({string}, {long})\nRIGHT({string}, {n})
+        SUBSTRING({string}, {long})\nSPLIT_PART({string}, '.', {digit})\nTRANSLATE({string}, {string}, '本x')
+        LPAD({string}, {n}, {s})\nRPAD({string}, cost)\nREPEAT({string}, cost)\nREPLACE({string}, {s}, {string})
+        CONCAT({string}, {value})\nREGEXP_EXTRACT({string}, {regex}, {n} % 3)\nREGEXP_REPLACE({string}, {regex}, '<$1>')
+        CAST({value} AS VARCHAR)\nGREATEST({string}, {string})\nLEAST({string}, {s})\nTIME_FORMAT({time})
+        HUMAN_READABLE_BINARY_BYTE_FORMAT(big)\nHUMAN_READABLE_DECIMAL_BYTE_FORMAT({long} * 999, 1)
+        HUMAN_READABLE_DECIMAL_FORMAT({double})\nCOALESCE({string}, {string}, {s})",
+    ),
+    (
+        "long_call",
+        "STRPOS(domain, '.')\nSTRPOS({string}, {string})\nPARSE_LONG(LEFT({string}, 2), 16)\nTRY_CAST({string} AS BIGINT)
+        CAST(price AS BIGINT)\nCAST(won AS BIGINT)\nGREATEST({long}, {long})\nLEAST({long}, {n})\nROUND({long} * 7, -1)
+        BITWISE_AND({long}, big) % 100\nBITWISE_OR({long}, {n})\nBITWISE_XOR({long}, {long})\nBITWISE_COMPLEMENT({long})
+        BITWISE_SHIFT_LEFT({long}, {n})\nBITWISE_SHIFT_RIGHT({long}, cost)\nBITWISE_CONVERT_DOUBLE_TO_LONG_BITS({double}) % 97
+        TIMESTAMPDIFF(HOUR, {time}, {time})\nEXTRACT(MILLISECOND FROM {time})\nEXTRACT(DOW FROM {time})",
+    ),
+    (
+        "double_call",
+        "CEIL(price)\nABS({double})\nROUND({double} / 3, {n})\nTRUNCATE({double} / 3, 1)\nSIGNUM({double})\nCBRT({double})
+        SQRT(ABS({double}))\nEXP(price)\nLN({double})\nLOG({double})\nLOG(2, {double})\nLOG2({long})\nLOG10({double} + 1)
+        POWER({double}, 2)\nSIN({double})\nCOS({double})\nTAN(price)\nCOT(price)\nASIN({double})\nACOS({double})
+        ATAN({double})\nATAN2({double}, {double})\nDEGREES({double})\nRADIANS({double})\nGREATEST({double}, {double})
+        TRY_CAST({string} AS DOUBLE)\nBITWISE_CONVERT_LONG_BITS_TO_DOUBLE(big)",
     ),
     (
         "long",
         "cost\ncost\ncost\n({long} + {long})\n({long} - {n})\n({long} * {n})\n({long} / 3)\n({long} % 4)\n(-{long})
         SAFE_DIVIDE({long}, {long})\nCASE WHEN {test} THEN {long} END\nCASE WHEN {test} THEN {long} ELSE 0 END
         CASE WHEN {test} THEN 1 ELSE 0 END\nCASE Country WHEN {s} THEN {n} WHEN {s} THEN {long} END\nLENGTH({string})
-        ABS({long})\nNVL({long}, {n})\nEXTRACT(DAY FROM __time)\nTIME_EXTRACT(__time, 'HOUR', 'Australia/Lord_Howe')",
+        ABS({long})\nNVL({long}, {n})\nEXTRACT(DAY FROM __time)\nTIME_EXTRACT(__time, 'HOUR', 'Australia/Lord_Howe')
+        {long_call}\n{long_call}\n{long_call}\n{long_call}",
     ),
     (
         "double",
         "price\nprice\nCAST({long} AS DOUBLE)\n({double} * {d})\n({double} + {long})\n({double} / 4)\n(-{double})
-        CASE WHEN {test} THEN {double} ELSE 0 END\nFLOOR({double})",
+        CASE WHEN {test} THEN {double} ELSE 0 END\nFLOOR({double})
+        ROUND(64 * {double_call})\nROUND(64 * {double_call})\nROUND(64 * {double_call})",
     ),
-    ("time", "__time\n__time\n{floor}\n{floor}\n(__time + INTERVAL '1' HOUR)\nTIME_CEIL(__time, 'PT1H')"),
+    (
+        "time",
+        "__time\n__time\n__time\n{floor}\n{floor}\n{floor}\n(__time + INTERVAL '1' HOUR)\nTIME_CEIL(__time, 'PT1H')
+        CEIL({time} TO DAY)\nTIMESTAMPADD(MONTH, cost, {time})\nTIME_PARSE(TIME_FORMAT({time}, 'yyyy-MM-dd HH'))
+        TO_TIMESTAMP({bucket})\nCAST(CAST({time} AS VARCHAR) AS TIMESTAMP)\nDATE_TRUNC('hour', {time})",
+    ),
     (
         "floor",
         "DATE_TRUNC('hour', __time)\nDATE_TRUNC('day', __time, 'America/Havana')\nFLOOR(__time TO MONTH)
         TIME_FLOOR(CAST(__time AS TIMESTAMP), 'PT15M')\nTIME_FLOOR(__time, 'PT90M', NULL, 'America/New_York')
         TIME_FLOOR(__time, 'PT6H', TIMESTAMP '2026-01-01 01:00:00')\nCAST(__time AS DATE)\nTIME_FLOOR(__time, 'P1W')
-        TIME_SHIFT(TIME_FLOOR(TIME_SHIFT(__time, 'P1D', 1), 'P1W'), 'P1D', -1)",
+        TIME_SHIFT(TIME_FLOOR(TIME_SHIFT(__time, 'P1D', 1), 'P1W'), 'P1D', -1)
+        DATE_BIN(INTERVAL '90 minutes', __time, TIMESTAMP '2001-01-01')\nTIME_BUCKET('3600.000s', __time)",
     ),
     (
         "exact",
@@ -146,6 +191,7 @@ fn expand(symbol: &str, depth: usize, form: &mut StdRng, random: &mut StdRng) ->
             "n" => random.random_range(0..7).to_string(),
             "d" => (*["0.0", "0.5", "3.0", "0.0", "2.5", "-0.0"].choose(random).unwrap()).into(),
             "digit" => random.random_range(1..4).to_string(),
+            "seconds" => (instant(random) / 1_000).to_string(),
             "ms" => instant(random).to_string(),
             "text" => {
                 let text = time::format(instant(random)).replace('T', " ");

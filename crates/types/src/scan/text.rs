@@ -1,6 +1,6 @@
 //! Expressions, filters and aggregates as text: briefly for people, or as [`Sql`] for a table file.
 
-use super::{Aggregate, Expr, Filter, Function};
+use super::{Aggregate, Call, Expr, Filter, Function};
 use crate::{ColumnType, Grain, Span, Value, time, time::Period};
 use std::{fmt, ops::Bound};
 
@@ -83,6 +83,22 @@ impl Style {
         format!("FLOOR(__time TO {period}{})", grain.zone.map_or(String::new(), |zone| format!(" IN {zone}")))
     }
 
+    fn call(self, call: &Call) -> String {
+        let (name, arguments) = (call.name.to_uppercase(), join(call.arguments.iter().map(|it| self.expr(it)), ", "));
+        if [Call::CAST, Call::TRY_CAST].contains(&call.name.as_str()) {
+            let kind = match call.kind {
+                ColumnType::Long => "BIGINT",
+                ColumnType::Double => "DOUBLE",
+                ColumnType::String => "VARCHAR",
+                ColumnType::Boolean => "BOOLEAN",
+                ColumnType::Timestamp => "TIMESTAMP",
+            };
+            return format!("{name}({arguments} AS {kind})");
+        }
+        // SQL has no way to give a zone to every function that uses the query's, so such a call cannot be read back.
+        format!("{name}({arguments}{})", call.zone.map_or(String::new(), |zone| format!(" IN {zone}")))
+    }
+
     fn expr(self, value: &Expr) -> String {
         let (expr, filter) = (|it: &Expr| self.expr(it), |it: &Filter| self.filter(it));
         match value {
@@ -90,6 +106,7 @@ impl Style {
             Expr::Column(column) => column.name.clone(),
             Expr::Literal(value, kind) => self.literal(value, *kind),
             Expr::TimeFloor(grain) => self.time_floor(grain),
+            Expr::Call(call) => self.call(call),
             Expr::ToDouble(long) if self == Self::Sql => format!("CAST({} AS DOUBLE)", expr(long)),
             Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
             Expr::Arithmetic(left, operator, right) => {

@@ -1,0 +1,178 @@
+//! Computes an expression of a single input once for each value of that input, and not for each row.
+//!
+//! The input is a column of strings, a narrow range of numbers, or a bucket of time. When a batch has values that are
+//! new, the expression is evaluated in the first row that has each. So it never sees a value that no selected row has,
+//! which matters both for speed and for expressions that can fail. See journal/functions.md.
+
+use super::{
+    Columns,
+    batch::Batch,
+    cost::RowCost,
+    slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
+    term::Term,
+};
+use crate::{error::Result, partial::dictionary::UNKNOWN, vector::Vector};
+use baton_types::scan::Expr;
+
+/// Without a function, an expression of numbers is so quick that only a table in the processor's cache can beat it.
+const MAX_CHEAP_SLOTS: usize = 1 << 14;
+/// What finding a row's entry takes at most, in nanoseconds, and the bytes of the buffers for it.
+const ROW_NANOS: usize = 20;
+const ROW_BYTES: usize = 32;
+
+/// What an expression reads.
+#[derive(Default)]
+pub(crate) struct Inputs<'a> {
+    first: Option<&'a Expr>,
+    has_others: bool,
+    has_call: bool,
+}
+
+impl<'a> Inputs<'a> {
+    pub fn of(expressions: impl IntoIterator<Item = &'a Expr>) -> Self {
+        let mut inputs = Self::default();
+        for expr in expressions {
+            expr.walk(&mut |part| match part {
+                Expr::Column(_) | Expr::TimeFloor(_) => inputs.has_others |= *inputs.first.get_or_insert(part) != part,
+                Expr::Call(_) => inputs.has_call = true,
+                _ => {}
+            });
+        }
+        inputs
+    }
+}
+
+/// Remembers a number for each slot. What the number stands for is up to its user.
+pub(crate) struct Memo<'a> {
+    slots: Slots<'a>,
+    count: usize,
+    /// Empty until enough rows have come for it to pay.
+    table: Vec<u32>,
+    has_room: bool,
+    rows_seen: usize,
+    wanted: Vec<u32>,
+    keys: Vector,
+    firsts: Batch,
+}
+
+impl<'a> Memo<'a> {
+    /// `None` unless there is exactly one input, and it has few enough values.
+    pub fn of(inputs: Inputs<'a>, columns: Columns<'a>) -> Result<Option<Box<Self>>> {
+        let Some(input) = inputs.first.filter(|_| !inputs.has_others) else { return Ok(None) };
+        let Some((slots, count)) = Slots::of(&Term::bind(input, columns)?) else { return Ok(None) };
+        if count > MAX_CHEAP_SLOTS && !inputs.has_call && !slots.are_strings() {
+            return Ok(None);
+        }
+        let (table, wanted, keys, firsts) = Default::default();
+        Ok(Some(Box::new(Self { slots, count, table, has_room: false, rows_seen: 0, wanted, keys, firsts })))
+    }
+
+    pub fn slots(&self) -> usize {
+        self.count
+    }
+
+    /// Asks for room for the table and for `more_bytes`, without which it is never used. `inner` adds the cost of the
+    /// expression itself, whose parts then need no tables of their own.
+    pub fn add_cost(&mut self, more_bytes: usize, cost: &mut RowCost, inner: impl FnOnce(&mut RowCost)) {
+        self.has_room = cost.grant_table(self.count * size_of::<u32>() + more_bytes);
+        cost.add(ROW_NANOS, ROW_BYTES);
+        cost.without_tables(inner);
+    }
+
+    /// Notes that a batch has come, and returns whether to [`Self::look_up`] its rows.
+    pub fn pays_for(&mut self, batch: &Batch) -> bool {
+        self.rows_seen += batch.len();
+        self.has_room && self.rows_seen >= self.count / SLOTS_PER_ROW && batch.len() > 0
+    }
+
+    /// As [`Self::look_up`] if there is a memo and it pays. Otherwise `compute` is given the whole batch.
+    pub fn look_up_or_compute(
+        memo: &mut Option<Box<Self>>,
+        batch: &Batch,
+        numbers: &mut Vec<u32>,
+        compute: impl FnOnce(&Batch, &mut Vec<u32>) -> Result<()>,
+    ) -> Result<()> {
+        if let Some(memo) = memo
+            && memo.pays_for(batch)
+        {
+            return memo.look_up(batch, numbers, compute);
+        }
+        numbers.clear();
+        compute(batch, numbers)
+    }
+
+    pub fn forget(&mut self) {
+        self.table.fill(UNKNOWN);
+    }
+
+    /// Replaces `numbers` with each row's. `compute` fills an empty list for a batch of rows whose slots are all new.
+    pub fn look_up(
+        &mut self,
+        batch: &Batch,
+        numbers: &mut Vec<u32>,
+        compute: impl FnOnce(&Batch, &mut Vec<u32>) -> Result<()>,
+    ) -> Result<()> {
+        self.table.resize(self.count, UNKNOWN);
+        self.slots.read(batch, &mut self.keys, &mut self.wanted);
+        look_up_or_find(&mut self.table, &self.wanted, numbers, |new, found| {
+            batch.subset(new.positions, &mut self.firsts);
+            compute(&self.firsts, found)
+        })
+    }
+}
+
+/// A term with the values that it has given so far.
+pub(crate) struct Memoized<'a> {
+    term: Term<'a>,
+    /// For each slot, its place in `known`.
+    memo: Box<Memo<'a>>,
+    known: Vector,
+    places: Vec<u32>,
+}
+
+impl<'a> Memoized<'a> {
+    /// When the values outgrow this, they are forgotten. Those that are common are soon known again.
+    const MAX_KNOWN_BYTES: usize = 2 << 20;
+
+    /// Gives `term` as it is if `expr`, to which it is bound, cannot be memoized.
+    pub fn wrap(term: Term<'a>, expr: &'a Expr, columns: Columns<'a>) -> Result<Term<'a>> {
+        Ok(match Memo::of(Inputs::of([expr]), columns)? {
+            Some(memo) => {
+                Term::Memoized(Box::new(Self { term, memo, known: Vector::new(expr.kind()), places: Vec::new() }))
+            }
+            None => term,
+        })
+    }
+
+    pub fn longest(&self) -> usize {
+        self.term.longest()
+    }
+
+    pub fn add_cost(&mut self, cost: &mut RowCost) {
+        let longest = self.longest();
+        let all_bytes = self.memo.slots().saturating_mul(size_of::<i64>() + size_of::<bool>() + longest);
+        // A vector has up to twice the capacity that it needs.
+        self.memo.add_cost(2 * all_bytes.min(Self::MAX_KNOWN_BYTES), cost, |cost| self.term.add_cost(cost));
+        cost.add_text(2 * longest);
+    }
+
+    pub fn eval(&mut self, batch: &Batch, to: &mut Vector) -> Result<()> {
+        let Self { term, memo, known, places } = self;
+        if !memo.pays_for(batch) {
+            return term.eval(batch, to);
+        }
+        if known.len() * size_of::<i64>() + known.bytes.len() > Self::MAX_KNOWN_BYTES {
+            memo.forget();
+            known.clear_text(known.is_text);
+            known.words.clear();
+        }
+        memo.look_up(batch, places, |firsts, places| {
+            term.eval(firsts, to)?;
+            places.extend((known.len() as u32..).take(firsts.len()));
+            known.append(to);
+            Ok(())
+        })?;
+        known.gather(places, to);
+        Ok(())
+    }
+}

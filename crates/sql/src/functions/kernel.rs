@@ -1,0 +1,210 @@
+//! Runs the scalar functions inside scans, on the nodes that hold the data. See [`baton_types::functions`].
+
+use super::{Library, calendar::parse_zone, regexp, scalar::MAX_STRING_BYTES};
+use crate::{error::classify, values};
+use baton_types::{
+    ColumnType, QueryError, Value,
+    functions::{Kernel, WorstCase},
+    scan::{Call, Expr},
+};
+use chrono_tz::Tz;
+use datafusion::{
+    arrow::{
+        array::ArrayRef,
+        compute::{CastOptions, cast_with_options},
+        datatypes::{Field, FieldRef},
+    },
+    common::{ScalarValue, format::DEFAULT_CAST_OPTIONS},
+    config::ConfigOptions,
+    error::Result,
+    logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF},
+};
+use std::sync::{Arc, LazyLock};
+
+/// These give a result for any arguments. Any other is taken to be able to fail, unless [`is_total`] knows better.
+const TOTAL: &str = "acos asin atan atan2 bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
+    bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
+    initcap isnan least length ln log log10 log2 lower radians reverse signum sin starts_with strpos tan \
+    timestamp_to_millis try_cast upper";
+
+/// A place in a string up to this cannot overflow.
+const MAX_PLACE: i64 = 1 << 30;
+
+/// What a function of a few numbers takes at most, and one that reads a calendar or formats a number, in nanoseconds.
+const CALL_NANOS: usize = 50;
+const SLOW_CALL_NANOS: usize = 500;
+/// What a function takes at most for each byte that it reads or writes, as when it changes the case of Greek text.
+const BYTE_NANOS: usize = 4;
+/// The text of any number or time fits in this many bytes.
+const NUMBER_BYTES: usize = 400;
+/// No scan may make a string of this length, so any longer bound is as good. It keeps nested bounds from overflowing.
+const ENDLESS_BYTES: usize = 1 << 40;
+const CHARACTER_BYTES: usize = 4;
+/// Changing the case of a text makes it at most this many times longer, however often that is done.
+const CASE_GROWTH: usize = 3;
+/// How much longer the result of `TIME_FORMAT` can be than its pattern.
+const FORMAT_GROWTH: usize = 32;
+
+static LIBRARY: LazyLock<Library> = LazyLock::new(Library::new);
+static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
+
+/// Lets the scans of this process call functions. Every node must do this before it scans.
+pub fn install_functions() {
+    baton_types::functions::install(|call| Ok(Box::new(BoundCall::new(call)?)));
+}
+
+/// Whether the function gives a result for any values of those arguments that are not literals.
+fn is_total(name: &str, arguments: &[Expr], kind: ColumnType) -> bool {
+    let is_small = |argument: &Expr| matches!(argument, Expr::Literal(Value::Long(1..=MAX_PLACE), _));
+    match (name, arguments) {
+        (Call::CAST, _) => kind == ColumnType::String,
+        ("round" | "trunc", _) => kind == ColumnType::Double,
+        ("btrim" | "ltrim" | "rtrim", [_]) => true,
+        ("left" | "right" | "substr", [_, places @ ..]) => places.iter().all(is_small),
+        ("split_part", [_, _, place]) => is_small(place),
+        ("time_extract", [Expr::TimeFloor(_), Expr::Literal(Value::String(field), _), zone @ ..]) => {
+            let is_zone = |zone: &Expr| matches!(zone, Expr::Literal(Value::String(it), _) if parse_zone(it).is_ok());
+            super::time::is_field(field) && zone.iter().all(is_zone)
+        }
+        _ => TOTAL.split(' ').any(|total| total == name),
+    }
+}
+
+/// The call, which says whether it can fail.
+pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>) -> Expr {
+    let is_total = is_total(name, &arguments, kind);
+    // The bound on a string that is made from a computed one grows with each level, until a scan refuses it as too costly.
+    let is_computed = |argument: &Expr| !matches!(argument, Expr::Column(_) | Expr::Literal(..));
+    let may_grow = kind == ColumnType::String && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
+    Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
+}
+
+enum Body {
+    Function(Arc<ScalarUDF>),
+    Cast(CastOptions<'static>),
+}
+
+struct BoundCall {
+    name: String,
+    body: Body,
+    /// Each argument's value, if it is a literal.
+    literals: Vec<Option<ScalarValue>>,
+    arguments: Vec<FieldRef>,
+    result: FieldRef,
+}
+
+impl BoundCall {
+    fn new(call: &Call) -> Result<Self, QueryError> {
+        let body = match call.name.as_str() {
+            Call::CAST => Body::Cast(DEFAULT_CAST_OPTIONS),
+            Call::TRY_CAST => Body::Cast(CastOptions { safe: true, ..DEFAULT_CAST_OPTIONS }),
+            name => {
+                let function = super::scalar(name, call.zone).or_else(|| LIBRARY.scalars.get(name).cloned());
+                Body::Function(function.ok_or_else(|| QueryError::Unsupported(format!("a node lacks {name}")))?)
+            }
+        };
+        let literal = |argument: &Expr| match argument {
+            Expr::Literal(value, kind) => Some(values::scalar(value.clone(), *kind)),
+            _ => None,
+        };
+        let field = |kind: ColumnType| Arc::new(Field::new("", kind.arrow(), true));
+        Ok(Self {
+            name: call.name.clone(),
+            body,
+            literals: call.arguments.iter().map(literal).collect(),
+            arguments: call.arguments.iter().map(|argument| field(argument.kind())).collect(),
+            result: field(call.kind),
+        })
+    }
+
+    fn invoke(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef> {
+        let mut columns = columns.into_iter();
+        let argument = |literal: &Option<ScalarValue>| match literal {
+            Some(literal) => ColumnarValue::Scalar(literal.clone()),
+            None => ColumnarValue::Array(columns.next().expect("there is a column for each other argument")),
+        };
+        let args: Vec<_> = self.literals.iter().map(argument).collect();
+        match &self.body {
+            Body::Cast(options) => Ok(cast_with_options(&args[0].to_array(rows)?, self.result.data_type(), options)?),
+            Body::Function(function) => {
+                let call = ScalarFunctionArgs {
+                    args,
+                    arg_fields: self.arguments.clone(),
+                    number_rows: rows,
+                    return_field: self.result.clone(),
+                    config_options: OPTIONS.clone(),
+                };
+                function.invoke_with_args(call)?.into_array(rows)
+            }
+        }
+    }
+
+    fn literal(&self, place: usize) -> Option<Value> {
+        values::value(self.literals.get(place)?.as_ref()?)
+    }
+
+    /// The bytes of the longest result, given those of each argument.
+    fn longest_result(&self, bytes: &[usize]) -> usize {
+        if *self.result.data_type() != ColumnType::String.arrow() {
+            return 0;
+        }
+        let bytes_of = |place: usize| bytes.get(place).copied().unwrap_or(0);
+        let count = match self.literal(1) {
+            Some(Value::Long(count)) => count.max(0) as usize,
+            _ => usize::MAX,
+        };
+        let text = bytes_of(0);
+        // Our functions refuse to make a longer string than this.
+        let capped = |bytes: usize| bytes.min(text.max(MAX_STRING_BYTES));
+        match self.name.as_str() {
+            "concat" => capped(bytes.iter().sum()),
+            "repeat" => capped(text.saturating_mul(count)),
+            "lpad" | "rpad" => count.min(MAX_STRING_BYTES) * CHARACTER_BYTES,
+            "replace" => capped(text.saturating_mul(bytes_of(2).max(1))),
+            // Each of the matches, which may be empty, gets a replacement that may repeat the match.
+            "regexp_replace" => capped((2 * text + 1).saturating_mul(bytes_of(2) + 1)),
+            "like_escape" => capped(2 * text),
+            "lower" | "upper" | "initcap" => CASE_GROWTH * text,
+            "translate" => CHARACTER_BYTES * text,
+            "time_format" => NUMBER_BYTES + FORMAT_GROWTH * bytes_of(1),
+            _ if *self.arguments[0].data_type() != ColumnType::String.arrow() => NUMBER_BYTES,
+            _ => bytes.iter().copied().max().unwrap_or(0),
+        }
+    }
+}
+
+impl Kernel for BoundCall {
+    fn worst_case(&self, longest: &[usize]) -> WorstCase {
+        let mut columns = longest.iter().copied();
+        let bytes_of = |literal: &Option<ScalarValue>| match literal {
+            Some(literal) => literal.try_as_str().flatten().map_or(0, str::len),
+            None => columns.next().unwrap_or(0),
+        };
+        let bytes: Vec<usize> = self.literals.iter().map(bytes_of).collect();
+        let (name, longest) = (self.name.as_str(), self.longest_result(&bytes).min(ENDLESS_BYTES));
+        let is_regexp = self.may_overrun();
+        let extra_nanos = match name {
+            // These may compare each character of one argument with each of another.
+            "btrim" | "ltrim" | "rtrim" | "translate" => bytes[0].saturating_mul(bytes.get(1).copied().unwrap_or(1)),
+            "round" | "trunc" => SLOW_CALL_NANOS,
+            _ if is_regexp => {
+                let pattern = self.literals[1].as_ref().and_then(|literal| literal.try_as_str().flatten());
+                regexp::usual_nanos(bytes[0], pattern)
+            }
+            _ if super::time::defines(name) => SLOW_CALL_NANOS,
+            _ => 0,
+        };
+        // What a pattern's replacement really writes is far less than the most that it could, and is reported as it goes.
+        let written = if is_regexp { bytes[0] } else { longest };
+        let linear_nanos = CALL_NANOS + BYTE_NANOS * (bytes.iter().sum::<usize>() + written);
+        WorstCase { nanos: linear_nanos.saturating_add(extra_nanos), longest }
+    }
+
+    fn may_overrun(&self) -> bool {
+        self.name.starts_with("regexp_")
+    }
+
+    fn apply(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef, QueryError> {
+        self.invoke(columns, rows).map_err(classify)
+    }
+}

@@ -1,0 +1,201 @@
+//! The functions of regular expressions, and what bounds their time and memory.
+//!
+//! A search takes a few nanoseconds for each byte as a rule. At worst it steps through every state of the pattern for
+//! each byte. So each search is charged to the [`baton_types::work_budget`] at that worst case before it starts.
+
+use super::scalar::{Call, Definition, check_length, define};
+use crate::error::{invalid, spend, too_large};
+use baton_types::{
+    ColumnType::{Boolean, Long, String as Text},
+    Value,
+};
+use datafusion::error::Result;
+use regex_automata::{
+    Input,
+    meta::{Cache, Regex},
+    util::{captures::Captures, iter::Searcher},
+};
+use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
+use std::{cell::RefCell, collections::VecDeque};
+
+const MAX_PROGRAM_BYTES: usize = 1 << 20;
+/// A program of the largest size has no more states than this.
+const MAX_STATES: usize = MAX_PROGRAM_BYTES / 16;
+/// A short pattern can compile to the largest program, so each is charged as if it did.
+const COMPILE_STEPS: usize = 4 * MAX_PROGRAM_BYTES;
+/// A search cannot be stopped halfway, so one that could take more steps than this is refused. A step of a state takes
+/// up to ten nanoseconds. It lets a pattern of 60 characters search a string of a mebibyte.
+const MAX_SEARCH_STEPS: usize = 64 << 20;
+/// A search keeps the ends of each group for each state. This many such pairs take 32 MiB.
+const MAX_GROUP_STATES: usize = 1 << 20;
+/// An ordinary search takes at most a nanosecond for each byte and each this many states.
+const STATES_PER_NANO: usize = 8;
+/// A longer pattern is taken to have the most states, so that no time is spent on counting them.
+const MAX_COUNTED_BYTES: usize = 16 << 10;
+/// What each thread keeps of the patterns that it has compiled, besides the one in use.
+const KEPT_BYTES: usize = 2 << 20;
+const KEPT_PATTERNS: usize = 64;
+
+pub const FUNCTIONS: &[Definition] = &[
+    define("regexp_like", &[Text, Text], 2..=2, Boolean, like),
+    define("regexp_extract", &[Text, Text, Long], 2..=3, Text, extract),
+    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, replace),
+];
+
+struct Compiled {
+    pattern: String,
+    regex: Regex,
+    states: usize,
+    cache: Cache,
+    groups: Captures,
+}
+
+thread_local! {
+    /// The most recently used comes first. A scan calls a function for each batch of rows, and compiling would take longer than the batch.
+    static COMPILED: RefCell<VecDeque<Compiled>> = const { RefCell::new(VecDeque::new()) };
+}
+
+/// About how many states can be live at once: the pattern's characters, with counted repetitions written out.
+fn count_states(pattern: &str) -> usize {
+    fn count(ast: &Ast) -> usize {
+        let states = match ast {
+            Ast::Repetition(repetition) => {
+                use RepetitionRange::{AtLeast, Bounded, Exactly};
+                let times = match repetition.op.kind {
+                    RepetitionKind::Range(Exactly(times) | AtLeast(times) | Bounded(_, times)) => times.max(1),
+                    _ => 1,
+                };
+                count(&repetition.ast).saturating_mul(times as usize)
+            }
+            Ast::Group(group) => 1 + count(&group.ast),
+            Ast::Alternation(choices) => choices.asts.iter().map(count).sum(),
+            Ast::Concat(parts) => parts.asts.iter().map(count).sum(),
+            _ => 1,
+        };
+        states.min(MAX_STATES)
+    }
+    if pattern.len() > MAX_COUNTED_BYTES {
+        return MAX_STATES;
+    }
+    ast::parse::Parser::new().parse(pattern).map_or(1, |ast| count(&ast))
+}
+
+/// What an ordinary search of so many bytes takes at most. A pattern that is not known may have to be compiled for each row.
+pub fn usual_nanos(text_bytes: usize, pattern: Option<&str>) -> usize {
+    match pattern {
+        Some(pattern) => text_bytes.saturating_mul(count_states(pattern)).min(MAX_SEARCH_STEPS) / STATES_PER_NANO,
+        None => COMPILE_STEPS / STATES_PER_NANO,
+    }
+}
+
+impl Compiled {
+    fn new(pattern: &str) -> Result<Self> {
+        let too_big = || invalid("the regular expression is too large");
+        if pattern.len() > MAX_STATES {
+            return Err(too_big());
+        }
+        let config = Regex::config().nfa_size_limit(Some(MAX_PROGRAM_BYTES));
+        let regex = Regex::builder().configure(config).build(pattern);
+        let regex = regex.map_err(|error| error.syntax_error().map_or_else(too_big, |it| invalid(it.to_string())))?;
+        let states = count_states(pattern);
+        if states * regex.captures_len() > MAX_GROUP_STATES {
+            return Err(too_big());
+        }
+        let (cache, groups) = (regex.create_cache(), regex.create_captures());
+        Ok(Self { pattern: pattern.to_owned(), regex, states, cache, groups })
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.regex.memory_usage() + self.cache.memory_usage()
+    }
+
+    /// Charges a search of so many bytes.
+    fn spend(&self, bytes: usize) -> Result<()> {
+        let steps = bytes.saturating_mul(self.states);
+        if steps > MAX_SEARCH_STEPS {
+            return Err(too_large("a string is too long for this regular expression; shorten one of them"));
+        }
+        spend(steps)
+    }
+}
+
+/// Runs `search` with the pattern that is the call's second argument.
+fn with_pattern(call: &Call, search: impl FnOnce(&mut Compiled) -> Result<Value>) -> Result<Value> {
+    let pattern = call.text(1);
+    COMPILED.with_borrow_mut(|kept| {
+        if kept.front().is_none_or(|last| last.pattern != pattern) {
+            let known = kept.iter().position(|it| it.pattern == pattern).and_then(|place| kept.remove(place));
+            let compiled = match known {
+                Some(compiled) => compiled,
+                None => spend(COMPILE_STEPS).and_then(|()| Compiled::new(pattern))?,
+            };
+            while kept.len() >= KEPT_PATTERNS || kept.iter().map(Compiled::heap_bytes).sum::<usize>() > KEPT_BYTES {
+                kept.pop_back();
+            }
+            kept.push_front(compiled);
+        }
+        search(&mut kept[0])
+    })
+}
+
+fn like(call: &Call) -> Result<Value> {
+    with_pattern(call, |compiled| {
+        compiled.spend(call.text(0).len())?;
+        let input = Input::new(call.text(0)).earliest(true);
+        Ok(Value::Boolean(compiled.regex.search_half_with(&mut compiled.cache, &input).is_some()))
+    })
+}
+
+fn extract(call: &Call) -> Result<Value> {
+    with_pattern(call, |compiled| {
+        let text = call.text(0);
+        compiled.spend(text.len())?;
+        compiled.regex.search_captures_with(&mut compiled.cache, &Input::new(text), &mut compiled.groups);
+        let group = usize::try_from(call.long(2)).ok().filter(|&group| group < compiled.groups.group_len());
+        let span = group.and_then(|group| compiled.groups.get_group(group));
+        Ok(span.map_or(Value::Null, |span| Value::String(text[span.range()].into())))
+    })
+}
+
+/// Replaces every match.
+fn replace(call: &Call) -> Result<Value> {
+    with_pattern(call, |compiled| {
+        let (text, replacement) = (call.text(0), call.text(2));
+        let (mut searcher, mut result, mut copied) = (Searcher::new(Input::new(text)), String::new(), 0);
+        loop {
+            // Finding the next match may read all the rest of the text.
+            compiled.spend(text.len() - copied)?;
+            let found = searcher.advance(|input| {
+                compiled.regex.search_captures_with(&mut compiled.cache, input, &mut compiled.groups);
+                Ok(compiled.groups.get_match())
+            });
+            let Some(found) = found else { break };
+            spend(replacement.len())?;
+            result += &text[copied..found.start()];
+            copied = found.end();
+            write_replacement(replacement, text, &compiled.groups, &mut result)?;
+        }
+        result += &text[copied..];
+        if result.len() > text.len() {
+            check_length(result.len())?;
+        }
+        Ok(Value::String(result))
+    })
+}
+
+/// `$1` is the first group, and a backslash takes the next character as it is.
+fn write_replacement(replacement: &str, text: &str, groups: &Captures, result: &mut String) -> Result<()> {
+    let mut replacement = replacement.chars().peekable();
+    while let Some(c) = replacement.next() {
+        match (c, replacement.peek().and_then(|next| next.to_digit(10))) {
+            ('$', Some(group)) => {
+                replacement.next();
+                *result += groups.get_group(group as usize).map_or("", |span| &text[span.range()]);
+            }
+            ('\\', _) => result.extend(replacement.next()),
+            _ => result.push(c),
+        }
+        check_length(result.len())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,43 @@
+//! How a scan runs a [`Call`] without knowing any function.
+//!
+//! The functions belong to the SQL engine, which [`install`]s them when a process starts. So a data node runs the very
+//! code that a broker would, and the crates that scan do not depend on DataFusion.
+
+use crate::{QueryError, scan::Call};
+use arrow_array::ArrayRef;
+use std::sync::OnceLock;
+
+/// One call of a function, with its literal arguments filled in. The others are called its columns.
+pub trait Kernel: Send + Sync {
+    /// The cost of one row, given the bytes of the longest string in each column.
+    fn worst_case(&self, longest: &[usize]) -> WorstCase;
+
+    /// Whether the time of [`Self::worst_case`] holds only for ordinary input, because a true bound would refuse
+    /// ordinary queries. Such a function must run where [`crate::work_budget::watched`] can stop it.
+    fn may_overrun(&self) -> bool;
+
+    /// Each column has `rows` values, and so has the result.
+    fn apply(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef, QueryError>;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct WorstCase {
+    pub nanos: usize,
+    /// The bytes of the longest string that it can give.
+    pub longest: usize,
+}
+
+pub type Library = fn(&Call) -> Result<Box<dyn Kernel>, QueryError>;
+
+static LIBRARY: OnceLock<Library> = OnceLock::new();
+
+/// Only the first call in a process has an effect.
+pub fn install(library: Library) {
+    LIBRARY.get_or_init(|| library);
+}
+
+/// This is quick. Costly preparations, such as compiling a pattern, wait for the first row.
+pub fn kernel(call: &Call) -> Result<Box<dyn Kernel>, QueryError> {
+    let library = LIBRARY.get().ok_or_else(|| QueryError::Internal("this process has no scalar functions".into()))?;
+    library(call)
+}
