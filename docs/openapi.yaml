@@ -332,7 +332,11 @@ components:
         retention: *string
         sort_by: &strings {type: array, items: *string}
         indexes: *strings
-        summaries: {type: array, items: {type: object, required: [aggregates], properties: {by: *strings, aggregates: *strings}}}
+        summaries:
+          type: array
+          items: {type: object, properties: {by: *strings, aggregates: *strings, sort_by: *strings, columns: *strings, where: *string}}
+        rewrite: *string
+        tuning: {enum: [auto, "off"], default: auto}
     Grant:
       type: object
       required: [table, rights]

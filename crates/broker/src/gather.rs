@@ -250,7 +250,8 @@ impl<'a> Round<'_, 'a> {
         servers.filter_map(move |(id, _)| Some((*id, is_poor(peers.get(catalog, *id)?))))
     }
 
-    /// A tail's rows are also in its files, and a summary's in its children. A raw file's are nowhere else.
+    /// A tail's rows are also in its files, a summary's in its children, and a copy's in its host.
+    /// A raw file's are nowhere else.
     async fn fall_back(&self, stranded: Vec<Errand<'a>>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for errand in stranded {
@@ -260,11 +261,8 @@ impl<'a> Round<'_, 'a> {
                     others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
                 }
                 (Piece::File(piece), Some(part)) if part.is_summary() => {
-                    let children = self.reader.table.timeline.children(Some(part.id()), piece.intervals.hull());
-                    let parts = self
-                        .reader
-                        .table
-                        .plan_parts(children, self.reader.scan, &piece.intervals, |it| self.reader.answers(it));
+                    let Reader { table, scan, .. } = *self.reader;
+                    let parts = table.plan_below(part, scan, &piece.intervals, |it| self.reader.answers(it));
                     others.extend(self.reader.errands(Plan { parts, tails: Vec::new() }));
                 }
                 _ => lost.push(errand),

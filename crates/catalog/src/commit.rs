@@ -4,8 +4,8 @@
 
 use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Stop, Table, Tick, UserOp};
 use baton_types::{
-    Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, TableId,
-    TableSpec, Version, scan::Filter,
+    Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, SummaryId,
+    TableId, TableSpec, Version, scan::Filter,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -133,12 +133,13 @@ pub enum TableOp {
     /// Puts a summary of sibling parts, as of `read_at`, above them. It takes the place of those in `absorbs`.
     Summarise {
         read_at: Version,
-        definitions: u64,
+        /// Those of these that have no section in `file` did not pay.
+        tried: Vec<SummaryId>,
         covers: Vec<FileId>,
         absorbs: Vec<FileId>,
         file: PartFile,
     },
-    /// Removes a summary. What it covered stays.
+    /// Removes a summary or an attachment. What it covered stays.
     Dissolve(FileId),
     /// Moves `cut` past the stretches at the front of a tail that have `lost` files, without the rows of those.
     GiveUp {
@@ -162,6 +163,18 @@ pub enum TableOp {
     Tune {
         revision: u64,
         choices: Arc<Choices>,
+    },
+    /// Adds a file that stands for the same rows as `host`, as of `read_at`. Those of `tried` that it lacks did not pay.
+    Attach {
+        read_at: Version,
+        host: FileId,
+        tried: Vec<SummaryId>,
+        file: Option<PartFile>,
+    },
+    /// Swaps one summary, or some attachments of one part, for a file with some of their sections, unchanged.
+    Repack {
+        inputs: Vec<FileId>,
+        file: PartFile,
     },
 }
 

@@ -1,4 +1,4 @@
-//! Changes to the timeline other than handoff: loads, replacements, deletion, compaction and summaries.
+//! Changes to the timeline other than handoff: loads, replacements, deletion and compaction.
 
 use crate::{
     Cause, Load, Mask, Origin, Part, Refusal, RequestKey, Table,
@@ -14,8 +14,12 @@ impl Table {
         self.tails.iter().map(|tail| tail.saved).collect()
     }
 
-    fn retire(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
-        step.retired.push(self.timeline.remove(id)?.file.file);
+    /// Removes a part with its attachments, unless it was itself an attachment that has gone with its host.
+    pub(crate) fn retire(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
+        let parts = self.timeline.attachments(id).chain(self.timeline.get(id));
+        for id in parts.map(|part| part.id()).collect::<Vec<_>>() {
+            step.retired.push(self.timeline.remove(id)?.file.file);
+        }
         Ok(())
     }
 
@@ -198,8 +202,9 @@ impl Table {
             // A hidden summary lives on until its children have gone.
             let masks = total.iter().filter(|_| !part.is_summary()).filter_map(|mask| mask.over(part));
             let hidden = masks.filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval);
-            let childless =
-                part.is_summary() && self.timeline.children(Some(part.id()), Interval::ALL).next().is_none();
+            let childless = part.is_summary()
+                && !part.is_attachment()
+                && self.timeline.children(Some(part.id()), Interval::ALL).next().is_none();
             childless || part.file.spans.subtract(&hidden.chain([expired]).collect()).is_empty()
         };
         let windows: Intervals = total.iter().map(|mask| mask.interval).chain([expired]).collect();
@@ -232,7 +237,7 @@ impl Table {
     }
 
     /// The parts that a job read, if they are distinct, current, and were in the table as the job saw it.
-    fn job_inputs(&self, read_at: Version, ids: &[FileId], step: &Step) -> Result<Vec<Arc<Part>>, Refusal> {
+    pub(crate) fn job_inputs(&self, read_at: Version, ids: &[FileId], step: &Step) -> Result<Vec<Arc<Part>>, Refusal> {
         require!(self.rolled_back_at <= read_at && read_at < step.version, Stale, "a rollback came in between");
         require!(!ids.is_empty() && BTreeSet::from_iter(ids).len() == ids.len(), Invalid, "inputs must be distinct");
         ids.iter().map(|id| self.timeline.current(*id)).collect()
@@ -283,35 +288,5 @@ impl Table {
             below = node.parent;
         }
         Ok(())
-    }
-
-    pub(crate) fn summarise(
-        &mut self,
-        read_at: Version,
-        definitions: u64,
-        covers: &[FileId],
-        absorbs: &[FileId],
-        mut file: PartFile,
-        step: &mut Step,
-    ) -> Result<(), Refusal> {
-        let children = self.job_inputs(read_at, covers, step)?;
-        let parent = children[0].parent;
-        require!(children.iter().all(|child| child.parent == parent), Stale, "the parts are no longer siblings");
-        require!(matches!(file.content, Content::Summaries(_)), Invalid, "{} holds no summaries", file.file.id);
-        require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
-        let spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
-        file.spans = spans.coarsen(PartFile::MAX_SPANS);
-        step.admit([&file])?;
-        let id = file.file.id;
-        let rows = children.iter().map(|child| child.rows()).fold(0, u64::saturating_add);
-        let origin = Origin::Summarised { definitions, rows };
-        self.timeline.insert(Part { parent, ..Part::new(file, origin, read_at) })?;
-        covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
-        absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
-    }
-
-    pub(crate) fn dissolve(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
-        require!(self.timeline.current(id)?.is_summary(), Invalid, "{id} holds rows that nothing else has");
-        self.retire(id, step)
     }
 }

@@ -5,6 +5,7 @@
 //! `snapshots` do I/O.
 
 mod bookmark;
+mod choose;
 mod clock;
 mod cluster;
 mod codec;
@@ -18,6 +19,7 @@ mod receipt;
 mod replica;
 mod snapshots;
 mod sound;
+mod summaries;
 mod table;
 mod tail;
 mod timeline;

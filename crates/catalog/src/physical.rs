@@ -109,7 +109,8 @@ impl Table {
                 let coverage = all.entry(id).or_default();
                 coverage.bytes += levels.iter().map(|it| it.bytes).sum::<u64>();
                 coverage.rows += levels.iter().map(|it| it.rows).sum::<u64>();
-                if !self.timeline.ancestors(part).any(|above| self.timeline.has_section(above, id)) {
+                if !self.timeline.ancestors(self.timeline.host(part)).any(|above| self.timeline.has_section(above, id))
+                {
                     coverage.covered_rows += part.rows();
                     spans.entry(id).or_default().extend(part.file.spans.iter());
                 }

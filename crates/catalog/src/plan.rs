@@ -1,13 +1,11 @@
 //! From one version of a table to the pieces that hold each of its rows exactly once (promises 1 and 2).
 
-use crate::{Part, Table, mask::Mask};
+use crate::{Part, Table, choose::Chooser, mask::Mask};
 use baton_types::{
-    Content, FileId, FileRef, Hidden, Interval, Intervals, Level, Offsets, Partition, Summary, SummaryId,
-    SummarySection, TableId, Version,
-    scan::{Expr, Filter, Output, Scan},
+    FileRef, Hidden, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
 };
 use serde::{Deserialize, Serialize};
-use std::{cell::LazyCell, sync::Arc};
+use std::sync::Arc;
 
 /// The rows of one section of a file that lie in `intervals` and `offsets` and are not hidden.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,10 +36,7 @@ pub struct PlannedPart<'a> {
 impl PlannedPart<'_> {
     /// The summary that it reads, if it reads one.
     pub fn summary(&self) -> Option<&SummarySection> {
-        match &self.part.file.content {
-            Content::Summaries(sections) => sections.get(self.piece.section as usize),
-            Content::Rows { .. } => None,
-        }
+        self.part.sections().get(self.piece.section as usize)
     }
 }
 
@@ -82,16 +77,6 @@ impl Plan<'_> {
     }
 }
 
-/// The summaries that can answer a scan, and the levels that its time buckets allow.
-struct Usable {
-    /// With whether the filter picks values of the column that it is sorted by.
-    summaries: Vec<(SummaryId, bool)>,
-    levels: Vec<Level>,
-}
-
-/// A guess at how much less is read of a summary whose sort key the filter picks.
-const SEEK_GAIN: u64 = 100;
-
 impl Table {
     /// The pieces for a scan over `intervals`. It uses the summaries for which `answers` holds.
     pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Plan<'_> {
@@ -113,28 +98,23 @@ impl Table {
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
     ) -> Vec<PlannedPart<'a>> {
-        let usable = LazyCell::new(|| self.usable(scan, intervals, answers));
-        let mut planned = Vec::new();
-        let mut open: Vec<(FileId, Intervals)> = Vec::new();
-        let mut visit = |part: &'a Part, wanted: &Intervals, open: &mut Vec<_>| match &part.file.content {
-            _ if !part.file.spans.meets(wanted) => {}
-            Content::Rows { key, .. } => {
-                let picked = key.as_ref().and_then(|key| Some((key, scan.filter.values_of(&key.column)?)));
-                if picked.is_none_or(|(key, values)| values.iter().any(|it| (&key.min..=&key.max).contains(&it))) {
-                    planned.extend(self.rows_of(part, wanted).map(|piece| PlannedPart { part, piece }));
-                }
-            }
-            Content::Summaries(sections) => {
-                let rest = self.take_summaries(part, sections, &usable, wanted, &mut planned);
-                open.push((part.id(), rest));
-            }
-        };
-        let wanted = intervals.intersect(&self.kept().into());
-        tops.for_each(|part| visit(part, &wanted, &mut open));
-        while let Some((parent, rest)) = open.pop() {
-            self.timeline.children(Some(parent), rest.hull()).for_each(|child| visit(child, &rest, &mut open));
+        Chooser::new(self, scan, intervals.hull(), answers).plan(tops, &intervals.intersect(&self.kept().into()))
+    }
+
+    /// The same rows as a piece of a summary or of a second copy stands for, from what that was derived from.
+    pub fn plan_below<'a>(
+        &'a self,
+        part: &'a Part,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+    ) -> Vec<PlannedPart<'a>> {
+        let host = self.timeline.host(part);
+        if host.is_summary() {
+            self.plan_parts(self.timeline.children(Some(host.id()), intervals.hull()), scan, intervals, answers)
+        } else {
+            Vec::from_iter(self.rows_of(host, intervals).map(|piece| PlannedPart { part: host, piece }))
         }
-        planned
     }
 
     /// The visible rows of a raw part within `wanted`, unless there are surely none.
@@ -160,67 +140,6 @@ impl Table {
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
         let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_stream(partition, &offsets));
         TailPiece { table: self.id, partition, offsets, intervals, hidden }
-    }
-
-    /// Takes whole buckets from a summary part, coarsest first, and returns the time that its children must supply.
-    fn take_summaries<'a>(
-        &self,
-        part: &'a Part,
-        sections: &[SummarySection],
-        usable: &Usable,
-        wanted: &Intervals,
-        planned: &mut Vec<PlannedPart<'a>>,
-    ) -> Intervals {
-        let spans = &part.file.spans;
-        let stale: Intervals = self.masks.iter().filter_map(|mask| Some(mask.over(part)?.interval)).collect();
-        let mut rest = spans.intersect(wanted);
-        for &level in usable.levels.iter().rev() {
-            let cost = |section: &SummarySection| {
-                let (_, seeks) = usable.summaries.iter().find(|(id, _)| *id == section.summary)?;
-                Some(section.rows * if *seeks { 1 } else { SEEK_GAIN })
-            };
-            let at_level = (0..).zip(sections).filter(|(_, section)| section.level == Some(level));
-            let Some((_, section)) = at_level.filter_map(|(i, it)| Some((cost(it)?, i))).min() else { continue };
-            // A bucket will do if all that the part has in it is still wanted, and up to date.
-            let grain = level.grain();
-            let spoiled = spans.subtract(&rest.subtract(&stale)).widen(&grain);
-            let intervals = rest.widen(&grain).subtract(&spoiled);
-            if !intervals.is_empty() {
-                rest = rest.subtract(&intervals);
-                let piece = FilePiece { file: part.file.file, section, intervals, offsets: None, hidden: Vec::new() };
-                planned.push(PlannedPart { part, piece });
-            }
-        }
-        rest
-    }
-
-    fn usable(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Usable {
-        let Output::Groups { keys, aggregates } = &scan.output else {
-            return Usable { summaries: Vec::new(), levels: Vec::new() };
-        };
-        let seeks = |summary: &Summary| summary.values_picked_by(&scan.filter).is_some();
-        let declared = self.physical.summaries.iter().map(|it| (&*it.definition, &it.id));
-        let summaries = declared.filter(|(it, _)| answers(it)).map(|(it, id)| (*id, seeks(it))).collect::<Vec<_>>();
-        let mut levels = if summaries.is_empty() { Vec::new() } else { Level::FINE_TO_COARSE.to_vec() };
-        let mut narrow = |input: &Expr| {
-            if let Expr::TimeFloor(grain) = input {
-                // Checking a time zone walks the window day by day, so keep to the time that has summaries.
-                let window = if grain.zone.is_some() { self.summarised(intervals.hull()) } else { intervals.hull() };
-                levels.retain(|level| grain.is_made_of(*level, window));
-            }
-        };
-        let arguments = aggregates.iter().filter_map(|aggregate| aggregate.function.argument());
-        keys.iter().chain(arguments).for_each(|value| value.for_each_input(&mut narrow));
-        let filters = aggregates.iter().map(|aggregate| &aggregate.filter).chain([&scan.filter]);
-        filters.for_each(|filter: &Filter| filter.for_each_input(&mut narrow));
-        Usable { summaries, levels }
-    }
-
-    /// An interval around all summary buckets, up to a day long, that `window` touches.
-    fn summarised(&self, window: Interval) -> Interval {
-        let roots = self.timeline.children(None, window).filter(|part| part.is_summary());
-        let spans: Intervals = roots.map(|part| part.file.spans.hull().intersect(window)).collect();
-        spans.widen(&Level::Day.grain()).hull()
     }
 
     /// The same rows as a piece of the tail has, from its files in deep storage, each with the time that it holds.

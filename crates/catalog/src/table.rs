@@ -93,11 +93,6 @@ impl Table {
         (0..).map(Partition).zip(&self.tails)
     }
 
-    /// Names the set of summaries that the table declares.
-    pub fn definitions(&self) -> u64 {
-        self.physical.summaries.iter().fold(0, |all, it| all ^ it.id.0)
-    }
-
     /// The rows in the timeline and in the tails, with those that are hidden but not yet purged.
     pub fn stored_rows(&self) -> u64 {
         let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
@@ -155,13 +150,15 @@ impl Table {
             TableOp::Compact { read_at, inputs, outputs, shards } => {
                 self.compact(read_at, &inputs, outputs, shards, step)
             }
-            TableOp::Summarise { read_at, definitions, covers, absorbs, file } => {
-                self.summarise(read_at, definitions, &covers, &absorbs, file, step)
+            TableOp::Summarise { read_at, tried, covers, absorbs, file } => {
+                self.summarise(read_at, &tried, &covers, &absorbs, file, step)
             }
             TableOp::Tune { revision, choices } => {
                 self.physical = Arc::new(self.physical.tuned(&self.spec, revision, choices)?);
                 Ok(())
             }
+            TableOp::Attach { read_at, host, tried, file } => self.attach(read_at, host, &tried, file, step),
+            TableOp::Repack { inputs, file } => self.repack(&inputs, file, step),
             TableOp::Dissolve(id) => self.dissolve(id, step),
         }
     }

@@ -1,4 +1,6 @@
 //! A table's parts below `cut`, as a forest: raw files are the leaves, and each summary is the parent of what it covers.
+//!
+//! Any of these parts can be the host of attachments: further files that stand for exactly the same rows as it does.
 
 use crate::{Refusal, commit::require};
 use baton_types::{
@@ -18,9 +20,12 @@ pub struct Part {
     /// The masks up to this version have been applied to the file's contents, unless it comes from the stream.
     pub as_of: Version,
     /// The summary that covers it. Invariant: a summary stands for exactly the rows of its children, as of `as_of`.
+    /// For an attachment this is its host, of which it is not a child.
     pub parent: Option<FileId>,
     /// The servers that have loaded it. A hint: any server can read it from deep storage.
     pub holders: Holders,
+    /// The summaries that were tried for it and did not pay at any level, so that they are not tried again.
+    pub unprofitable: Box<[SummaryId]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,9 +41,11 @@ pub enum Origin {
         rewrites: u8,
         shard: bool,
     },
-    /// `definitions` is [`crate::Table::definitions`] at the time: those without a section did not pay.
     Summarised {
-        definitions: u64,
+        rows: u64,
+    },
+    /// Summaries that were added to its host later, or a second copy of its host's rows. It goes when the host does.
+    Attached {
         rows: u64,
     },
 }
@@ -51,21 +58,27 @@ impl Origin {
             Self::Compacted { shard: true, .. } => "shard",
             Self::Compacted { .. } => "compaction",
             Self::Summarised { .. } => "summary",
+            Self::Attached { .. } => "attachment",
         }
     }
 }
 
 impl Part {
     pub(crate) fn new(file: PartFile, origin: Origin, as_of: Version) -> Self {
-        Self { file, origin, as_of, parent: None, holders: Holders::new() }
+        Self { file, origin, as_of, parent: None, holders: Holders::new(), unprofitable: Box::default() }
     }
 
     pub fn id(&self) -> FileId {
         self.file.file.id
     }
 
+    /// Whether it is derived from raw rows, as second copies are too.
     pub fn is_summary(&self) -> bool {
         matches!(self.file.content, Content::Summaries(_))
+    }
+
+    pub fn is_attachment(&self) -> bool {
+        matches!(self.origin, Origin::Attached { .. })
     }
 
     /// Empty for raw rows.
@@ -78,7 +91,10 @@ impl Part {
 
     /// The raw rows that it holds or, when it was made, stood for.
     pub fn rows(&self) -> u64 {
-        if let Origin::Summarised { rows, .. } = self.origin { rows } else { self.file.rows() }
+        match self.origin {
+            Origin::Summarised { rows } | Origin::Attached { rows } => rows,
+            _ => self.file.rows(),
+        }
     }
 
     pub fn is_shard(&self) -> bool {
@@ -91,10 +107,13 @@ impl Part {
 
     fn place(&self) -> Place {
         let hull = self.file.spans.hull();
-        let size = (hull.length().max(1).ilog2() / 2 + 1) as u8;
+        let size = if self.is_attachment() { ATTACHED } else { (hull.length().max(1).ilog2() / 2 + 1) as u8 };
         Place { parent: self.parent, size, from: hull.from, id: self.id() }
     }
 }
+
+/// The size that attachments are listed under. No child has it.
+const ATTACHED: u8 = 0;
 
 /// Siblings are ordered by size and then by start, so those that overlap a window are one short range for each size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -148,7 +167,7 @@ impl Timeline {
             let next = self.by_place.get_next(&place(size, Millis::MIN));
             next.filter(|(it, _)| it.parent == parent && !window.is_empty()).map(|(it, _)| it.size)
         };
-        std::iter::successors(size_from(0), move |size| size_from(size + 1))
+        std::iter::successors(size_from(ATTACHED + 1), move |size| size_from(size + 1))
             .flat_map(move |size| {
                 let earliest = window.from.saturating_sub(1 << (2 * size));
                 self.by_place.range(place(size, earliest)..place(size, window.to))
@@ -157,12 +176,30 @@ impl Timeline {
             .filter(move |part| part.file.spans.overlaps(window))
     }
 
-    /// The parts below `parent`, or all parts, that touch `window`; parents first.
+    pub fn attachments(&self, host: FileId) -> impl Iterator<Item = &Arc<Part>> {
+        let place = |size| Place { parent: Some(host), size, from: Millis::MIN, id: FileId::default() };
+        self.by_place.range(place(ATTACHED)..place(ATTACHED + 1)).map(|(_, part)| part)
+    }
+
+    /// All the files that stand for the same rows as `host`.
+    pub fn with_attachments<'a>(&'a self, host: &'a Part) -> impl Iterator<Item = &'a Part> {
+        std::iter::once(host).chain(self.attachments(host.id()).map(Arc::as_ref))
+    }
+
+    /// The part itself, unless it is an attachment.
+    pub fn host<'a>(&'a self, part: &'a Part) -> &'a Part {
+        part.parent.filter(|_| part.is_attachment()).and_then(|id| self.get(id)).map_or(part, Arc::as_ref)
+    }
+
+    /// The parts below `parent`, or all parts, that touch `window`, with their attachments; parents first.
     pub fn descendants(&self, parent: Option<FileId>, window: Interval) -> Vec<&Arc<Part>> {
         let mut found: Vec<_> = self.children(parent, window).collect();
         let mut next = 0;
         while let Some(&part) = found.get(next) {
-            if part.is_summary() {
+            if !part.is_attachment() {
+                found.extend(self.attachments(part.id()).filter(|it| it.file.spans.overlaps(window)));
+            }
+            if part.is_summary() && !part.is_attachment() {
                 found.extend(self.children(Some(part.id()), window));
             }
             next += 1;
@@ -170,8 +207,9 @@ impl Timeline {
         found
     }
 
+    /// Whether the part, or one of its attachments, has some level of the summary.
     pub fn has_section(&self, part: &Part, summary: SummaryId) -> bool {
-        part.sections().iter().any(|section| section.summary == summary)
+        self.with_attachments(part).flat_map(Part::sections).any(|section| section.summary == summary)
     }
 
     /// The summaries above `part`, nearest first.
@@ -218,7 +256,7 @@ impl Timeline {
         self.insert(part)
     }
 
-    /// A summary's children move up to its parent.
+    /// A summary's children move up to its parent. Its attachments must have been removed.
     pub(crate) fn remove(&mut self, id: FileId) -> Result<Arc<Part>, Refusal> {
         let part = self.take(id)?;
         let orphans: Vec<_> = self.children(Some(id), Interval::ALL).map(|child| child.id()).collect();

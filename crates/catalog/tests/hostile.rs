@@ -117,7 +117,14 @@ fn a_snapshot_must_keep_the_invariants() {
     assert!(!reads(|table| {
         let (file, origin) = (table.tails[0].stretches[0].files[0].clone(), baton_catalog::Origin::Load);
         let parent = Some(file.file.id);
-        let its_own_parent = Part { file, origin, as_of: Default::default(), parent, holders: Default::default() };
+        let its_own_parent = Part {
+            file,
+            origin,
+            as_of: Default::default(),
+            parent,
+            holders: Default::default(),
+            unprofitable: Default::default(),
+        };
         table.timeline = decode(&encode(&vec![its_own_parent])).unwrap();
     }));
 }

@@ -17,7 +17,7 @@ use std::{
 
 const TABLE: TableId = TableId(1);
 const SPEC: &str = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}], "chunk": "1h",
-    "source": {"partitions": 2}, "summaries": [{"aggregates": ["COUNT(*)"]}]}"#;
+    "source": {"partitions": 2}, "summaries": [{"aggregates": ["COUNT(*)"]}, {"columns": ["__time"]}]}"#;
 const HOURS: i64 = 72;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -172,7 +172,9 @@ impl World {
         let parts: Vec<_> = table.timeline.iter().collect();
         let Some(first) = parts.choose(&mut self.random) else { return };
         let compacts = self.random.random_bool(0.5);
-        let fits = |it: &&Arc<baton_catalog::Part>| if compacts { !it.is_summary() } else { it.parent == first.parent };
+        let fits = |it: &&Arc<baton_catalog::Part>| {
+            if compacts { !it.is_summary() } else { it.parent == first.parent && !it.is_attachment() }
+        };
         let chosen: Vec<_> = parts.iter().copied().filter(fits).filter(|_| self.random.random_bool(0.4)).collect();
         let planned = table.plan_parts(chosen.iter().copied(), &count(), &Intervals::all(), |_| true);
         let rows = planned.iter().flat_map(|it| self.read(&it.piece, it.summary().and_then(|section| section.level)));
@@ -194,7 +196,35 @@ impl World {
                 .collect();
             let absorbed = chosen.iter().filter(|part| part.is_summary() && self.random.random_bool(0.5));
             let absorbs = absorbed.map(|part| part.id()).collect();
-            TableOp::Summarise { read_at, definitions: 0, covers: ids, absorbs, file: self.write(rows, Some(sections)) }
+            TableOp::Summarise { read_at, tried: vec![], covers: ids, absorbs, file: self.write(rows, Some(sections)) }
+        };
+        self.pending.push(op);
+    }
+
+    /// Attaches a summary to a summary or a copy to a raw part, or repacks some of a part's files.
+    fn start_attachment(&mut self) {
+        let (table, read_at) = (self.table(), self.catalog.version);
+        let hosts: Vec<_> = table.timeline.iter().filter(|part| !part.is_attachment()).collect();
+        let Some(&host) = hosts.choose(&mut self.random) else { return };
+        let attached: Vec<_> = table.timeline.attachments(host.id()).collect();
+        let repacked = match self.random.random_range(0..4) {
+            0 if host.is_summary() => vec![host],
+            1 | 2 => attached,
+            _ => Vec::new(),
+        };
+        let op = if let Some(&source) = repacked.choose(&mut self.random) {
+            let file = self.write(self.files[&source.id()].clone(), Some(source.sections().into()));
+            TableOp::Repack { inputs: repacked.iter().map(|part| part.id()).collect(), file }
+        } else {
+            let planned = table.plan_parts([host].into_iter(), &count(), &Intervals::all(), |_| false);
+            let rows = planned.iter().flat_map(|it| self.read(&it.piece, None));
+            let rows = rows.map(|row| Row { offset: None, ..row }).collect();
+            let level = Level::FINE_TO_COARSE.choose(&mut self.random).copied().filter(|_| host.is_summary());
+            let summary = table.physical.summaries[usize::from(level.is_none())].id;
+            // No rows make it the cheapest choice.
+            let section = SummarySection { summary, level, rows: 0, bytes: 1, rows_per_value: 1 };
+            let file = Some(self.write(rows, Some([section].into())));
+            TableOp::Attach { read_at, host: host.id(), tried: vec![summary], file }
         };
         self.pending.push(op);
     }
@@ -229,6 +259,8 @@ impl World {
         let mask = table.masks.choose(&mut self.random).map(|mask| mask.version);
         match (self.random.random_range(0..100), mask) {
             (0..20, _) => self.start_job(),
+            (72..82, _) => self.start_attachment(),
+            (82..90, _) if !self.pending.is_empty() => self.finish_something(),
             (20..24, _) => self.start_load(),
             (24..48, _) if !self.pending.is_empty() => self.finish_something(),
             (48, _) => {

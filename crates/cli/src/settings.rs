@@ -195,6 +195,8 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "A load that sends nothing for this long is abandoned" load_timeout: Span = load_timeout,
     "Commits between snapshots of the catalog" snapshot_every: Count = snapshot_every,
     "The most jobs at once on a server, which runs one for each four threads but at least two; 0 turns both off" job_slots: usize = job_slots,
+    "The percentage of the servers' threads for giving existing data new summaries, copies and layouts" backfill_cpu_percent: usize = backfill.cpu_percent,
+    "That share of so much time can be saved up and spent at once" backfill_burst: Span = backfill.burst,
     "Without it, files are rewritten only to purge deleted rows" compaction: bool = policy.compaction,
     "Compaction aims at files of up to this many rows" file_rows: Count = policy.file.rows,
     "And of up to this size in memory; both are lowered to fit the least --job-memory of any server" file_bytes: Size = policy.file.bytes,

@@ -1,6 +1,6 @@
 //! What an operator may tune. None of it carries correctness.
 
-use crate::{Pace, upkeep::Policy};
+use crate::{BackfillPace, Pace, upkeep::Policy};
 use baton_catalog::Node;
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ pub struct Config {
     pub snapshot_every: u64,
     /// The most compaction and summary jobs that one server runs at once, however many cores it has. Zero turns both off.
     pub job_slots: usize,
+    pub backfill: BackfillPace,
     pub policy: Policy,
 }
 
@@ -47,6 +48,7 @@ impl Config {
             load_timeout: Duration::from_secs(600),
             snapshot_every: 2_000,
             job_slots: 8,
+            backfill: BackfillPace::default(),
             policy: Policy::default(),
         }
     }

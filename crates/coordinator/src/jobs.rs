@@ -1,14 +1,16 @@
 //! Runs the compactions and summaries that [`crate::upkeep`] finds due: plan, run on a server, load, commit.
 
 use crate::{
+    Config,
     copies::load_and_commit,
+    cpu_budget::CpuBudget,
     members::Member,
     term::{TICK, Term},
     upkeep::{self, Task},
 };
 use baton_catalog::{Part, Refusal, Role, Table};
 use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
-use baton_wire::{CallError, Job, JobStatus, RunJob};
+use baton_wire::{CallError, JobStatus, RunJob};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -44,6 +46,7 @@ pub(crate) struct Jobs {
     /// By the first of their locks.
     running: BTreeMap<(TableId, FileId), Running>,
     ended: VecDeque<JobStatus>,
+    backfill: CpuBudget,
 }
 
 /// Invariant: outside `windows` and `planning`, nothing was due in `seen` that is not `busy`.
@@ -68,6 +71,7 @@ struct Running {
     server: NodeId,
     read_at: Version,
     reads: BTreeSet<FileId>,
+    is_paced: bool,
     status: JobStatus,
 }
 
@@ -84,7 +88,9 @@ fn changed(before: &Table, after: &Table) -> Intervals {
     if rules_differ(before, after) {
         return Intervals::all();
     }
-    let only_moved = |old: &Part, new: &Part| old.parent == new.parent && old.file == new.file;
+    let only_moved = |old: &Part, new: &Part| {
+        old.parent == new.parent && old.file == new.file && old.unprofitable == new.unprofitable
+    };
     let changes = before.timeline.diff(&after.timeline);
     let parts = changes.filter(|(old, new)| !old.zip(*new).is_some_and(|(old, new)| only_moved(old, new)));
     let spans: Intervals = parts.flat_map(|(old, new)| new.or(old)).flat_map(|part| part.file.spans.iter()).collect();
@@ -174,6 +180,17 @@ impl Jobs {
         self.running.values().map(|job| job.read_at).min()
     }
 
+    /// How many more paced jobs may start, if `room` jobs of any kind could. They leave a slot to the other kinds.
+    fn room_for_paced(&mut self, servers: &[Member], room: usize, config: &Config) -> usize {
+        let threads = servers.iter().filter(|it| it.is_available()).map(|it| it.threads).sum();
+        if !self.backfill.allows_job(config.backfill, threads, Instant::now()) {
+            return 0;
+        }
+        let has_paced = self.running.values().any(|job| job.is_paced);
+        let others_have_slots = self.running.values().any(|job| !job.is_paced);
+        if others_have_slots { room } else { room.saturating_sub(1).max(usize::from(!has_paced)) }
+    }
+
     /// The servers that have room for a job, with how much.
     fn vacancies<'a>(&self, servers: &'a [Member], most: usize) -> BTreeMap<NodeId, (usize, &'a Member)> {
         let available = servers.iter().filter(|it| it.is_available());
@@ -205,9 +222,10 @@ pub(crate) async fn run(term: Arc<Term>) {
 
 async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     let servers = term.members(Role::Server);
-    let (table, version, windows, busy, room) = {
+    let (table, version, windows, busy, room, paced_room) = {
         let mut jobs = term.jobs.lock();
         let room: usize = jobs.vacancies(&servers, term.config.job_slots).values().map(|(free, _)| free).sum();
+        let paced_room = jobs.room_for_paced(&servers, room, &term.config);
         // Read under the lock: a job gives up its locks only after its commit.
         let catalog = term.catalog();
         let table = catalog.tables.get(&id)?.clone();
@@ -226,7 +244,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
         if review || size == 0 || windows == Intervals::all() {
             (windows, backlog.reviewed) = (Intervals::all(), Instant::now());
         }
-        (table, catalog.version, windows, backlog.busy.clone(), room)
+        (table, catalog.version, windows, backlog.busy.clone(), room, paced_room)
     };
 
     let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.fitted_to(&servers));
@@ -237,7 +255,9 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
             busy.extend(due.iter().flat_map(|task| &task.locks));
             tasks.extend(due);
         }
-        let waiting = tasks.split_off(room.min(tasks.len()));
+        tasks.sort_by_key(|task| task.is_paced);
+        let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
+        let waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
         (tasks.into_iter().map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
     });
     let (starting, waiting) = planning.await;
@@ -245,13 +265,14 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     let mut jobs = term.jobs.lock();
     for (mut job, task) in starting {
         let failed_on = jobs.tables[&id].failures.get(&task.locks[0]).map(|(_, server)| *server);
-        let held = bytes_held(&table, &job);
+        let reads: BTreeSet<_> = job.iter().flat_map(|it| it.job.inputs()).map(|piece| piece.file.id).collect();
+        let held = bytes_held(&table, &reads);
         let vacancies = jobs.vacancies(&servers, term.config.job_slots).into_values();
         let fitness =
             |(free, it): &(usize, &Member)| (Some(it.id) != failed_on, held.get(&it.id), *free, Reverse(it.id));
         let (_, server) = vacancies.max_by_key(fitness).expect("only this task fills vacancies");
         let deaths = jobs.tables[&id].deaths(&task);
-        if deaths > 0 && server.job_bytes > 0 {
+        if let Some(job) = job.as_mut().filter(|_| deaths > 0 && server.job_bytes > 0) {
             job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(deaths.min(MOST_SHRINKS));
         }
         let status = JobStatus {
@@ -265,8 +286,10 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
             ended: None,
             error: None,
         };
-        jobs.running
-            .insert((id, task.locks[0]), Running { server: server.id, read_at: version, reads: inputs(&job), status });
+        jobs.running.insert(
+            (id, task.locks[0]),
+            Running { server: server.id, read_at: version, reads, is_paced: task.is_paced, status },
+        );
         jobs.tables.get_mut(&id)?.busy.extend(&task.locks);
         term.spawn(perform(term.clone(), id, server.id, task, job));
     }
@@ -276,32 +299,36 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     Some(())
 }
 
-fn inputs(job: &RunJob) -> BTreeSet<FileId> {
-    match &job.job {
-        Job::Compact { inputs, .. } => inputs.iter().map(|piece| piece.file.id).collect(),
-        Job::Summarise { sections, .. } => sections.iter().flat_map(|it| &it.inputs).map(|it| it.file.id).collect(),
-    }
-}
-
 /// How many of the job's input bytes each server has on its disk.
-fn bytes_held(table: &Table, job: &RunJob) -> BTreeMap<NodeId, u64> {
+fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64> {
     let mut held = BTreeMap::new();
-    for part in inputs(job).into_iter().filter_map(|id| table.timeline.get(id)) {
+    for part in inputs.iter().filter_map(|id| table.timeline.get(*id)) {
         part.holders.iter().for_each(|holder| *held.entry(*holder).or_default() += part.file.file.bytes);
     }
     held
 }
 
 /// What a job that fails or is refused has written, the sweep for garbage finds.
-async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: RunJob) {
+async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, job: Option<RunJob>) {
     let (started, first) = (Instant::now(), task.locks[0]);
     let mut server_died = false;
     let outcome = async {
-        // Waiting out a silence may cost as much time as starting again elsewhere would.
-        let outputs = term.call_bearing(server, job, PATIENCE, |worked| worked).await;
-        server_died = matches!(outputs, Err(CallError::Unreachable(_)));
-        let outputs = outputs?;
-        load_and_commit(&term, table, &outputs, task.op(outputs.clone())).await
+        let mut outputs = Vec::new();
+        if let Some(job) = job {
+            // Waiting out a silence may cost as much time as starting again elsewhere would.
+            let done = term.call_bearing(server, job, PATIENCE, |worked| worked).await;
+            server_died = matches!(done, Err(CallError::Unreachable(_)));
+            // A job that failed does not say what it took, so it counts as one busy thread.
+            let cpu = done.as_ref().map_or(started.elapsed(), |done| done.cpu);
+            metrics::counter!("baton_job_cpu_milliseconds_total", "kind" => task.kind)
+                .increment(cpu.as_millis() as u64);
+            if task.is_paced {
+                term.jobs.lock().backfill.charge(cpu);
+            }
+            outputs = done?.files;
+        }
+        let (op, files) = task.conclude(outputs);
+        load_and_commit(&term, table, &files, op).await
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {

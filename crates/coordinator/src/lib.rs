@@ -18,6 +18,7 @@
 mod commit;
 mod config;
 mod copies;
+mod cpu_budget;
 mod election;
 mod garbage;
 mod handoff;
@@ -36,6 +37,7 @@ mod term;
 pub mod upkeep;
 
 pub use config::Config;
+pub use cpu_budget::BackfillPace;
 pub use placement::Pace;
 
 use async_trait::async_trait;

@@ -3,8 +3,9 @@
 use baton_catalog::{Catalog, Checkpoint, Draft, LogIdentity, Op, Table, TableOp};
 use baton_coordinator::upkeep::{self, Policy};
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, Millis, Offset, PartFile, Partition, SummarySection, TableId,
-    TableSpec,
+    Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Layout, Level, Millis,
+    Offset, PartFile, Partition, Summary, SummarySection, TableId, TableSpec, Value,
+    scan::Expr,
     scan::{Filter, Output, Scan},
     time::{DAY, MINUTE},
 };
@@ -19,13 +20,15 @@ struct World {
     files: u64,
     rows: u64,
     row_bytes: u64,
+    /// The kind of each task so far, whether it was paced, and where its time ends.
+    tasks: Vec<(&'static str, bool, Millis)>,
 }
 
 impl World {
     fn new() -> Self {
-        let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}],
+        let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long"}],
             "summaries": [{"aggregates": ["COUNT(*)"]}]}"#;
-        let mut world = Self { catalog: Catalog::default(), files: 0, rows: 0, row_bytes: 1 };
+        let mut world = Self { catalog: Catalog::default(), files: 0, rows: 0, row_bytes: 1, tasks: Vec::new() };
         world.commit([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]);
         world
     }
@@ -60,7 +63,7 @@ impl World {
             file,
             log,
             bookmarks: Default::default(),
-            columns: 1,
+            columns: 2,
             rejected: 0,
             rejects,
             too_old: 0,
@@ -83,7 +86,11 @@ impl World {
                 return;
             }
             for task in due {
-                let RunJob { job, limits, .. } = task.job(&table);
+                self.tasks.push((task.kind, task.is_paced, task.interval.to));
+                let Some(RunJob { job, limits, spec, .. }) = task.job(&table) else {
+                    self.commit([Op::Table(TABLE, task.conclude(Vec::new()).0)]);
+                    continue;
+                };
                 let outputs = match job {
                     Job::Compact { .. } => {
                         assert!(task.rows * self.row_bytes <= 3 * limits.bytes, "a merge of {} rows", task.rows);
@@ -91,22 +98,29 @@ impl World {
                         let (count, Interval { from, .. }) = (task.rows.div_ceil(file_rows), task.interval);
                         let (rows, time) =
                             (|i| task.rows * i / count, |i| from + task.interval.length() * i as i64 / count as i64);
-                        let content =
-                            |i| Content::Rows { rows: rows(i + 1) - rows(i), key: None, layout: Default::default() };
+                        let layout = || FileLayout { id: spec.layout().id(), ..FileLayout::default() };
+                        let content = |i| Content::Rows { rows: rows(i + 1) - rows(i), key: None, layout: layout() };
                         (0..count).map(|i| self.file(Interval::new(time(i), time(i + 1)).into(), content(i))).collect()
                     }
                     Job::Summarise { sections, spans } => {
-                        let sections = sections.iter().map(|it| SummarySection {
-                            summary: it.summary.id(),
-                            level: Some(it.level),
-                            rows: 1,
-                            bytes: 1,
-                            rows_per_value: 1,
-                        });
+                        // Summaries with a filter never pay here.
+                        let sections =
+                            sections.iter().filter(|it| it.summary.filter.is_true()).map(|it| SummarySection {
+                                summary: it.summary.id(),
+                                level: Some(it.level),
+                                rows: 1,
+                                bytes: 1,
+                                rows_per_value: 1,
+                            });
+                        vec![self.file(spans, Content::Summaries(sections.collect()))]
+                    }
+                    Job::Repack { sections, spans } => {
+                        let part = |id| table.timeline.get(id).unwrap();
+                        let sections = sections.iter().map(|it| part(it.file.id).sections()[it.section as usize]);
                         vec![self.file(spans, Content::Summaries(sections.collect()))]
                     }
                 };
-                self.commit([Op::Table(TABLE, task.op(outputs))]);
+                self.commit([Op::Table(TABLE, task.conclude(outputs).0)]);
             }
         }
         panic!("the work never ends");
@@ -156,4 +170,130 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
     let raw: Vec<_> = table.timeline.iter().filter(|part| !part.is_summary()).collect();
     assert!(raw.iter().all(|part| part.file.decoded_bytes <= limit && part.rewrites() <= 3));
     assert!(raw.len() as u64 <= 10 + world.rows * world.row_bytes / (limit / 2), "{} files", raw.len());
+}
+
+const LATER: Millis = START + 400 * DAY;
+
+impl World {
+    /// Three settled months, with a full file for every other day.
+    fn with_history() -> Self {
+        let mut world = Self::new();
+        for day in (START..START + 90 * DAY).step_by(2 * DAY as usize) {
+            world.hand_off(Partition(0), Interval::new(day, day + DAY), 5_000_000);
+        }
+        world.settle(LATER);
+        world
+    }
+
+    fn tune(&mut self, choices: Choices) {
+        let revision = self.table().physical.revision;
+        self.commit([Op::Table(TABLE, TableOp::Tune { revision, choices: choices.into() })]);
+        self.tasks.clear();
+        self.settle(LATER);
+    }
+
+    fn choose(&mut self, summaries: &[Arc<Summary>]) {
+        self.tune(Choices { summaries: summaries.to_vec(), ..Choices::default() });
+    }
+
+    fn file_ids(&self) -> BTreeSet<FileId> {
+        self.table().timeline.iter().map(|part| part.id()).collect()
+    }
+}
+
+fn n() -> Column {
+    Column { name: "n".into(), kind: ColumnType::Long }
+}
+
+fn n_is(value: i64) -> Filter {
+    Filter::In(Expr::Column(n()), vec![Value::Long(value)])
+}
+
+#[test]
+fn a_new_summary_or_copy_touches_no_other_file_and_a_dropped_one_leaves_none() {
+    let mut world = World::with_history();
+    let (before, declared) = (world.file_ids(), world.table().spec.clone());
+    let by_n = Summary::groups(Filter::TRUE, vec![Expr::Column(n())], []);
+    for summary in [by_n, Summary::copy(Filter::TRUE, Vec::new(), vec![n()])].map(Arc::new) {
+        world.choose(std::slice::from_ref(&summary));
+        assert!(world.file_ids().is_superset(&before));
+        assert!(world.tasks.iter().all(|(kind, is_paced, _)| *is_paced || *kind == "drop summary"));
+        let built: Vec<_> = world.tasks.iter().filter(|(_, is_paced, _)| *is_paced).collect();
+        assert!(built.is_sorted_by_key(|(_, _, end)| -end), "the newest data comes first");
+        assert_eq!(world.table().coverage()[&summary.id()].covered_rows, world.rows);
+    }
+    world.choose(&[]);
+    assert_eq!(world.file_ids(), before);
+    assert!(Arc::ptr_eq(&declared, &world.table().spec));
+}
+
+#[test]
+fn many_changes_leave_few_files_and_dropping_recomputes_nothing() {
+    let mut world = World::with_history();
+    let parents = world.table().timeline.iter().filter(|part| part.is_summary()).count();
+    let summary = |value| Arc::new(Summary::groups(Filter::TRUE, vec![Expr::condition(n_is(value))], []));
+    let summaries: Vec<_> = (0..20).map(summary).collect();
+    (1..=20).for_each(|count| world.choose(&summaries[..count]));
+    assert!(world.table().timeline.iter().filter(|part| part.is_attachment()).count() <= 4 * parents);
+
+    world.choose(&summaries[1..]);
+    assert!(world.tasks.iter().all(|(kind, ..)| *kind == "repack"), "{:?}", world.tasks);
+    let coverage = world.table().coverage();
+    assert!(!coverage.contains_key(&summaries[0].id()));
+    assert!(summaries[1..].iter().all(|summary| coverage[&summary.id()].covered_rows == world.rows));
+}
+
+#[test]
+fn a_summary_that_does_not_pay_is_tried_once_and_leaves_no_file() {
+    let mut world = World::with_history();
+    let (before, useless) = (world.file_ids(), [Arc::new(Summary::groups(n_is(1), Vec::new(), []))]);
+    world.choose(&useless);
+    assert!(!world.tasks.is_empty() && world.file_ids() == before);
+    world.choose(&useless);
+    assert_eq!(world.tasks, []);
+}
+
+#[test]
+fn a_chosen_order_reaches_old_files_only_where_it_is_asked_for() {
+    let mut world = World::with_history();
+    let layout = Layout { sort_by: vec!["n".into()], indexes: Vec::new() };
+    world.tune(Choices { layout: layout.clone(), ..Choices::default() });
+    assert_eq!(world.tasks, []);
+    world.tune(Choices { layout, rewrite: Interval::new(START + 80 * DAY, LATER).into(), summaries: Vec::new() });
+    assert_eq!(
+        world.tasks.iter().map(|(kind, is_paced, _)| (*kind, *is_paced)).collect::<Vec<_>>(),
+        [("sort", true); 5]
+    );
+}
+
+#[test]
+fn the_planner_takes_what_reads_the_fewest_rows() {
+    let mut world = World::with_history();
+    let by_other_key = Arc::new(Summary::groups(Filter::TRUE, vec![Expr::condition(n_is(0)), Expr::Column(n())], []));
+    let copy = Arc::new(Summary::copy(Filter::TRUE, Vec::new(), vec![n()]));
+    let choices = Choices { summaries: vec![by_other_key.clone(), copy.clone()], ..Choices::default() };
+    world.commit([Op::Table(
+        TABLE,
+        TableOp::Tune { revision: world.table().physical.revision, choices: choices.into() },
+    )]);
+    // Each month gets a summary of a million rows, and each file a copy in which a value has a thousand.
+    for host in world.table().timeline.iter() {
+        let (summary, level, rows) = match host.is_summary() {
+            true => (by_other_key.id(), Some(Level::Month), 1_000_000),
+            false => (copy.id(), None, host.rows()),
+        };
+        let section = SummarySection { summary, level, rows, bytes: 1, rows_per_value: 1_000 };
+        let (read_at, file) =
+            (world.catalog.version, world.file(Intervals::all(), Content::Summaries([section].into())));
+        world.commit([Op::Table(TABLE, TableOp::Attach { read_at, host: host.id(), tried: vec![], file: Some(file) })]);
+    }
+    let table = world.table();
+    let read = |filter: Filter, usable: &[&Arc<Summary>]| {
+        let plan = table.plan(&Scan::count(filter), &Intervals::all(), |it| usable.iter().any(|known| ***known == *it));
+        Vec::from_iter(plan.parts.iter().map(|it| it.summary().map(|it| it.summary)).collect::<BTreeSet<_>>())
+    };
+    let many_values = Filter::In(Expr::Column(n()), (0..2_000).map(Value::Long).collect());
+    assert_eq!(read(n_is(1), &[&by_other_key, &copy]), [Some(copy.id())]);
+    assert_eq!(read(many_values, &[&by_other_key, &copy]), [Some(by_other_key.id())]);
+    assert_eq!(read(Filter::TRUE, &[&copy]), [None]);
 }

@@ -12,12 +12,14 @@ use baton_catalog::FilePiece;
 use baton_scan::Input;
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{EnvExt, FileLimits, FileRef, Intervals, PartFile, Reservation, TableSpec, Version, panics::contain};
-use baton_wire::{CallError, Job, RunJob, SectionSource};
+use baton_wire::{CallError, Job, JobDone, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     fmt::Display,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 /// A summary job gets a thread for each this many rows, so that a large one does not take much longer than a small one.
@@ -47,23 +49,24 @@ pub struct Run {
     pub limits: FileLimits,
     /// The most that one step may reserve.
     pub memory: u64,
+    /// What its steps have taken so far.
+    cpu: Mutex<Duration>,
 }
 
 impl Server {
-    pub(crate) async fn run_job(&self, request: RunJob) -> Result<Vec<PartFile>, CallError> {
+    pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let RunJob { limits, memory_bytes, read_at, spec, job } = request;
-        let pieces: Vec<_> = match &job {
-            Job::Compact { inputs, .. } => inputs.iter().collect(),
-            Job::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
-        };
-        let opened = self.open_for_job(pieces).await?;
+        let opened = self.open_for_job(job.inputs()).await?;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
-        let run = Run { read_at, spec, opened, limits: limits.within(memory), memory };
+        let run = Run { read_at, spec, opened, limits: limits.within(memory), memory, cpu: Mutex::default() };
         let outputs = match &job {
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
             Job::Summarise { sections, spans } => {
                 let summarised = self.summarise(&run, sections, spans.clone());
                 summarised.and_then(|segment| self.store(read_at, vec![segment])).await
+            }
+            Job::Repack { sections, spans } => {
+                self.repack(&run, sections, spans.clone()).and_then(|segment| self.store(read_at, vec![segment])).await
             }
         };
         // A file that changed under the job can have caused any result, and any error.
@@ -76,7 +79,7 @@ impl Server {
         if let Some(message) = run.opened.panic.get() {
             panic!("a job {message}");
         }
-        outputs
+        Ok(JobDone { files: outputs?, cpu: run.cpu.into_inner() })
     }
 
     /// Reserves memory, and then runs work that reads the job's inputs, in the background. The memory is the work's until
@@ -88,7 +91,13 @@ impl Server {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<(T, Reservation), CallError> {
         let reservation = self.job_memory.reserve(memory).await;
-        let (done, reservation) = self.env.background(|| (contain(work), reservation)).await;
+        let env = self.env.clone();
+        let measured = move || {
+            let started = env.thread_cpu();
+            (contain(work), env.thread_cpu().saturating_sub(started), reservation)
+        };
+        let (done, cpu, reservation) = self.env.background(measured).await;
+        *run.cpu.lock() += cpu;
         Ok((done.map_err(|message| failed(run.opened.panic.get_or_init(|| message)))?, reservation))
     }
 
@@ -125,6 +134,19 @@ impl Server {
             opened.insert(file, source);
         }
         Ok(Opened { files: opened, panic: OnceLock::new() })
+    }
+
+    async fn repack(&self, run: &Run, sections: &[FilePiece], spans: Intervals) -> Result<Segment, CallError> {
+        /// A section is checked in one copy, gathered in another, and added to a file that grows by doubling.
+        const COPIES: u64 = 4;
+        let inputs = run.opened.inputs(sections);
+        let bytes: u64 = run.opened.files.values().map(|source| source.segment().decoded_bytes()).sum();
+        let repack = move || {
+            let mut file = SummaryWriter::default();
+            inputs.iter().try_for_each(|input| file.push_section(&input.segment.sections()[input.section]))?;
+            file.finish(&spans)
+        };
+        self.step(run, COPIES * bytes, repack).await?.0.map_err(failed)
     }
 
     /// A step for each summary, so that a cancelled job ends soon. Those that no longer fit the file are left out.

@@ -184,7 +184,9 @@ impl Rig {
 
     async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<PartFile>, CallError> {
         let limits = FileLimits { rows: u64::MAX, bytes: u64::MAX };
-        self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job }).await
+        self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job })
+            .await
+            .map(|done| done.files)
     }
 
     /// It may decline for a while, but must never be wrong.

@@ -16,7 +16,7 @@ pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use world::Whereabouts;
 
 use check::{Violation, promises, settling};
-use clients::{admin, events, queries};
+use clients::{admin, events, queries, tuning};
 use cluster::Cluster;
 use parking_lot::Mutex;
 use scenario::Scenario;
@@ -101,7 +101,9 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     admin::create_table(cluster).await;
     world.start(admin::keep_skipping(cluster.clone()));
     let phases = async {
-        let storm = async { tokio::join!(biased; faults::inflict(cluster), admin::keep_changing(cluster)) };
+        let storm = async {
+            tokio::join!(biased; faults::inflict(cluster), admin::keep_changing(cluster), tuning::keep_choosing(cluster))
+        };
         sleep(ms(world.dice.below(4_000))).await;
         _ = timeout(cluster.scenario.storm, storm).await;
 

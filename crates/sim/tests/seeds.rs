@@ -4,9 +4,13 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 26] = [
+const MUST_HAPPEN: [&str; 30] = [
     "answers that used a cache",
+    "answers that used a computed key",
+    "answers that used a second copy",
     "answers that used a sieve",
+    "ops: attachments",
+    "ops: repacks",
     "answers that used a summary",
     "answers that were partitioned",
     "checkpoints with events too old",

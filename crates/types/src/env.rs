@@ -18,6 +18,11 @@ pub trait Env: Send + Sync + 'static {
 
     /// Runs CPU-heavy work away from the threads that answer heartbeats. `background` work yields to requests.
     fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>);
+
+    /// The CPU time that the calling thread has used so far.
+    fn thread_cpu(&self) -> Duration {
+        ThreadUsage::now().cpu
+    }
 }
 
 /// Conveniences over [`Env`].

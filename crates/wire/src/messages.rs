@@ -61,7 +61,7 @@ requests! {
     Release -> ();
     Inventory -> Vec<FileId>;
     Mend -> ();
-    RunJob -> Vec<PartFile>;
+    RunJob -> JobDone;
     // To the built-in log
     AppendLog -> Result<Offsets, String>;
     FetchLog -> LogReply;
@@ -397,6 +397,24 @@ pub enum Job {
     Compact { inputs: Vec<FilePiece>, cut: Cut },
     /// Writes one file, with the sections that pay.
     Summarise { sections: Vec<SectionSource>, spans: Intervals },
+    /// Writes one file with these sections of files of summaries, unchanged.
+    Repack { sections: Vec<FilePiece>, spans: Intervals },
+}
+
+impl Job {
+    pub fn inputs(&self) -> Vec<&FilePiece> {
+        match self {
+            Self::Compact { inputs, .. } | Self::Repack { sections: inputs, .. } => inputs.iter().collect(),
+            Self::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobDone {
+    pub files: Vec<PartFile>,
+    /// What computing them took, on all threads.
+    pub cpu: std::time::Duration,
 }
 
 /// Where one output of a compaction ends and the next begins.

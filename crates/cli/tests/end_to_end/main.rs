@@ -10,4 +10,5 @@ mod history;
 mod illness;
 mod queries;
 mod stream;
+mod summaries;
 mod support;

@@ -58,7 +58,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
         if table.masks.iter().any(|mask| mask.over(part).is_some()) {
             tasks.push(task("purge", &[part]));
         } else if policy.compaction && needs_sorting(view, part) {
-            tasks.push(task("sort", &[part]));
+            tasks.push(Task { is_paced: true, ..task("sort", &[part]) });
         } else if policy.compaction && part.rewrites() == 0 && splits(size(part)) {
             tasks.push(task("split", &[part]));
         }

@@ -3,13 +3,14 @@
 //! Both kinds of work gather siblings that share a [`home::Home`] by size tier, so a row is rewritten only a few times
 //! and a trickle of late events neither waits for the large files nor disturbs them.
 
+mod attach;
 mod compact;
 mod home;
 mod summarise;
 
 use crate::members::{Member, Standing};
 use baton_catalog::{Origin, Part, Table, TableOp};
-use baton_types::{FileId, FileLimits, Interval, Intervals, Millis, PartFile, Version};
+use baton_types::{Content, FileId, FileLimits, Interval, Intervals, Millis, PartFile, SummaryId, Version};
 use baton_wire::{Cut, Job, RunJob};
 use std::collections::{BTreeMap, BTreeSet};
 use {home::Home, std::sync::Arc};
@@ -59,6 +60,8 @@ pub struct Task {
     pub rows: u64,
     /// The parts that it replaces or covers. No other task may run on them.
     pub locks: Vec<FileId>,
+    /// It reworks existing data for a new layout or summary. Such tasks come last, and get only a share of the cores.
+    pub is_paced: bool,
     read_at: Version,
     limits: FileLimits,
     work: Work,
@@ -66,11 +69,21 @@ pub struct Task {
 
 #[derive(Clone, Debug)]
 enum Work {
-    Compact { cut: Cut },
-    Summarise { definitions: u64, absorbs: Vec<FileId> },
+    Compact {
+        cut: Cut,
+    },
+    Summarise {
+        summaries: Vec<SummaryId>,
+        absorbs: Vec<FileId>,
+    },
+    /// These four are about the files of the one part that is locked.
+    Attach(Vec<SummaryId>),
+    Copy(SummaryId),
+    Repack(Vec<FileId>),
+    Dissolve(FileId),
 }
 
-/// What the two policies look at.
+/// What the policies look at.
 struct View<'a> {
     table: &'a Table,
     version: Version,
@@ -82,11 +95,12 @@ impl View<'_> {
     fn task(&self, kind: &'static str, parts: &[&Part], work: Work) -> Task {
         let interval = parts.iter().map(|part| part.file.spans.hull()).collect::<Intervals>().hull();
         let (rows, locks) = (parts.iter().map(|it| it.rows()).sum(), parts.iter().map(|it| it.id()).collect());
-        Task { kind, interval, rows, locks, read_at: self.version, limits: self.policy.file, work }
+        Task { kind, interval, rows, locks, is_paced: false, read_at: self.version, limits: self.policy.file, work }
     }
 }
 
-/// The tasks that are due among the parts that touch `window`: disjoint, none on `busy` parts, the newest data first.
+/// The tasks that are due among the parts that touch `window`: disjoint, none on `busy` parts. The paced ones come
+/// last, and otherwise the newest data comes first.
 pub fn due(
     table: &Table,
     version: Version,
@@ -98,7 +112,7 @@ pub fn due(
     let view = View { table, version, now, policy };
     let mut families = BTreeMap::<Home, Vec<&Part>>::new();
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
-    for part in table.timeline.descendants(None, window) {
+    for part in table.timeline.descendants(None, window).into_iter().filter(|part| !part.is_attachment()) {
         let home = part.parent.map_or_else(|| Home::of(part.file.spans.hull(), now), Home::Under);
         if busy.contains(&part.id()) {
             working.insert(home);
@@ -118,9 +132,13 @@ pub fn due(
             false => working.contains(&home) || !own.is_empty(),
         };
         own.extend(summarise::due(&view, home, &rest, settling));
+        let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
+        for part in rest.into_iter().filter(|part| !taken.contains(&part.id())) {
+            own.extend(attach::due(&view, part, settling || home.is_open() && !policy.is_full(part)));
+        }
         tasks.extend(own);
     }
-    tasks.sort_by_key(|task| std::cmp::Reverse(task.interval.to.min(now)));
+    tasks.sort_by_key(|task| (task.is_paced, std::cmp::Reverse(task.interval.to.min(now))));
     tasks
 }
 
@@ -129,41 +147,70 @@ fn is_seal(part: &Part) -> bool {
 }
 
 impl Task {
-    /// `table` must be the version that the task was planned from.
-    pub fn job(&self, table: &Table) -> RunJob {
+    /// `table` must be the version that the task was planned from. `None` if it takes only a commit.
+    pub fn job(&self, table: &Table) -> Option<RunJob> {
         let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
+        let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
+        let (spans, mut spec, mut limits) =
+            (spans.coarsen(PartFile::MAX_SPANS), table.physical.spec.clone(), self.limits);
         let job = match &self.work {
             &Work::Compact { cut } => {
                 let kept = table.kept().into();
                 let inputs = parts.iter().filter_map(|part| table.rows_of(part, &kept)).collect();
                 Job::Compact { inputs, cut }
             }
-            Work::Summarise { absorbs, .. } => {
-                let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
-                let sections = summarise::sources(table, &parts, absorbs, spans.hull());
-                Job::Summarise { sections, spans: spans.coarsen(PartFile::MAX_SPANS) }
+            Work::Summarise { summaries, absorbs } => {
+                Job::Summarise { sections: summarise::sources(table, summaries, &parts, absorbs, spans.hull()), spans }
             }
+            Work::Attach(summaries) => {
+                let children: Vec<_> = table.timeline.children(Some(self.locks[0]), Interval::ALL).collect();
+                let sections = summarise::sources(table, summaries, &children, &[], spans.hull());
+                if sections.is_empty() {
+                    return None;
+                }
+                Job::Summarise { sections, spans }
+            }
+            Work::Copy(id) => {
+                let copy = &table.physical.summary(*id).expect("planned").definition;
+                let (copy_spec, inputs) = attach::copy_as_compaction(table, parts[0], copy);
+                spec = Arc::new(copy_spec);
+                // It must come out as one file, even if its host is larger than a compaction would make it.
+                limits.rows = limits.rows.max(self.rows);
+                limits.bytes = limits.bytes.max(2 * parts[0].file.decoded_bytes);
+                Job::Compact { inputs, cut: Cut::Time }
+            }
+            Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
+            Work::Dissolve(_) => return None,
         };
-        RunJob {
-            limits: self.limits,
-            memory_bytes: u64::MAX,
-            read_at: self.read_at,
-            spec: table.physical.spec.clone(),
-            job,
-        }
+        Some(RunJob { limits, memory_bytes: u64::MAX, read_at: self.read_at, spec, job })
     }
 
-    pub fn op(&self, mut outputs: Vec<PartFile>) -> TableOp {
-        let (read_at, inputs) = (self.read_at, self.locks.clone());
-        match (&self.work, outputs.len()) {
-            (Work::Summarise { definitions, absorbs }, 1) => {
-                let (definitions, absorbs, file) = (*definitions, absorbs.clone(), outputs.remove(0));
-                TableOp::Summarise { read_at, definitions, covers: inputs, absorbs, file }
+    /// What to commit once the job has written `outputs`, and the files that servers must load first.
+    pub fn conclude(&self, mut outputs: Vec<PartFile>) -> (TableOp, Vec<PartFile>) {
+        let (read_at, inputs, host) = (self.read_at, self.locks.clone(), self.locks[0]);
+        let op = match (self.work.clone(), outputs.first().cloned()) {
+            (Work::Compact { cut }, _) => {
+                TableOp::Compact { read_at, inputs, outputs: outputs.clone(), shards: cut == Cut::Key }
             }
-            // A summary job writes one file. The catalog refuses a compaction without inputs.
-            (Work::Summarise { .. }, _) => TableOp::Compact { read_at, inputs: Vec::new(), outputs, shards: false },
-            (Work::Compact { cut }, _) => TableOp::Compact { read_at, inputs, outputs, shards: *cut == Cut::Key },
-        }
+            (Work::Summarise { summaries, absorbs }, Some(file)) => {
+                TableOp::Summarise { read_at, tried: summaries, covers: inputs, absorbs, file }
+            }
+            (Work::Attach(tried), _) => {
+                outputs.retain(|file| file.content != Content::Summaries(Box::default()));
+                TableOp::Attach { read_at, host, tried, file: outputs.first().cloned() }
+            }
+            (Work::Copy(id), _) => {
+                outputs = attach::as_copy(id, outputs).into_iter().collect();
+                TableOp::Attach { read_at, host, tried: vec![id], file: outputs.first().cloned() }
+            }
+            (Work::Repack(inputs), Some(file)) => TableOp::Repack { inputs, file },
+            (Work::Dissolve(id), _) => TableOp::Dissolve(id),
+            // These jobs write one file. The catalog refuses a compaction without inputs.
+            (Work::Summarise { .. } | Work::Repack(_), None) => {
+                TableOp::Compact { read_at, inputs: Vec::new(), outputs: Vec::new(), shards: false }
+            }
+        };
+        (op, outputs)
     }
 }
 

@@ -1,9 +1,9 @@
 //! When summaries are built, merged and brought up to date, and what they are built from.
 
 use super::{Task, View, Work, home::Home, is_seal, runs, tier};
-use baton_catalog::{Origin, Part, PlannedPart, Table};
+use baton_catalog::{KeptSummary, Part, PlannedPart, Table};
 use baton_types::{
-    FileId, Interval, Intervals, Level, Millis,
+    FileId, Interval, Intervals, Level, Millis, SummaryId,
     scan::{Expr, Filter, Output, Scan},
     time::MINUTE,
 };
@@ -22,9 +22,13 @@ const LONGEST_WAIT: Millis = 3 * MINUTE;
 /// Only among roots are new summaries made. Anywhere, old ones are renewed.
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -> Vec<Task> {
     let View { table, now, policy, .. } = *view;
+    let grouped = || table.physical.summaries.iter().filter(|summary| !summary.definition.is_copy());
     let task = |kind, parts: &[&Part], absorb: bool| {
         let absorbs = parts.iter().filter(|part| absorb && part.is_summary()).map(|part| part.id()).collect();
-        view.task(kind, parts, Work::Summarise { definitions: table.definitions(), absorbs })
+        // A summary that the parts do not have yet is attached later, at the pace of such work.
+        let is_known = |id: &SummaryId| parts.iter().all(|part| !part.is_summary() || table.has_tried(part, *id));
+        let summaries = grouped().map(|summary| summary.id).filter(is_known).collect();
+        view.task(kind, parts, Work::Summarise { summaries, absorbs })
     };
     let (summaries, mut raw): (Vec<&Part>, Vec<&Part>) = siblings.iter().partition(|part| part.is_summary());
     let (stale, fresh): (Vec<&Part>, Vec<&Part>) = summaries.iter().partition(|part| is_stale(table, part));
@@ -33,7 +37,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
     let mut tasks: Vec<_> = ready.map(|part| task("renew summary", &[part], true)).collect();
-    if settling && !home.is_open() || matches!(home, Home::Under(_)) || table.physical.summaries.is_empty() {
+    if settling && !home.is_open() || matches!(home, Home::Under(_)) || grouped().next().is_none() {
         return tasks;
     }
 
@@ -46,7 +50,10 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     let enough = if settling { MOST_FILES_WAITING * policy.file.rows } else { policy.summary_rows };
     if raw.iter().map(|part| part.rows()).sum::<u64>() >= enough {
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
-        tasks.extend(runs(&raw, Part::rows, FILES_A_JOB * policy.file.rows).map(|run| task("summarise", run, false)));
+        // Tuning's first summaries find all of history without any.
+        let is_paced = !home.is_open() && !grouped().any(|summary| summary.is_declared);
+        let runs = runs(&raw, Part::rows, FILES_A_JOB * policy.file.rows);
+        tasks.extend(runs.map(|run| Task { is_paced, ..task("summarise", run, false) }));
     }
     let merged = tier(fresh, Part::rows, |count, rows, largest| match home.is_open() {
         true => count >= FAN_IN && rows >= 2 * largest,
@@ -54,20 +61,42 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     });
     for run in merged.chunks(64).filter(|run| run.len() > 1) {
         // Summaries that fill over half a file together stay as they are, under a parent with coarser levels only.
-        let bytes: u64 = run.iter().map(|part| part.file.decoded_bytes).sum();
+        let bytes: u64 =
+            run.iter().flat_map(|part| table.timeline.with_attachments(part)).map(|it| it.file.decoded_bytes).sum();
         tasks.push(task("merge summaries", run, bytes <= policy.file.bytes / 2));
     }
     tasks
 }
 
-/// It lacks a summary that the table has gained, or has rows that have since been deleted or replaced.
-fn is_stale(table: &Table, part: &Part) -> bool {
-    let Origin::Summarised { definitions, .. } = part.origin else { return false };
-    definitions != table.definitions() || table.masks.iter().any(|mask| mask.over(part).is_some())
+/// Whether it is a summary of rows that have since been deleted or replaced.
+pub(super) fn is_stale(table: &Table, part: &Part) -> bool {
+    part.is_summary() && table.masks.iter().any(|mask| mask.over(part).is_some())
+}
+
+/// A level that paid in none of some summaries can pay in their merge only if they share buckets.
+fn is_known_not_to_pay(table: &Table, covers: &[&Arc<Part>], summary: SummaryId, level: Level) -> bool {
+    /// Neighbours in time share a bucket at their edges, which changes little.
+    const MOST_OVERLAP: f64 = 1.25;
+    let did_not_pay = |part: &Part| {
+        let mut sections = table.timeline.with_attachments(part).flat_map(Part::sections);
+        table.has_tried(part, summary) && !sections.any(|it| it.summary == summary && it.level == Some(level))
+    };
+    if !covers.iter().all(|part| part.is_summary() && did_not_pay(part)) {
+        return false;
+    }
+    let buckets: Vec<_> = covers.iter().map(|part| part.file.spans.widen(&level.grain())).collect();
+    let apart: f64 = buckets.iter().map(|it| it.length() as f64).sum();
+    apart <= MOST_OVERLAP * buckets.iter().flat_map(Intervals::iter).collect::<Intervals>().length() as f64
 }
 
 /// For each summary and each level that tells the covered rows apart, coarsest first.
-pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId], hull: Interval) -> Vec<SectionSource> {
+pub(super) fn sources(
+    table: &Table,
+    summaries: &[SummaryId],
+    covers: &[&Arc<Part>],
+    absorbs: &[FileId],
+    hull: Interval,
+) -> Vec<SectionSource> {
     let is_one_bucket = |level: Level| level.grain().bucket(hull.from).covers(hull);
     let coarsest = Level::FINE_TO_COARSE.into_iter().find(|level| is_one_bucket(*level)).unwrap_or(Level::Month);
     // What will be below the new summary.
@@ -81,8 +110,11 @@ pub(super) fn sources(table: &Table, covers: &[&Arc<Part>], absorbs: &[FileId], 
     let rows = |planned: &PlannedPart| planned.summary().map_or(planned.part.rows(), |section| section.rows);
 
     let mut sources = Vec::new();
-    for definition in table.physical.summaries.iter().map(|it| &it.definition).filter(|it| !it.is_copy()) {
+    for KeptSummary { id, definition, .. } in summaries.iter().filter_map(|id| table.physical.summary(*id)) {
         for level in Level::FINE_TO_COARSE.into_iter().rev().filter(|level| *level <= coarsest) {
+            if is_known_not_to_pay(table, covers, *id, level) {
+                continue;
+            }
             // The planner looks only at the time buckets of a scan, and asks which summaries will do.
             let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates: Vec::new() };
             let scan = Scan { filter: Filter::TRUE, output, top: None, sieve: None };

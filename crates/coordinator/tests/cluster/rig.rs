@@ -147,7 +147,8 @@ impl Handler for Server {
                     return Err(CallError::Failed("an input has gone".into()));
                 }
                 let span = Interval::new(START - time::DAY, START - time::DAY + 1);
-                answer::<RunJob>(vec![write(&self.process, &self.deep, read_at, span, inputs.len() as u64).await])
+                let files = vec![write(&self.process, &self.deep, read_at, span, inputs.len() as u64).await];
+                answer::<RunJob>(baton_wire::JobDone { files, cpu: Duration::ZERO })
             }
             other => Err(other.misdirected()),
         }

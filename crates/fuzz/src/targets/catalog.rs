@@ -44,7 +44,7 @@ fn ops() -> Result<Vec<Op>> {
     };
     let summarise = |nonce, covers: &[u64]| {
         let (covers, file) = (covers.iter().copied().map(id).collect(), summaries.describe(id(nonce))?);
-        anyhow::Ok(TableOp::Summarise { read_at: Version(16), definitions: 0, covers, absorbs: vec![], file })
+        anyhow::Ok(TableOp::Summarise { read_at: Version(16), tried: vec![], covers, absorbs: vec![], file })
     };
     let (filter, hour) = (Filter::Any(sample::filters(&TABLE.columns[1])), Interval::new(0, HOUR));
     let grant = Grant { rights: vec![Right::Read], rows: Some(("…".into(), filter.clone())) };

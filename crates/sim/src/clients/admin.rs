@@ -77,7 +77,7 @@ impl Cluster {
     }
 
     /// `None` unless it is known to have been carried out.
-    async fn propose(&self, op: Op) -> Option<()> {
+    pub(super) async fn propose(&self, op: Op) -> Option<()> {
         let sent = op.clone();
         let reply = self.on_broker(|broker| async move { broker.propose(sent).await }).await;
         if let Some(Err(CallError::Refused(_))) = reply {

@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod events;
 pub mod queries;
+pub mod tuning;
 
 use crate::cluster::Cluster;
 use baton_catalog::Table;

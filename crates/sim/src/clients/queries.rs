@@ -39,7 +39,7 @@ pub enum Shape {
     Singles,
 }
 
-const SERIES_KEY: i64 = 1;
+pub const SERIES_KEY: i64 = 1;
 const TOP: usize = 2;
 /// Of `ByKey`.
 const SUM_COLUMN: usize = 3;
@@ -228,6 +228,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
             ("cache:", "answers that used a cache"),
             ("summary by", "answers that used a summary"),
             ("partitioned:", "answers that were partitioned"),
+            ("copy sorted by", "answers that used a second copy"),
+            ("summary by (CASE", "answers that used a computed key"),
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));

@@ -131,6 +131,11 @@ impl Process {
 }
 
 impl Env for Process {
+    /// A real measurement would differ between two runs of one seed.
+    fn thread_cpu(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn now(&self) -> Millis {
         self.world.now() + self.skew.load(Relaxed) + self.world.clock_error.load(Relaxed)
     }

@@ -9,3 +9,4 @@ mod hostile;
 mod moving;
 mod shares;
 mod subqueries;
+mod summaries;

@@ -95,6 +95,14 @@ impl Summary {
         }
     }
 
+    /// The column of the table that it is sorted by first, unless that is a computed key.
+    pub fn sort_column(&self) -> Option<&str> {
+        match &self.shape {
+            SummaryShape::Groups { keys, .. } => Some(&keys.first()?.as_column()?.name),
+            SummaryShape::Copy { sort_by, .. } => sort_by.first().map(String::as_str),
+        }
+    }
+
     /// How many values of what the summary is sorted by first the filter lists, if it lists them.
     pub fn values_picked_by(&self, filter: &Filter) -> Option<usize> {
         let values = match &self.shape {

@@ -1,0 +1,265 @@
+//! Chooses, for each part of the forest, whether to read its summaries, its second copies, or what is below it.
+//!
+//! All choices give the same answer. They are compared by an estimate of the rows that they read.
+
+use crate::{FilePiece, Part, PlannedPart, Table};
+use baton_types::{
+    Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
+    scan::{Expr, Scan},
+};
+use std::{cell::OnceCell, sync::Arc};
+
+/// Opening a piece takes about as long as reading this many rows.
+const PIECE_ROWS: f64 = 2_000.0;
+/// What a comparison is charged for each part that it looks at, so that it ends even if all of them are pruned.
+const VISIT_ROWS: f64 = 20.0;
+/// A summary that costs less than this is taken without a comparison, which would cost more than it could save.
+const CHEAP_ROWS: f64 = 4.0 * PIECE_ROWS;
+/// Rows are skipped in blocks of this many.
+const BLOCK_ROWS: f64 = 1_024.0;
+/// A row that an index leads to costs this many rows that are read in order.
+const INDEXED_ROW_COST: f64 = 20.0;
+/// A comparison looks at most this many generations down. Upkeep builds forests that are shallower.
+const COMPARISON_DEPTH: u8 = 8;
+
+pub(crate) struct Chooser<'a, 's, F> {
+    table: &'a Table,
+    scan: &'s Scan,
+    window: Interval,
+    answers: F,
+    usable: OnceCell<Usable>,
+}
+
+/// The summaries that can answer a scan, and the levels that its time buckets allow.
+struct Usable {
+    summaries: Vec<Candidate>,
+    /// Coarsest first. `None` stands for second copies.
+    levels: Vec<Option<Level>>,
+}
+
+struct Candidate {
+    id: SummaryId,
+    is_copy: bool,
+    /// How many values of its first key the filter picks, if it picks any.
+    picked: Option<usize>,
+    /// The filter picks values of another column, by which raw rows or a copy can be searched.
+    has_rival: bool,
+}
+
+/// What the files of one part and of its attachments can supply.
+#[derive(Default)]
+struct Offer<'a> {
+    pieces: Vec<PlannedPart<'a>>,
+    cost: f64,
+    /// The time that is left for the part's raw rows or its children.
+    rest: Intervals,
+    /// What is below might supply the same time for less.
+    has_rival: bool,
+}
+
+impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
+    pub fn new(table: &'a Table, scan: &'s Scan, window: Interval, answers: F) -> Self {
+        Self { table, scan, window, answers, usable: OnceCell::new() }
+    }
+
+    /// The pieces for the rows within `wanted` that are in and below `tops`.
+    pub fn plan(&self, tops: impl Iterator<Item = &'a Arc<Part>>, wanted: &Intervals) -> Vec<PlannedPart<'a>> {
+        let (mut planned, mut open) = (Vec::new(), Vec::new());
+        tops.for_each(|part| open.extend(self.visit(part, wanted, &mut planned)));
+        while let Some((parent, rest)) = open.pop() {
+            for child in self.table.timeline.children(Some(parent.id()), rest.hull()) {
+                open.extend(self.visit(child, &rest, &mut planned));
+            }
+        }
+        planned
+    }
+
+    /// Plans what the part itself supplies. Returns the time that its children must, if it has any.
+    fn visit(
+        &self,
+        part: &'a Part,
+        wanted: &Intervals,
+        planned: &mut Vec<PlannedPart<'a>>,
+    ) -> Option<(&'a Part, Intervals)> {
+        if self.is_pruned(part, wanted) {
+            return None;
+        }
+        let offer = self.offer(part, wanted);
+        let rest = if offer.pieces.is_empty() || self.cheaper_cost(part, wanted, &offer, f64::MAX, 0).is_some() {
+            wanted.clone()
+        } else {
+            planned.extend(offer.pieces);
+            offer.rest
+        };
+        if part.is_summary() {
+            return Some((part, part.file.spans.intersect(&rest)));
+        }
+        planned.extend(self.table.rows_of(part, &rest).map(|piece| PlannedPart { part, piece }));
+        None
+    }
+
+    fn is_pruned(&self, part: &Part, wanted: &Intervals) -> bool {
+        let lacks_values = || {
+            let Content::Rows { key: Some(key), .. } = &part.file.content else { return false };
+            let values = self.scan.filter.values_of(&key.column);
+            values.is_some_and(|values| !values.iter().any(|it| (&key.min..=&key.max).contains(&it)))
+        };
+        !part.file.spans.meets(wanted) || lacks_values()
+    }
+
+    /// Takes whole buckets, coarsest first, each level from the section that costs least.
+    fn offer(&self, part: &'a Part, wanted: &Intervals) -> Offer<'a> {
+        let (table, spans) = (self.table, &part.file.spans);
+        if !part.is_summary() && !table.physical.summaries.iter().any(|it| it.definition.is_copy()) {
+            return Offer::default();
+        }
+        let usable = self.usable.get_or_init(|| self.usable());
+        let mut sections = Vec::new();
+        for file in table.timeline.with_attachments(part).take_while(|_| !usable.summaries.is_empty()) {
+            for (position, section) in (0..).zip(file.sections()) {
+                let candidate = usable.summaries.iter().find(|it| it.id == section.summary);
+                sections.extend(candidate.map(|candidate| (file, position, section, candidate)));
+            }
+        }
+        if sections.is_empty() {
+            return Offer::default();
+        }
+        let is_absent = |it: &Candidate| !it.is_copy && sections.iter().all(|(.., present)| present.id != it.id);
+        // A summary that is absent here may be below, since a parent keeps only the levels that shrink its children's.
+        let has_rival = usable.summaries.iter().any(is_absent);
+        let mut offer = Offer { rest: spans.intersect(wanted), has_rival, ..Offer::default() };
+        for &level in &usable.levels {
+            let share = time_share(spans, &offer.rest);
+            let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
+            let cheapest = at_level.min_by_key(|(_, _, section, it)| section_cost(section, it.picked, share) as u64);
+            let Some(&(file, position, section, candidate)) = cheapest else { continue };
+            let stale: Intervals = table.masks.iter().filter_map(|mask| Some(mask.over(file)?.interval)).collect();
+            let fresh = offer.rest.subtract(&stale);
+            let intervals = match level.map(Level::grain) {
+                // A bucket will do if all that the part has in it is still wanted, and up to date.
+                Some(grain) => offer.rest.widen(&grain).subtract(&spans.subtract(&fresh).widen(&grain)),
+                None => fresh,
+            };
+            if !intervals.is_empty() {
+                offer.rest = offer.rest.subtract(&intervals);
+                offer.cost += section_cost(section, candidate.picked, time_share(spans, &intervals));
+                offer.has_rival |= candidate.has_rival;
+                let (offsets, hidden) = (None, Vec::new());
+                let piece = FilePiece { file: file.file.file, section: position, intervals, offsets, hidden };
+                offer.pieces.push(PlannedPart { part: file, piece });
+            }
+            if offer.rest.is_empty() {
+                break;
+            }
+        }
+        offer
+    }
+
+    /// What the time that an offer supplies would cost without it, if that is no more, and is below `limit`.
+    fn cheaper_cost(&self, part: &'a Part, wanted: &Intervals, offer: &Offer, limit: f64, depth: u8) -> Option<f64> {
+        if part.is_summary() && (!offer.has_rival || offer.cost <= CHEAP_ROWS) {
+            return None;
+        }
+        let (supplied, limit) = (part.file.spans.intersect(wanted).subtract(&offer.rest), limit.min(offer.cost));
+        Some(self.cost_below(part, &supplied, limit, depth)).filter(|cost| *cost <= limit)
+    }
+
+    /// Of a part's own raw rows, or of the best plan for its children. It stops counting once it has passed `limit`.
+    fn cost_below(&self, part: &'a Part, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
+        if wanted.is_empty() {
+            return 0.0;
+        }
+        if !part.is_summary() {
+            return self.raw_cost(part, time_share(&part.file.spans, wanted));
+        }
+        if depth == COMPARISON_DEPTH {
+            return f64::INFINITY;
+        }
+        let mut total = 0.0;
+        for child in self.table.timeline.children(Some(part.id()), wanted.hull()) {
+            total += VISIT_ROWS + self.best_cost(child, wanted, limit - total, depth + 1);
+            if total > limit {
+                break;
+            }
+        }
+        total
+    }
+
+    fn best_cost(&self, part: &'a Part, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
+        if self.is_pruned(part, wanted) {
+            return 0.0;
+        }
+        let offer = self.offer(part, wanted);
+        if offer.pieces.is_empty() {
+            return self.cost_below(part, wanted, limit, depth);
+        }
+        let supplied = self.cheaper_cost(part, wanted, &offer, limit, depth).unwrap_or(offer.cost);
+        if supplied > limit { supplied } else { supplied + self.cost_below(part, &offer.rest, limit - supplied, depth) }
+    }
+
+    fn raw_cost(&self, part: &Part, time_share: f64) -> f64 {
+        let Content::Rows { rows, layout: file, .. } = &part.file.content else { return f64::INFINITY };
+        let Some(layout) = self.table.physical.layout(file.id) else { return PIECE_ROWS + *rows as f64 * time_share };
+        let mut cheapest = *rows as f64 * time_share;
+        for (position, (name, &per_value)) in layout.seekable_columns().zip(&file.rows_per_value).enumerate() {
+            let picked = self.scan.filter.values_of(name).map(<[_]>::len);
+            if position == 0 && !layout.sort_by.is_empty() {
+                cheapest = sorted_rows_read(*rows, per_value, picked, time_share);
+            } else if let Some(values) = picked {
+                cheapest = cheapest.min(values as f64 * f64::from(per_value) * time_share * INDEXED_ROW_COST);
+            }
+        }
+        PIECE_ROWS + cheapest
+    }
+
+    fn usable(&self) -> Usable {
+        let (physical, filter) = (&self.table.physical, &self.scan.filter);
+        let answering: Vec<_> = physical.summaries.iter().filter(|it| (self.answers)(&it.definition)).collect();
+        if answering.is_empty() {
+            return Usable { summaries: Vec::new(), levels: Vec::new() };
+        }
+        let of_copies =
+            answering.iter().filter(|it| it.definition.is_copy()).flat_map(|it| it.definition.sort_column());
+        let seekable = physical.current_layout().1.seekable_columns().map(String::as_str).chain(of_copies);
+        let sought: Vec<_> = seekable.filter(|name| filter.values_of(name).is_some()).collect();
+        let summaries = answering.iter().map(|kept| Candidate {
+            id: kept.id,
+            is_copy: kept.definition.is_copy(),
+            picked: kept.definition.values_picked_by(filter),
+            has_rival: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),
+        });
+
+        let mut levels: Vec<_> = Level::FINE_TO_COARSE.into_iter().rev().map(Some).chain([None]).collect();
+        self.scan.for_each_input(&mut |input| {
+            if let Expr::TimeFloor(grain) = input {
+                // Checking a time zone walks the window day by day, so keep to the time that has summaries.
+                let window = if grain.zone.is_some() { self.summarised_window() } else { self.window };
+                levels.retain(|level| level.is_none_or(|level| grain.is_made_of(level, window)));
+            }
+        });
+        Usable { summaries: summaries.collect(), levels }
+    }
+
+    /// An interval around all summary buckets, up to a day long, that the window touches.
+    fn summarised_window(&self) -> Interval {
+        let roots = self.table.timeline.children(None, self.window).filter(|part| part.is_summary());
+        let spans: Intervals = roots.map(|part| part.file.spans.hull().intersect(self.window)).collect();
+        spans.widen(&Level::Day.grain()).hull()
+    }
+}
+
+/// The share of a file's time that is wanted.
+fn time_share(spans: &Intervals, wanted: &Intervals) -> f64 {
+    spans.intersect(wanted).length() as f64 / spans.length().max(1) as f64
+}
+
+fn section_cost(section: &SummarySection, picked: Option<usize>, time_share: f64) -> f64 {
+    PIECE_ROWS + sorted_rows_read(section.rows, section.rows_per_value, picked, time_share)
+}
+
+/// Of rows that are sorted by a key and then by time. Time prunes only where a value has several blocks of rows.
+fn sorted_rows_read(rows: u64, rows_per_value: u32, picked: Option<usize>, time_share: f64) -> f64 {
+    let (rows, per_value) = (rows as f64, f64::from(rows_per_value.max(1)));
+    let of_values = picked.map_or(rows, |values| rows.min(values as f64 * per_value));
+    of_values * (time_share + BLOCK_ROWS / per_value).min(1.0)
+}

@@ -1,0 +1,110 @@
+//! Changes to the parts that are derived from raw rows: summaries above them, and attachments beside either.
+
+use crate::{
+    Origin, Part, Refusal, Table,
+    commit::{Step, require},
+};
+use baton_types::{Content, FileId, Interval, Intervals, PartFile, SummaryId, SummarySection, Version};
+
+fn require_summaries(file: &PartFile) -> Result<&[SummarySection], Refusal> {
+    match &file.content {
+        Content::Summaries(sections) => Ok(sections),
+        Content::Rows { .. } => Err(Refusal::Invalid(format!("{} holds no summaries", file.file.id))),
+    }
+}
+
+impl Table {
+    /// Whether a job has built the summary for this part, or has found that it does not pay there.
+    pub fn has_tried(&self, part: &Part, summary: SummaryId) -> bool {
+        part.unprofitable.contains(&summary) || self.timeline.has_section(part, summary)
+    }
+
+    /// Those of `tried` that have no section. Summaries that the table has dropped are forgotten.
+    fn unprofitable(&self, tried: &[SummaryId], built: &[SummarySection]) -> Box<[SummaryId]> {
+        let kept = self.physical.summaries.iter().map(|summary| summary.id);
+        kept.filter(|id| tried.contains(id) && built.iter().all(|section| section.summary != *id)).collect()
+    }
+
+    pub(crate) fn summarise(
+        &mut self,
+        read_at: Version,
+        tried: &[SummaryId],
+        covers: &[FileId],
+        absorbs: &[FileId],
+        mut file: PartFile,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let children = self.job_inputs(read_at, covers, step)?;
+        let parent = children[0].parent;
+        require!(children.iter().all(|child| !child.is_attachment()), Invalid, "an attachment cannot be covered");
+        require!(children.iter().all(|child| child.parent == parent), Stale, "the parts are no longer siblings");
+        require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
+        let unprofitable = self.unprofitable(tried, require_summaries(&file)?);
+        let spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
+        file.spans = spans.coarsen(PartFile::MAX_SPANS);
+        step.admit([&file])?;
+        let id = file.file.id;
+        let rows = children.iter().map(|child| child.rows()).fold(0, u64::saturating_add);
+        self.timeline.insert(Part { parent, unprofitable, ..Part::new(file, Origin::Summarised { rows }, read_at) })?;
+        covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
+        absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
+    }
+
+    pub(crate) fn attach(
+        &mut self,
+        read_at: Version,
+        host: FileId,
+        tried: &[SummaryId],
+        file: Option<PartFile>,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        let host = self.job_inputs(read_at, &[host], step)?.remove(0);
+        require!(!host.is_attachment(), Invalid, "an attachment cannot have attachments");
+        let built = file.as_ref().map_or(Ok(&[][..]), require_summaries)?;
+        // The planner checks time zones only for the time that summary parts cover.
+        let has_buckets = built.iter().any(|section| section.level.is_some());
+        require!(host.is_summary() || !has_buckets, Invalid, "only copies can be attached to raw rows");
+        let unprofitable = self.unprofitable(&[tried, &host.unprofitable].concat(), built);
+        self.timeline.change(host.id(), |host| host.unprofitable = unprofitable)?;
+        let Some(mut file) = file else { return Ok(()) };
+        file.spans = host.file.spans.clone();
+        step.admit([&file])?;
+        let origin = Origin::Attached { rows: host.rows() };
+        self.timeline.insert(Part { parent: Some(host.id()), ..Part::new(file, origin, read_at) })
+    }
+
+    pub(crate) fn repack(&mut self, inputs: &[FileId], mut file: PartFile, step: &mut Step) -> Result<(), Refusal> {
+        let parts = inputs.iter().map(|id| self.timeline.current(*id)).collect::<Result<Vec<_>, _>>()?;
+        let Some(first) = parts.first() else { return Err(Refusal::Invalid("there is nothing to repack".into())) };
+        let is_beside_first = |part: &Part| part.is_attachment() && part.parent == first.parent;
+        require!(
+            first.is_summary() && (parts.len() == 1 || parts.iter().all(|part| is_beside_first(part))),
+            Invalid,
+            "only one summary, or attachments of one part, can be repacked"
+        );
+        let is_known = |section| parts.iter().any(|part| part.sections().contains(section));
+        require!(require_summaries(&file)?.iter().all(is_known), Invalid, "repacking cannot change a section");
+        // The sections will share one `as_of`, so a mask must have been applied to all of them or to none.
+        for mask in &self.masks {
+            let is_alike = parts.iter().all(|part| mask.over(part).is_some() == mask.over(first).is_some());
+            require!(is_alike, Stale, "some of the files are out of date");
+        }
+        let as_of = parts.iter().map(|part| part.as_of).max().unwrap_or(first.as_of);
+        let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
+        file.spans = spans.coarsen(PartFile::MAX_SPANS);
+        step.admit([&file])?;
+
+        let (id, old) = (file.file.id, first.id());
+        self.timeline.insert(Part { file, as_of, holders: Default::default(), ..Part::clone(first) })?;
+        let dependants = self.timeline.children(Some(old), Interval::ALL).chain(self.timeline.attachments(old));
+        for dependant in dependants.map(|part| part.id()).collect::<Vec<_>>() {
+            self.timeline.change(dependant, |part| part.parent = Some(id))?;
+        }
+        inputs.iter().try_for_each(|input| self.retire(*input, step))
+    }
+
+    pub(crate) fn dissolve(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
+        require!(self.timeline.current(id)?.is_summary(), Invalid, "{id} holds rows that nothing else has");
+        self.retire(id, step)
+    }
+}

@@ -1,0 +1,59 @@
+//! Holds the jobs that rework existing data to a share of the servers' cores. Pure: the caller gives it the time.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+#[derive(Clone, Copy, Debug)]
+pub struct BackfillPace {
+    /// Of all servers' threads.
+    pub cpu_percent: usize,
+    /// The share of this much time can be saved up, and spent at once.
+    pub burst: Duration,
+}
+
+impl Default for BackfillPace {
+    fn default() -> Self {
+        Self { cpu_percent: 10, burst: Duration::from_secs(600) }
+    }
+}
+
+/// A token bucket. Jobs pay when they end, with the CPU time that they took, so it can be overdrawn.
+#[derive(Default)]
+pub(crate) struct CpuBudget {
+    /// The CPU seconds that have been spent and not yet earned back.
+    spent: f64,
+    updated: Option<Instant>,
+}
+
+impl CpuBudget {
+    pub fn charge(&mut self, cpu: Duration) {
+        self.spent += cpu.as_secs_f64();
+    }
+
+    pub fn allows_job(&mut self, pace: BackfillPace, threads: u32, now: Instant) -> bool {
+        let cores = f64::from(threads) * pace.cpu_percent as f64 / 100.0;
+        let elapsed = self.updated.replace(now).map_or(Duration::ZERO, |earlier| now - earlier);
+        self.spent = (self.spent - cores * elapsed.as_secs_f64()).max(0.0);
+        cores > 0.0 && self.spent <= cores * pace.burst.as_secs_f64()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn endless_work_gets_the_burst_and_then_its_share() {
+        let (mut budget, start, mut used) = (CpuBudget::default(), Instant::now(), 0);
+        for second in 0..3_600 {
+            if budget.allows_job(BackfillPace::default(), 20, start + Duration::from_secs(second)) {
+                budget.charge(Duration::from_secs(15));
+                used += 15;
+            }
+            if second == 100 {
+                assert!(used >= 1_200, "{used} s");
+            }
+        }
+        assert!((8_380..=8_420).contains(&used), "{used} s");
+    }
+}

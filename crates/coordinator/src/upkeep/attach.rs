@@ -1,0 +1,92 @@
+//! Brings a part's files in line with the summaries that its table has now, without recomputing those that it has.
+//!
+//! A new summary or second copy goes into a file of its own, which is attached to the part. A dropped one is cut out of
+//! its file by copying the other sections.
+
+use super::{Task, View, Work, summarise::is_stale};
+use baton_catalog::{FilePiece, Part, Table};
+use baton_types::{
+    Content, FileId, Hidden, Interval, Intervals, PartFile, Summary, SummaryId, SummarySection, SummaryShape, TIME,
+    TableSpec, scan::Filter,
+};
+
+/// A part's small attachments are repacked into one when it has more than this many.
+const MOST_ATTACHMENTS: usize = 4;
+
+/// At most one task. `may_be_merged` says that a raw part will probably be replaced soon, and its copies with it.
+pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task> {
+    let View { table, policy, .. } = *view;
+    let task = |kind, work| Task { is_paced: true, ..view.task(kind, &[host], work) };
+    let is_dropped = |section: &SummarySection| table.physical.summary(section.summary).is_none();
+    let is_masked = |part: &Part| table.masks.iter().any(|mask| mask.over(part).is_some());
+    let attachments: Vec<_> = table.timeline.attachments(host.id()).collect();
+
+    // A masked host will be purged or renewed, which takes its attachments along.
+    let is_useless = |part: &Part| part.sections().iter().all(is_dropped) || is_masked(part) && !is_masked(host);
+    if let Some(useless) = attachments.iter().find(|part| is_useless(part)) {
+        return Some(view.task("drop summary", &[host], Work::Dissolve(useless.id())));
+    }
+    if is_masked(host) {
+        return None;
+    }
+    if let Some(mixed) = table.timeline.with_attachments(host).find(|part| part.sections().iter().any(is_dropped)) {
+        return Some(task("repack", Work::Repack(vec![mixed.id()])));
+    }
+
+    let mut missing = table.physical.summaries.iter().filter(|summary| !table.has_tried(host, summary.id));
+    if !host.is_summary() {
+        let copy = missing.find(|summary| summary.definition.is_copy())?;
+        return (!may_be_merged && host.rows() >= policy.summary_rows).then(|| task("copy", Work::Copy(copy.id)));
+    }
+    // Children first, since a parent is cheap to build from theirs.
+    let is_ready = |id: &SummaryId| {
+        let mut below = table.timeline.children(Some(host.id()), Interval::ALL).filter(|child| child.is_summary());
+        below.all(|child| table.has_tried(child, *id) && !is_stale(table, child))
+    };
+    let ready: Vec<_> = missing.filter(|it| !it.definition.is_copy()).map(|it| it.id).filter(is_ready).collect();
+    if !ready.is_empty() {
+        return Some(task("add summary", Work::Attach(ready)));
+    }
+    let small_bytes = policy.file.bytes / 2 / (MOST_ATTACHMENTS as u64 + 1);
+    let small = attachments.iter().filter(|part| part.file.decoded_bytes <= small_bytes);
+    let small: Vec<_> = small.map(|part| part.id()).take(MOST_ATTACHMENTS + 1).collect();
+    (small.len() > MOST_ATTACHMENTS).then(|| task("repack", Work::Repack(small)))
+}
+
+/// The sections of these files that the table still has a use for.
+pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<FilePiece> {
+    let mut pieces = Vec::new();
+    for part in files.iter().map(|id| table.timeline.get(*id).expect("planned")) {
+        let live = (0..).zip(part.sections()).filter(|(_, it)| table.physical.summary(it.summary).is_some());
+        pieces.extend(live.map(|(section, _)| FilePiece {
+            file: part.file.file,
+            section,
+            intervals: Intervals::all(),
+            offsets: None,
+            hidden: Vec::new(),
+        }));
+    }
+    pieces
+}
+
+/// A second copy is written by compacting one part as if the table had the copy's columns and order.
+pub(super) fn copy_as_compaction(table: &Table, host: &Part, copy: &Summary) -> (TableSpec, Vec<FilePiece>) {
+    let SummaryShape::Copy { columns, sort_by } = &copy.shape else { unreachable!("it was planned as a copy") };
+    let columns = table.spec.column(TIME).into_iter().chain(columns).cloned().collect();
+    let spec = TableSpec { columns, sort_by: sort_by.clone(), indexes: Vec::new(), ..TableSpec::clone(&table.spec) };
+    let mut input = table.rows_of(host, &table.kept().into());
+    if let Some(input) = input.as_mut().filter(|_| !copy.filter.is_true()) {
+        let filter = Filter::Not(Box::new(copy.filter.clone()));
+        input.hidden.push(Hidden { interval: Interval::ALL, below: None, filter });
+    }
+    (spec, input.into_iter().collect())
+}
+
+/// What the catalog is told of such a compaction's output. A copy that does not fit one file is not kept.
+pub(super) fn as_copy(summary: SummaryId, outputs: Vec<PartFile>) -> Option<PartFile> {
+    let [file] = <[PartFile; 1]>::try_from(outputs).ok()?;
+    let Content::Rows { rows, layout, .. } = &file.content else { return None };
+    let rows_per_value = layout.rows_per_value.first().copied().unwrap_or(*rows as u32);
+    let section = SummarySection { summary, level: None, rows: *rows, bytes: file.file.bytes, rows_per_value };
+    Some(PartFile { content: Content::Summaries([section].into()), ..file })
+}

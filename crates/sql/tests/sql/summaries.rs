@@ -1,0 +1,32 @@
+//! The SQL in a table file's summaries.
+
+use crate::fixture::{ENGINE, SPEC};
+use baton_types::{DeclaredSummary, Summary, TableSpec};
+use serde_json::json;
+use std::sync::Arc;
+
+async fn compile(declared: DeclaredSummary) -> Arc<Summary> {
+    let spec = TableSpec { summaries: vec![declared.clone()], ..TableSpec::from_json(SPEC).unwrap() };
+    let compiled = ENGINE.compile_summaries(spec).await.unwrap_or_else(|error| panic!("{declared:?}: {error}"));
+    compiled.summary_definitions().unwrap().remove(0).unwrap()
+}
+
+/// Advice is printed as a table file, which must declare the very summaries that were chosen.
+#[tokio::test]
+async fn a_definition_survives_being_written_as_sql() {
+    let cases = [
+        json!({"by": ["Country", "domain"], "aggregates": ["AVG(cost)", "APPROX_QUANTILE(price)", "MIN(Country)"]}),
+        json!({"by": ["cost % 10", "won"], "aggregates": ["SUM(price * 2.5)", "SUM(CAST(big AS DOUBLE) / 3)"]}),
+        json!({"by": ["cost >= 500"], "aggregates": ["COUNT(*) FILTER (WHERE domain LIKE 'a''%' OR won)"]}),
+        json!({"by": ["CASE WHEN cost < 10 THEN 'low' ELSE domain END"], "aggregates": ["APPROX_QUANTILE(cost + 1, 0.9)"]}),
+        json!({"by": ["TIME_FLOOR(__time, 'P1D', NULL, 'Asia/Kolkata')"], "aggregates": ["MAX(__time)"]}),
+        json!({"by": ["DATE_TRUNC('week', __time)"], "aggregates": ["COUNT(*)"]}),
+        json!({"aggregates": ["COUNT(*)"], "where": "domain <> 'x' AND \"Country\" IN ('DE', 'FR')"}),
+        json!({"sort_by": ["cost"], "columns": ["price"], "where": "won AND big IS NOT NULL"}),
+    ];
+    for case in cases {
+        let summary = compile(serde_json::from_value(case).unwrap()).await;
+        let written = DeclaredSummary::of(&summary);
+        assert_eq!(compile(written.clone()).await, summary, "{written:?}");
+    }
+}
