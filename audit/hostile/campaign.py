@@ -96,13 +96,13 @@ class Campaign:
         over = set()
         while not stop.wait(.2):
             with self.restart_lock:
-                for node, peak in self.meter.take_peaks().items():
+                for node, (peak, own) in self.meter.take_peaks().items():
                     self.note_highest(f"most MiB on any {node.role}", peak >> 20)
                     if peak <= MEMORY_TOLERANCE * MEMORY_BYTES:
                         over.discard(node)
                     elif node not in over:
                         over.add(node)
-                        self.broken("bounded-memory", f"{node.name} has {peak >> 20} MiB")
+                        self.broken("bounded-memory", f"{node.name} has {peak >> 20} MiB, {(peak - own) >> 20} of them in its children")
                     if node.process.poll() is not None:
                         cause = f"ended with {node.process.returncode}: {node.log.read_text(errors='replace')[-300:]}"
                         if node.process.returncode == -signal.SIGKILL:

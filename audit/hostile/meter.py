@@ -54,6 +54,7 @@ class Meter:
         self.nodes, self.memory_bytes = nodes, memory_bytes
         self.pids = context.RawArray("q", len(nodes))
         self.peaks = context.Array("q", len(nodes))
+        self.own_at_peak = context.RawArray("q", len(nodes))
         self.cpu = context.RawArray("d", len(nodes))
         self.follow()
         self.sampler = context.Process(target=self.sample, args=(os.getpid(),), daemon=True)
@@ -64,11 +65,11 @@ class Meter:
         self.pids[:] = [node.process.pid for node in self.nodes]
 
     def take_peaks(self):
-        """The most memory that each node has had since the last call."""
+        """The most memory that each node has had since the last call, and how much of that was its own process's."""
         if not self.sampler.is_alive():
             raise RuntimeError("the process that samples memory has ended")
         with self.peaks.get_lock():
-            peaks = self.peaks[:]
+            peaks = list(zip(self.peaks[:], self.own_at_peak))
             self.peaks[:] = [0] * len(peaks)
         return dict(zip(self.nodes, peaks))
 
@@ -89,7 +90,8 @@ class Meter:
                 used = anonymous_bytes(processes)
                 self.cpu[i] = sum(process.cpu_seconds for process in processes.values())
                 with self.peaks.get_lock():
-                    self.peaks[i] = max(self.peaks[i], used)
+                    if used > self.peaks[i] and pid in processes:
+                        self.peaks[i], self.own_at_peak[i] = used, processes[pid].anonymous_bytes
                 if used > KILL_FACTOR * self.memory_bytes:
                     for member in processes:
                         with contextlib.suppress(ProcessLookupError):
