@@ -48,6 +48,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |
 | [simulation](simulation.md), [independent-check](independent-check.md), [audit](audit.md), [separate-machines](separate-machines.md) | Four ways of trying to break the promises |
+| [hostile-audit](hostile-audit.md) | The audit meets hostile clients, and services that misbehave |
 | [bugs](bugs.md) | What they found |
 
 ## The six trade-offs that were built both ways

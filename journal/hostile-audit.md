@@ -1,0 +1,47 @@
+# The audit meets hostile clients, and services that misbehave
+
+The [audit](audit.md) passed thousands of faults of machines on 465df4a. Trials by hand on that same commit then lost rows and
+killed nodes, in ways that it never tried. It was extended from the documents alone, as before. [Its README](../audit/README.md) has the options.
+
+## Choices
+
+- **A grammar, not a list.** Every relation in a hostile query has the same seven columns, so any join, subquery, window and function
+  can be nested in any other. Sizes are drawn over orders of magnitude. None of the queries that broke the mended
+  broker was in an earlier report. About a third of the queries are answered, a third refused, and the rest stopped.
+- **A stop is measured in CPU time, on an idle cluster.** Under a flood nobody can tell whose work a busy node is doing, so each round also
+  sends some queries alone. The short run asserts no wall times, but still fails a node that spends 10 CPU seconds on a query that is over.
+- **Memory is sampled from outside,** every 10 ms and with each node's children, since brokers run SQL in worker processes.
+- **Faults with other rules get a table of their own.** After a diverged log offsets go back, and rotten bits may give wrong answers
+  for a few seconds. Teaching the judge to excuse these would have weakened it for every other fault.
+- **Another cluster gets its own proxy to S3.** A first cluster repairs much of what a second one deletes, so its answers alone would miss the harm.
+
+## What it finds in 465df4a
+
+These were short runs on a shared machine, most with `--seconds 1 --rate 300 --history 200000 --partitions 6 --pace 4 --ingesters 2 --brokers 2`.
+
+| Flags | Found |
+|---|---|
+| `--hostile --seed 2 --attackers 6` | A broker over its memory after 4 s. Within 35 s, brokers, ingesters and servers had all been killed at twice their memory |
+| `--seed 601 --kafka --kafka-faults 8` | None of four diverged logs stopped its partition. With one Kafka broker down, events waited 28 s |
+| `--seed 603 --s3 --etcd --intruders 4` | A copy of the catalog made 966 changes to the live storage. The other three intruders made none, but named no setting |
+| `--seed 605 --rot 4` | Wrong sums after 10 s in three cases of four, and for good after a purge and after a summary |
+| `--seed 604 --retention 3` | A leap of the clocks emptied both tables. Old events were neither stored nor counted |
+| `--seed 602 --s3 --s3-faults 8 --repeats 1` | A repeated request got 409. The eight illnesses of S3 brought no wrong answer in this one round |
+| `--seed 606 --s3 --etcd --no-conditional-writes` | Nothing could be written, and the run never got past its first load |
+
+## What it found after the fixes
+
+| Flags | Found | Mended in |
+|---|---|---|
+| `--seed 611 --seconds 1 --rate 400 --partitions 8 --pace 2.5 --brokers 2 --rot 4 --repeats 2 --retention 3 --clocks` | **Lost rows.** Once the built-in log had started under a clock that was ahead, two starts from one disk got the same identity. An older disk then went unnoticed, and 30 of 90 new events were never counted. 465df4a has this too | 2f6fe6c |
+| `--hostile --seed 6` | `SELECT DISTINCT ... ORDER BY 1 LIMIT 3312979316` made a broker abort, since an operator sized its table by the limit | 38a9a95 |
+| `--hostile --seed 3` | A long constant under a window was an internal error. It is now refused as too large, but the worker still logs a panic, which fails the audit | 38a9a95, in part |
+| `--hostile --short --seed 1` | A broker ran all of a PostgreSQL client's pipelined statements after the client had left | 3d1ff8f |
+| `--hostile --seed 6` | Twice in eight minutes on 5067893 a broker passed its memory by more than a tenth, and it reached 1,538 MiB. The large limit may have been the cause, but that was not shown | |
+
+## Where the audit itself was wrong
+
+- It demanded that a load's file can be repeated at any time. With the catalog in a slow S3 (`--seed 614`) a step took longer than `--load-timeout`,
+  and the load was rightly abandoned. That answer is now allowed once the load is that old, if none of its rows show.
+- A PostgreSQL client left by an orderly close, which waits behind what the server has not read. It now resets the connection. The broker's defect above showed either way.
+- A request that was refused while it was still being sent counted as a broken connection. Its refusal is now read, and must be there.
