@@ -1,12 +1,15 @@
 //! Times the writer and the reader on one thread, and the kernels on each column.
 //!
-//! `cargo run --release -p baton-segment --example measure -- TABLE.json FILE.parquet...`
+//! `cargo run --release -p baton-segment --example measure -- TABLE.json FILE.parquet...`, or `-- --lines FILE`
+//!
+//! `NO_INGESTION=1` leaves out checkpoints and seals, and `LIGHT=1` compresses the file as lightly as those.
 
-use arrow_array::{Array, RecordBatch, cast::AsArray, types::Int64Type};
-use baton_segment::{BLOCK, Column, Rows, Segment, Split};
+use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch, StringArray, cast::AsArray, types::Int64Type};
+use baton_segment::{BLOCK, Column, Compression, Dictionary, Rows, Section, Segment, Split};
 use baton_types::{FileId, Offset, TableSpec};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use std::{error::Error, fs, hint::black_box, time::Instant};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::{error::Error, fs, hint::black_box, sync::Arc, time::Instant};
 
 const CHECKPOINT_ROWS: usize = 12_000;
 const CHECKPOINTS_A_SEAL: usize = 64;
@@ -17,7 +20,7 @@ fn time<R>(items: usize, mut work: impl FnMut() -> R) -> (R, f64) {
         let start = Instant::now();
         (black_box(work()), start.elapsed().as_nanos() as f64 / items as f64)
     };
-    (0..5).map(run).min_by(|a, b| a.1.total_cmp(&b.1)).expect("five runs")
+    (0..3).map(run).min_by(|a, b| a.1.total_cmp(&b.1)).expect("three runs")
 }
 
 fn report<R>(what: &str, rows: usize, work: impl FnMut() -> R) -> R {
@@ -79,7 +82,26 @@ fn ingest(spec: &TableSpec, batches: &[RecordBatch]) {
     );
 }
 
-fn read(name: &str, column: &Column) {
+/// Prints the nanoseconds for each value that is gathered at random or walked in order, and for each look-up.
+fn read_dictionary(dictionary: &Dictionary) {
+    let mut random = StdRng::seed_from_u64(1);
+    let count = dictionary.len().clamp(BLOCK, (100 << 20) / dictionary.longest().max(100));
+    let codes: Vec<_> = (0..count).map(|_| i64::from(random.random_range(dictionary.codes()))).collect();
+    let (mut ends, mut bytes) = (Vec::new(), Vec::new());
+    let mut gather = |codes: &[i64]| {
+        codes.clone_into(&mut ends);
+        bytes.clear();
+        dictionary.gather(&mut ends, &mut bytes);
+    };
+    let gather = time(count, || codes.chunks(BLOCK).for_each(&mut gather)).1;
+    let walk = time(dictionary.len(), || dictionary.for_each(dictionary.codes(), |_, value| _ = black_box(value))).1;
+    let values: Vec<_> = codes[..BLOCK].iter().map(|&code| dictionary.get(code as u32)).collect();
+    let look_up = time(BLOCK, || values.iter().for_each(|value| assert!(dictionary.code(value).is_some()))).1;
+    print!(" |{:>9}{gather:>8.1}{walk:>8.1}{look_up:>8.0}", dictionary.len());
+}
+
+fn read(section: &Section, name: &str) {
+    let column: &Column = section.column(name).unwrap().unwrap();
     let blocks = || (0..column.blocks()).map(|i| column.block(i));
     let (mut keys, mut codes, key) = ([0; BLOCK], [0; BLOCK], column.block(column.blocks() / 2).max());
     let some: Vec<_> = (0..BLOCK as u16).step_by(20).collect();
@@ -91,10 +113,15 @@ fn read(name: &str, column: &Column) {
         &mut |block| _ = black_box(block.between(&(block.max()..=block.max()))),
         &mut |block| block.gather(&some[..block.rows() / 20], black_box(&mut [0; BLOCK / 20])),
     ];
-    print!("{name:<16}");
+    let (block_bytes, dictionary_bytes) = section.stored_bytes(name).unwrap();
+    let [block_bytes, dictionary_bytes] = [block_bytes, dictionary_bytes].map(|it| it as f64 / section.rows() as f64);
+    print!("{name:<16}{block_bytes:>7.2}{dictionary_bytes:>8.2} |");
     kernels
         .into_iter()
         .for_each(|kernel| print!("{:>9.0}", time(column.blocks(), || blocks().for_each(&mut *kernel)).1));
+    if column.kind().is_coded() {
+        read_dictionary(column.dictionary());
+    }
     if let Some(index) = column.index().unwrap() {
         print!(
             "{:>9.0} for {:?} rows",
@@ -105,9 +132,18 @@ fn read(name: &str, column: &Column) {
     println!();
 }
 
-fn main() -> Result<(), Box<dyn Error>> {
-    let mut paths = std::env::args().skip(1);
-    let spec = TableSpec::from_json(&fs::read_to_string(paths.next().ok_or("give TABLE.json FILE.parquet...")?)?)?;
+/// A table with a row for each line of a text file.
+fn read_lines(path: &str) -> Result<(TableSpec, Vec<RecordBatch>), Box<dyn Error>> {
+    let columns = r#"[{"name": "__time", "type": "timestamp"}, {"name": "line", "type": "string"}]"#;
+    let spec = TableSpec::from_json(&format!(r#"{{"name": "lines", "columns": {columns}}}"#))?;
+    let lines = StringArray::from_iter_values(fs::read_to_string(path)?.lines());
+    let times = Int64Array::from_iter_values(0..lines.len() as i64);
+    let batch = RecordBatch::try_from_iter([("__time", Arc::new(times) as ArrayRef), ("line", Arc::new(lines))])?;
+    Ok((spec, vec![batch]))
+}
+
+fn read_parquet(table: &str, paths: &[String]) -> Result<(TableSpec, Vec<RecordBatch>), Box<dyn Error>> {
+    let spec = TableSpec::from_json(&fs::read_to_string(table)?)?;
     let mut batches = Vec::new();
     for path in paths {
         let reader = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(path)?)?;
@@ -119,11 +155,25 @@ fn main() -> Result<(), Box<dyn Error>> {
             batches.push(RecordBatch::try_from_iter(spec.columns.iter().filter_map(cast))?);
         }
     }
-    ingest(&spec, &batches);
+    Ok((spec, batches))
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let (spec, batches) = match &std::env::args().skip(1).collect::<Vec<_>>()[..] {
+        [flag, path] if flag == "--lines" => read_lines(path)?,
+        [table, paths @ ..] if !paths.is_empty() => read_parquet(table, paths)?,
+        _ => return Err("give TABLE.json FILE.parquet..., or --lines FILE".into()),
+    };
+    if std::env::var_os("NO_INGESTION").is_none() {
+        ingest(&spec, &batches);
+    }
 
     let count = batches.iter().map(RecordBatch::num_rows).sum();
     let rows = report("gather Arrow batches, a row", count, || {
         let mut rows = Rows::new(&spec);
+        if std::env::var_os("LIGHT").is_some() {
+            rows.set_compression(Compression::Light);
+        }
         batches.iter().for_each(|batch| rows.push_batch(batch).unwrap());
         rows
     });
@@ -134,8 +184,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     report("verify, a row", count, || open().verify().unwrap());
     println!("{count} rows, {:.2} bytes a row", file.bytes().len() as f64 / count as f64);
 
-    println!("ns a block:        unpack  compare gather 5% | index (ns)");
+    println!("                  bytes a row   |         ns a block        |             ns a value");
+    println!(
+        "                 blocks   dict. |   unpack  compare gather 5% |  values  random    walk look up | index (ns)"
+    );
     let section = &file.sections()[0];
-    section.columns().for_each(|(name, _)| read(name, section.column(name).unwrap().unwrap()));
+    section.columns().for_each(|(name, _)| read(section, name));
     Ok(())
 }

@@ -27,10 +27,20 @@ pub fn value(key: i64, decimals: Option<u8>) -> f64 {
     }
 }
 
-fn scaled(key: i64, decimals: u8) -> Option<i64> {
+/// The double of an unscaled key times ten to the `decimals`, if that gives it back exactly.
+#[inline]
+pub fn scaled(key: i64, decimals: u8) -> Option<i64> {
     let exact = value(key, None);
     let scaled = (exact * POWERS[usize::from(decimals)] + 0.5f64.copysign(exact)) as i64;
     (scaled.unsigned_abs() <= MAX_SCALED as u64 && value(scaled, Some(decimals)) == exact).then_some(scaled)
+}
+
+/// The fewest decimals that give back three quarters of some unscaled keys, and at most one fewer than any number does.
+pub fn usual_decimals(sample: &[i64]) -> Option<u8> {
+    let fitting = |decimals| sample.iter().filter(|&&key| scaled(key, decimals).is_some()).count();
+    let counts: [usize; POWERS.len()] = std::array::from_fn(|decimals| fitting(decimals as u8));
+    let enough = counts.iter().max()?.saturating_sub(1).max((3 * sample.len()).div_ceil(4));
+    counts.iter().position(|&count| count >= enough).map(|decimals| decimals as u8)
 }
 
 /// Turns unscaled keys into scaled ones, if some number of decimals gives every value back exactly.

@@ -82,6 +82,8 @@ pub(crate) struct ColumnEntry {
     pub blocks: Extent,
     pub dictionary: Option<Extent>,
     pub index: Option<Extent>,
+    /// The bytes of all its dictionary's values, if that is compressed. Merging files holds them all in memory.
+    pub expanded_bytes: u64,
 }
 
 impl ColumnEntry {
@@ -120,8 +122,40 @@ impl BlockEntry {
     pub const BYTES: usize = 24;
     /// It has a mask of the rows that are not null.
     pub const NULLS: u8 = 1;
-    /// It has a mask of the rows whose key is above `min`, and only those are packed.
+    /// It has a mask of the rows whose keys are stored. The others have the key `min`.
     pub const SPARSE: u8 = 2;
+    /// With [`Self::SPARSE`], and in place of [`Self::NULLS`]: the rows that are not stored are the null ones.
+    pub const ABSENT_ARE_NULL: u8 = 4;
+    /// It has a mask of the rows whose keys are stored. Each of the others has the key of the row before it.
+    pub const RUNS: u8 = 8;
+    /// See [`Coding`].
+    pub const TABLE: u8 = 16;
+    pub const EXCEPTIONS: u8 = 32;
+    pub const LINE: u8 = 48;
+    const CODING: u8 = 48;
+
+    /// Whether it has no unknown flags, and none that contradict each other.
+    pub fn has_sound_flags(self) -> bool {
+        const SPARSE_NULLS: u8 = BlockEntry::SPARSE | BlockEntry::ABSENT_ARE_NULL;
+        let rows = self.flags & !Self::CODING;
+        rows == SPARSE_NULLS || matches!(rows & !Self::NULLS, 0 | Self::SPARSE | Self::RUNS)
+    }
+
+    /// How many masks come before its packed values.
+    #[inline]
+    pub fn masks(self) -> usize {
+        usize::from(self.flags & Self::NULLS != 0) + usize::from(self.flags & (Self::SPARSE | Self::RUNS) != 0)
+    }
+
+    #[inline]
+    pub fn coding(self) -> Coding {
+        match self.flags & Self::CODING {
+            0 => Coding::Plain,
+            Self::TABLE => Coding::Table,
+            Self::EXCEPTIONS => Coding::Exceptions,
+            _ => Coding::Line,
+        }
+    }
 
     #[inline]
     pub fn read(bytes: &[u8; Self::BYTES]) -> Self {
@@ -136,6 +170,42 @@ impl BlockEntry {
         to.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
     }
 }
+
+/// What a block's packed values are.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Coding {
+    /// Keys less the least.
+    Plain,
+    /// Places in a table of its distinct keys, which follows them.
+    Table,
+    /// Narrow numbers. The keys that those cannot stand for follow them.
+    Exceptions,
+    /// How far each key is above a straight line, which follows them.
+    Line,
+}
+
+/// The line that the keys of a block are close to, if they ascend about evenly.
+#[derive(Clone, Copy)]
+pub(crate) struct Line {
+    /// Its height at the first key, less the block's least key, modulo 2^64.
+    pub start: u64,
+    /// How much it rises over [`BLOCK`] keys.
+    pub rise: u64,
+}
+
+impl Line {
+    pub const BYTES: usize = 16;
+
+    #[inline(always)]
+    pub fn height(self, position: usize) -> u64 {
+        self.start.wrapping_add(self.rise.wrapping_mul(position as u64) / BLOCK as u64)
+    }
+}
+
+/// The base of the narrow numbers, their decimals, and the number of exceptions.
+pub(crate) const EXCEPTIONS_HEADER_BYTES: usize = 11;
+/// In that header, in place of the decimals: the narrow numbers count keys.
+pub(crate) const NO_DECIMALS: u8 = 0xff;
 
 /// The shape of an index's list of rows, which is Elias-Fano coded: each row's low bits, then the rest in unary.
 #[derive(Clone, Copy)]

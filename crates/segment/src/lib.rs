@@ -7,6 +7,7 @@
 //! its code in a sorted [`Dictionary`], and a double is mapped by [`Column::double`]. So all filters are ranges of keys.
 //! docs/segment-format.md has the byte layout.
 
+mod dictionary;
 mod double;
 mod format;
 mod mask;
@@ -15,12 +16,13 @@ mod read;
 mod rows;
 mod write;
 
+pub use dictionary::{Dictionary, split_at_ends};
 pub use format::{BLOCK, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
 pub use pack::{prefetch, translate, vectorized};
-pub use read::{Block, Column, Dictionary, Index, Listing, Section, Segment, ZONE};
+pub use read::{Block, Column, Index, Listing, Section, Segment, ZONE};
 pub use rows::{Field, LABEL, MAX_RECORD_BYTES, Rows};
-pub use write::{Split, SummaryWriter, bucket_rows};
+pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {

@@ -73,6 +73,25 @@ impl Mask {
         Self(std::array::from_fn(|i| self.0[i] & !other.0[i]))
     }
 
+    /// The rows that differ from the row before them. The row before the first counts as absent.
+    #[inline]
+    pub(crate) fn edges(&self) -> Self {
+        let carry = |i: usize| i.checked_sub(1).map_or(0, |previous| self.0[previous] >> 63);
+        Self(std::array::from_fn(|i| self.0[i] ^ (self.0[i] << 1 | carry(i))))
+    }
+
+    /// The inverse of [`Self::edges`].
+    #[inline]
+    pub(crate) fn fill_between_edges(mut self) -> Self {
+        for shift in [1, 2, 4, 8, 16, 32] {
+            self.0.iter_mut().for_each(|word| *word ^= *word << shift);
+        }
+        for i in 1..BLOCK / 64 {
+            self.0[i] ^= (self.0[i - 1] as i64 >> 63) as u64;
+        }
+        self
+    }
+
     /// Lists its rows, in order, at the start of `to`.
     #[inline]
     pub fn list<'a>(&self, to: &'a mut [u16; BLOCK]) -> &'a [u16] {

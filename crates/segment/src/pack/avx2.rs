@@ -1,7 +1,7 @@
 //! Kernels for AVX2. Values are shuffled into the narrowest lanes that hold them, whichever bit they start at.
 
-use super::{Lane, NARROW, Packed};
-use crate::{BLOCK, Mask};
+use super::{LATER_RUNS, Lane, NARROW, Packed};
+use crate::{BLOCK, Mask, format::MASK_BYTES};
 use std::{arch::x86_64::*, array::from_fn, mem::transmute};
 
 /// For each byte, the positions of its ones.
@@ -224,6 +224,22 @@ pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
         }
     }
     count
+}
+
+/// Needs lanes of four bytes, and a run that starts in the first row.
+#[target_feature(enable = "avx2,popcnt")]
+pub fn repeat<T: Lane>(values: &[T; BLOCK], starts: &[u8; MASK_BYTES], to: &mut [T; BLOCK]) {
+    let mut started = 0;
+    for (&byte, to) in starts.iter().zip(to.as_chunks_mut::<8>().0) {
+        let next = &values[started + usize::from(byte & 1) - 1..][..8];
+        let later = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(i64::from_le_bytes(LATER_RUNS[usize::from(byte)])));
+        // SAFETY: eight lanes are at least 32 bytes.
+        unsafe {
+            let next = _mm256_loadu_si256(next.as_ptr().cast());
+            _mm256_storeu_si256(to.as_mut_ptr().cast(), _mm256_permutevar8x32_epi32(next, later));
+        }
+        started += byte.count_ones() as usize;
+    }
 }
 
 /// Needs as many places as `to` is long.

@@ -1,7 +1,7 @@
 //! Kernels for AVX-512 with VBMI and VBMI2. One permute and one shift spread 64 packed bytes over lanes of any size.
 
-use super::{Lane, NARROW, Packed};
-use crate::{BLOCK, Mask};
+use super::{LATER_RUNS, Lane, NARROW, Packed};
+use crate::{BLOCK, Mask, format::MASK_BYTES};
 use std::arch::x86_64::*;
 
 /// For one width and size of lane: which bytes each quadword takes, and from which of its bits each byte then starts.
@@ -155,6 +155,54 @@ pub fn list(mask: &Mask, to: &mut [u16; BLOCK]) -> usize {
         }
     }
     count
+}
+
+/// Needs lanes of eight bytes, and a run that starts in the first row.
+pub fn repeat<T: Lane>(values: &[T; BLOCK], starts: &[u8; MASK_BYTES], to: &mut [T; BLOCK]) {
+    assert!(size_of::<T>() == 8);
+    let mut started = 0;
+    for (i, &byte) in starts.iter().enumerate() {
+        let next = &values[started + usize::from(byte & 1) - 1..][..8];
+        let later = _mm512_cvtepu8_epi64(_mm_cvtsi64_si128(i64::from_le_bytes(LATER_RUNS[usize::from(byte)])));
+        // SAFETY: eight lanes are 64 bytes.
+        let next = unsafe { _mm512_loadu_si512(next.as_ptr().cast()) };
+        store(_mm512_permutexvar_epi64(later, next), i, to);
+        started += byte.count_ones() as usize;
+    }
+}
+
+/// Picks from two vectors of the table at a time.
+pub fn look_up<T: Lane>(table: &[T; BLOCK], entries: usize, places: &[u32], to: &mut [T; BLOCK]) {
+    let lanes = 64 / size_of::<T>();
+    let chunks = places.chunks_exact(lanes);
+    let (done, rest) = (places.len() - chunks.remainder().len(), chunks.remainder());
+    for (i, places) in chunks.enumerate() {
+        // SAFETY: there are `lanes` places, which take 64 or 32 bytes.
+        let places = unsafe {
+            match size_of::<T>() {
+                4 => _mm512_loadu_si512(places.as_ptr().cast()),
+                _ => _mm512_cvtepu32_epi64(_mm256_loadu_si256(places.as_ptr().cast())),
+            }
+        };
+        let mut found = _mm512_setzero_si512();
+        for first in (0..entries).step_by(2 * lanes) {
+            let pair = table[first..][..2 * lanes].as_ptr();
+            // SAFETY: the pair has two vectors of lanes.
+            let (low, high) = unsafe { (_mm512_loadu_si512(pair.cast()), _mm512_loadu_si512(pair.add(lanes).cast())) };
+            found = match size_of::<T>() {
+                4 => {
+                    let reached = _mm512_cmpge_epu32_mask(places, splat::<4>(first as u64));
+                    _mm512_mask_mov_epi32(found, reached, _mm512_permutex2var_epi32(low, places, high))
+                }
+                _ => {
+                    let reached = _mm512_cmpge_epu64_mask(places, splat::<8>(first as u64));
+                    _mm512_mask_mov_epi64(found, reached, _mm512_permutex2var_epi64(low, places, high))
+                }
+            };
+        }
+        store(found, i, to);
+    }
+    to[done..].iter_mut().zip(rest).for_each(|(to, &place)| *to = table[place as usize % BLOCK]);
 }
 
 pub fn expand<T: Lane>(values: &[T; BLOCK], mask: &Mask, other: T, to: &mut [T; BLOCK]) {

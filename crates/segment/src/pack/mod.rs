@@ -10,7 +10,10 @@ mod simd;
 #[cfg(test)]
 mod tests;
 
-use crate::{BLOCK, Mask, format::word};
+use crate::{
+    BLOCK, Mask,
+    format::{MASK_BYTES, word},
+};
 use simd::on;
 pub use simd::{Simd, prefetch, vectorized};
 
@@ -75,8 +78,15 @@ impl<'a> Packed<'a> {
         self.width
     }
 
+    /// The bytes after the last value.
     #[inline]
-    fn ones(self) -> u64 {
+    pub fn following(self) -> &'a [u8] {
+        &self.bytes[bytes_for(self.count, self.width)..]
+    }
+
+    /// The greatest value that fits.
+    #[inline]
+    pub fn ones(self) -> u64 {
         u64::MAX.unbounded_shr(64 - u32::from(self.width))
     }
 
@@ -161,6 +171,42 @@ pub fn expand<T: Lane>(simd: Simd, values: &[T; BLOCK], mask: &Mask, other: T, t
     let mut rows = [0; BLOCK];
     let count = list(simd, mask, &mut rows);
     rows[..count].iter().zip(values).for_each(|(&row, &value)| to[usize::from(row) % BLOCK] = value);
+}
+
+/// For each byte of a mask of run starts, how many runs start after its first row and up to each of its rows.
+static LATER_RUNS: [[u8; 8]; 256] = {
+    let (mut table, mut n) = ([[0; 8]; 256], 0usize);
+    while n < 256 * 8 {
+        let (byte, bit) = (n / 8, n % 8);
+        table[byte][bit] = (byte >> 1 & ((1 << bit) - 1)).count_ones() as u8;
+        n += 1;
+    }
+    table
+};
+
+/// Writes each of `values` to the rows of its run. The first row must start one.
+pub fn repeat<T: Lane>(simd: Simd, values: &[T; BLOCK], starts: &[u8; MASK_BYTES], to: &mut [T; BLOCK]) {
+    assert!(starts[0] & 1 == 1);
+    if size_of::<T>() == 4 {
+        on!(simd, Avx512 => avx2::repeat(values, starts, to));
+        on!(simd, Avx2 => avx2::repeat(values, starts, to));
+    }
+    on!(simd, Avx512 => avx512::repeat(values, starts, to));
+    let mut started = 0;
+    for (&byte, to) in starts.iter().zip(to.as_chunks_mut::<8>().0) {
+        let first = started + usize::from(byte & 1) - 1;
+        *to = LATER_RUNS[usize::from(byte)].map(|later| values[(first + usize::from(later)) % BLOCK]);
+        started += byte.count_ones() as usize;
+    }
+}
+
+/// Writes the entry of `table` at each of up to [`BLOCK`] places, which must be below `entries` to mean anything.
+pub fn look_up<T: Lane>(simd: Simd, table: &[T; BLOCK], entries: usize, places: &[u32], to: &mut [T; BLOCK]) {
+    // Up to here, picking from registers beats loading each entry.
+    if entries * size_of::<T>() <= 8 * 64 {
+        on!(simd, Avx512 => avx512::look_up(table, entries, places, to));
+    }
+    to.iter_mut().zip(places).for_each(|(to, &place)| *to = table[place as usize % BLOCK]);
 }
 
 /// Writes the entry of a tiny table at each place, modulo its length.

@@ -1,11 +1,15 @@
 //! Up to 1,024 keys of one column, and the kernels that work on them while they are packed.
 
+use super::values::Values;
 use crate::{
     Mask,
     format::{BLOCK, BlockEntry, MASK_BYTES},
-    pack::{self, Lane, Packed, Simd},
+    pack::{self, Lane, Simd},
 };
 use std::ops::RangeInclusive;
+
+/// From so many rows on, it is faster to unpack a block that has a mask than to find each row in it.
+const MANY_ROWS: usize = BLOCK / 8;
 
 /// Nulls: in a coded column they have the key 0 like any other code. In other columns they have no key, match nothing,
 /// and unpack as [`Self::min`]; see [`Self::valid`]. Masks never hold rows beyond [`Self::rows`].
@@ -16,48 +20,63 @@ pub struct Block<'a> {
     rows: usize,
     coded: bool,
     valid: Option<&'a [u8; MASK_BYTES]>,
-    /// If set, only these rows are packed, and the others have the key `min`.
-    present: Option<&'a [u8; MASK_BYTES]>,
-    /// Keys less `min`.
-    packed: Packed<'a>,
+    stored: Stored<'a>,
+    values: Values<'a>,
+}
+
+/// The rows whose keys a block stores.
+#[derive(Clone, Copy)]
+enum Stored<'a> {
+    All,
+    /// The other rows have the key `min`.
+    Sparse(&'a [u8; MASK_BYTES]),
+    /// Each of the other rows has the key of the row before it.
+    RunStarts(&'a [u8; MASK_BYTES]),
 }
 
 impl<'a> Block<'a> {
     #[inline(always)]
     pub(super) fn new(entry: BlockEntry, column: &'a [u8], rows: usize, coded: bool) -> Option<Self> {
-        let mut rest = column.get(entry.at as usize..)?;
-        let mut mask = |flag: u8| {
-            if entry.flags & flag == 0 {
-                return Some(None);
-            }
+        let (mut rest, mut valid, mut stored) = (column.get(entry.at as usize..)?, None, Stored::All);
+        if entry.flags & BlockEntry::NULLS != 0 {
             let mask;
             (mask, rest) = rest.split_first_chunk()?;
-            Some(Some(mask))
-        };
-        let (valid, present) = (mask(BlockEntry::NULLS)?, mask(BlockEntry::SPARSE)?);
-        let packed = Packed::new(rest, entry.packed.into(), entry.width)?;
-        Some(Self { min: entry.min, max: entry.max, rows, coded, valid, present, packed })
+            valid = Some(mask);
+        }
+        if entry.flags & (BlockEntry::SPARSE | BlockEntry::RUNS) != 0 {
+            let mask;
+            (mask, rest) = rest.split_first_chunk()?;
+            stored = if entry.flags & BlockEntry::SPARSE != 0 { Stored::Sparse(mask) } else { Stored::RunStarts(mask) };
+            if entry.flags & BlockEntry::ABSENT_ARE_NULL != 0 {
+                valid = Some(mask);
+            }
+        }
+        Some(Self { min: entry.min, max: entry.max, rows, coded, valid, stored, values: Values::new(entry, rest)? })
     }
 
     pub(super) fn is_sound(&self) -> bool {
         if self.min > self.max {
-            return !self.coded && (self.min, self.max, self.packed.len()) == (i64::MAX, i64::MIN, 0);
+            return !self.coded && (self.min, self.max, self.values.len()) == (i64::MAX, i64::MIN, 0);
         }
-        let (all, range) = (Mask::first(self.rows), self.max.abs_diff(self.min));
+        let all = Mask::first(self.rows);
         let valid = self.valid.map_or(all, Mask::read);
-        let present = self.present.map(Mask::read);
+        let (stored, allowed) = match self.stored {
+            Stored::All => (all, all),
+            Stored::Sparse(present) => (Mask::read(present), valid),
+            Stored::RunStarts(starts) if starts[0] & 1 == 1 => (Mask::read(starts), all),
+            Stored::RunStarts(_) => return false,
+        };
         !(self.coded && self.valid.is_some())
             && valid.without(&all).is_empty()
-            && present.is_none_or(|present| present.without(&valid).is_empty())
-            && self.packed.len() == present.map_or(self.rows, |present| present.count())
-            && self.packed.width() == pack::width_for(range)
-            && (range.count_ones() == u32::from(self.packed.width())
-                || self.packed.between(Simd::best(), 0, range) == Mask::first(self.packed.len()))
+            && stored.without(&allowed).is_empty()
+            && self.values.len() == stored.count()
+            && self.values.is_sound()
     }
 
     /// Whether most of its rows have the key 0, and take no room.
     pub(super) fn is_mostly_zero(&self) -> bool {
-        self.min == 0 && (self.max == 0 || self.present.is_some())
+        let is_sparse = matches!(self.stored, Stored::Sparse(_)) && 2 * self.values.len() < self.rows;
+        self.min == 0 && (self.max == 0 || is_sparse)
     }
 
     #[inline]
@@ -120,9 +139,21 @@ impl<'a> Block<'a> {
     /// Of `rows`, which ascend, writes the positions and keys of at least those whose key is not 0, and counts them.
     #[inline(always)]
     pub fn gather_nonzero(&self, rows: &[u16], positions: &mut [u16; BLOCK], keys: &mut [i64; BLOCK]) -> usize {
-        match self.present.filter(|_| self.min == 0) {
-            None if (self.min, self.max) == (0, 0) => 0,
-            None => {
+        match self.stored {
+            _ if (self.min, self.max) == (0, 0) => 0,
+            Stored::Sparse(present) if self.min == 0 && rows.len() == BLOCK => {
+                self.values.unpack(0, keys);
+                Mask::read(present).list(positions).len()
+            }
+            Stored::Sparse(present) if self.min == 0 => {
+                let mut count = 0;
+                self.visit_packed(present, rows, |position, value| {
+                    (positions[count], keys[count]) = (position as u16, value as i64);
+                    count += 1;
+                });
+                count
+            }
+            _ => {
                 if rows.len() == BLOCK {
                     self.unpack(keys)
                 } else {
@@ -130,18 +161,6 @@ impl<'a> Block<'a> {
                 }
                 positions[..rows.len()].iter_mut().zip(0..).for_each(|(to, position)| *to = position);
                 rows.len()
-            }
-            Some(present) if rows.len() == BLOCK => {
-                self.packed.unpack(Simd::best(), 0, keys);
-                Mask::read(present).list(positions).len()
-            }
-            Some(present) => {
-                let mut count = 0;
-                self.visit_packed(present, rows, |position, value| {
-                    (positions[count], keys[count]) = (position as u16, value as i64);
-                    count += 1;
-                });
-                count
             }
         }
     }
@@ -153,13 +172,18 @@ impl<'a> Block<'a> {
     }
 
     fn unpack_onto<T: Lane>(&self, base: T, to: &mut [T; BLOCK]) {
-        match self.present {
+        match self.stored {
             _ if self.min >= self.max => to.fill(base),
-            None => self.packed.unpack(Simd::best(), base, to),
-            Some(present) => {
-                let mut packed = [base; BLOCK];
-                self.packed.unpack(Simd::best(), base, &mut packed);
-                pack::expand(Simd::best(), &packed, &Mask::read(present), base, to);
+            Stored::All => self.values.unpack(base, to),
+            Stored::Sparse(present) => {
+                let mut stored = [base; BLOCK];
+                self.values.unpack(base, &mut stored);
+                pack::expand(Simd::best(), &stored, &Mask::read(present), base, to);
+            }
+            Stored::RunStarts(starts) => {
+                let mut stored = [base; BLOCK];
+                self.values.unpack(base, &mut stored);
+                pack::repeat(Simd::best(), &stored, starts, to);
             }
         }
     }
@@ -167,14 +191,35 @@ impl<'a> Block<'a> {
     #[inline(always)]
     fn gather_onto<T: Lane>(&self, base: T, rows: &[u16], to: &mut [T]) {
         let to = &mut to[..rows.len()];
-        match self.present {
+        match self.stored {
             _ if self.min >= self.max => to.fill(base),
-            None => self.packed.gather(Simd::best(), base, rows, to),
-            Some(present) => {
+            Stored::All => self.values.gather(base, rows, to),
+            _ if rows.len() >= MANY_ROWS => self.unpack_and_pick(base, rows, to),
+            Stored::Sparse(present) => {
                 to.fill(base);
                 self.visit_packed(present, rows, |position, value| to[position] = base.plus(value));
             }
+            Stored::RunStarts(starts) => self.gather_from_runs(starts, base, rows, to),
         }
+    }
+
+    #[inline(never)]
+    fn unpack_and_pick<T: Lane>(&self, base: T, rows: &[u16], to: &mut [T]) {
+        let mut all = [base; BLOCK];
+        self.unpack_onto(base, &mut all);
+        to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row) % BLOCK]);
+    }
+
+    /// Needs fewer than [`MANY_ROWS`].
+    #[inline(always)]
+    fn gather_from_runs<T: Lane>(&self, starts: &[u8; MASK_BYTES], base: T, rows: &[u16], to: &mut [T]) {
+        let (starts, mut runs) = (Mask::read(starts), [0; MANY_ROWS]);
+        let before = counts_before(&starts);
+        for (run, &row) in runs.iter_mut().zip(rows) {
+            let i = usize::from(row) % BLOCK / 64;
+            *run = (before[i] + (starts.0[i] << (63 - row % 64)).count_ones() - 1) as u16;
+        }
+        self.values.gather(base, &runs[..rows.len()], to);
     }
 
     /// Visits those of `rows` that a sparse block has packed, with their position among `rows` and their value.
@@ -190,18 +235,13 @@ impl<'a> Block<'a> {
             if hits == 0 {
                 continue;
             }
-            if before.is_none() {
-                let before = before.insert([0; BLOCK / 64]);
-                for i in 1..BLOCK / 64 {
-                    before[i] = before[i - 1] + word(i - 1).count_ones();
-                }
-            }
-            while let (Some(before), 1..) = (&before, hits) {
+            let before = before.get_or_insert_with(|| counts_before(&Mask::read(present)));
+            while hits != 0 {
                 let hit = hits.trailing_zeros() as usize;
                 let (i, bit) = place(rows[hit]);
                 visit(
                     chunk * 64 + hit,
-                    self.packed.get((before[i] + (word(i) & ((1 << bit) - 1)).count_ones()) as usize),
+                    self.values.get((before[i] + (word(i) & ((1 << bit) - 1)).count_ones()) as usize),
                 );
                 hits &= hits - 1;
             }
@@ -218,7 +258,7 @@ impl<'a> Block<'a> {
         if (low, high) == (self.min, self.max) {
             return self.keyed();
         }
-        self.spread(self.packed.between(Simd::best(), low.abs_diff(self.min), high.abs_diff(self.min)), low == self.min)
+        self.spread(self.values.between(low.abs_diff(self.min), high.abs_diff(self.min)), low == self.min)
     }
 
     /// The rows whose key is one of `keys`, which are sorted. Best for a few; it skips those outside the bounds.
@@ -236,17 +276,38 @@ impl<'a> Block<'a> {
         if self.min > self.max { Mask::NONE } else { self.valid.map_or_else(|| Mask::first(self.rows), Mask::read) }
     }
 
-    /// Turns matches among the packed values into rows.
+    /// Turns matches among the stored keys into rows.
     #[inline]
     fn spread(&self, mut matches: Mask, min_matches: bool) -> Mask {
-        if let Some(present) = self.present.map(Mask::read) {
-            matches = pack::deposit(Simd::best(), &matches, &present);
-            if min_matches {
-                matches |= &self.keyed().without(&present);
+        match self.stored {
+            Stored::All => {}
+            Stored::Sparse(present) => {
+                let present = Mask::read(present);
+                matches = pack::deposit(Simd::best(), &matches, &present);
+                if min_matches {
+                    matches |= &self.keyed().without(&present);
+                }
+                return matches;
             }
-        } else if let Some(valid) = self.valid {
+            Stored::RunStarts(_) if matches.is_empty() => {}
+            Stored::RunStarts(starts) => {
+                matches = pack::deposit(Simd::best(), &matches.edges(), &Mask::read(starts)).fill_between_edges();
+                matches &= &Mask::first(self.rows);
+            }
+        }
+        if let Some(valid) = self.valid {
             matches &= &Mask::read(valid);
         }
         matches
     }
+}
+
+/// For each word of a mask, how many rows the words before it have.
+#[inline(always)]
+fn counts_before(mask: &Mask) -> [u32; BLOCK / 64] {
+    let mut before = [0; BLOCK / 64];
+    for i in 1..BLOCK / 64 {
+        before[i] = before[i - 1] + mask.0[i - 1].count_ones();
+    }
+    before
 }

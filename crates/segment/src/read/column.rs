@@ -1,9 +1,9 @@
 //! A checked column: its blocks, how to skip them, and what its keys mean.
 
-use super::{Block, Body, Dictionary, Index};
+use super::{Block, Body, Index};
 use crate::{
-    Result, check, double,
-    format::{BLOCK, BlockEntry, ColumnEntry, Extent, Kind, MASK_BYTES, word},
+    Dictionary, Result, check, double,
+    format::{BLOCK, BlockEntry, Coding, ColumnEntry, Extent, Kind, MASK_BYTES, word},
     prefetch,
 };
 use baton_types::Value;
@@ -43,7 +43,8 @@ impl Column {
         let ColumnEntry { kind, decimals, constant, .. } = *entry;
         check!(kind.is_coded() == entry.dictionary.is_some(), "a dictionary is missing or out of place");
         check!(decimals.is_none_or(|it| kind == Kind::Double && it <= double::MAX_DECIMALS), "bad decimals");
-        let dictionary = entry.dictionary.map(|extent| Dictionary::open(body.fetch(extent)?, kind)).transpose()?;
+        let dictionary =
+            entry.dictionary.map(|extent| Dictionary::open(body.fetch(extent)?, entry.expanded_bytes)).transpose()?;
         static OPENED: AtomicU64 = AtomicU64::new(0);
         let mut column = Self {
             serial: Arc::new(OPENED.fetch_add(1, Relaxed)),
@@ -74,7 +75,7 @@ impl Column {
         check!(self.blocks() * BlockEntry::BYTES <= self.bytes.len(), "its directory is cut off");
         self.zones = vec![(i64::MAX, i64::MIN); self.blocks().div_ceil(ZONE)];
         for i in 0..self.blocks() {
-            let block = self.try_block(i).filter(Block::is_sound);
+            let block = self.try_block(i).filter(|block| self.entry(i).has_sound_flags() && block.is_sound());
             let block = block.ok_or_else(|| crate::Error::Corrupt(format!("block {i} is malformed")))?;
             let (min, max, has_nulls) = (block.min(), block.max(), block.has_nulls());
             self.mostly_zero_blocks += usize::from(block.is_mostly_zero());
@@ -182,18 +183,22 @@ impl Column {
     #[inline(always)]
     pub fn prefetch(&self, i: usize, rows: &[u16]) {
         const LINE: usize = 64;
-        let BlockEntry { at, packed, width, flags, .. } = self.entry(i);
-        let (at, width) = (at as usize, usize::from(width));
-        let masks = MASK_BYTES * (usize::from(flags & BlockEntry::NULLS) + usize::from(flags / BlockEntry::SPARSE));
+        let entry = self.entry(i);
+        let (at, width, masks) = (entry.at as usize, usize::from(entry.width), entry.masks());
+        let end = at + masks * MASK_BYTES + usize::from(entry.packed) * width / 8;
+        if entry.coding() != Coding::Plain {
+            prefetch(&self.bytes, end);
+            prefetch(&self.bytes, end + LINE);
+        }
         let byte = |row: &u16| at + usize::from(*row) * width / 8;
-        let (from, to) = match (flags, rows) {
+        let (from, to) = match (masks, rows) {
             (0, _) if width == 0 => return,
             (0, [first, .., last]) if rows.len() * LINE < byte(last) - byte(first) => {
                 return rows.iter().for_each(|row| self.prefetch_word(byte(row)));
             }
             (0, [row]) => return self.prefetch_word(byte(row)),
             (0, [first, .., last]) => (byte(first), byte(last) + 7),
-            _ => (at, at + masks + usize::from(packed) * width / 8),
+            _ => (at, end),
         };
         for line in 0..(to - from) / LINE + 1 {
             prefetch(&self.bytes, from + line * LINE);
@@ -214,12 +219,14 @@ impl Column {
     #[inline(always)]
     pub fn gather_spread(&self, rows: &[u32], matter: impl Fn((i64, i64)) -> bool, to: &mut [i64]) {
         const AHEAD: usize = 32;
-        const SPARSE: u64 = 0x80;
+        /// Marks a row whose key may take more than one load.
+        const INDIRECT: u64 = 0x80;
         let (to, bytes) = (&mut to[..rows.len()], &self.bytes[..]);
         if let Some(key) = self.constant {
             return to.fill(key);
         }
         // Each value's first bit, then in a byte its width. In a sparse block, those of its bit in the mask.
+        // In the other blocks that are not plain the width is 0, and the first pass only starts a load.
         let places = &mut [0u64; BLOCK][..rows.len()];
         rows.iter().take(AHEAD).for_each(|&row| self.prefetch_entry(row as usize / BLOCK));
         for (i, (place, to)) in places.iter_mut().zip(&mut *to).enumerate() {
@@ -227,29 +234,27 @@ impl Column {
             let BlockEntry { min, max, at, width, flags, .. } =
                 BlockEntry::read(&bytes.as_chunks().0[rows[i] as usize / BLOCK]);
             let sparse = flags & BlockEntry::SPARSE != 0;
-            let width = if sparse { 1 } else { u64::from(width) };
+            let indirect = flags & !BlockEntry::NULLS != 0;
+            let stride = if flags & (BlockEntry::SPARSE | BlockEntry::RUNS) != 0 { 1 } else { u64::from(width) };
+            let width = if indirect { INDIRECT | u64::from(sparse) } else { stride };
             let start = u64::from(at) + u64::from(flags & BlockEntry::NULLS) * MASK_BYTES as u64;
-            let bit = 8 * start + u64::from(rows[i]) % BLOCK as u64 * width;
-            *place = select_unpredictable(
-                (min < max) & matter((min, max)),
-                bit << 8 | width | (u64::from(sparse) * SPARSE),
-                0,
-            );
+            let bit = 8 * start + u64::from(rows[i]) % BLOCK as u64 * stride;
+            *place = select_unpredictable((min < max) & matter((min, max)), bit << 8 | width, 0);
             *to = min;
             self.prefetch_word((*place >> 11) as usize);
         }
         let mut packed = 0;
         for (i, to) in to.iter_mut().enumerate() {
-            let (place, is_sparse) = (places[i], places[i] & SPARSE != 0);
-            let ones = u64::MAX.unbounded_shr(64 - (place % SPARSE) as u32);
+            let (place, is_indirect) = (places[i], places[i] & INDIRECT != 0);
+            let ones = u64::MAX.unbounded_shr(64 - (place % INDIRECT) as u32);
             let value = word(bytes, (place >> 11) as usize) >> (place >> 8 & 7) & ones;
-            *to = to.wrapping_add(select_unpredictable(is_sparse, 0, value as i64));
-            // The places that have been read make room for the positions of the rows that sparse blocks have packed.
+            *to = to.wrapping_add(select_unpredictable(is_indirect, 0, value as i64));
+            // The places that have been read make room for the positions of the rows that their blocks must decode.
             places[packed] = i as u64;
-            packed += usize::from(is_sparse & (value == 1));
+            packed += usize::from(is_indirect & (value == ones));
         }
         let packed = places[..packed].iter().map(|&i| (i as usize, rows[i as usize] as usize));
-        packed.clone().for_each(|(_, row)| self.prefetch(row / BLOCK, &[]));
+        packed.clone().for_each(|(_, row)| self.prefetch(row / BLOCK, &[(row % BLOCK) as u16]));
         for (i, row) in packed {
             self.block(row / BLOCK).gather(&[(row % BLOCK) as u16], &mut to[i..]);
         }

@@ -33,10 +33,11 @@ impl Segment {
         Ok(PartFile { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content })
     }
 
-    /// What the file takes in memory when all its columns are open. Columns are read in place, so that is its own bytes
-    /// and its metadata. An encoding that has to be expanded before it is read must add its expanded size here.
+    /// What the file can take in memory: its own bytes, its metadata, and its compressed dictionaries' values. Queries
+    /// read it in place, but merging it with other files expands those values.
     pub fn decoded_bytes(&self) -> u64 {
-        self.bytes().len() as u64 + self.metadata_bytes()
+        let columns = self.sections().iter().flat_map(|section| &section.entry.columns);
+        columns.fold(self.bytes().len() as u64 + self.metadata_bytes(), |sum, it| sum.saturating_add(it.expanded_bytes))
     }
 
     /// What describing its open columns takes. In a small file with thousands of columns, that is most of it.

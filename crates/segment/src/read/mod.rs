@@ -8,12 +8,11 @@ mod column;
 #[cfg(test)]
 mod damage_tests;
 mod describe;
-mod dictionary;
 mod index;
+mod values;
 
 pub use block::Block;
 pub use column::{Column, ZONE};
-pub use dictionary::Dictionary;
 pub use index::{Index, Listing};
 
 use crate::{
@@ -124,6 +123,7 @@ impl Segment {
         for section in self.sections() {
             for (name, _) in section.columns() {
                 let column = section.column(name)?.expect("it is listed");
+                column.dictionary().verify(column.kind())?;
                 column.index()?.map(|index| index.verify(column)).transpose()?;
             }
         }
@@ -202,6 +202,12 @@ impl Section {
     /// Those that are not all null.
     pub fn columns(&self) -> impl Iterator<Item = (&str, Kind)> {
         self.entry.columns.iter().map(|it| (it.name.as_str(), it.kind))
+    }
+
+    /// The bytes in the file of a column's blocks, and of its dictionary.
+    pub fn stored_bytes(&self, name: &str) -> Option<(u64, u64)> {
+        let entry = &self.entry.columns[self.position(name)?];
+        Some((entry.blocks.bytes, entry.dictionary.map_or(0, |extent| extent.bytes)))
     }
 
     /// `None` if it is absent or all null. The caller must check that its kind is the one expected.

@@ -102,12 +102,15 @@ impl Rows {
                 if part.selection.is_some() {
                     codes[start..].iter().for_each(|&code| used[code as usize] = true);
                 }
-                used[0] = false;
                 numbers.clear();
+                numbers.push(0);
                 words.reserve(dictionary.len().min(part.rows()));
-                let range = |code: usize| used[code].then(|| dictionary.locate(code as u32));
-                words.intern_all(dictionary.values(), used.len(), range, &mut numbers);
-                self.check_output(words.value_bytes())?;
+                dictionary.try_for_each_chunk(dictionary.codes(), |first, ends, bytes| {
+                    let start = |i: usize| i.checked_sub(1).map_or(0, |previous| ends[previous] as usize);
+                    let range = |i: usize| used[first as usize + i].then(|| start(i)..ends[i] as usize);
+                    words.intern_all(bytes, ends.len(), range, &mut numbers);
+                    self.check_output(words.value_bytes())
+                })?;
                 codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
             }
             codes.resize(start + part.rows(), 0);

@@ -9,7 +9,7 @@ mod words;
 pub use json::MAX_RECORD_BYTES;
 pub(crate) use load::{Keys, Loaded};
 
-use crate::{Error, Kind, Result, Segment};
+use crate::{Compression, Error, Kind, Result, Segment};
 use baton_types::{OFFSET, TIME, TableSpec};
 use std::ops::Range;
 use words::Words;
@@ -31,6 +31,7 @@ pub struct Rows {
     fields: Vec<Field>,
     pub(crate) sort_by: Vec<String>,
     pub(crate) indexes: Vec<String>,
+    pub(crate) compression: Compression,
     /// The rows that were pushed as events or batches, by field.
     cells: Vec<Cells>,
     /// By field: the rows that have no cell.
@@ -102,8 +103,10 @@ impl Rows {
 
     fn of_table(spec: &TableSpec, hidden: Option<Field>) -> Self {
         let fields = spec.columns.iter().map(|it| Field { name: it.name.clone(), kind: it.kind.into() });
+        // Only the files of a partition's tail have a hidden column, and compaction soon replaces those.
+        let compression = if hidden.is_some() { Compression::Light } else { Compression::Full };
         let rows = Self::of_fields(fields.chain(hidden).collect(), spec.field_of(TIME));
-        Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), ..rows }
+        Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), compression, ..rows }
     }
 
     /// For a summary's rows. The names must differ, and `__time` be among them.
@@ -124,6 +127,7 @@ impl Rows {
             fields,
             sort_by: Vec::new(),
             indexes: Vec::new(),
+            compression: Compression::Full,
             own_rows: 0,
             borrowed: Vec::new(),
             borrowed_rows: 0,
@@ -156,6 +160,11 @@ impl Rows {
     /// be told beforehand: rows that packed well apart may pack badly when they are sorted together.
     pub fn limit_output(&mut self, bytes: u64) {
         self.output_limit = usize::try_from(bytes).unwrap_or(usize::MAX);
+    }
+
+    /// Rows with offsets or labels are compressed lightly unless this says otherwise, and all others fully.
+    pub fn set_compression(&mut self, compression: Compression) {
+        self.compression = compression;
     }
 
     pub(crate) fn check_output(&self, bytes: usize) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Sorts rows, cuts them into files, and encodes those a column at a time. The same rows give the same bytes.
 
+mod block;
 mod encode;
 mod index;
 mod sort;
@@ -16,6 +17,14 @@ use baton_types::{Intervals, Layout, Level, Summary};
 use bytes::Bytes;
 use sort::Sorter;
 use std::{ops::Range, sync::Arc};
+
+/// How hard a writer tries to make a file small.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Compression {
+    /// Plain dictionaries, and dense or sparse blocks: the fastest to write and to read. For files that are soon replaced.
+    Light,
+    Full,
+}
 
 impl Rows {
     /// Writes raw files, sorted by time bucket, the table's `sort_by`, and time. No rows give no files.
@@ -55,9 +64,16 @@ impl Rows {
         for (i, field) in fields {
             let (loaded, indexed) = (self.load(i)?, self.indexes.contains(&field.name));
             for ((cut, file), section) in cuts.iter().zip(&mut *files).zip(&mut sections) {
-                section.columns.extend(encode::column(field, &loaded, &order[cut.clone()], indexed, file));
+                section.columns.extend(encode::column(
+                    field,
+                    &loaded,
+                    &order[cut.clone()],
+                    indexed,
+                    self.compression,
+                    file,
+                ));
             }
-            self.check_output(files.iter().map(|file| file.bytes.len()).sum())?;
+            self.check_output(files.iter().map(File::decoded_bytes).sum::<u64>() as usize)?;
         }
         files.iter_mut().zip(sections).for_each(|(file, section)| file.sections.push(section));
         Ok(())
@@ -89,7 +105,7 @@ impl SummaryWriter {
 
     /// About what [`Segment::decoded_bytes`] will give for the sections so far.
     pub fn decoded_bytes(&self) -> u64 {
-        self.0.bytes.len() as u64
+        self.0.decoded_bytes()
     }
 
     /// Adds the other's sections.
@@ -100,6 +116,7 @@ impl SummaryWriter {
         }
         self.0.bytes.extend_from_slice(&other.0.bytes);
         self.0.sections.extend(sections);
+        self.0.expanded_bytes += other.0.expanded_bytes;
     }
 
     /// Adds a section of another file of summaries, byte for byte.
@@ -120,9 +137,15 @@ impl SummaryWriter {
 struct File {
     bytes: Vec<u8>,
     sections: Vec<SectionEntry>,
+    /// The sum of its columns' [`ColumnEntry::expanded_bytes`].
+    expanded_bytes: u64,
 }
 
 impl File {
+    fn decoded_bytes(&self) -> u64 {
+        self.bytes.len() as u64 + self.expanded_bytes
+    }
+
     /// Seals what `write` appends.
     fn extent(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
         let at = self.bytes.len();

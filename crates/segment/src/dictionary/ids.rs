@@ -1,0 +1,227 @@
+//! Ids as numbers: values of one length that differ only in hexadecimal or decimal digits, such as UUIDs or `u-00c0ffee`.
+//!
+//! A digit takes four bits. The first 16 digits of each value are its *leading number*. Those ascend, so each group of
+//! them is stored as a straight line and their distances from it. Later digits are stored as they are.
+
+use super::LOOKAHEAD;
+use crate::{
+    format::word,
+    pack::{Packed, SLACK, pack, width_for},
+    prefetch, vectorized,
+};
+use bytes::Bytes;
+
+pub const TAG: u8 = 1;
+/// Room for a SHA-256 with a prefix.
+const MAX_VALUE_BYTES: usize = 96;
+/// The digits in a `u64`, and the bytes that are spelled at once.
+const WORD_DIGITS: usize = 16;
+/// The values that share a line. Fewer fit their line better, but each line takes [`GROUP_BYTES`].
+const GROUP: usize = 128;
+/// A line's base and step, and where its distances are packed and at what width.
+const GROUP_BYTES: usize = 24;
+/// Marks a digit in a template. It never occurs in UTF-8.
+const DIGIT: u8 = 0xff;
+
+/// What all values have in common.
+pub struct Template {
+    /// Their bytes, with [`DIGIT`] where they differ.
+    bytes: Vec<u8>,
+    /// The digit for ten: `a` or `A`.
+    ten: u8,
+}
+
+impl Template {
+    /// `None` unless the values, which are UTF-8, are ids.
+    pub fn of(values: &[&[u8]]) -> Option<Self> {
+        let first = *values.first()?;
+        if first.len() > MAX_VALUE_BYTES || values.iter().any(|value| value.len() != first.len()) {
+            return None;
+        }
+        // For each position, the bits in which any value differs from the first, and the classes of its bytes.
+        let (mut differences, mut classes) = ([0; MAX_VALUE_BYTES], [0; MAX_VALUE_BYTES]);
+        const NOT_UPPER: u8 = 1;
+        const NOT_LOWER: u8 = 2;
+        for value in values {
+            for (((difference, class), &byte), &first) in
+                differences.iter_mut().zip(&mut classes).zip(*value).zip(first)
+            {
+                *difference |= byte ^ first;
+                *class |= if matches!(byte, b'0'..=b'9' | b'A'..=b'F') { 0 } else { NOT_UPPER };
+                *class |= if matches!(byte, b'0'..=b'9' | b'a'..=b'f') { 0 } else { NOT_LOWER };
+            }
+        }
+        let varying = (0..first.len()).filter(|&at| differences[at] != 0);
+        let ten = match varying.map(|at| classes[at]).reduce(|all, class| all | class)? {
+            0 | NOT_UPPER => b'a',
+            NOT_LOWER => b'A',
+            _ => return None,
+        };
+        let bytes = first.iter().zip(differences).map(|(&byte, difference)| if difference == 0 { byte } else { DIGIT });
+        Some(Self { bytes: bytes.collect(), ten })
+    }
+
+    fn digit_positions(&self) -> Vec<usize> {
+        (0..self.bytes.len()).filter(|&at| self.bytes[at] == DIGIT).collect()
+    }
+}
+
+/// The number whose hexadecimal digits are at some positions of `value`.
+fn number(value: &[u8], positions: &[usize]) -> u64 {
+    // The low bits of a letter count from 1, and only letters have bit 6.
+    positions.iter().fold(0, |number, &at| number << 4 | u64::from((value[at] & 15) + 9 * (value[at] >> 6)))
+}
+
+/// The bytes that a value's digits after its leading number take.
+fn tail_bytes(digits: usize) -> usize {
+    digits.saturating_sub(WORD_DIGITS).div_ceil(2)
+}
+
+pub fn write(values: &[&[u8]], template: &Template, to: &mut Vec<u8>) {
+    to.push(TAG);
+    let start = to.len();
+    to.push(template.ten);
+    to.extend_from_slice(&template.bytes);
+    let positions = template.digit_positions();
+    let (leading, later) = positions.split_at(positions.len().min(WORD_DIGITS));
+    let directory = to.len();
+    to.resize(directory + values.len().div_ceil(GROUP) * GROUP_BYTES, 0);
+    for value in values {
+        for positions in later.chunks(WORD_DIGITS) {
+            to.extend_from_slice(&number(value, positions).to_le_bytes()[..positions.len().div_ceil(2)]);
+        }
+    }
+    for (i, group) in values.chunks(GROUP).enumerate() {
+        let numbers: Vec<_> = group.iter().map(|value| number(value, leading)).collect();
+        let step = (numbers[numbers.len() - 1] - numbers[0]) / (numbers.len() as u64 - 1).max(1);
+        // The numbers ascend, so these differ by no more than the last number does from the first.
+        let above_line = |i: usize| i128::from(numbers[i]) - i128::from(step * i as u64);
+        let base = (0..numbers.len()).map(above_line).min().expect("a group has values");
+        let distances = (0..numbers.len()).map(|i| (above_line(i) - base) as u64);
+        let width = width_for(distances.clone().max().unwrap_or(0));
+        let entry = [base as u64, step, ((to.len() - start) as u64) << 8 | u64::from(width)];
+        to[directory + i * GROUP_BYTES..][..GROUP_BYTES].copy_from_slice(entry.map(u64::to_le_bytes).as_flattened());
+        pack(distances, width, to);
+    }
+}
+
+pub struct Ids {
+    bytes: Bytes,
+    value_bytes: usize,
+    /// What to add to a digit above nine, beside `b'0'`.
+    letter_offset: u8,
+    directory: usize,
+    tails: usize,
+    tail_bytes: usize,
+    /// In order. Together they cover a value, and a later one overwrites the end of an earlier one.
+    pieces: Vec<Piece>,
+}
+
+/// Sixteen bytes of a value: some digits of one word, and then constant bytes.
+struct Piece {
+    /// Where it starts in the value.
+    at: usize,
+    /// The word that has its digits: 0 for the leading number, and the following ones in the tail.
+    word: usize,
+    /// Moves its first digit to the top of that word.
+    shift: u32,
+    /// Has ones in the bytes that are digits.
+    digits: u128,
+    constant: u128,
+}
+
+impl Ids {
+    pub fn open(bytes: Bytes, count: usize, value_bytes: usize) -> Option<Self> {
+        if value_bytes > MAX_VALUE_BYTES || !matches!(bytes[0], b'a' | b'A') {
+            return None;
+        }
+        let template = bytes.get(1..1 + value_bytes)?;
+        let digits = template.iter().filter(|&&byte| byte == DIGIT).count();
+        let (directory, tail_bytes) = (1 + value_bytes, tail_bytes(digits));
+        let tails = directory + count.div_ceil(GROUP) * GROUP_BYTES;
+        if tails + count * tail_bytes + SLACK > bytes.len() {
+            return None;
+        }
+        let (pieces, letter_offset) = (pieces(template, digits), bytes[0] - b'0' - 10);
+        Some(Self { bytes, value_bytes, letter_offset, directory, tails, tail_bytes, pieces })
+    }
+
+    pub fn gather(&self, codes: &mut [i64], to: &mut Vec<u8>) {
+        let mut end = to.len();
+        to.resize(end + codes.len() * self.value_bytes + self.value_bytes + WORD_DIGITS, 0);
+        vectorized(
+            #[inline(always)]
+            || {
+                for codes in codes.chunks_mut(LOOKAHEAD) {
+                    codes.iter().for_each(|&code| self.prefetch((code as usize).saturating_sub(1)));
+                    for code in codes {
+                        if *code != 0 {
+                            self.spell(*code as usize - 1, &mut to[end..]);
+                            end += self.value_bytes;
+                        }
+                        *code = end as i64;
+                    }
+                }
+            },
+        );
+        to.truncate(end);
+    }
+
+    /// The base, the step and the place of the line that value `index` is on.
+    #[inline(always)]
+    fn line(&self, index: usize) -> [u64; 3] {
+        let entry = &self.bytes[self.directory + index / GROUP * GROUP_BYTES..][..GROUP_BYTES];
+        [word(entry, 0), word(entry, 8), word(entry, 16)]
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, index: usize) {
+        let [.., place] = self.line(index);
+        let distance = (place >> 8) as usize + index % GROUP * usize::from(place as u8) / 8;
+        prefetch(&self.bytes, distance);
+        prefetch(&self.bytes, distance + 7);
+        prefetch(&self.bytes, self.tails + index * self.tail_bytes);
+    }
+
+    #[inline(always)]
+    fn spell(&self, index: usize, to: &mut [u8]) {
+        let ([base, step, place], i) = (self.line(index), index % GROUP);
+        let distances = self.bytes.get((place >> 8) as usize..).and_then(|it| Packed::new(it, i + 1, place as u8));
+        let leading = base.wrapping_add(step.wrapping_mul(i as u64)).wrapping_add(distances.map_or(0, |it| it.get(i)));
+        let tail = self.tails + index * self.tail_bytes;
+        for piece in &self.pieces {
+            let number = if piece.word == 0 { leading } else { word(&self.bytes, tail + 8 * (piece.word - 1)) };
+            let spelled = spell_digits(number << piece.shift, self.letter_offset);
+            to[piece.at..][..WORD_DIGITS].copy_from_slice(&(spelled & piece.digits | piece.constant).to_le_bytes());
+        }
+    }
+}
+
+/// The 16 digits of `number`, with the most significant in the lowest byte.
+#[inline(always)]
+fn spell_digits(number: u64, letter_offset: u8) -> u128 {
+    let pairs = number.to_be_bytes();
+    let digits: [u8; WORD_DIGITS] =
+        std::array::from_fn(|i| if i % 2 == 0 { pairs[i / 2] >> 4 } else { pairs[i / 2] & 15 });
+    u128::from_le_bytes(digits.map(|digit| digit + b'0' + if digit > 9 { letter_offset } else { 0 }))
+}
+
+/// Cuts a template that has so many digits into pieces.
+fn pieces(template: &[u8], all_digits: usize) -> Vec<Piece> {
+    let (mut pieces, mut at, mut digits_before) = (Vec::new(), 0, 0);
+    while at < template.len() {
+        let (word, used) = (digits_before / WORD_DIGITS, digits_before % WORD_DIGITS);
+        let window = &template[at..template.len().min(at + WORD_DIGITS)];
+        let digits = window.iter().take(WORD_DIGITS - used).take_while(|&&byte| byte == DIGIT).count();
+        let constants = window[digits..].iter().take_while(|&&byte| byte != DIGIT).count();
+        let mut constant = [0; WORD_DIGITS];
+        constant[digits..][..constants].copy_from_slice(&window[digits..][..constants]);
+        let digits_in_word = (all_digits - word * WORD_DIGITS).min(WORD_DIGITS);
+        // A piece without digits may come after the last word, which must then not be read.
+        let (word, shift) = if digits == 0 { (0, 0) } else { (word, 4 * (WORD_DIGITS - digits_in_word + used) as u32) };
+        let mask = u128::MAX.unbounded_shr(8 * (WORD_DIGITS - digits) as u32);
+        pieces.push(Piece { at, word, shift, digits: mask, constant: u128::from_le_bytes(constant) });
+        (at, digits_before) = (at + digits + constants, digits_before + digits);
+    }
+    pieces
+}

@@ -1,0 +1,287 @@
+//! The distinct values of a coded column, in the order of their bytes, and the encodings that store them.
+//!
+//! Values are decoded straight into the caller's buffer, so an open dictionary holds no memory beside the file's bytes.
+//! Opening one reads only its header. Each encoding therefore gives *some* value of at most [`Dictionary::longest`]
+//! bytes for every code, whatever its bytes are, and [`Dictionary::verify`] checks that those values are sound.
+
+mod ids;
+mod pages;
+mod plain;
+mod symbols;
+
+use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLACK};
+use bytes::Bytes;
+use ids::Ids;
+use pages::Pages;
+use plain::Plain;
+use std::ops::{Range, RangeInclusive};
+use symbols::Symbols;
+
+/// The number of values, the length of the longest, and the encoding's tag.
+const HEADER_BYTES: usize = 9;
+/// A smaller dictionary stays plain: a symbol table alone takes 2 KiB, and training it takes a millisecond.
+const LEAST_COMPRESSED_BYTES: usize = 16 << 10;
+/// A dictionary also stays plain if it adds less than a byte to so many rows, since plain ones are the fastest to read.
+const ROWS_PER_NEGLIGIBLE_BYTE: usize = 16;
+/// Values of this mean length may be stored in pages. Reading a shorter one from a page costs too much for its size.
+const LEAST_PAGED_VALUE_BYTES: usize = 256;
+/// A walk decodes about this much at a time, which stays in the processor's cache.
+const CHUNK_BYTES: usize = 256 << 10;
+const MOST_CHUNK_VALUES: usize = 1_024;
+
+/// Codes run from 1 to [`Self::len`]. The code 0 stands for null, and reads as empty.
+#[derive(Default)]
+pub struct Dictionary {
+    len: u32,
+    longest: u32,
+    /// See [`crate::format::ColumnEntry::expanded_bytes`].
+    expanded_bytes: u64,
+    encoding: Encoding,
+}
+
+#[derive(Default)]
+enum Encoding {
+    /// The column is not coded.
+    #[default]
+    Absent,
+    Plain(Plain),
+    Ids(Box<Ids>),
+    Symbols(Symbols),
+    Pages(Pages),
+}
+
+impl Dictionary {
+    /// `bytes` is the extent, and [`SLACK`] more.
+    pub(crate) fn open(bytes: Bytes, expanded_bytes: u64) -> Result<Self> {
+        check!(bytes.len() >= HEADER_BYTES + SLACK, "its dictionary is cut off");
+        let (len, longest) = (half_word(&bytes, 0), half_word(&bytes, 4));
+        check!(len as usize <= MAX_SECTION_ROWS, "its dictionary is too long");
+        check!(u64::from(longest) <= expanded_bytes.max(bytes.len() as u64), "a value is longer than its dictionary");
+        let body = bytes.slice(HEADER_BYTES..);
+        let encoding = match bytes[HEADER_BYTES - 1] {
+            plain::TAG => Plain::open(body, len as usize).map(Encoding::Plain),
+            ids::TAG => Ids::open(body, len as usize, longest as usize).map(Box::new).map(Encoding::Ids),
+            symbols::TAG => Symbols::open(body, len as usize).map(Encoding::Symbols),
+            pages::TAG => Pages::open(body).map(Encoding::Pages),
+            _ => None,
+        };
+        let encoding = encoding.ok_or_else(|| Error::Corrupt("its dictionary is malformed".into()))?;
+        Ok(Self { len, longest, expanded_bytes, encoding })
+    }
+
+    /// Checks that the values ascend, that they take the bytes that the footer says, and that strings are UTF-8.
+    pub(crate) fn verify(&self, kind: Kind) -> Result<()> {
+        let (mut bytes_left, is_compressed) = match &self.encoding {
+            Encoding::Absent => return Ok(()),
+            Encoding::Plain(plain) => (plain.value_bytes() as u64, false),
+            _ => (self.expanded_bytes, true),
+        };
+        check!(is_compressed || self.expanded_bytes == 0, "its dictionary has the wrong size");
+        let mut last_of_chunk: Option<Vec<u8>> = None;
+        self.try_for_each_chunk(self.codes(), |_, ends, bytes| {
+            check!(bytes.len() as u64 <= bytes_left, "its dictionary has the wrong size");
+            bytes_left -= bytes.len() as u64;
+            if kind == Kind::String {
+                let is_text = |text: &str| ends.iter().all(|&end| text.is_char_boundary(end as usize));
+                check!(str::from_utf8(bytes).is_ok_and(is_text), "its dictionary is not UTF-8");
+            }
+            let mut previous = last_of_chunk.as_deref();
+            for value in split_at_ends(bytes, ends) {
+                check!(Some(value) > previous, "its dictionary is out of order");
+                previous = Some(value);
+            }
+            last_of_chunk = previous.map(<[u8]>::to_vec);
+            Ok(())
+        })?;
+        check!(bytes_left == 0, "its dictionary has the wrong size");
+        Ok(())
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len as usize
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    /// All but that of null.
+    pub fn codes(&self) -> Range<u32> {
+        1..self.len + 1
+    }
+
+    /// The bytes of its longest value.
+    #[inline]
+    pub fn longest(&self) -> usize {
+        self.longest as usize
+    }
+
+    /// Roughly the most nanoseconds that decoding one value takes, apart from copying its bytes.
+    pub fn decoding_nanos(&self) -> usize {
+        if matches!(self.encoding, Encoding::Pages(_)) { pages::decoding_nanos(self.longest()) } else { 0 }
+    }
+
+    /// Appends the value of each of `codes` to `to`, and replaces the code with the length of `to` after that.
+    /// The codes may come in any order. Many at once are much faster, since they wait for memory together.
+    pub fn gather(&self, codes: &mut [i64], to: &mut Vec<u8>) {
+        assert!(codes.iter().fold(0, |most, &code| most.max(code as u64)) <= self.len.into());
+        match &self.encoding {
+            Encoding::Absent => codes.fill(to.len() as i64),
+            Encoding::Plain(plain) => plain.gather(codes, self.longest(), to),
+            Encoding::Ids(ids) => ids.gather(codes, to),
+            Encoding::Symbols(symbols) => symbols.gather(codes, self.longest(), to),
+            Encoding::Pages(pages) => pages.gather(codes, self.longest(), to),
+        }
+    }
+
+    /// Visits some codes and their values, in order.
+    pub fn for_each(&self, codes: Range<u32>, mut visit: impl FnMut(u32, &[u8])) {
+        let Ok(()) = self.try_for_each_chunk::<std::convert::Infallible>(codes, |first, ends, bytes| {
+            split_at_ends(bytes, ends).zip(first..).for_each(|(value, code)| visit(code, value));
+            Ok(())
+        });
+    }
+
+    /// Decodes some codes a chunk at a time. `visit` is given a chunk's first code, and what [`Self::gather`] gave.
+    pub(crate) fn try_for_each_chunk<E>(
+        &self,
+        codes: Range<u32>,
+        mut visit: impl FnMut(u32, &[i64], &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut ends, mut bytes) = (Vec::new(), Vec::new());
+        for first in codes.clone().step_by(self.values_per_chunk()) {
+            ends.clear();
+            ends.extend((first..codes.end).take(self.values_per_chunk()).map(i64::from));
+            bytes.clear();
+            self.gather(&mut ends, &mut bytes);
+            visit(first, &ends, &bytes)?;
+        }
+        Ok(())
+    }
+
+    /// How many values to gather at a time, so that the buffer stays small however long they are.
+    pub fn values_per_chunk(&self) -> usize {
+        (CHUNK_BYTES / self.longest().max(1)).clamp(1, MOST_CHUNK_VALUES)
+    }
+
+    /// One value. For many, use [`Self::gather`] or [`Self::for_each`].
+    pub fn get(&self, code: u32) -> Vec<u8> {
+        let mut value = Vec::new();
+        self.gather(&mut [code.into()], &mut value);
+        value
+    }
+
+    /// Lends a plain value, and decodes any other into `buffer`.
+    #[inline]
+    fn read<'a>(&'a self, code: u32, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        if let Encoding::Plain(plain) = &self.encoding {
+            return plain.get(code as usize, self.longest());
+        }
+        buffer.clear();
+        self.gather(&mut [code.into()], buffer);
+        buffer
+    }
+
+    pub fn code(&self, value: &[u8]) -> Option<u32> {
+        let code = self.partition_point(|it| it < value);
+        (code <= self.len && self.read(code, &mut Vec::new()) == value).then_some(code)
+    }
+
+    /// The codes of the values that start with `prefix`, as keys.
+    pub fn with_prefix(&self, prefix: &[u8]) -> RangeInclusive<i64> {
+        if prefix.is_empty() {
+            return 1..=self.len.into();
+        }
+        let end = self.partition_point(|it| it < prefix || it.starts_with(prefix));
+        self.partition_point(|it| it < prefix).into()..=i64::from(end) - 1
+    }
+
+    /// The first code whose value is not `before`, or one more than the last.
+    pub(crate) fn partition_point(&self, before: impl Fn(&[u8]) -> bool) -> u32 {
+        let (mut from, mut to, buffer) = (1, self.len + 1, &mut Vec::new());
+        while from < to {
+            let middle = from.midpoint(to);
+            if before(self.read(middle, buffer)) { from = middle + 1 } else { to = middle }
+        }
+        from
+    }
+}
+
+/// The values that [`Dictionary::gather`] wrote to an empty buffer.
+pub fn split_at_ends<'a>(bytes: &'a [u8], ends: &'a [i64]) -> impl Iterator<Item = &'a [u8]> {
+    ends.iter().scan(0, |start, &end| Some(&bytes[std::mem::replace(start, end as usize)..end as usize]))
+}
+
+/// Appends the dictionary of `values`, which ascend, for a column of so many `rows`. Returns its expanded bytes.
+pub(crate) fn write(values: &[&[u8]], kind: Kind, rows: usize, compression: Compression, to: &mut Vec<u8>) -> u64 {
+    let value_bytes: usize = values.iter().map(|value| value.len()).sum();
+    let longest = values.iter().map(|value| value.len()).max().unwrap_or(0);
+    to.extend_from_slice(&(values.len() as u32).to_le_bytes());
+    to.extend_from_slice(&u32::try_from(longest).expect("events and Arrow's strings are shorter").to_le_bytes());
+    // Binary values are sketches, which are dense already, and which every query of a summary reads.
+    let is_worth_trying = compression == Compression::Full
+        && kind == Kind::String
+        && value_bytes >= LEAST_COMPRESSED_BYTES.max(rows / ROWS_PER_NEGLIGIBLE_BYTE);
+    if is_worth_trying {
+        let start = to.len();
+        compress(values, value_bytes, longest, to);
+        if to.len() - start < value_bytes {
+            return value_bytes as u64;
+        }
+        to.truncate(start);
+    }
+    plain::write(values, to);
+    0
+}
+
+fn compress(values: &[&[u8]], value_bytes: usize, longest: usize, to: &mut Vec<u8>) {
+    match std::env::var("DICTIONARY").as_deref() {
+        Ok("pages") => return pages::write(values, to),
+        Ok("symbols") => return symbols::write(values, to),
+        Ok("plain") => return plain::write(values, to),
+        _ => {}
+    }
+    if let Some(template) = ids::Template::of(values) {
+        return ids::write(values, &template, to);
+    }
+    if longest > symbols::MAX_VALUE_BYTES {
+        return pages::write(values, to);
+    }
+    let start = to.len();
+    symbols::write(values, to);
+    if value_bytes >= LEAST_PAGED_VALUE_BYTES * values.len() {
+        // Pages are slower to read, so they must save a third.
+        let middle = to.len();
+        pages::write(values, to);
+        if 3 * (to.len() - middle) <= 2 * (middle - start) {
+            to.drain(start..middle);
+        } else {
+            to.truncate(middle);
+        }
+    }
+}
+
+/// The little-endian `u32` that starts at byte `at`.
+#[inline]
+fn half_word(bytes: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes(*bytes[at..].first_chunk().expect("four bytes"))
+}
+
+/// Appends the first `len` bytes of `source`. Short values are copied at a fixed size, which needs no call and no branch
+/// on their length.
+#[inline(always)]
+fn append_start(source: &[u8], len: usize, to: &mut Vec<u8>) {
+    match source.first_chunk::<SLACK>() {
+        Some(padded) if len <= SLACK => {
+            let end = to.len() + len;
+            to.extend_from_slice(padded);
+            to.truncate(end);
+        }
+        _ => to.extend_from_slice(&source[..len]),
+    }
+}
+
+/// How many values are located, and their loads started, before the first of them is decoded.
+const LOOKAHEAD: usize = 32;

@@ -1,0 +1,77 @@
+//! Values as they are, one after another. For small dictionaries, short-lived files, and whatever does not compress.
+
+use super::{LOOKAHEAD, append_start};
+use crate::{
+    pack::{Packed, SLACK, bytes_for, pack, width_for},
+    prefetch,
+};
+use bytes::Bytes;
+use std::ops::Range;
+
+pub const TAG: u8 = 0;
+/// Values that take less than this are likely to be in the processor's cache.
+const CACHED_BYTES: usize = 256 << 10;
+
+pub struct Plain {
+    count: usize,
+    width: u8,
+    /// Packed: where the value of each code starts, from code 0, and where the last ends.
+    starts: Bytes,
+    /// They go on for [`SLACK`].
+    values: Bytes,
+}
+
+pub fn write(values: &[&[u8]], to: &mut Vec<u8>) {
+    let (mut starts, mut end) = (vec![0, 0], 0);
+    starts.extend(values.iter().map(|value| {
+        end += value.len() as u64;
+        end
+    }));
+    to.extend_from_slice(&[TAG, width_for(end)]);
+    pack(starts.into_iter(), width_for(end), to);
+    values.iter().for_each(|value| to.extend_from_slice(value));
+}
+
+impl Plain {
+    pub fn open(bytes: Bytes, count: usize) -> Option<Self> {
+        let width = bytes[0];
+        let starts = Packed::new(&bytes[1..], count + 2, width)?;
+        let values = bytes.slice(1 + bytes_for(starts.len(), width)..);
+        (starts.get(0) == 0 && starts.get(1) == 0).then(|| Self { count, width, starts: bytes.slice(1..), values })
+    }
+
+    pub fn value_bytes(&self) -> usize {
+        self.values.len() - SLACK
+    }
+
+    #[inline]
+    fn starts(&self) -> Packed<'_> {
+        Packed::new(&self.starts, self.count + 2, self.width).expect("checked when opened")
+    }
+
+    #[inline(always)]
+    fn locate(&self, starts: Packed, code: usize, longest: usize) -> Range<usize> {
+        let end = (starts.get(code + 1) as usize).min(self.value_bytes());
+        (starts.get(code) as usize).clamp(end.saturating_sub(longest), end)..end
+    }
+
+    #[inline]
+    pub fn get(&self, code: usize, longest: usize) -> &[u8] {
+        &self.values[self.locate(self.starts(), code, longest)]
+    }
+
+    pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
+        let starts = self.starts();
+        for codes in codes.chunks_mut(LOOKAHEAD) {
+            if self.values.len() > CACHED_BYTES {
+                codes.iter().for_each(|&code| prefetch(&self.starts, code as usize * usize::from(self.width) / 8));
+                codes.iter().for_each(|&code| prefetch(&self.values, starts.get(code as usize) as usize));
+            }
+            for code in codes {
+                let value = self.locate(starts, *code as usize, longest);
+                append_start(&self.values[value.start..], value.len(), to);
+                *code = to.len() as i64;
+            }
+        }
+    }
+}
