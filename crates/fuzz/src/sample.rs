@@ -51,6 +51,24 @@ pub fn checkpoint(rows: i64) -> Segment {
     write((0..rows).map(event)).expect("the events are valid")
 }
 
+/// A file as compaction writes it: with ids, symbols, runs, tables and exceptions.
+pub fn compressed() -> Segment {
+    let mut rows = Rows::new(&TABLE);
+    for i in 0..2_100i64 {
+        let scattered = |i: i64| i.wrapping_mul(0x1e37_79b9_7f4a_7c15);
+        let event = json!({
+            "__time": i * 1_000 + i % 7,
+            "domain": format!("https://d{i:04}.example/{}", "é".repeat(i as usize % 5)),
+            "Country": format!("é{:012x}", scattered(i) as u64 >> 16),
+            "cost": if i % 100 == 50 { i << 30 } else { i * i % 251 },
+            "big": scattered(if i < 1_024 { i / 9 } else { i % 20 }) >> 20,
+            "price": if i % 100 == 50 { 1.0 / 3.0 } else { (i * i % 997) as f64 / 100.0 },
+        });
+        rows.push_json(event.to_string().as_bytes(), Offset::default()).expect("the event is valid");
+    }
+    rows.write(&Split::default()).expect("the rows are valid").remove(0)
+}
+
 pub fn fold(scan: &Scan, input: Input) -> Result<Partial, ScanError> {
     Ok(run_here(scan, &[input], Limits::of(64 << 20))?.0)
 }

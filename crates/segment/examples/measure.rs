@@ -113,7 +113,7 @@ fn read(section: &Section, name: &str) {
         &mut |block| _ = black_box(block.between(&(block.max()..=block.max()))),
         &mut |block| block.gather(&some[..block.rows() / 20], black_box(&mut [0; BLOCK / 20])),
     ];
-    let (block_bytes, dictionary_bytes) = section.stored_bytes(name).unwrap();
+    let (block_bytes, dictionary_bytes) = section.column_bytes(name).unwrap();
     let [block_bytes, dictionary_bytes] = [block_bytes, dictionary_bytes].map(|it| it as f64 / section.rows() as f64);
     print!("{name:<16}{block_bytes:>7.2}{dictionary_bytes:>8.2} |");
     kernels

@@ -43,6 +43,16 @@ pub fn usual_decimals(sample: &[i64]) -> Option<u8> {
     counts.iter().position(|&count| count >= enough).map(|decimals| decimals as u8)
 }
 
+/// Whether a few of these unscaled keys need many more decimals than the others. Scaling them all alike would then widen
+/// every block, so it is better to leave those few as their blocks' exceptions.
+pub fn has_rare_digits(keys: &[i64]) -> bool {
+    const SAMPLES: usize = 64;
+    const SPARE_DECIMALS: u8 = 2;
+    let sample: Vec<_> = keys.iter().copied().step_by(keys.len().div_ceil(SAMPLES)).collect();
+    let most = usual_decimals(&sample).map(|usual| usual + SPARE_DECIMALS).filter(|&most| most < MAX_DECIMALS);
+    most.is_some_and(|most| keys.iter().any(|&key| scaled(key, most).is_none() && scaled(key, MAX_DECIMALS).is_some()))
+}
+
 /// Turns unscaled keys into scaled ones, if some number of decimals gives every value back exactly.
 pub fn scale(keys: &mut Vec<i64>) -> Option<u8> {
     let fewest = |from, &key| (from..=MAX_DECIMALS).find(|&decimals| scaled(key, decimals).is_some());

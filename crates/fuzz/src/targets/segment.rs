@@ -22,7 +22,7 @@ const SCANS_EACH: usize = 6;
 #[derive(Serialize, Deserialize)]
 struct Footer(Holds, Vec<Section>);
 type Section = (Option<(u64, u32, Summary)>, u32, Vec<Column>);
-type Column = (String, u32, Option<u8>, Option<i64>, Extent, Option<Extent>, Option<Extent>);
+type Column = (String, u32, Option<u8>, Option<i64>, Extent, Option<Extent>, Option<Extent>, u64);
 type Extent = (usize, usize, u64);
 
 #[derive(Serialize, Deserialize)]
@@ -93,6 +93,7 @@ impl Segments {
 impl Target for Segments {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let mut files: Vec<_> = [1, 40, 40, 300, 2_100, 33_000].map(sample::checkpoint).into();
+        files.push(sample::compressed());
         files.push(sample::write(sample::AWKWARD_EVENTS.lines()).expect("they are valid"));
         files
             .extend([40, 2_100].map(|rows| sample::summarise(&TABLE, &sample::checkpoint(rows)).expect("it is sound")));

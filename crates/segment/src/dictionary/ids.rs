@@ -198,11 +198,23 @@ impl Ids {
 }
 
 /// The 16 digits of `number`, with the most significant in the lowest byte.
+#[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn spell_digits(number: u64, letter_offset: u8) -> u128 {
-    let pairs = number.to_be_bytes();
-    let digits: [u8; WORD_DIGITS] =
-        std::array::from_fn(|i| if i % 2 == 0 { pairs[i / 2] >> 4 } else { pairs[i / 2] & 15 });
+    use std::arch::x86_64::*;
+    // SAFETY: SSE2 is part of x86-64, and both types are 16 plain bytes.
+    unsafe {
+        let pairs = _mm_cvtsi64_si128(number.swap_bytes() as i64);
+        let digits = _mm_and_si128(_mm_unpacklo_epi8(_mm_srli_epi64::<4>(pairs), pairs), _mm_set1_epi8(15));
+        let offsets = _mm_and_si128(_mm_cmpgt_epi8(digits, _mm_set1_epi8(9)), _mm_set1_epi8(letter_offset as i8));
+        std::mem::transmute::<__m128i, u128>(_mm_add_epi8(_mm_add_epi8(digits, _mm_set1_epi8(b'0' as i8)), offsets))
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn spell_digits(number: u64, letter_offset: u8) -> u128 {
+    let digits: [u8; WORD_DIGITS] = std::array::from_fn(|i| (number >> (60 - 4 * i)) as u8 & 15);
     u128::from_le_bytes(digits.map(|digit| digit + b'0' + if digit > 9 { letter_offset } else { 0 }))
 }
 

@@ -8,6 +8,8 @@ mod ids;
 mod pages;
 mod plain;
 mod symbols;
+#[cfg(test)]
+mod tests;
 
 use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLACK};
 use bytes::Bytes;
@@ -25,6 +27,10 @@ const LEAST_COMPRESSED_BYTES: usize = 16 << 10;
 const ROWS_PER_NEGLIGIBLE_BYTE: usize = 16;
 /// Values of this mean length may be stored in pages. Reading a shorter one from a page costs too much for its size.
 const LEAST_PAGED_VALUE_BYTES: usize = 256;
+/// Nor are pages worth their time unless symbols would take this much for each row.
+const LEAST_PAGED_ROW_BYTES: usize = 8;
+/// How many values are located, and their loads started, before the first of them is decoded.
+const LOOKAHEAD: usize = 32;
 /// A walk decodes about this much at a time, which stays in the processor's cache.
 const CHUNK_BYTES: usize = 256 << 10;
 const MOST_CHUNK_VALUES: usize = 1_024;
@@ -226,7 +232,7 @@ pub(crate) fn write(values: &[&[u8]], kind: Kind, rows: usize, compression: Comp
         && value_bytes >= LEAST_COMPRESSED_BYTES.max(rows / ROWS_PER_NEGLIGIBLE_BYTE);
     if is_worth_trying {
         let start = to.len();
-        compress(values, value_bytes, longest, to);
+        compress(values, value_bytes, longest, rows, to);
         if to.len() - start < value_bytes {
             return value_bytes as u64;
         }
@@ -236,13 +242,7 @@ pub(crate) fn write(values: &[&[u8]], kind: Kind, rows: usize, compression: Comp
     0
 }
 
-fn compress(values: &[&[u8]], value_bytes: usize, longest: usize, to: &mut Vec<u8>) {
-    match std::env::var("DICTIONARY").as_deref() {
-        Ok("pages") => return pages::write(values, to),
-        Ok("symbols") => return symbols::write(values, to),
-        Ok("plain") => return plain::write(values, to),
-        _ => {}
-    }
+fn compress(values: &[&[u8]], value_bytes: usize, longest: usize, rows: usize, to: &mut Vec<u8>) {
     if let Some(template) = ids::Template::of(values) {
         return ids::write(values, &template, to);
     }
@@ -251,14 +251,14 @@ fn compress(values: &[&[u8]], value_bytes: usize, longest: usize, to: &mut Vec<u
     }
     let start = to.len();
     symbols::write(values, to);
-    if value_bytes >= LEAST_PAGED_VALUE_BYTES * values.len() {
-        // Pages are slower to read, so they must save a third.
-        let middle = to.len();
+    let symbol_bytes = to.len() - start;
+    if value_bytes >= LEAST_PAGED_VALUE_BYTES * values.len() && symbol_bytes >= LEAST_PAGED_ROW_BYTES * rows {
+        // Pages are about five times slower to read, so they must halve the size.
         pages::write(values, to);
-        if 3 * (to.len() - middle) <= 2 * (middle - start) {
-            to.drain(start..middle);
+        if to.len() - start - symbol_bytes <= symbol_bytes / 2 {
+            to.drain(start..start + symbol_bytes);
         } else {
-            to.truncate(middle);
+            to.truncate(start + symbol_bytes);
         }
     }
 }
@@ -282,6 +282,3 @@ fn append_start(source: &[u8], len: usize, to: &mut Vec<u8>) {
         _ => to.extend_from_slice(&source[..len]),
     }
 }
-
-/// How many values are located, and their loads started, before the first of them is decoded.
-const LOOKAHEAD: usize = 32;

@@ -5,15 +5,13 @@
 use super::half_word;
 use crate::{format::word, pack::SLACK};
 use bytes::Bytes;
-use std::ops::Range;
+use std::{cell::RefCell, ops::Range};
 use zstd::zstd_safe::DCtx;
 
 pub const TAG: u8 = 3;
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-static PAGE_BYTES: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| knob("PAGE", 4096));
-static LZ4: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| knob("LZ4", 0) == 1);
+/// A page ends with the value that makes it this long. Larger pages are hardly smaller, and slower to read one value from.
+const PAGE_BYTES: usize = 4 << 10;
+const MOST_HISTORY_BYTES: usize = 64 << 10;
 /// The history has at most this share of the values' bytes, so that it does not outweigh a small dictionary.
 const VALUE_BYTES_PER_HISTORY_BYTE: usize = 32;
 /// The most that one value adds to the history.
@@ -26,12 +24,12 @@ const ENTRY_BYTES: usize = 12;
 
 /// zstd takes a few microseconds to start, and then writes a byte in about a nanosecond.
 pub fn decoding_nanos(longest: usize) -> usize {
-    3_000 + *PAGE_BYTES + longest
+    3_000 + PAGE_BYTES + longest
 }
 
 fn sample_history(values: &[&[u8]]) -> Vec<u8> {
     let value_bytes: usize = values.iter().map(|value| value.len()).sum();
-    let wanted = (value_bytes / VALUE_BYTES_PER_HISTORY_BYTE).min(knob("HISTORY", 64 << 10));
+    let wanted = (value_bytes / VALUE_BYTES_PER_HISTORY_BYTE).min(MOST_HISTORY_BYTES);
     let samples = values.iter().step_by(value_bytes / wanted.max(1) + 1);
     samples.flat_map(|value| &value[..value.len().min(SAMPLE_BYTES)]).copied().take(wanted).collect()
 }
@@ -40,9 +38,9 @@ fn sample_history(values: &[&[u8]]) -> Vec<u8> {
 pub fn write(values: &[&[u8]], to: &mut Vec<u8>) {
     to.push(TAG);
     let (start, history) = (to.len(), sample_history(values));
-    let (mut firsts, mut page_bytes) = (Vec::new(), *PAGE_BYTES);
+    let (mut firsts, mut page_bytes) = (Vec::new(), PAGE_BYTES);
     for (index, value) in values.iter().enumerate() {
-        if page_bytes >= *PAGE_BYTES {
+        if page_bytes >= PAGE_BYTES {
             firsts.push(index);
             page_bytes = 0;
         }
@@ -66,10 +64,6 @@ pub fn write(values: &[&[u8]], to: &mut Vec<u8>) {
         for value in &values[first..end] {
             page.extend_from_slice(&(value.len() as u32).to_le_bytes());
             page.extend_from_slice(value);
-        }
-        if *LZ4 {
-            to.extend_from_slice(&lz4_flex::block::compress_with_dict(&page, &history));
-            continue;
         }
         to.extend_from_slice(&compressor.compress(&page).expect("its buffer is large enough"));
     }
@@ -114,11 +108,15 @@ impl Pages {
     }
 }
 
+thread_local! {
+    /// zstd's tables, which take under 100 KiB. Making them takes longer than decompressing a page.
+    static CONTEXT: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
+}
+
 /// Reads values whose codes never decrease.
 struct Reader<'a> {
     pages: &'a Pages,
     longest: usize,
-    context: DCtx<'static>,
     page: Vec<u8>,
     /// The indexes of the page's values that have not been passed yet, and where the first of them is.
     unread: Range<usize>,
@@ -127,8 +125,8 @@ struct Reader<'a> {
 
 impl<'a> Reader<'a> {
     fn new(pages: &'a Pages, longest: usize) -> Self {
-        let page = Vec::with_capacity(*PAGE_BYTES + LENGTH_BYTES + longest);
-        Self { pages, longest, context: DCtx::create(), page, unread: 0..0, at: 0 }
+        let page = Vec::with_capacity(PAGE_BYTES + LENGTH_BYTES + longest);
+        Self { pages, longest, page, unread: 0..0, at: 0 }
     }
 
     /// `None` for null, and where the bytes make no sense.
@@ -155,12 +153,8 @@ impl<'a> Reader<'a> {
         let compressed = bytes.get(word(entry, 4) as usize..word(next, 4) as usize)?;
         (self.unread, self.at) = (half_word(entry, 0) as usize..half_word(next, 0) as usize, 0);
         self.page.clear();
-        if *LZ4 {
-            self.page.resize(self.page.capacity(), 0);
-            return lz4_flex::block::decompress_into_with_dict(compressed, &mut self.page, &bytes[history.clone()])
-                .ok()
-                .map(drop);
-        }
-        self.context.decompress_using_dict(&mut self.page, compressed, &bytes[history.clone()]).ok().map(drop)
+        let history = &bytes[history.clone()];
+        CONTEXT.with_borrow_mut(|context| context.decompress_using_dict(&mut self.page, compressed, history).ok())?;
+        Some(())
     }
 }

@@ -72,3 +72,31 @@ fn sparse_kernels_agree_at_all_levels() {
         assert!(portable == avx2 && portable == avx512);
     }
 }
+
+#[test]
+fn runs_and_tables_are_spread_alike_at_all_levels() {
+    fn check<T: Lane + PartialEq>(random: &mut StdRng, values: &[T; BLOCK]) {
+        let (mut starts, mut bytes) = (random_mask(random, BLOCK), Vec::new());
+        starts.insert(0);
+        starts.write(&mut bytes);
+        let entries = random.random_range(1..200);
+        let places: Vec<_> = (0..random.random_range(1..=BLOCK)).map(|_| random.random_range(0..entries)).collect();
+        for simd in levels() {
+            let (mut to, mut started) = (*values, 0);
+            repeat(simd, values, bytes.first_chunk().unwrap(), &mut to);
+            for (row, key) in to.iter().enumerate() {
+                started += usize::from(starts.contains(row));
+                assert!(*key == values[started - 1]);
+            }
+            look_up(simd, values, entries as usize, &places, &mut to);
+            assert!(places.iter().zip(to).all(|(&place, key)| key == values[place as usize]));
+        }
+        assert_eq!(starts.edges().fill_between_edges(), starts);
+    }
+    let random = &mut StdRng::seed_from_u64(3);
+    for _ in 0..100 {
+        let longs: [i64; BLOCK] = std::array::from_fn(|_| random.random());
+        check(random, &longs);
+        check(random, &longs.map(|long| long as u32));
+    }
+}

@@ -1,20 +1,21 @@
 //! Damage is noticed, and a hostile file whose checksums hold does no harm. Here, because forging needs the footer.
 
 use super::*;
-use crate::{Mask, Rows, Split};
+use crate::{Mask, Rows, Split, format::BlockEntry};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const SAMPLE: &[u8] = include_bytes!("../../tests/samples/v2.seg");
+const COMPRESSED_SAMPLE: &[u8] = include_bytes!("../../tests/samples/v2-compressed.seg");
 
-fn footer_start() -> usize {
-    let end = SAMPLE.len() - format::TRAILER_BYTES;
-    end - format::word(SAMPLE, end) as u32 as usize
+fn footer_start(sample: &[u8]) -> usize {
+    let end = sample.len() - format::TRAILER_BYTES;
+    end - format::word(sample, end) as u32 as usize
 }
 
 #[test]
 fn flipped_bits_and_cuts_are_noticed() {
     let expected = Segment::from_bytes(SAMPLE.into()).unwrap().file_ref(FileId::default());
-    let padding = footer_start() - SLACK..footer_start();
+    let padding = footer_start(SAMPLE) - SLACK..footer_start(SAMPLE);
     for at in (0..padding.start).step_by(7).chain(padding.end..SAMPLE.len()) {
         let mut bytes = SAMPLE.to_vec();
         bytes[at] ^= 1 << (at % 8);
@@ -30,13 +31,14 @@ fn extents(footer: &mut Footer) -> impl Iterator<Item = &mut Extent> {
 }
 
 /// The sample with a few bytes changed, mostly where an extent starts, and all checksums made to fit.
-fn forge(random: &mut StdRng) -> Option<Segment> {
-    let (mut body, mut raw) = (SAMPLE[..footer_start() - SLACK].to_vec(), SAMPLE[footer_start()..].to_vec());
+fn forge(sample: &[u8], random: &mut StdRng) -> Option<Segment> {
+    let (mut body, mut raw) =
+        (sample[..footer_start(sample) - SLACK].to_vec(), sample[footer_start(sample)..].to_vec());
     let targets: Vec<_> = extents(&mut postcard::from_bytes(&raw).unwrap()).map(|it| *it).collect();
     for _ in 0..random.random_range(1..4) {
         let Extent { at, bytes, .. } = targets[random.random_range(0..targets.len())];
         let byte = match random.random_range(0..4) {
-            0 => &mut raw[random.random_range(0..SAMPLE.len() - footer_start())],
+            0 => &mut raw[random.random_range(0..sample.len() - footer_start(sample))],
             1 => body.get_mut((at + random.random_range(0..=bytes)) as usize)?,
             _ => body.get_mut((at + random.random_range(0..72)) as usize)?,
         };
@@ -58,6 +60,9 @@ fn exercise(column: &Column) {
         block.unpack(&mut keys);
         block.gather(valid.list(&mut [0; BLOCK]), &mut some);
         valid.for_each(|row| assert!((block.min()..=block.max()).contains(&keys[row])));
+        let same = block.between(&(keys[0]..=keys[0]));
+        valid
+            .for_each(|row| assert!(block.get(row) == Some(keys[row]) && same.contains(row) == (keys[row] == keys[0])));
         some[..valid.count()].iter().step_by(50).for_each(|&key| _ = column.key_of(&column.value(key)));
         assert!(block.any_of(&[keys[0]]).without(&Mask::first(block.rows())).is_empty());
         if let Some(mut listing) = column.index().ok().flatten().and_then(|index| index.list(some[0])) {
@@ -69,10 +74,32 @@ fn exercise(column: &Column) {
 }
 
 #[test]
+fn the_compressed_sample_has_every_encoding() {
+    let footer: Footer = postcard::from_bytes(&COMPRESSED_SAMPLE[footer_start(COMPRESSED_SAMPLE)..]).unwrap();
+    let column = |name: &str| footer.sections[0].columns.iter().find(|it| it.name == name).unwrap();
+    let start = |extent: Extent| &COMPRESSED_SAMPLE[extent.at as usize..];
+    assert_eq!(["s", "t", "u"].map(|name| start(column(name).dictionary.unwrap())[8]), [1, 2, 3]);
+    let flags = |(name, block): (&str, usize)| BlockEntry::read(&start(column(name).blocks).as_chunks().0[block]).flags;
+    assert_eq!(
+        [("__time", 0), ("l", 0), ("l", 1), ("d", 0), ("e", 0)].map(flags),
+        [BlockEntry::LINE, BlockEntry::RUNS, BlockEntry::TABLE, BlockEntry::EXCEPTIONS, BlockEntry::EXCEPTIONS]
+    );
+}
+
+#[test]
 fn forged_files_are_refused_or_harmless() {
+    check_forgeries_of(SAMPLE);
+}
+
+#[test]
+fn forged_compressed_files_are_refused_or_harmless() {
+    check_forgeries_of(COMPRESSED_SAMPLE);
+}
+
+fn check_forgeries_of(sample: &[u8]) {
     let random = &mut StdRng::seed_from_u64(1);
     let (mut accepted, mut refused) = (0, 0);
-    for file in (0..4_000).filter_map(|_| forge(random)) {
+    for file in (0..4_000).filter_map(|_| forge(sample, random)) {
         let section = &file.sections()[0];
         section.columns().filter_map(|(name, _)| section.column(name).ok()?).for_each(exercise);
         if file.describe(FileId::default()).and_then(|_| file.verify()).is_err() {

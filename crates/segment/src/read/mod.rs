@@ -205,7 +205,7 @@ impl Section {
     }
 
     /// The bytes in the file of a column's blocks, and of its dictionary.
-    pub fn stored_bytes(&self, name: &str) -> Option<(u64, u64)> {
+    pub fn column_bytes(&self, name: &str) -> Option<(u64, u64)> {
         let entry = &self.entry.columns[self.position(name)?];
         Some((entry.blocks.bytes, entry.dictionary.map_or(0, |extent| extent.bytes)))
     }

@@ -25,7 +25,7 @@ pub fn column(
                 let some = keys[valid.iter().position(|&valid| valid)?];
                 keys.iter_mut().zip(valid).for_each(|(key, &valid)| *key = if valid { *key } else { some });
             }
-            if field.kind == Kind::Double {
+            if field.kind == Kind::Double && !(compression == Compression::Full && double::has_rare_digits(&keys)) {
                 decimals = double::scale(&mut keys);
             }
             (keys, valid)

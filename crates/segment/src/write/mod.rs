@@ -122,7 +122,8 @@ impl SummaryWriter {
     /// Adds a section of another file of summaries, byte for byte.
     pub fn push_section(&mut self, section: &Section) -> Result<()> {
         let (entry, bytes) = section.copy_out()?;
-        self.append(&Self(File { bytes, sections: vec![entry] }));
+        let expanded_bytes = entry.columns.iter().map(|column| column.expanded_bytes).sum();
+        self.append(&Self(File { bytes, sections: vec![entry], expanded_bytes }));
         Ok(())
     }
 

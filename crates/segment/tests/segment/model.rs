@@ -49,13 +49,24 @@ pub fn generate(random: &mut StdRng, spec: &TableSpec) -> Vec<Row> {
         let bits = *[0, 1, 3, 7, 8, 11, 17, 26, 31, 32, 33, 48, 58, 64].choose(random).unwrap();
         let [nulls, defaults] = [(); 2].map(|()| *[0.0, 0.0, 0.0, 0.1, 0.9, 0.999, 1.0].choose(random).unwrap());
         let default = (0..2_000).map(|_| value(random, kind, bits)).min().unwrap();
-        for row in &mut rows {
-            row.push(match () {
+        let [outliers, repeats] = [(); 2].map(|()| *[0.0, 0.0, 0.0, 0.01, 0.9].choose(random).unwrap());
+        // A value repeats the one this many rows before it, which makes runs, or few values in a block.
+        let distance = *[1, 16].choose(random).unwrap();
+        let mut values: Vec<Value> = Vec::new();
+        for row in 0..rows.len() {
+            values.push(match () {
+                () if row >= distance && random.random_bool(repeats) => values[row - distance].clone(),
                 () if kind != ColumnType::Timestamp && random.random_bool(nulls) => Value::Null,
                 () if random.random_bool(defaults) => default.clone(),
+                () if random.random_bool(outliers) => value(random, kind, 64),
                 () => value(random, kind, bits),
             });
         }
+        // Files are sorted by time last, so only times that ascend keep the others' order.
+        if kind == ColumnType::Timestamp && random.random_bool(0.7) {
+            values.sort();
+        }
+        rows.iter_mut().zip(values).for_each(|(row, value)| row.push(value));
     }
     rows
 }

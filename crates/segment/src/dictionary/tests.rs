@@ -1,0 +1,117 @@
+//! Every encoding gives back what it was given, and stays within its bounds whatever its bytes are.
+
+use super::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+fn distinct(count: usize, mut value: impl FnMut(usize) -> String) -> Vec<String> {
+    let mut values: Vec<_> = (0..count).map(&mut value).collect();
+    values.sort();
+    values.dedup();
+    values
+}
+
+/// Columns, each with the encoding that it should get.
+fn columns(random: &mut StdRng) -> Vec<(u8, Vec<String>)> {
+    let uuid = |id: u128| {
+        let digits = format!("{id:032x}");
+        [0..8, 8..12, 12..16, 16..20, 20..32].map(|part| &digits[part]).join("-")
+    };
+    let phrases = distinct(60, |_| format!("&{:x}=é{:x}", random.random::<u64>(), random.random::<u64>()));
+    let text =
+        |random: &mut StdRng, length: usize| (0..length).map(|_| random.random_range('\0'..'ā')).collect::<String>();
+    vec![
+        (plain::TAG, distinct(100, |i| "x".repeat(i))),
+        (ids::TAG, distinct(2_049, |_| format!("{:016x}", random.random::<u64>()))),
+        (ids::TAG, distinct(2_000, |i| format!("{:016x}", [i as u64, !(i as u64)][i % 2]))),
+        (ids::TAG, distinct(1_000, |_| uuid(random.random()))),
+        (
+            ids::TAG,
+            distinct(500, |_| format!("sha256:{:032x}{:032x}", random.random::<u128>(), random.random::<u128>())),
+        ),
+        (ids::TAG, distinct(900, |_| format!("a long prefix, é, {:019X}.json", random.random::<u128>() >> 52))),
+        (ids::TAG, distinct(3_000, |i| format!("order-{}", 1_000_000 + 7 * i))),
+        (
+            symbols::TAG,
+            distinct(3_000, |i| if i == 0 { String::new() } else { format!("{:016x}", random.random::<u64>()) }),
+        ),
+        (symbols::TAG, distinct(3_000, |i| format!("https://host-{}.example/{i}{}", i % 9, text(random, i % 7 / 5)))),
+        (symbols::TAG, distinct(700, |i| "shared ".repeat(i % 20) + &text(random, i % 30))),
+        (pages::TAG, distinct(300, |i| phrases.sample(random, i % 50).map(String::as_str).collect())),
+        (pages::TAG, distinct(3, |i| "long".repeat(i * symbols::MAX_VALUE_BYTES / 4))),
+    ]
+}
+
+/// The extent with its slack, and its expanded bytes.
+fn encode(values: &[String]) -> (Vec<u8>, u64) {
+    let (values, mut bytes) = (values.iter().map(String::as_bytes).collect::<Vec<_>>(), Vec::new());
+    let expanded_bytes = write(&values, Kind::String, values.len(), Compression::Full, &mut bytes);
+    bytes.extend([0xff; SLACK]);
+    (bytes, expanded_bytes)
+}
+
+#[test]
+fn values_are_gathered_walked_and_found() {
+    let random = &mut StdRng::seed_from_u64(1);
+    for (tag, values) in columns(random) {
+        let (bytes, expanded_bytes) = encode(&values);
+        assert_eq!(bytes[HEADER_BYTES - 1], tag, "{:.100}", values[1]);
+        let dictionary = Dictionary::open(bytes.into(), expanded_bytes).unwrap();
+        dictionary.verify(Kind::String).unwrap();
+        assert_eq!(Some(dictionary.longest()), values.iter().map(String::len).max());
+        let expected = |code: usize| code.checked_sub(1).map_or(&[][..], |index| values[index].as_bytes());
+
+        let mut next = 0;
+        dictionary.for_each(0..values.len() as u32 + 1, |code, value| {
+            assert!(code == next && value == expected(code as usize));
+            next += 1;
+        });
+        assert_eq!(next as usize, values.len() + 1);
+
+        let codes: Vec<_> = (0..2 * values.len()).map(|_| random.random_range(0..=values.len() as i64)).collect();
+        let (mut ends, mut gathered) = (codes.clone(), b"earlier".to_vec());
+        dictionary.gather(&mut ends, &mut gathered);
+        ends.insert(0, "earlier".len() as i64);
+        assert!(split_at_ends(&gathered, &ends).skip(1).eq(codes.iter().map(|&code| expected(code as usize))));
+
+        for (index, value) in values.iter().enumerate().step_by(values.len().div_ceil(50)) {
+            assert_eq!(dictionary.code(value.as_bytes()), Some(index as u32 + 1));
+            assert_eq!(dictionary.code(&[value.as_bytes(), b"\xfe"].concat()), None);
+            let prefix = &value.as_bytes()[..value.len() / 2];
+            let starting = (1..=values.len() as i64).filter(|&code| expected(code as usize).starts_with(prefix));
+            assert!(dictionary.with_prefix(prefix).eq(starting));
+        }
+    }
+}
+
+#[test]
+fn forged_dictionaries_are_refused_or_harmless() {
+    let random = &mut StdRng::seed_from_u64(2);
+    for (_, values) in columns(random).into_iter().filter(|(_, values)| values.len() >= 100) {
+        let (sound, expanded_bytes) = encode(&values);
+        for _ in 0..300 {
+            let mut bytes = sound.clone();
+            // Headers and directories come first.
+            let reach = sound.len().min(*[16, 200, 4_000, usize::MAX].choose(random).unwrap());
+            for _ in 0..random.random_range(1..4) {
+                bytes[random.random_range(0..reach)] = *[0, 0xff, random.random()].choose(random).unwrap();
+            }
+            let Ok(dictionary) = Dictionary::open(bytes.into(), expanded_bytes) else { continue };
+            let mut read = Vec::new();
+            dictionary.for_each(1..dictionary.codes().end.min(5_000), |_, value| read.push(value.to_vec()));
+            assert!(read.iter().all(|value| value.len() <= dictionary.longest()));
+            _ = dictionary.code(values[50].as_bytes());
+            if dictionary.verify(Kind::String).is_ok() {
+                assert!(read.is_sorted_by(|a, b| a < b) && read.iter().all(|value| str::from_utf8(value).is_ok()));
+                assert!(read.iter().zip(1..).step_by(37).all(|(value, code)| dictionary.code(value) == Some(code)));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_dictionary_cannot_understate_its_size() {
+    for (_, values) in columns(&mut StdRng::seed_from_u64(3)).into_iter().filter(|(tag, _)| *tag != plain::TAG) {
+        let (bytes, expanded_bytes) = encode(&values);
+        assert!(Dictionary::open(bytes.into(), expanded_bytes - 1).and_then(|it| it.verify(Kind::String)).is_err());
+    }
+}
