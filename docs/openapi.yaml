@@ -220,15 +220,25 @@ paths:
     post:
       summary: Lets a stopped partition go on without what the log has lost
       parameters: *dry_run
-      requestBody: &partition
-        content: {application/json: {schema: {type: object, required: [partition], properties: {partition: *integer}}}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [partition]
+              properties:
+                partition: *integer
+                at_most_once:
+                  type: boolean
+                  description: Passes over the events that may or may not have been counted, instead of reading them again
       responses: *destroyed
   /v1/tables/{table}/give-up:
     parameters: [*table]
     post:
       summary: Lets a partition's handoffs go on without the files of its tail that have no good copy left
       parameters: *dry_run
-      requestBody: *partition
+      requestBody:
+        content: {application/json: {schema: {type: object, required: [partition], properties: {partition: *integer}}}}
       responses: *destroyed
   /v1/users:
     get:

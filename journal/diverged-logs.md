@@ -21,9 +21,18 @@ Only the last was built. The others fail by argument, and no measurement would c
 
 Bookmarks thin out with age, so that a loss of any depth has an intact one not far before it. After a day of checkpoints the nearest is
 within three times the depth (a test in `catalog/src/bookmark.rs`). The last record of each of the last dozen epochs keeps its bookmark.
-From the newest intact one we read forward while the records have the epoch that we saw there. That finds the exact offset even in the
-middle of a checkpoint. If a record has that epoch and yet cannot be ours, the epoch was used twice, and we fall back to the bookmark.
-Some events then count twice, and the status says so. We prefer that to missing any, since a replacement can remove a duplicate.
+A skip goes on after the newest intact one. The records from there to the first that is certainly new are *in doubt*.
+
+At first we passed over those as long as they had the epoch that we had seen there, and no later timestamp. That finds the exact offset after
+an election, even in the middle of a checkpoint. But it was a guess. If Kafka uses an epoch twice, producers set old timestamps, and the log
+has not reached the next bookmark, new records look just the same, and they were lost without a word. A sweep over such logs in
+`log/src/divergence.rs` now checks that none is. Nothing in the log tells the two cases apart, but the operator often can, so the choice is
+theirs: `--at-most-once` is the old guess. The default reads the records again, since a replacement can remove a duplicate and nothing
+brings back a missed event. The price is that a plain skip after an ordinary election counts some events twice.
+
+The built-in log first ordered its runs by the wall clock, and resumed where the first later run began. A clock that had once been ahead made
+a new run look old, and its events were passed over. It now uses the same bookmarks, with the run that wrote a record in place of a hash.
+That is exact for as long as each run keeps a bookmark, and identities are random, so it reads no clock at all.
 
 An absent record proves nothing, because compaction removes records. The nearest records before it decide instead.
 
@@ -43,7 +52,7 @@ wrong address, and then the right one, would have been offered only a skip to th
 3 s and revises the stop. It keeps its first finding of a divergence, since producers overwrite the evidence.
 
 The simulation loses tails, with and without a new epoch, and runs the real comparison. It checks that every event which the log still has is
-saved in the end, and exactly once unless an epoch was reused. Seeds 2,000 to 4,999 had 841 such losses, and none failed. Two earlier
+saved in the end, and exactly once unless an epoch was reused; its operator chooses `--at-most-once` when none was. Seeds 2,000 to 4,999 had 841 such losses, and none failed. Two earlier
 failures were mistakes in the new checker: it applied one table's offsets to another, and overlooked a loss of nothing but transaction markers.
 
 ## One dead broker stopped everything

@@ -1,6 +1,6 @@
-//! What we remember of the Kafka records that were read, to tell later whether the log still has those very records.
+//! What we remember of the records that were read, to tell later whether the log still has those very records.
 //!
-//! Kafka can lose its newest records and give their offsets to other ones. An offset alone therefore does not identify
+//! A log can lose its newest records and give their offsets to other ones. An offset alone therefore does not identify
 //! a place in the log. The log crate does the comparing; this module only keeps the list short.
 
 use baton_types::{Millis, Offset};
@@ -16,9 +16,10 @@ const MAX_EPOCHS: usize = 12;
 pub struct Bookmark {
     /// In the log's own offsets.
     pub offset: Offset,
-    /// A hash of the record at `offset`.
+    /// Identifies the record at `offset`: its hash in Kafka, and the run that wrote it in the built-in log.
     pub fingerprint: u64,
-    /// The Kafka leader epoch in which all these records were written. `None` if there were several, or it is unknown.
+    /// The Kafka leader epoch, or the low bits of the built-in log's run, in which all these records were written.
+    /// `None` if there were several, or it is unknown.
     pub leader_epoch: Option<u32>,
     /// The highest Kafka timestamp among these records.
     pub max_timestamp: Millis,
@@ -48,14 +49,29 @@ impl Bookmarks {
         Self(self.0[..count].to_vec())
     }
 
+    /// Those whose records all lie before `offset`.
+    pub fn before(&self, offset: Offset) -> Self {
+        self.prefix(self.0.partition_point(|bookmark| bookmark.offset < offset))
+    }
+
+    /// The offset after all the records that they stand for.
+    pub fn end(&self) -> Offset {
+        self.0.last().map_or(Offset(0), |last| last.offset.next())
+    }
+
     /// Adds a bookmark for records that follow all the others.
     pub fn push(&mut self, bookmark: Bookmark) {
         self.0.push(bookmark);
-        if self.0.len() > MAX_BOOKMARKS {
+        while self.0.len() > MAX_BOOKMARKS {
             let index = self.least_useful();
             let removed = self.0.remove(index);
             self.0[index].absorb(removed);
         }
+    }
+
+    /// Adds bookmarks that follow all the others, and drops none to make room.
+    pub fn append(&mut self, later: Self) {
+        self.0.extend(later.0);
     }
 
     /// Like [`Self::push`], but in place of the last bookmark if that is of the same leader epoch.

@@ -26,7 +26,7 @@ pub struct Tail {
     pub stretches: Vec<Arc<Stretch>>,
     /// The log that `saved` points into, once something has been read.
     pub log: Option<LogIdentity>,
-    /// Of the Kafka records before `saved`. They tell whether that log still has what was read from it.
+    /// Of the records before `saved`. They tell whether that log still has what was read from it.
     pub bookmarks: Bookmarks,
     /// While it is set, no checkpoint commits. Only a skip ends it.
     pub stop: Option<Stop>,
@@ -125,11 +125,19 @@ impl Checkpoint {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stop {
     pub reason: String,
-    /// Where a skip reads on, in the log's own offsets.
+    /// Where a skip reads on, in the log's own offsets. Every record that the log has before it is known to have been read.
     pub resume: Offset,
     /// With `bookmarks`, what the tail will know of the log after that skip.
     pub log: LogIdentity,
+    /// They reach beyond `resume` if the records there may or may not be those that were read.
     pub bookmarks: Bookmarks,
+}
+
+impl Stop {
+    /// Where a skip reads on if the operator would rather miss the records in doubt than count them twice.
+    pub fn resume_at_most_once(&self) -> Offset {
+        self.resume.max(self.bookmarks.end())
+    }
 }
 
 /// A gap that was accepted.
@@ -377,9 +385,9 @@ impl Table {
         let tail = self.tail_mut(partition)?;
         require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
         if let Some(stop) = tail.stop.take() {
-            let is_current = (stop.resume, stop.log) == (resume, log);
+            let is_current = stop.log == log && [stop.resume, stop.resume_at_most_once()].contains(&resume);
             require!(is_current, Stale, "the log has changed again; see `baton status`, and repeat the skip");
-            tail.bookmarks = stop.bookmarks;
+            tail.bookmarks = stop.bookmarks.before(resume);
         }
         let from = tail.log_offset(saved);
         if from < resume {

@@ -48,7 +48,13 @@ enum Command {
     /// Undoes the replacement that was committed at a version
     Rollback { table: String, version: u64 },
     /// Lets a stopped partition go on: past what the log has lost, or from where the log diverged
-    Skip { table: String, partition: u32 },
+    Skip {
+        table: String,
+        partition: u32,
+        /// Passes over the events that may or may not have been counted. By default they are read again, so none is missed
+        #[arg(long)]
+        at_most_once: bool,
+    },
     /// Gives up the saved events whose files have no good copy left, so that a partition's handoffs go on
     GiveUp { table: String, partition: u32 },
 }
@@ -91,14 +97,15 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             let request = post(&table, "rollback", json!({"version": version}));
             ("rolled back".into(), destroy(client, request, yes, says).await?)
         }
-        Command::Skip { table, partition } => {
+        Command::Skip { table, partition, at_most_once } => {
             let says = |it: &Value| {
                 let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&it[field]));
                 format!(
                     "Partition {partition} stopped at offset {from}: {reason}\nThis reads on from {to}. Saved rows stay, and events that the log lost before they were read are given up."
                 )
             };
-            ("skipped".into(), destroy(client, post(&table, "skip", json!({"partition": partition})), yes, says).await?)
+            let request = post(&table, "skip", json!({"partition": partition, "at_most_once": at_most_once}));
+            ("skipped".into(), destroy(client, request, yes, says).await?)
         }
         Command::GiveUp { table, partition } => {
             let loss = |it: &Value| {

@@ -1,6 +1,8 @@
-//! Whether a Kafka partition still has the records that were read from it, and if not, where the two histories part.
+//! Whether a partition still has the records that were read from it, and if not, where the two histories part.
 //!
-//! It decides from [`Bookmarks`] and from what the log holds now. The simulation's Kafka uses it too.
+//! It decides from [`Bookmarks`] and from what the log holds now. Reading resumes only after a bookmark that the log
+//! confirms. Epochs and timestamps can show that a record is new, but never that it was read. The simulation's Kafka
+//! uses this too.
 
 use crate::LogError;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
@@ -62,25 +64,35 @@ pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Resu
     if next <= held.end && !comparison.has_other_records()? {
         return Ok(());
     }
-    let Common { end: resume, bookmarks, is_exact } = comparison.common_prefix()?;
-    let cause = "as after an unclean leader election or the loss of writes that were not synced";
-    let reason = if is_exact {
-        format!("Kafka's log has diverged, {cause}: it no longer has what was read from offset {resume} to {next}")
-    } else {
-        format!(
-            "Kafka's log has diverged, {cause}: somewhere from offset {resume} to {next} it stops having what was \
-             read, and reading on from {resume} counts the events before that point twice"
-        )
-    };
-    Err(LogError::Lost { reason, resume, log, bookmarks, is_expired: false })
+    let cause =
+        "Kafka's log has diverged, as after an unclean leader election or the loss of writes that were not synced";
+    Err(comparison.common_prefix()?.into_loss(cause, place))
 }
 
 /// The part of the log that is as it was read.
-struct Common {
-    end: Offset,
-    bookmarks: Bookmarks,
-    /// Otherwise some records after `end` may have been read too.
-    is_exact: bool,
+pub(crate) struct Common {
+    /// The records before this offset are known to be.
+    pub end: Offset,
+    /// Of those records, and of the following ones that may be.
+    pub bookmarks: Bookmarks,
+}
+
+impl Common {
+    pub(crate) fn into_loss(self, cause: &str, place: &Place) -> LogError {
+        let (resume, latest, next) = (self.end, self.bookmarks.end(), place.next);
+        let reason = if next <= resume {
+            format!("{cause}, since offset {next} was read")
+        } else if latest <= resume {
+            format!("{cause}: it no longer has what was read from offset {resume} to {next}")
+        } else {
+            format!(
+                "{cause}: it no longer has what was read from offset {latest} to {next}, and whether its events from \
+                 {resume} to {latest} are those that were read cannot be known. A skip reads them again, so they may \
+                 count twice. With --at-most-once it passes over them, so they may be missed"
+            )
+        };
+        LogError::Lost { reason, resume, log: place.log, bookmarks: self.bookmarks, is_expired: false }
+    }
 }
 
 struct Comparison<'a> {
@@ -108,7 +120,7 @@ impl Comparison<'_> {
             if verdict.is_some() {
                 break;
             }
-            verdict = self.compare(end_of(&bookmarks[..index])..bookmark.offset.next(), bookmark)?;
+            verdict = self.compare(self.bookmarks.prefix(index).end()..bookmark.offset.next(), bookmark)?;
         }
         Ok(verdict.unwrap_or(false))
     }
@@ -134,39 +146,25 @@ impl Comparison<'_> {
         Ok(0)
     }
 
-    /// Goes forward from the newest intact bookmark, for as long as the records are of the leader epoch that was read
-    /// there: an epoch has one leader, who gives an offset to one record only. If the log shows that an epoch was used
-    /// twice (its own metadata was lost too), only the bookmark can be trusted.
+    /// The newest intact bookmark ends what is known. The records after it are in doubt, up to the first that is
+    /// certainly new: they have the leader epoch that was read there, but Kafka uses an epoch twice if its metadata
+    /// goes back too.
     fn common_prefix(&mut self) -> Result<Common, LogError> {
         let all = self.bookmarks.as_slice();
-        if all.is_empty() {
-            return Ok(Common { end: self.held.end, bookmarks: Bookmarks::default(), is_exact: true });
-        }
-        let intact = self.bookmarks.prefix(self.intact_bookmarks()?);
-        let (mut common, mut is_exact) = (intact.clone(), true);
-        let mut matched = Bookmarks::default();
-        self.replay(end_of(intact.as_slice())..self.next, |record| {
+        let mut bookmarks = self.bookmarks.prefix(self.intact_bookmarks()?);
+        let end = bookmarks.end().max(self.held.start);
+        let mut in_doubt = Bookmarks::default();
+        self.replay(end..self.next, |record| {
             let bookmark = all.iter().find(|bookmark| record.offset <= bookmark.offset);
-            let Some(bookmark) = bookmark.filter(|it| !record.is_of_another_epoch_than(it)) else {
-                return ControlFlow::Break(());
-            };
-            if bookmark.leader_epoch.is_none() || record.contradicts(bookmark) {
-                is_exact = false;
+            if bookmark.is_none_or(|bookmark| record.contradicts(bookmark)) {
                 return ControlFlow::Break(());
             }
-            matched.advance(record.bookmark());
+            in_doubt.advance(record.bookmark());
             ControlFlow::Continue(())
         })?;
-        if is_exact {
-            matched.as_slice().iter().for_each(|bookmark| common.push(*bookmark));
-        }
-        Ok(Common { end: end_of(common.as_slice()).max(self.held.start), bookmarks: common, is_exact })
+        bookmarks.append(in_doubt);
+        Ok(Common { end, bookmarks })
     }
-}
-
-/// The offset after all the records that these bookmarks stand for.
-fn end_of(bookmarks: &[Bookmark]) -> Offset {
-    bookmarks.last().map_or(Offset(0), |last| last.offset.next())
 }
 
 #[cfg(test)]
@@ -213,15 +211,19 @@ mod tests {
         Partition::default().write(0..50, 1, 0).write(50..100, 2, 50)
     }
 
-    /// Where a reader of [`as_read`], with a bookmark at every tenth record, must resume, and whether that is exact.
-    fn resume(mut now: Partition, held: Range<u64>) -> Option<(u64, bool)> {
+    /// Where a reader of [`as_read`], with a bookmark at every tenth record, resumes: by default, and at most once.
+    fn resume(mut now: Partition, held: Range<u64>) -> Option<(u64, u64)> {
         let mut bookmarks = Bookmarks::default();
         as_read().records().skip(9).step_by(10).for_each(|record| bookmarks.push(record.bookmark()));
         let (log, held) = (LogIdentity(1), Offset(held.start)..Offset(held.end));
         let error = verify(&Place { log, next: Offset(103), bookmarks: &bookmarks }, &held, &mut now).err()?;
         let LogError::Lost { reason, resume, bookmarks, .. } = error else { panic!("{error}") };
-        assert_eq!(verify(&Place { log, next: resume, bookmarks: &bookmarks }, &held, &mut now), Ok(()));
-        Some((resume.0, !reason.contains("twice")))
+        let latest = resume.max(bookmarks.end());
+        for next in [resume, latest] {
+            assert_eq!(verify(&Place { log, next, bookmarks: &bookmarks.before(next) }, &held, &mut now), Ok(()));
+        }
+        assert_eq!(reason.contains("twice"), resume < latest);
+        Some((resume.0, latest.0))
     }
 
     #[test]
@@ -232,26 +234,49 @@ mod tests {
         assert_eq!(resume(grown().without(95..100), 0..200), None);
         assert_eq!(resume(grown().without(5..100), 0..200), None);
         assert_eq!(resume(grown().without(0..100), 0..200), None);
-        assert_eq!(resume(grown().without(0..110), 110..200), Some((110, true)));
+        assert_eq!(resume(grown().without(0..110), 110..200), Some((110, 110)));
     }
 
     #[test]
-    fn a_new_leader_epoch_shows_exactly_where_the_log_diverged() {
+    fn a_new_leader_epoch_makes_at_most_once_resume_exactly_where_the_log_diverged() {
         for kept in 0..=102 {
             for end in [kept, kept + 1, 200].into_iter().filter(|end| *end > kept || kept <= 100) {
                 // Producers send their unacknowledged records again, with old timestamps.
                 let now = as_read().write(kept..end, 3, 0);
-                assert_eq!(resume(now, 0..end), Some((kept.min(100), true)), "{kept} to {end}");
+                assert_eq!(resume(now, 0..end), Some((kept.min(100) / 10 * 10, kept.min(100))), "{kept} to {end}");
             }
         }
         let with_a_marker_at_the_bookmark = as_read().write(73..200, 3, 0).without(85..103);
-        assert_eq!(resume(with_a_marker_at_the_bookmark, 0..200), Some((73, true)));
+        assert_eq!(resume(with_a_marker_at_the_bookmark, 0..200), Some((70, 73)));
     }
 
     #[test]
     fn within_one_leader_epoch_it_resumes_at_the_last_bookmark_that_is_intact() {
-        assert_eq!(resume(as_read().write(73..200, 2, 1_000), 0..200), Some((70, false)));
-        assert_eq!(resume(as_read().write(73..200, 2, 0), 0..200), Some((70, false)));
-        assert_eq!(resume(as_read().write(73..75, 2, 1_000), 0..75), Some((70, false)));
+        assert_eq!(resume(as_read().write(73..200, 2, 1_000), 0..200), Some((70, 73)));
+        assert_eq!(resume(as_read().write(73..200, 2, 0), 0..200), Some((70, 79)));
+        assert_eq!(resume(as_read().write(73..75, 2, 1_000), 0..75), Some((70, 73)));
+    }
+
+    #[test]
+    fn no_new_record_is_passed_over_whatever_its_epoch_and_timestamp() {
+        for kept in 50..100 {
+            for refilled in kept..110 {
+                for first_timestamp in [-1_000, 1_000] {
+                    let short = as_read().write(kept..refilled, 2, first_timestamp);
+                    let elected_since = short.clone().write(refilled..200, 3, first_timestamp);
+                    for (now, end) in [(short, refilled), (elected_since, 200)] {
+                        let (resume, latest) = resume(now, 0..end).expect("the loss is seen");
+                        assert!(resume <= kept && kept <= latest, "{kept} to {refilled}: {resume}, {latest}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_reader_that_has_read_no_record_resumes_at_the_start() {
+        let place = Place { log: LogIdentity(1), next: Offset(500), bookmarks: &Bookmarks::default() };
+        let found = verify(&place, &(Offset(0)..Offset(100)), &mut as_read());
+        assert!(matches!(found, Err(LogError::Lost { resume: Offset(0), .. })), "{found:?}");
     }
 }

@@ -37,7 +37,7 @@ impl Stream {
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum LogError {
     /// The log has lost the offset asked for, or no longer has what was read before it. A new reader can go on from
-    /// `resume`, expecting `log` and `bookmarks`.
+    /// `resume`, expecting `log` and the `bookmarks` before that. Bookmarks beyond it stand for records in doubt.
     #[error("{reason}")]
     Lost {
         reason: String,
@@ -61,7 +61,7 @@ pub struct Fetched {
     pub log: LogIdentity,
     pub offsets: Offsets,
     pub records: Vec<(Offset, Bytes)>,
-    /// For the records, if they are Kafka's and there are any.
+    /// For the records, if there are any.
     pub bookmark: Option<Bookmark>,
     /// How far the partition reaches, as far as the reader knows.
     pub end: Offset,

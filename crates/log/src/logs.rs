@@ -58,7 +58,7 @@ impl Log for Logs {
     ) -> Box<dyn Reader> {
         let expected = expected.filter(|log| *log != LogIdentity::default());
         match stream {
-            Stream::Builtin(table) => self.builtin.reader(*table, partition, from, expected),
+            Stream::Builtin(table) => self.builtin.reader(*table, partition, from, expected, bookmarks),
             Stream::Kafka { servers, topic } => self.kafka.reader(servers, topic, partition, from, expected, bookmarks),
         }
     }

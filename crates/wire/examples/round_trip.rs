@@ -22,7 +22,13 @@ impl Handler for Node {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         let Request::AppendLog(call) = request else { return Err(request.misdirected()) };
         let batches = vec![Bytes::from_static(&FILLER[..call.table.0 as usize])];
-        answer::<FetchLog>(LogReply::Batches { log: Default::default(), first: Offset(0), batches, end: Offset(0) })
+        answer::<FetchLog>(LogReply::Batches {
+            log: Default::default(),
+            writer: Default::default(),
+            first: Offset(0),
+            batches,
+            end: Offset(0),
+        })
     }
 }
 

@@ -30,6 +30,8 @@ pub enum LogReply {
     /// Consecutive batches, of which the first starts at `first` and holds the offset that was asked for.
     Batches {
         log: LogIdentity,
+        /// The run that appended all of these batches.
+        writer: LogIdentity,
         first: Offset,
         batches: Vec<Bytes>,
         end: Offset,
@@ -38,6 +40,15 @@ pub enum LogReply {
         log: LogIdentity,
         reason: String,
         resume: Offset,
+    },
+    /// The offsets before the one that was asked for may now name other records than those that were read.
+    Diverged {
+        log: LogIdentity,
+        reason: String,
+        /// The first offset that the log has.
+        start: Offset,
+        /// The runs that have appended to the partition, in order, with the offset at which each stopped.
+        writers: Vec<(LogIdentity, Offset)>,
     },
 }
 

@@ -143,6 +143,8 @@ pub enum Ingestion {
         /// Where it stopped. A skip must name this, not a later `saved`: a report can be older than the catalog.
         saved: Offset,
         resume: Offset,
+        /// Where a skip may resume instead, to pass over the records that may or may not have been read.
+        resume_at_most_once: Offset,
         log: LogIdentity,
     },
 }
@@ -151,7 +153,13 @@ impl Ingestion {
     /// The state of a partition with this tail, if it has stopped.
     pub fn stopped(tail: &Tail) -> Option<Self> {
         let stop = tail.stop.as_ref()?;
-        Some(Self::Stopped { reason: stop.reason.clone(), saved: tail.saved, resume: stop.resume, log: stop.log })
+        Some(Self::Stopped {
+            reason: stop.reason.clone(),
+            saved: tail.saved,
+            resume: stop.resume,
+            resume_at_most_once: stop.resume_at_most_once(),
+            log: stop.log,
+        })
     }
 }
 

@@ -38,7 +38,13 @@ impl Handler for Node {
             Request::AppendLog(call) => answer::<AppendLog>(Ok(Offset(0)..Offset(call.records.len() as u64))),
             Request::FetchLog(FetchLog { from, .. }) => {
                 let batches = vec![filler(from.0)];
-                answer::<FetchLog>(LogReply::Batches { log: LogIdentity(0), first: from, batches, end: from })
+                answer::<FetchLog>(LogReply::Batches {
+                    log: LogIdentity(0),
+                    writer: LogIdentity(0),
+                    first: from,
+                    batches,
+                    end: from,
+                })
             }
             Request::GetStatus(_) => {
                 self.stuck.send_modify(|stuck| *stuck += 1);

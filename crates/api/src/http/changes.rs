@@ -110,11 +110,21 @@ async fn partition(named: &Ruling, partition: Partition) -> Result<(PartitionRep
     found.ok_or_else(|| Code::NotFound.because(format!("there is no partition {partition}")))
 }
 
-pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(which): Json<OnePartition>) -> Reply {
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SkipRequest {
+    partition: Partition,
+    /// Passes over the events that may or may not have been counted, instead of reading them again.
+    #[serde(default)]
+    at_most_once: bool,
+}
+
+pub async fn skip(named: Ruling, Options(mode): Options<Mode>, Json(which): Json<SkipRequest>) -> Reply {
     let (PartitionReport { partition, state, .. }, tail) = partition(&named, which.partition).await?;
-    let Ingestion::Stopped { reason, saved, resume, log } = state else {
+    let Ingestion::Stopped { reason, saved, resume, resume_at_most_once, log } = state else {
         return Err(Code::Conflict.because(format!("partition {partition} has not stopped; see `baton status`")));
     };
+    let resume = if which.at_most_once { resume_at_most_once } else { resume };
     if mode.dry_run {
         return Ok(json!({"from": tail.log_offset(saved), "to": resume, "reason": reason}).into());
     }

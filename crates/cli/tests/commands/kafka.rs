@@ -88,7 +88,12 @@ fn an_unclean_election_stops_a_partition_until_it_is_skipped_and_then_no_event_i
     }
     assert_eq!((&status(&cluster)["lag"], &cluster.get("/v1/status").1["settled"]), (&Value::Null, &json!(false)));
     wait_for_events(&cluster, 6_000);
-    (0..2).for_each(|partition| skip(&cluster, partition));
+    // No bookmark is intact, so only the operator can know that the first thousand events are those that were read.
+    wait_for_state(&cluster, 0, "stopped", "--at-most-once");
+    assert_eq!(cluster.post("/v1/tables/t/skip?dry_run=true", r#"{"partition": 0}"#).1["to"], 0);
+    for partition in ["0", "1"] {
+        baton(&cluster, &["table", "skip", "t", partition, "--at-most-once", "--yes"]);
+    }
     wait_for_events(&cluster, 16_000);
     assert_eq!(cluster.get("/v1/tables/t/offsets").1["0"]["saved"], 6_000);
 }
@@ -111,7 +116,8 @@ fn a_tail_that_is_lost_and_filled_again_is_noticed_even_in_the_same_leader_epoch
     send(&kafka, 0, 2_000..5_000);
     cluster.restart();
     wait_for_state(&cluster, 0, "stopped", "diverged");
-    skip(&cluster, 0);
+    // Kafka has kept its metadata, so the new events are in a new epoch.
+    baton(&cluster, &["table", "skip", "t", "0", "--at-most-once", "--yes"]);
     wait_for_events(&cluster, 5_000);
 
     // Kafka starts twice from the same disk, and so begins the same epoch twice. The ingesters only see it reconnect.

@@ -1,7 +1,7 @@
 //! Calls the log node.
 
-use super::{format, node::APPEND_BYTES};
-use crate::{Fetched, LogError, Reader};
+use super::{bookmarks, format, node::APPEND_BYTES};
+use crate::{Fetched, LogError, Reader, divergence::Place};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Offset, Offsets, Partition, TableId};
@@ -49,23 +49,36 @@ impl Client {
         partition: Partition,
         from: Offset,
         expected: Option<LogIdentity>,
+        bookmarks: Bookmarks,
     ) -> Box<dyn Reader> {
-        Box::new(BuiltinReader { client: self.clone(), next: FetchLog { table, partition, from, expected } })
+        Box::new(BuiltinReader { client: self.clone(), next: FetchLog { table, partition, from, expected }, bookmarks })
     }
 }
 
 struct BuiltinReader {
     client: Client,
     next: FetchLog,
+    /// Of the records before `next`.
+    bookmarks: Bookmarks,
 }
 
 #[async_trait]
 impl Reader for BuiltinReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let (log, mut next, batches, end) = match self.client.call(self.next.clone(), PATIENCE).await? {
-            LogReply::Batches { log, first, batches, end } => (log, first, batches, end),
+        let (log, writer, mut next, batches, end) = match self.client.call(self.next.clone(), PATIENCE).await? {
+            LogReply::Batches { log, writer, first, batches, end } => (log, writer, first, batches, end),
             LogReply::Lost { log, reason, resume } => {
-                return Err(LogError::Lost { reason, resume, log, bookmarks: Bookmarks::default(), is_expired: false });
+                return Err(LogError::Lost {
+                    reason,
+                    resume,
+                    log,
+                    bookmarks: self.bookmarks.clone(),
+                    is_expired: false,
+                });
+            }
+            LogReply::Diverged { log, reason, start, writers } => {
+                let place = Place { log, next: self.next.from, bookmarks: &self.bookmarks };
+                return Err(bookmarks::common_prefix(&place, start, &writers).into_loss(&reason, &place));
             }
         };
         let (from, mut records) = (self.next.from, Vec::new());
@@ -83,6 +96,10 @@ impl Reader for BuiltinReader {
             return Err(LogError::Unavailable("the built-in log gave a malformed reply".into()));
         }
         (self.next.from, self.next.expected) = (next, Some(log));
-        Ok(Fetched { log, offsets: from..next, records, bookmark: None, end })
+        let bookmark = records.last().map(|(offset, _)| bookmarks::written_by(writer, *offset));
+        if let Some(bookmark) = bookmark {
+            self.bookmarks.advance(bookmark);
+        }
+        Ok(Fetched { log, offsets: from..next, records, bookmark, end })
     }
 }

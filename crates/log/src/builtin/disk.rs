@@ -87,7 +87,7 @@ impl Disk {
             let file = index.next_file.max(number) + 1;
             index.lose_files_before(file);
         }
-        disk.index.lock().begin_run(env.now(), env.random());
+        disk.index.lock().begin_run(env.random());
         if let Err(error) = disk.snapshot().await {
             let has_previous_run = disk.index.lock().previous_run.is_some();
             let Some(path) = newest_snapshot.filter(|_| has_previous_run) else { return Err(error) };

@@ -2,20 +2,21 @@
 //!
 //! Each start of the node is a *run*, with an identity of its own. A reader shows the identity that came with its
 //! offset. If that run is unknown here, or ended below the offset, the disk was wiped or rolled back, and the same
-//! offsets may now name other records.
+//! offsets may now name other records. The reader's bookmarks then tell from where (`bookmarks`).
 
 use super::receipts::{Once, Receipts};
 use baton_catalog::LogIdentity;
-use baton_types::{Millis, Offset, Partition, TableId};
+use baton_types::{Offset, Partition, TableId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// A reader that has saved nothing for this many runs is told that the log is lost, and to resume where it is.
 const RUNS_KEPT: usize = 4096;
-/// An identity is a random lineage, which lasts as long as the disk, above these bits for the time of the start.
-const TIME_BITS: u32 = 42;
-/// Where the clock cannot tell two runs apart, an identity is the last one plus a random number below this.
-const MAX_RANDOM_STEP: u64 = 1 << 22;
+/// An identity is a random lineage, which lasts as long as the disk, above these bits for the run.
+const RUN_BITS: u32 = 48;
+/// Each run's identity is the last one's plus a random number up to this, so that two starts from copies of one disk
+/// differ. A lineage has room for about two million runs.
+const MAX_RANDOM_STEP: u64 = 1 << 28;
 
 /// A partition of a table.
 pub type Lane = (TableId, Partition);
@@ -55,9 +56,17 @@ pub struct Stored {
     pub at: usize,
 }
 
-pub struct Loss {
-    pub reason: String,
-    pub resume: Offset,
+pub enum Loss {
+    /// The records from the offset that was asked for up to `resume` are gone.
+    Gap { resume: Offset },
+    /// See [`baton_wire::LogReply::Diverged`].
+    Diverged { reason: &'static str, start: Offset, writers: Vec<(LogIdentity, Offset)> },
+}
+
+/// Consecutive batches that one run appended.
+pub struct Located {
+    pub writer: LogIdentity,
+    pub batches: Vec<Stored>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -91,19 +100,26 @@ impl LaneIndex {
     }
 
     fn end_of(&self, run: LogIdentity) -> Offset {
-        self.runs.iter().find(|(later, _)| later.0 > run.0).map_or(self.end, |(_, began)| *began)
+        let later = self.runs.partition_point(|(earlier, _)| earlier.0 <= run.0);
+        self.runs.get(later).map_or(self.end, |(_, began)| *began)
+    }
+
+    /// The run that appended the record at `offset`.
+    fn writer_of(&self, offset: Offset) -> LogIdentity {
+        self.runs.iter().rfind(|(_, began)| *began <= offset).map_or(LogIdentity::default(), |(run, _)| *run)
+    }
+
+    fn diverged(&self, reason: &'static str) -> Loss {
+        let writers = self.runs.iter().map(|(run, _)| (*run, self.end_of(*run))).collect();
+        Loss::Diverged { reason, start: self.start(), writers }
     }
 }
 
 impl Index {
-    /// The clock only orders runs, to advise where to resume after a loss.
-    pub fn begin_run(&mut self, now: Millis, random: u64) {
+    pub fn begin_run(&mut self, random: u64) {
         self.previous_run = self.runs.back().copied().filter(|last| *last == self.run);
-        let lineage = if self.run.0 == 0 { random } else { self.run.0 } >> TIME_BITS << TIME_BITS;
-        let by_clock = lineage | (now as u64 % (1 << TIME_BITS));
-        // If the clock is behind the last run, counting on would give two starts from copies of one disk the same identity.
-        let by_chance = self.run.0.saturating_add(1 + random % MAX_RANDOM_STEP);
-        self.run = LogIdentity(if by_clock > self.run.0 { by_clock } else { by_chance });
+        let last = if self.run.0 == 0 { random >> RUN_BITS << RUN_BITS } else { self.run.0 };
+        self.run = LogIdentity(last.saturating_add(1 + random % MAX_RANDOM_STEP));
         self.runs.push_back(self.run);
         self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
     }
@@ -141,28 +157,28 @@ impl Index {
         self.lanes.get(&lane).map_or(Offset(0), |lane| lane.end)
     }
 
-    /// The consecutive batches from the one that holds `from`, until they pass `bytes`. None at the end.
+    /// The consecutive batches from the one that holds `from`, until they pass `bytes` or their writer changes. None at the end.
     pub fn locate(
         &mut self,
         lane: Lane,
         from: Offset,
         expected: Option<LogIdentity>,
         mut bytes: usize,
-    ) -> Result<Vec<Stored>, Loss> {
+    ) -> Result<Located, Loss> {
         let lane = self.lanes.entry(lane).or_default();
-        let (run, start) = (expected.unwrap_or(self.run), lane.start());
-        let loss = |reason: String, resume| Err(Loss { reason: format!("the built-in log {reason}"), resume });
-        if run.0 >> TIME_BITS != self.run.0 >> TIME_BITS {
-            return loss(format!("has started over on an empty disk since offset {from} was read"), start);
+        let run = expected.unwrap_or(self.run);
+        if run.0 >> RUN_BITS != self.run.0 >> RUN_BITS {
+            return Err(lane.diverged("the built-in log has started over on an empty disk"));
         }
         if run != self.run && !self.runs.contains(&run) || from > lane.end_of(run) {
-            let reason = format!("has lost files, or gone back to an older disk, since offset {from} was read");
-            return loss(reason, from.min(lane.end_of(run)).max(start));
+            return Err(lane.diverged("the built-in log has lost files, or gone back to an older disk"));
         }
+        let writer = lane.writer_of(from);
+        let writer_end = lane.end_of(writer);
         lane.asked = lane.asked.max(from);
         let (mut found, mut next) = (Vec::new(), from);
         for stored in lane.batches.range(lane.batches.partition_point(|stored| stored.batch.end() <= from)..) {
-            if stored.batch.first > next || bytes == 0 {
+            if stored.batch.first > next || stored.batch.first >= writer_end || bytes == 0 {
                 break;
             }
             (next, bytes) = (stored.batch.end(), bytes.saturating_sub(stored.batch.bytes as usize));
@@ -170,10 +186,9 @@ impl Index {
         }
         if found.is_empty() && from < lane.end {
             let resume = lane.batches.iter().map(|stored| stored.batch.first).find(|first| *first > from);
-            let resume = resume.unwrap_or(lane.end);
-            return loss(format!("no longer has offsets {from} to {resume}"), resume);
+            return Err(Loss::Gap { resume: resume.unwrap_or(lane.end) });
         }
-        Ok(found)
+        Ok(Located { writer, batches: found })
     }
 
     /// A release that was meant for a lost history must not delete records of this one, so it counts only as far as
@@ -194,13 +209,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn two_starts_from_one_disk_differ_although_the_clock_was_once_ahead() {
-        let start_after_a_jump = |random| {
+    fn two_starts_from_one_disk_differ() {
+        let second_start = |random| {
             let mut index = Index::default();
-            index.begin_run(2_000_000, 7 << TIME_BITS);
-            index.begin_run(1_000_000, random);
+            index.begin_run(7 << RUN_BITS);
+            index.begin_run(random);
             index.run
         };
-        assert_ne!(start_after_a_jump(11), start_after_a_jump(12));
+        assert_ne!(second_start(11), second_start(12));
     }
 }

@@ -4,6 +4,7 @@
 //! `format` has the files' bytes, `index` knows what is where, `disk` writes, recovers and deletes files, `node` answers
 //! requests, and `client` makes them.
 
+mod bookmarks;
 pub mod client;
 mod disk;
 mod format;

@@ -3,7 +3,7 @@
 use super::{
     disk::Disk,
     format,
-    index::{Batch, Entry, Group, Index, Lane, Loss},
+    index::{Batch, Entry, Group, Index, Lane, Located, Loss},
     receipts::{Once, Seen},
 };
 use crate::{FETCH_BYTES, FETCH_RECORDS};
@@ -136,14 +136,20 @@ impl LogNode {
 
     async fn fetch(&self, FetchLog { table, partition, from, expected }: FetchLog) -> Result<LogReply, CallError> {
         let (lane, until, mut grown) = ((table, partition), Instant::now() + LONG_POLL, self.grown.subscribe());
-        let (log, end, mut located) = loop {
+        let (log, end, Located { writer, batches: mut located }) = loop {
             let (log, end, located) = {
                 let mut index = self.disk.index.lock();
                 (index.durable_run(), index.end(lane), index.locate(lane, from, expected, FETCH_BYTES))
             };
             match located {
-                Err(Loss { reason, resume }) => return Ok(LogReply::Lost { log, reason, resume }),
-                Ok(located) if located.is_empty() && timeout_at(until, grown.changed()).await.is_ok() => {}
+                Err(Loss::Gap { resume }) => {
+                    let reason = format!("the built-in log no longer has offsets {from} to {resume}");
+                    return Ok(LogReply::Lost { log, reason, resume });
+                }
+                Err(Loss::Diverged { reason, start, writers }) => {
+                    return Ok(LogReply::Diverged { log, reason: reason.into(), start, writers });
+                }
+                Ok(located) if located.batches.is_empty() && timeout_at(until, grown.changed()).await.is_ok() => {}
                 Ok(located) => break (log, end, located),
             }
         };
@@ -163,7 +169,7 @@ impl LogNode {
                 Some(batch) if fitting == 0 => {
                     let excerpt =
                         format::excerpt(&batch, from.0 - stored.batch.first.0, FETCH_RECORDS as u64, FETCH_BYTES);
-                    return Ok(LogReply::Batches { log, first: from, batches: vec![excerpt], end });
+                    return Ok(LogReply::Batches { log, writer, first: from, batches: vec![excerpt], end });
                 }
                 Some(batch) => batches.push(batch),
                 None if batches.is_empty() => {
@@ -174,7 +180,13 @@ impl LogNode {
                 None => break,
             }
         }
-        Ok(LogReply::Batches { log, first: located.first().map_or(from, |stored| stored.batch.first), batches, end })
+        Ok(LogReply::Batches {
+            log,
+            writer,
+            first: located.first().map_or(from, |stored| stored.batch.first),
+            batches,
+            end,
+        })
     }
 
     async fn tidy(self: Arc<Self>) {

@@ -180,6 +180,33 @@ async fn an_old_disk_is_a_loss_even_when_its_offsets_have_been_used_again() {
     }
 }
 
+/// The reader first reads when the log has been restarted many times, and each time with its clock further ahead.
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_is_read_from_where_the_histories_part_whatever_the_clock_said() {
+    for lost_runs in [1, 2, 3, 11, 40] {
+        let mut log = Builtin::start().await;
+        log.produce(0, events(0..10)).await;
+        let old = log.copy_of_disk().await;
+        for run in 1..=lost_runs {
+            log.machine.clock.fetch_add(600_000, Ordering::Relaxed);
+            log.crash_and_restart().await;
+            log.produce(0, events(10 * run..10 * run + 10)).await;
+        }
+        let mut reader = log.reader(0, 0, None);
+        read(&mut *reader, 0..10 * lost_runs + 10).await;
+
+        log.machine.clock.store(10_000, Ordering::Relaxed);
+        log.disk = old;
+        log.crash_and_restart().await;
+        log.produce(0, events(1_000..1_500)).await;
+        let Err(LogError::Lost { reason, resume, bookmarks, .. }) = reader.fetch().await else { panic!("not lost") };
+        // Bookmarks cannot keep forty runs apart.
+        let is_in_doubt = lost_runs == 40;
+        assert_eq!((resume, bookmarks.end()), (Offset(if is_in_doubt { 0 } else { 10 }), Offset(10)), "{lost_runs}");
+        assert_eq!(reason.contains("--at-most-once"), is_in_doubt, "{reason}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn damage_anywhere_is_harmless_or_reported() {
     let mut log = Builtin::start().await;

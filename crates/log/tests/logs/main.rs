@@ -114,7 +114,8 @@ async fn common_promises(subject: &mut dyn Subject) {
     // Offsets outside the log are lost, never reset.
     subject.drop_before(0, Offset(30_000)).await;
     assert_eq!(lost(&mut *subject.reader(0, 5, Some(log))).await.0, 30_000);
-    assert_eq!(lost(&mut *subject.reader(0, 40_000, None)).await.0, 30_020);
+    // Without bookmarks no record is known to have been read, so none is passed over.
+    assert_eq!(lost(&mut *subject.reader(0, 40_000, None)).await.0, 30_000);
 
     // So are those of a log that started over, even when it has grown past them.
     subject.start_over().await;

@@ -58,12 +58,16 @@ pub async fn keep_changing(cluster: &Arc<Cluster>) {
     }
 }
 
-/// Skips what the log has lost, as `baton` tells an operator to.
+/// Skips what the log has lost, as `baton` tells an operator to. The operator knows whether Kafka has used a leader
+/// epoch twice, and otherwise asks for no event to be read again.
 pub async fn keep_skipping(cluster: Arc<Cluster>) {
     loop {
         sleep(ms(1_500)).await;
         for report in cluster.status().await.into_iter().flat_map(|it| it.tables).flat_map(|it| it.partitions) {
-            if let Ingestion::Stopped { saved, resume, log, .. } = report.state {
+            if let Ingestion::Stopped { saved, resume, resume_at_most_once, log, .. } = report.state {
+                let began_new_epochs = cluster.history.lock().divergences.get(&report.partition).cloned();
+                let has_reused_an_epoch = began_new_epochs.is_some_and(|began| began.contains(&false));
+                let resume = if has_reused_an_epoch { resume } else { resume_at_most_once };
                 let skip = TableOp::Skip { partition: report.partition, saved, resume, log };
                 cluster.propose(Op::Table(report.table, skip)).await;
             }
