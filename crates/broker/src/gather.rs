@@ -312,6 +312,8 @@ impl<'a> Round<'_, 'a> {
                             if target.read_through { peer.read_poorly() } else { peer.overtaken() }
                             return Ok(whole);
                         }
+                        // The scan must be made in another way, such as in partitions, which need not wait for the first node.
+                        Err(error @ QueryError::TooLarge(_)) => return Err(error),
                         // The first node is the only hope left.
                         second => tokio::select! {
                             biased;
