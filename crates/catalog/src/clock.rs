@@ -4,7 +4,10 @@
 //! Nobody measures while no coordinator leads, and afterwards an outage looks the same as a wall clock that has jumped.
 //! So the clock has two hands. The one for what can be undone catches up quickly, and the one for the rest very slowly.
 
-use baton_types::{Millis, time::SECOND};
+use baton_types::{
+    Millis,
+    time::{HOUR, SECOND},
+};
 use serde::{Deserialize, Serialize};
 
 /// The most that each hand gains on measured time, or loses, in percent of it.
@@ -14,18 +17,24 @@ const IRREVERSIBLE_SLEW_PERCENT: Millis = 1;
 /// expired rows come and go.
 const WALL_JITTER: Millis = 5 * SECOND;
 
+/// A start is taken to have been wrong once the wall clock has stayed behind it for this long, and for longer than it had
+/// agreed with it. Otherwise the next jump ahead would be believed at once.
+const WRONG_START_AFTER: Millis = HOUR;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PacedClock {
     measured: Millis,
     wall: Millis,
     reversible: Millis,
     irreversible: Millis,
+    /// What was `measured` when the wall clock was last not behind the hands.
+    last_confirmed: Millis,
 }
 
 impl PacedClock {
     /// This is the one moment at which the wall clock is believed outright.
     pub fn starting_at(wall: Millis) -> Self {
-        Self { measured: 0, wall, reversible: wall, irreversible: wall }
+        Self { measured: 0, wall, reversible: wall, irreversible: wall, last_confirmed: 0 }
     }
 
     /// The clock after `elapsed` more of measured time, at the end of which the wall clock reads `wall`.
@@ -38,12 +47,14 @@ impl PacedClock {
             let slew = elapsed.saturating_mul(slew_percent) / 100;
             wall.clamp(unslewed.saturating_sub(slew), unslewed.saturating_add(slew))
         };
-        Self {
-            measured: self.measured.saturating_add(elapsed),
-            wall,
-            reversible: follow(self.reversible, REVERSIBLE_SLEW_PERCENT),
-            irreversible: follow(self.irreversible, IRREVERSIBLE_SLEW_PERCENT),
+        let measured = self.measured.saturating_add(elapsed);
+        let irreversible = follow(self.irreversible, IRREVERSIBLE_SLEW_PERCENT);
+        let last_confirmed = if wall < irreversible { self.last_confirmed } else { measured };
+        if measured.saturating_sub(last_confirmed) > last_confirmed.max(WRONG_START_AFTER) {
+            return Self { measured, last_confirmed: measured, ..Self::starting_at(wall) };
         }
+        let reversible = follow(self.reversible, REVERSIBLE_SLEW_PERCENT);
+        Self { measured, wall, reversible, irreversible, last_confirmed }
     }
 
     /// How long coordinators have watched this clock. At least this much time has really passed since it started.
@@ -70,7 +81,7 @@ impl PacedClock {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_types::time::{DAY, HOUR};
+    use baton_types::time::DAY;
 
     const START: Millis = 20_000 * DAY;
 
@@ -106,5 +117,13 @@ mod tests {
     fn a_wrong_start_is_over_once_the_wall_clock_is_right() {
         let clock = run(PacedClock::starting_at(START + 365 * DAY), SECOND, 0);
         assert_eq!(clock.reversible_now(), START + SECOND);
+        let jumped_again = run(run(clock, 2 * HOUR, 0), SECOND, 365 * DAY);
+        assert!(jumped_again.reversible_now() <= START + 2 * HOUR + 3 * SECOND);
+    }
+
+    #[test]
+    fn a_wall_clock_that_is_behind_for_hours_does_not_reset_an_older_clock() {
+        let clock = run(run(PacedClock::starting_at(START), DAY, 0), 3 * HOUR, -365 * DAY);
+        assert!(run(clock, SECOND, 0).irreversible_now() > START + DAY);
     }
 }

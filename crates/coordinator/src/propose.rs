@@ -20,7 +20,10 @@ async fn agreed_time(term: &Term) -> Millis {
     }
 }
 
-pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op, receipt }: Propose) -> Result<Version, CallError> {
+pub(crate) async fn run(
+    term: Arc<Term>,
+    Propose { stamp, id, op, receipt, clock }: Propose,
+) -> Result<Version, CallError> {
     let mut ops = vec![Op::Once { stamp, id }];
     ops.extend(receipt.map(Op::Receipt));
     ops.push(op.clone());
@@ -39,7 +42,8 @@ pub(crate) async fn run(term: Arc<Term>, Propose { stamp, id, op, receipt }: Pro
         }
         Op::CreateTable(_) | Op::Table(_, TableOp::Update(_)) => {
             // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
-            ops.push(Op::StartClocks(term.during(agreed_time(&term)).await?));
+            // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
+            ops.push(Op::StartClocks(term.during(agreed_time(&term)).await?.min(clock)));
             term.committer.commit(ops).await
         }
         Op::Forget(id) => {

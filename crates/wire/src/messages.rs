@@ -229,6 +229,8 @@ pub struct Propose {
     pub op: Op,
     /// Committed with `op`, if the client gave a key.
     pub receipt: Option<Receipt>,
+    /// The sender's wall clock, by which a client was told how many rows a new retention hides.
+    pub clock: Millis,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -99,7 +99,7 @@ async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
     let (old, load) = (rig.leading().await, LoadId(1));
     rig.process(&old).pause();
     let stamp = rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load, replace: None })).await.unwrap();
-    let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)), receipt: None };
+    let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)), receipt: None, clock: START };
     let version = rig.leader.call(abort.clone(), seconds(5)).await.unwrap();
     rig.checkpoint(0).await.unwrap();
     assert_eq!(rig.leader.call(abort.clone(), seconds(5)).await, Ok(version), "a repeat gets the same reply");
@@ -123,7 +123,7 @@ async fn a_late_copy_of_a_refused_request_is_refused_too_by_any_leader() {
     let early = [(1, Op::Table(TABLE, TableOp::FinishLoad { load, files: 1 })), (2, Op::Forget(node))];
     let all_are_refused = async || {
         for (id, op) in early.clone() {
-            let reply = rig.leader.call(Propose { stamp, id, op, receipt: None }, seconds(10)).await;
+            let reply = rig.leader.call(Propose { stamp, id, op, receipt: None, clock: START }, seconds(10)).await;
             assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
         }
     };
@@ -372,6 +372,20 @@ async fn wrong_clocks_expire_nothing_however_many_they_are() {
     let table = rig.table().await;
     assert_eq!((table.timeline.len(), table.retained()), (4, before.retained()));
     assert!(table.masks[0].is_restorable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_retention_hides_no_more_than_its_sender_counted() {
+    let rig = Rig::new(|config| config.expiry_undo = seconds(1)).await;
+    rig.load(3).await;
+    let spec = rig.table().await.spec.clone();
+    let without = TableSpec { retention: None, ..TableSpec::clone(&spec) };
+    rig.propose(Op::Table(TABLE, TableOp::Update(without.into()))).await.unwrap();
+    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(365 * DAY, Relaxed));
+    sleep(seconds(10)).await;
+    rig.propose(Op::Table(TABLE, TableOp::Update(spec))).await.unwrap();
+    sleep(seconds(60)).await;
+    assert_eq!(rig.table().await.timeline.len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
