@@ -99,10 +99,10 @@ impl Service {
         let (label, user, at) = (query.label.map(Record::shorten), query.by.clone(), SystemEnv.now());
         let (mut entry, cancelled) =
             self.registry.enter(Record { id, label, user, text: text.clone(), at, started, end: None });
-        // By now the broker has read the head, so its newest version has every change of rights before this query.
-        let identify = || self.door.identify(query.by, self.broker.newest());
+        // Rights come from the pinned version. In a newer one, a table's name may stand for another table.
+        let identify = |catalog| self.door.identify(query.by, catalog);
         let filtered = Arc::new(AtomicBool::new(false));
-        let work = |pinned| match identify() {
+        let work = |pinned, catalog| match identify(catalog) {
             Ok(caller) => Either::Left(work(Arc::new(View {
                 pinned,
                 caller,
@@ -111,11 +111,12 @@ impl Service {
             }))),
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
-        let answer = Abortable::new(self.broker.query(query.options, work), cancelled).await;
+        let answer = Abortable::new(self.broker.query_with_catalog(query.options, work), cancelled).await;
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
-            QueryError::Forbidden(_) => identify().err().unwrap_or_else(|| error.into()),
+            QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
             other => other.into(),
         });
+        let rows_read = answer.as_ref().ok().and_then(|answer| answer.stats).map(|stats| stats.rows_read);
         if let Ok(answer) = &mut answer
             && filtered.load(Ordering::Relaxed)
         {
@@ -135,8 +136,8 @@ impl Service {
         let (query, ms) = (tracing::field::display(id), took.as_millis() as u64);
         match &answer {
             Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
-            _ if took >= SLOW => tracing::info!(query, ms, text = &*text, "a slow query"),
-            _ => tracing::debug!(query, ms, text = &*text, "a query"),
+            _ if took >= SLOW => tracing::info!(query, ms, rows_read, text = &*text, "a slow query"),
+            _ => tracing::debug!(query, ms, rows_read, text = &*text, "a query"),
         }
         answer
     }

@@ -207,6 +207,18 @@ impl Broker {
     where
         F: Future<Output = Result<T, QueryError>>,
     {
+        self.query_with_catalog(options, move |snapshot, _| query(snapshot)).await
+    }
+
+    /// As [`Self::query`], but `query` also gets the version of the catalog that the snapshot pins.
+    pub async fn query_with_catalog<T, F>(
+        self: &Arc<Self>,
+        options: QueryOptions,
+        query: impl Fn(Arc<dyn Snapshot>, Arc<Catalog>) -> F,
+    ) -> Result<Answer<T>, QueryError>
+    where
+        F: Future<Output = Result<T, QueryError>>,
+    {
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
         let deadline = Instant::now() + options.timeout.min(QueryOptions::LONGEST);
@@ -216,7 +228,7 @@ impl Broker {
             for round in 1.. {
                 let without = missing.iter().map(|missing| missing.interval).collect();
                 let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without));
-                match query(pinned.clone()).await {
+                match query(pinned.clone(), catalog.clone()).await {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
                         let (tables, stats) = pinned.outcome();
@@ -241,7 +253,8 @@ impl Broker {
     /// As [`Self::propose`], but with a receipt the change is refused if its key has been used.
     pub async fn propose_with(&self, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. }));
-        let request = Propose { stamp: self.head().await?.version, id: self.env.random(), op, receipt };
+        let request =
+            Propose { stamp: self.head().await?.version, id: self.env.random(), op, receipt, clock: self.env.now() };
         self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
     }
 

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use baton_catalog::{Catalog, Table};
 use baton_scan::{partitioned::Plan, run_stage};
 use baton_types::{
-    EnvExt, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec,
+    EnvExt, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
     scan::{Output, Scan},
 };
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ pub(crate) struct Pinned {
     without: Intervals,
     named: Mutex<Vec<TableId>>,
     finished: Mutex<Vec<(TableScan, Trace)>>,
+    /// Of the system tables that were read, until the query ends.
+    system_memory: Mutex<Vec<in_flight::Reservation>>,
 }
 
 impl Pinned {
@@ -36,7 +38,16 @@ impl Pinned {
         options: QueryOptions,
         without: Intervals,
     ) -> Self {
-        Self { broker, catalog, now, options, without, named: Mutex::default(), finished: Mutex::default() }
+        Self {
+            broker,
+            catalog,
+            now,
+            options,
+            without,
+            named: Mutex::default(),
+            finished: Mutex::default(),
+            system_memory: Mutex::default(),
+        }
     }
 
     /// The tables that the query named, and what it read.
@@ -142,10 +153,14 @@ impl Snapshot for Pinned {
     }
 
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
-        system::read(name, &self.broker, self.catalog.clone()).await
+        let (rows, memory) = system::read(name, &self.broker, self.catalog.clone()).await?;
+        self.system_memory.lock().push(memory);
+        Ok(rows)
     }
 
     async fn system_table_about(&self, name: &str, tables: &BTreeSet<String>) -> Result<RecordBatch, QueryError> {
-        system::read_about(name, tables, &self.broker, &self.catalog).await
+        let (rows, memory) = system::read_about(name, tables, &self.broker, &self.catalog).await?;
+        self.system_memory.lock().push(memory);
+        Ok(rows)
     }
 }

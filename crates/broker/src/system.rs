@@ -4,7 +4,7 @@ use crate::Broker;
 use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use arrow_schema::SchemaRef;
 use baton_catalog::{Catalog, Part, Table};
-use baton_types::{Content, EnvExt, Interval, Level, Millis, NodeId, QueryError, TableId};
+use baton_types::{Content, EnvExt, Interval, Level, Millis, NodeId, QueryError, TableId, in_flight::Reservation};
 use baton_wire::{Ingestion, Status};
 use std::{
     collections::BTreeSet,
@@ -16,6 +16,9 @@ type Definition = (&'static str, bool, fn(&Catalog, &Status) -> RecordBatch);
 
 /// The first column of each system table whose rows are about tables.
 const TABLE_NAME: &str = "table_name";
+
+/// Reserved for each row of `sys.segments` before it is made: about twice a usual row, as arrays grow by doubling.
+const SEGMENT_ROW_BYTES: usize = 400;
 
 const TABLES: [Definition; 7] = [
     ("segments", false, segments),
@@ -34,14 +37,29 @@ pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
     SCHEMAS.clone()
 }
 
-pub(crate) async fn read(name: &str, broker: &Broker, catalog: Arc<Catalog>) -> Result<RecordBatch, QueryError> {
+/// The rows come with the memory that they take.
+pub(crate) async fn read(
+    name: &str,
+    broker: &Broker,
+    catalog: Arc<Catalog>,
+) -> Result<(RecordBatch, Reservation), QueryError> {
     let unknown = || QueryError::Invalid(format!("there is no table sys.{name}"));
     let &(_, needs_status, make) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
     let status = match needs_status {
         true => broker.status().await.map_err(|error| QueryError::Unavailable(error.to_string()))?,
         false => Status::default(),
     };
-    Ok(broker.env.compute(move || make(&catalog, &status)).await)
+    // The other tables have a bounded number of rows for each table, partition or node.
+    let parts: usize = catalog.tables.values().map(|table| table.timeline.len()).sum();
+    let mut memory = Reservation::new(if name == "segments" { parts * SEGMENT_ROW_BYTES } else { 0 })?;
+    let build = move || {
+        let rows = make(&catalog, &status);
+        let bytes = rows.get_array_memory_size();
+        memory.shrink_to(bytes);
+        memory.grow(bytes - memory.bytes())?;
+        Ok((rows, memory))
+    };
+    broker.env.compute(build).await
 }
 
 /// Reads a system table from a copy of the catalog that has only `tables`.
@@ -50,7 +68,7 @@ pub(crate) async fn read_about(
     tables: &BTreeSet<String>,
     broker: &Broker,
     catalog: &Catalog,
-) -> Result<RecordBatch, QueryError> {
+) -> Result<(RecordBatch, Reservation), QueryError> {
     if schemas().iter().any(|(table, schema)| *table == name && schema.column_with_name(TABLE_NAME).is_none()) {
         return Err(QueryError::Forbidden(format!("only an admin of the cluster may read sys.{name}")));
     }

@@ -118,6 +118,14 @@ fn a_row_filter_holds_through_caches_summaries_and_system_tables_until_the_user_
         (all("SELECT COUNT(summary_rows) > 0 FROM sys.segments") == json!([[true]])).then_some(())
     });
     wait_for("a reject", || (all("SELECT COUNT(*) FROM sys.rejected") == json!([[1]])).then_some(()));
+    // Only the broker's log tells that the tenant's own count came from a summary.
+    assert_eq!(own("SELECT COUNT(*) AS uncached FROM t"), json!([[1_000]]));
+    let rows_read: u64 = wait_for("the query in the log", || {
+        let log = std::fs::read_to_string(it.cluster.dir().join("logs/broker-0.log")).unwrap();
+        let line = log.lines().find(|line| line.contains("AS uncached"))?;
+        line.split_once("rows_read=")?.1.split_once(' ')?.0.parse().ok()
+    });
+    assert!((1..1_000).contains(&rows_read), "{rows_read}");
     for sql in ["SELECT COUNT(*) FROM t", "SELECT COUNT(*) FROM t WHERE s = 'k0' OR n >= 0"].repeat(3) {
         assert_eq!([all(sql), own(sql)], [json!([[3_000]]), json!([[1_000]])]);
     }
