@@ -1,9 +1,9 @@
 //! Child processes that cannot outlive the test, and the waiting that goes with them.
 
 use std::{
-    collections::BTreeSet,
     fs::{self, File},
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
+    ops::Range,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -15,13 +15,29 @@ use std::{
 /// Generous, because tests share their machine.
 pub const PATIENCE: Duration = Duration::from_secs(180);
 
-/// A loopback port that is free now. It lies below the kernel's ephemeral range, so no outgoing connection takes it
-/// while its server restarts.
+/// `baton up` holds ports in aligned blocks of this many, by listening on the first. So do we, to keep out of its blocks.
+const PORT_BLOCK: u16 = 32;
+/// Below the kernel's ephemeral range, so that no outgoing connection takes a port while its server restarts.
+const PORTS: Range<u16> = 10_240..32_768;
+
+/// A loopback port that is free now, and that no other test and no cluster takes while this process runs.
 pub fn free_port() -> u16 {
-    static GIVEN: Mutex<BTreeSet<u16>> = Mutex::new(BTreeSet::new());
-    std::iter::repeat_with(|| rand::random_range(12_000..32_000))
-        .find(|&port| GIVEN.lock().unwrap().insert(port) && TcpListener::bind(("127.0.0.1", port)).is_ok())
-        .unwrap()
+    static UNUSED: Mutex<Vec<u16>> = Mutex::new(Vec::new());
+    let mut unused = UNUSED.lock().unwrap();
+    loop {
+        // Binding would not do as a probe: a child that another thread forks meanwhile holds the socket until its exec.
+        match unused.pop() {
+            Some(port) if TcpStream::connect(("127.0.0.1", port)).is_err() => return port,
+            Some(_) => {}
+            None => {
+                let first = rand::random_range(PORTS.start / PORT_BLOCK..PORTS.end / PORT_BLOCK) * PORT_BLOCK;
+                if let Ok(held) = TcpListener::bind(("127.0.0.1", first)) {
+                    std::mem::forget(held);
+                    unused.extend(first + 1..first + PORT_BLOCK);
+                }
+            }
+        }
+    }
 }
 
 pub struct Process {
