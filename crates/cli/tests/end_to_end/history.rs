@@ -253,6 +253,7 @@ fn old_rows_expire_and_their_time_can_be_filled_again() {
     site.agree();
     site.await_purge();
     assert_eq!(site.segments(&format!("start_time < @{limit}@ AND origin <> 'summary'")), 0);
+    eventually("their summaries go too", || site.segments(&format!("end_time < @{limit}@")) == 0);
     for partition in 0..2 {
         let [loaded, streamed] = [(); 2].map(|()| rows_of_many_ages(&mut site));
         site.load(&loaded);

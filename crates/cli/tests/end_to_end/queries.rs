@@ -84,10 +84,11 @@ fn more_groups_than_fit_in_memory_agree_with_sqlite() {
         for mode in [Mode::ALL[0], Mode::ALL[3]] {
             site.trickle(20);
             site.compare(sql, mode).unwrap();
+            let (_, plan) = site.ask(&format!("EXPLAIN ANALYZE {sql}"), mode);
+            assert!(plan.to_string().contains("partitioned:"), "{plan}");
         }
-        let (_, plan) = site.ask(&format!("EXPLAIN ANALYZE {sql}"), Mode::ALL[0]);
-        assert!(plan.to_string().contains("partitioned:"), "{plan}");
     }
+    site.compare("SELECT id, COUNT(*) FROM t GROUP BY 1 ORDER BY 1", Mode::ALL[0]).unwrap();
     let (status, answer) = site.ask("SELECT id, name, COUNT(*), MAX(name) FROM t GROUP BY 1, 2", Mode::ALL[0]);
     assert_eq!((status, &answer["code"]), (400, &json!("too_large")), "{answer}");
 }

@@ -1,10 +1,16 @@
 //! Partitioned group-bys, with and without later stages, must give what one table gives.
 
-use crate::{draw::Draw, files, for_each_seed, lines, reference::number, run_apart};
+use crate::{
+    draw::Draw,
+    files, for_each_seed, lines,
+    reference::number,
+    run_apart,
+    sieve::{assert_same_winners, sharpen},
+};
 use baton_scan::{
     Limits, Partial, Pool,
     partitioned::{PARTITIONS, Plan},
-    run_stage,
+    run_here, run_stage,
 };
 use baton_types::{
     Value,
@@ -93,4 +99,32 @@ fn partitions_agree_with_one_table() {
         }
     });
     assert!(compared.into_inner() > 400);
+}
+
+/// The other test ranks by no sum of doubles, and does not compare those.
+#[test]
+fn partitioned_top_ns_have_the_same_winners_and_sums() {
+    let compared = AtomicUsize::new(0);
+    for_each_seed(|seed| {
+        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+        let spec = draw.table();
+        let inputs: Vec<_> = files(&mut draw, &spec).into_iter().map(|file| file.0).collect();
+        for _ in 0..40 {
+            let mut scan = draw.scan(&[]);
+            sharpen(&mut draw, &mut scan);
+            let scan = Arc::new(scan);
+            let whole =
+                run_here(&scan, &inputs, Limits::default()).map_err(Into::into).and_then(|it| it.0.finish(&scan));
+            let (Some(plan), Ok(whole)) = (Plan::new(&scan, &[]), whole) else { continue };
+            let limits = Limits { grouping: Grouping::Partitioned { table_groups: 100 }, ..Limits::default() };
+            let halves = [0..PARTITIONS / 2, PARTITIONS / 2..PARTITIONS];
+            let mut merged = Partial::empty(&plan.last);
+            for partial in runtime.block_on(plan.run_on(&Pool::inline(), &inputs, limits, &halves)).unwrap() {
+                merged.absorb(&plan.last, partial);
+            }
+            assert_same_winners(&scan, &whole, &merged.finish(&plan.last).unwrap());
+            compared.fetch_add(1, Relaxed);
+        }
+    });
+    assert!(compared.into_inner() > 100);
 }

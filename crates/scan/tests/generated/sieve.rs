@@ -153,7 +153,7 @@ fn ceilings_hold_for_sums_that_cancel_and_for_close_calls() {
 }
 
 /// Makes it a top-N that can be sifted.
-fn sharpen(draw: &mut Draw, scan: &mut Scan) {
+pub fn sharpen(draw: &mut Draw, scan: &mut Scan) {
     let Output::Groups { keys, aggregates } = &mut scan.output else { return };
     let column = |(name, kind): (&str, _)| Expr::Column(Column { name: name.into(), kind });
     let (name, numbers) =
@@ -167,7 +167,7 @@ fn sharpen(draw: &mut Draw, scan: &mut Scan) {
     scan.top = Some(draw.winners_by(column));
 }
 
-fn assert_same_winners(scan: &Scan, whole: &RecordBatch, parts: &RecordBatch) {
+pub fn assert_same_winners(scan: &Scan, whole: &RecordBatch, parts: &RecordBatch) {
     let near = |(a, b): (&Value, &Value)| a == b || (number(a) - number(b)).abs() <= 1e-9 * number(a).abs().max(1.0);
     let alike = |a: &Vec<Value>, b: &Vec<Value>| a.iter().zip(b).all(near);
     let (whole, parts) = (lines(whole), lines(parts));

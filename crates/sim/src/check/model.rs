@@ -27,6 +27,8 @@ pub struct Model {
     expired_before: BTreeMap<Version, Millis>,
     /// Rows before this are gone for good.
     deleted_before: Millis,
+    /// No event from this time on is too old, whatever a checkpoint says.
+    accepted_from: Millis,
     /// The valid events among those that were saved which were older than their checkpoint accepted.
     pub too_old: u64,
     pub replaced: Vec<(Version, Interval)>,
@@ -78,6 +80,7 @@ impl Model {
 
     fn follow_expiry(&mut self, version: Version, expiry: &Expiry) {
         self.expired_before.insert(version, expiry.visible_from);
+        self.accepted_from = expiry.accepted_from;
         let deleted_before = std::mem::replace(&mut self.deleted_before, expiry.kept_from);
         if expiry.kept_from < deleted_before {
             self.hide(version, |_, row| row.time < deleted_before);
@@ -98,7 +101,7 @@ impl Model {
                     let logged = &log[index];
                     let row = logged.row.map(|row| Row { extra: row.extra.filter(|_| self.has_extra), ..row });
                     self.rejected += u64::from(row.is_none());
-                    let accepted = row.filter(|row| row.time >= checkpoint.accepted_from);
+                    let accepted = row.filter(|row| row.time >= checkpoint.accepted_from.min(self.accepted_from));
                     self.too_old += u64::from(row.is_some() && accepted.is_none());
                     self.rows.extend(accepted.map(|row| life(row, None)));
                 }

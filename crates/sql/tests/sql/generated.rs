@@ -240,8 +240,9 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
             let (fresh, cached) = (answer(&sql, false).await, answer(&sql, true).await);
             *fixture.shares.lock() = Shares { too_large: 1, partitions_all: true, ..Shares::default() };
             let in_shares = answer(&sql, true).await;
-            let partitioned = std::mem::take(&mut *fixture.shares.lock()).partitioned;
-            divided += usize::from(partitioned > 0);
+            let Shares { partitioned, too_large, .. } = std::mem::take(&mut *fixture.shares.lock());
+            // Only a scan that was refused whole is read in shares.
+            divided += usize::from(partitioned > 0 && too_large == 0);
             // Where the groups themselves are the result, shares would not help.
             let is_refused = partitioned == 0 && matches!(in_shares, Err(QueryError::TooLarge(_)));
             if plain.is_err() || plain != fresh || plain != cached || plain != in_shares && !is_refused {
@@ -256,5 +257,5 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
         fixture.scans.lock().clear();
     }
     assert!(failures.is_empty(), "{} failures:\n{}", failures.len(), failures[..failures.len().min(12)].join("\n\n"));
-    assert!(divided * 4 >= seeds(700).count(), "only {divided} queries were partitioned");
+    assert!(divided * 4 >= seeds(700).count(), "only {divided} queries were read in shares");
 }

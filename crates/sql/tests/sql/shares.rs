@@ -7,7 +7,7 @@ use serde_json::json;
 use std::sync::Arc;
 
 /// No stage of a scan can compute `BIT_XOR`, so the broker gets all the groups.
-const ALL_GROUPS: &str = "SELECT BIT_XOR(n) FROM (SELECT big, COUNT(*) AS n FROM events GROUP BY 1)";
+const ALL_GROUPS: &str = "SELECT BIT_XOR(n) + SUM(n) FROM (SELECT big, COUNT(*) AS n FROM events GROUP BY 1)";
 
 /// Has 20,000 values of `big`. The first three occur twice.
 fn many_groups(shares: Shares) -> Arc<Fixture> {
@@ -28,10 +28,15 @@ async fn ask(fixture: &Arc<Fixture>, sql: &str) -> Result<Vec<String>, QueryErro
 #[tokio::test]
 async fn all_shares_are_read_or_the_query_fails() {
     let missing = Missing { table: "events".into(), interval: Interval::new(0, 1), reason: "no server".into() };
-    for failure in [None, Some(QueryError::Missing(vec![missing])), Some(QueryError::TooLarge(String::new()))] {
+    let failures = [
+        QueryError::Missing(vec![missing]),
+        QueryError::TooLarge(String::new()),
+        QueryError::Overloaded(String::new()),
+    ];
+    for failure in failures.map(Some).into_iter().chain([None]) {
         let fixture = many_groups(Shares { too_large: 1, failure: failure.clone(), ..Shares::default() });
-        // Three groups have two rows, and an odd number have one.
-        assert_eq!(ask(&fixture, ALL_GROUPS).await, failure.map_or(Ok(vec!["3".into()]), Err));
+        // Three groups have two rows, and an odd number have one, so the XOR is 3. The sum shows any share that is lost.
+        assert_eq!(ask(&fixture, ALL_GROUPS).await, failure.map_or(Ok(vec!["20006".into()]), Err));
     }
 }
 
@@ -39,9 +44,9 @@ async fn all_shares_are_read_or_the_query_fails() {
 async fn stages_keep_the_groups_away_from_the_broker() {
     let fixture = many_groups(Shares { partitions_all: true, ..Shares::default() });
     let twice = "SELECT big FROM events GROUP BY 1 HAVING COUNT(*) > 1";
+    assert_eq!(ask(&fixture, twice).await.unwrap(), ["0", "1", "2"]);
     for (sql, rows) in [
-        (twice, 3),
-        (&format!("{twice} UNION ALL {twice}"), 6),
+        (format!("{twice} UNION ALL {twice}").as_str(), 6),
         ("SELECT big FROM events GROUP BY 1 HAVING COUNT(*) = 1 LIMIT 5", 5),
         ("SELECT big FROM events GROUP BY 1 ORDER BY COUNT(*) * big DESC LIMIT 4 OFFSET 100", 4),
         ("SELECT n, COUNT(DISTINCT big) FROM (SELECT big, COUNT(*) AS n FROM events GROUP BY 1) GROUP BY 1", 2),
