@@ -34,7 +34,7 @@ These were short runs on a shared machine, most with `--seconds 1 --rate 300 --h
 | Flags | Found | Mended in |
 |---|---|---|
 | `--seed 611 --seconds 1 --rate 400 --partitions 8 --pace 2.5 --brokers 2 --rot 4 --repeats 2 --retention 3 --clocks` | **Lost rows.** Once the built-in log had started under a clock that was ahead, two starts from one disk got the same identity. An older disk then went unnoticed, and 30 of 90 new events were never counted. 465df4a has this too | 2f6fe6c, in part |
-| `--seed 615 --seconds 420 --rate 400 --partitions 8 --pace 2.5 --brokers 2 --etcd --s3 --kafka --kafka-faults 3 --s3-faults 3 --intruders 1 --rot 1 --retention 1 --repeats 1 --clocks` | **Lost rows,** on b78b2f8. In that same case the partition now stops, but the skip passes over those 30 events | |
+| `--seed 615 --seconds 420 --rate 400 --partitions 8 --pace 2.5 --brokers 2 --etcd --s3 --kafka --kafka-faults 3 --s3-faults 3 --intruders 1 --rot 1 --retention 1 --repeats 1 --clocks` | **Lost rows,** on b78b2f8. In that same case the partition now stops, but the skip passes over those 30 events | f470db1 |
 | `--hostile --seed 6` | `SELECT DISTINCT ... ORDER BY 1 LIMIT 3312979316` made a broker abort, since an operator sized its table by the limit | 38a9a95 |
 | `--hostile --seed 3` | A long constant under a window was an internal error. It is now refused as too large, but the worker still logs a panic, which fails the audit | 38a9a95, in part |
 | `--hostile --short --seed 1` | A broker ran all of a PostgreSQL client's pipelined statements after the client had left | 3d1ff8f |
