@@ -79,6 +79,7 @@ impl Server {
             return Ok(Vec::new());
         }
         let edges = if cut == Cut::Months { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
+        let split = Split { edges, time_buckets: cut != Cut::Nowhere, ..Split::default() };
         // A stack, so the last is written first.
         let count = selection.expected(&all).writing_memory().div_ceil(run.memory);
         let mut slices: Vec<_> = cut_evenly(all, count).rev().collect();
@@ -87,8 +88,8 @@ impl Server {
             let guess = selection.expected(&slice).writing_memory().max(LEAST_SLICE_BYTES);
             let memory = if outgrew_guess { run.memory } else { guess.min(run.memory) };
             let (selected, rows) = (selection.clone(), slice.clone());
-            let (spec, limits, edges) = (run.spec.clone(), run.limits, edges.clone());
-            match self.step(run, memory, move || selected.write(&spec, rows, limits, edges, memory)).await? {
+            let (spec, limits, split) = (run.spec.clone(), run.limits, split.clone());
+            match self.step(run, memory, move || selected.write(&spec, rows, limits, split, memory)).await? {
                 (Ok(segments), _until_stored) => files.extend(self.store(run.read_at, segments).await?),
                 (Err(Error::TooLarge), _) if memory < run.memory => {
                     outgrew_guess = true;
@@ -153,7 +154,7 @@ impl Selection {
         spec: &TableSpec,
         slice: Range<u64>,
         limits: FileLimits,
-        edges: Vec<Millis>,
+        split: Split,
         memory: u64,
     ) -> Result<Vec<Segment>, Error> {
         let mut rows = Rows::new(spec);
@@ -170,7 +171,7 @@ impl Selection {
             rows.limit_output(FileLimits::writable_bytes(count, memory));
         }
         let most_rows = limits.rows_like(count, self.bytes(&slice)) as usize;
-        let files = rows.write(&Split { most_rows, edges, strays_apart: false })?;
+        let files = rows.write(&Split { most_rows, ..split })?;
         let largest = (limits.bytes as f64 * EXPECTED_GROWTH) as u64;
         if files.iter().any(|file| file.decoded_bytes() > largest && file.sections()[0].rows() > 1) {
             return Err(Error::TooLarge);

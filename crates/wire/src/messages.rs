@@ -435,6 +435,8 @@ pub enum Cut {
     Months,
     /// Along the first column of the sort key. A value with more rows than a file is cut in time.
     Key,
+    /// Nowhere, if the rows fit one file. They are sorted by the key across all their time, as a second copy needs.
+    Nowhere,
 }
 
 /// Where the rows for one summary at one level come from.

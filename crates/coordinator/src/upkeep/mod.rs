@@ -177,7 +177,7 @@ impl Task {
                 // It must come out as one file, even if its host is larger than a compaction would make it.
                 limits.rows = limits.rows.max(self.rows);
                 limits.bytes = limits.bytes.max(2 * parts[0].file.decoded_bytes);
-                Job::Compact { inputs, cut: Cut::Time }
+                Job::Compact { inputs, cut: Cut::Nowhere }
             }
             Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
             Work::Dissolve(_) => return None,

@@ -20,11 +20,14 @@ pub struct Split {
     pub edges: Vec<Millis>,
     /// Late and future rows, far from the bulk, go together to a last file, whatever the edges.
     pub strays_apart: bool,
+    /// Rows are sorted into time buckets before the sort key. Without, a value's rows are together, however long a
+    /// time the file spans, but a short window reads all of a file unless it picks a value.
+    pub time_buckets: bool,
 }
 
 impl Default for Split {
     fn default() -> Self {
-        Self { most_rows: MAX_SECTION_ROWS, edges: Vec::new(), strays_apart: false }
+        Self { most_rows: MAX_SECTION_ROWS, edges: Vec::new(), strays_apart: false, time_buckets: true }
     }
 }
 
@@ -42,7 +45,7 @@ impl Split {
         let (mut numbers, mut rest) = (Vec::with_capacity(times.len()), times);
         while let Some(&time) = rest.first() {
             let (group, cell) = self.cell(time, bulk);
-            let bucket = grain.bucket(time).intersect(cell);
+            let bucket = if self.time_buckets { grain.bucket(time).intersect(cell) } else { cell };
             let number = *buckets.entry((group, bucket.from)).or_insert(sizes.len());
             sizes.resize(buckets.len(), 0);
             let run = 1 + rest[1..].iter().take_while(|&&time| bucket.contains(time)).count();
