@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [election](election.md) | Who leads, and who is taken for dead |
 | [placement](placement.md) | Each part on its own against placement groups; storms |
 | [summary-forest](summary-forest.md) | What a summary covers, and how history changes |
+| [tuning-mechanisms](tuning-mechanisms.md) | General summaries, changes that cost only themselves, and an index against a second copy |
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
 | [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |

@@ -190,6 +190,23 @@ fn a_partition_stops_when_the_log_is_lost_and_goes_on_after_a_skip() {
 }
 
 #[test]
+fn a_lost_file_of_a_tail_is_rebuilt_in_the_layout_that_it_had() {
+    let (mut cluster, mut spec) = (Cluster::start(BATON, &[]), table("t"));
+    spec["chunk"] = "1d".into(); // Nothing is sealed by itself.
+    run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();
+    run(cluster.command(), &["produce", "t"], &events(0..50)).unwrap();
+    wait_for_count(|| cluster.command(), 50);
+    spec["sort_by"] = json!(["s"]);
+    run(cluster.command(), &["table", "update", "-"], &spec.to_string()).unwrap();
+    cluster.stop();
+    let files = std::fs::read_dir(cluster.dir().join("deep/segments")).unwrap();
+    files.for_each(|file| std::fs::remove_file(file.unwrap().path()).unwrap());
+    cluster.restart();
+    let sum = || run(cluster.command(), &["sql", "SELECT SUM(n) FROM t"], "").ok();
+    assert!(wait_for("the files to be rebuilt", sum).contains("1225"));
+}
+
+#[test]
 fn lost_files_of_a_tail_are_never_left_out_until_they_are_given_up() {
     let mut cluster = Cluster::start(BATON, &["--checkpoint-interval", "100ms"]);
     let mut spec = table("t");
@@ -206,8 +223,8 @@ fn lost_files_of_a_tail_are_never_left_out_until_they_are_given_up() {
         lost.extend(files().into_iter().filter(|file| is_lost(ten) && !before.contains(file)));
     }
     refused(cluster.command(), &["table", "give-up", "t", "1", "--yes"], &["has lost no file"]);
-    // In another order, the log's events give other files.
-    spec["sort_by"] = json!(["s"]);
+    // The log's events lack this field, so they cannot give the same files again.
+    spec["source"] = json!({"time_field": "ts"});
     run(cluster.command(), &["table", "update", "-"], &spec.to_string()).unwrap();
     cluster.stop();
     lost.iter().for_each(|file| std::fs::remove_file(file).unwrap());
