@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [last-copy](last-copy.md) | Why a server looks at the original before it deletes a copy |
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |
 | **Answering** | |
+| [functions](functions.md) | Scalar functions where the data is, once for each value |
 | [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
 | [subqueries](subqueries.md) | `IN`, `EXISTS`, `ANY` and `ALL` in linear time |
 | [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |

@@ -23,7 +23,8 @@ a floor is one interval only if floors never decrease. The first `Grain` broke t
 **Two steps instead of rows** (`regroup.rs`). For `UPPER(country)` the scan groups by `country` and the broker groups
 again. Distinct counts make their argument a key, sums of what a scan cannot compute are weighted by the row count, and
 `LATEST(x)` is `x` with `MAX(__time)`. Time functions say how coarse a floor will do, so `EXTRACT(HOUR ...)` and
-Superset's shifted weeks use summaries.
+Superset's shifted weeks use summaries. Scalar functions have since [moved into the scan](functions.md), and the two steps remain
+for grouping sets, subqueries and the aggregates that a scan lacks.
 
 **`SUM(CASE WHEN c THEN x ELSE 0 END)` becomes filtered aggregates of plain columns,** because summaries serve those. In
 exchange an `ORDER BY` on it may be left to the broker. Neither side of that was measured.

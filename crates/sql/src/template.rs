@@ -5,7 +5,7 @@
 
 use crate::{
     buckets,
-    functions::{Scalar, time},
+    functions::{Scalar, kernel, time},
     values,
 };
 use baton_types::{
@@ -135,8 +135,12 @@ fn constant(holds: bool) -> Filter {
     if holds { Filter::TRUE } else { Filter::Any(Vec::new()) }
 }
 
+pub fn is_null(value: &Expr) -> Filter {
+    Filter::IsNull(kernel::null_source(value).clone())
+}
+
 pub fn not_null(value: &Expr) -> Filter {
-    not(Filter::IsNull(value.clone()))
+    not(is_null(value))
 }
 
 pub fn not(filter: Filter) -> Filter {

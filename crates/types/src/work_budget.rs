@@ -2,13 +2,16 @@
 //!
 //! Work is counted in *steps*. A step is one byte that is read or made, or about a nanosecond, so a budget bounds both
 //! time and memory. Code whose cost a user controls calls [`spend`] before it does the work. Outside of [`within`] there
-//! is no bound, but within [`watched`] spending fails soon after nobody waits for the result.
+//! is no bound, but within [`watched`] spending fails soon after nobody waits for the result, or once the work has
+//! kept its thread from all other queries for too long.
 
-use crate::QueryError;
-use std::cell::Cell;
+use crate::{QueryError, ThreadUsage};
+use std::{cell::Cell, time::Duration};
 
 /// Watched work is asked whether it is still wanted after this many steps.
 const STEPS_BETWEEN_CHECKS: u64 = 1 << 20;
+/// The CPU time that watched work may take. Scans plan their steps for 20 ms at worst, so only a runaway gets here.
+const MAX_WATCHED_CPU: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy)]
 enum Budget {
@@ -40,8 +43,19 @@ impl Drop for Restore {
     }
 }
 
-/// Runs `work` without a bound, but makes [`spend`] fail once the result is no longer wanted.
+/// Runs `work`, which cannot be put aside halfway. [`spend`] fails once its result is no longer wanted, or once it has
+/// taken [`MAX_WATCHED_CPU`].
 pub fn watched<T>(is_wanted: &dyn Fn() -> bool, work: impl FnOnce() -> T) -> T {
+    // The clock is first read at the first check, so that work without functions never reads it.
+    let (first, last, longest) = (Cell::new(None), Cell::new(None), Cell::new(Duration::ZERO));
+    let may_go_on = || {
+        let now = ThreadUsage::now().cpu;
+        first.set(first.get().or(Some(now)));
+        // The longest gap is left out, since it may have been other work, such as growing a large table.
+        longest.set(longest.get().max(now - last.replace(Some(now)).unwrap_or(now)));
+        now - first.get().unwrap_or(now) - longest.get() < MAX_WATCHED_CPU && is_wanted()
+    };
+    let is_wanted: &dyn Fn() -> bool = &may_go_on;
     // SAFETY: this only forgets the lifetime. `Restore` takes the pointer out of the budget before the borrow ends.
     let is_wanted = unsafe { std::mem::transmute::<&dyn Fn() -> bool, *const dyn Fn() -> bool>(is_wanted) };
     let _outer = Restore(BUDGET.replace(Budget::Watched { until_check: STEPS_BETWEEN_CHECKS, is_wanted }));

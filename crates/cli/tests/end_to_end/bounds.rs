@@ -67,6 +67,29 @@ fn no_work_outlives_its_deadline_and_other_queries_go_on() {
 }
 
 #[test]
+fn a_runaway_function_in_a_scan_is_stopped_long_before_its_deadline() {
+    let (site, _) = start();
+    // Each row takes seconds, since every one of its matches is found only after reading all the rest.
+    let endless = "LENGTH(REGEXP_REPLACE(REPEAT('A', 200000 + id), '.*[^A-Z]|[A-Z]', 'x'))";
+    for sql in [
+        format!("SELECT MAX({endless}) FROM t"),
+        format!("SELECT COUNT(*) FROM t WHERE {endless} > 0"),
+        format!("SELECT MAX({endless}) FROM (SELECT id FROM t GROUP BY 1)"),
+    ] {
+        let (_, answer) = ask(&site.cluster, &sql, 120_000);
+        assert_eq!(answer["code"], "too_large", "{sql}: {answer}");
+    }
+    let nodes = ["broker-0", "server-0", "server-1"].map(|name| site.cluster.node(name)["pid"].as_u64().unwrap());
+    eventually("the nodes are idle", || !nodes.into_iter().any(is_running));
+    for too_large in ["COUNT(DISTINCT REPEAT(id || '', 300000))", "MAX(REGEXP_LIKE(REPEAT(id || '', 90000), 'a{999}'))"]
+    {
+        let (_, answer) = ask(&site.cluster, &format!("SELECT {too_large} FROM t"), 120_000);
+        assert_eq!(answer["code"], "too_large", "{too_large}: {answer}");
+    }
+    assert!(nodes.into_iter().all(|node| peak_kib(node) < MEMORY_KIB));
+}
+
+#[test]
 fn what_needs_too_much_memory_is_refused_and_what_fits_is_answered() {
     let (site, broker) = start();
     let list = |count, item: fn(usize) -> String| (0..count).map(item).collect::<Vec<_>>().join(", ");

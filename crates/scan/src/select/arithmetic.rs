@@ -1,12 +1,56 @@
 //! The five operators, over two vectors of one kind. Each gets a loop of its own, which the compiler can vectorize.
 
+use super::batch::Batch;
 use crate::{
     ScanError,
     error::Result,
     vector::{Vector, to_double, to_word},
 };
-use baton_segment::vectorized;
+use baton_segment::{Column, Kind, vectorized};
 use baton_types::scan::Operator;
+
+/// A column of longs times a constant, plus a constant. The column's bounds show that no row overflows.
+pub(crate) struct Linear<'a> {
+    column: &'a Column,
+    factor: i64,
+    offset: i64,
+}
+
+impl<'a> Linear<'a> {
+    /// For `column operator constant`, if that is of this form.
+    pub fn of(column: &'a Column, operator: Operator, constant: i64) -> Option<Self> {
+        let (factor, offset) = match operator {
+            Operator::Add => (1, constant),
+            Operator::Subtract => (1, constant.checked_neg()?),
+            Operator::Multiply => (constant, 0),
+            Operator::Divide | Operator::Remainder => return None,
+        };
+        let fits = |bound: i64| bound.checked_mul(factor).and_then(|product| product.checked_add(offset)).is_some();
+        (column.kind() == Kind::Long && fits(column.min()) && fits(column.max())).then_some(Self {
+            column,
+            factor,
+            offset,
+        })
+    }
+
+    /// Several terms of one column unpack it only once.
+    pub fn eval(&self, batch: &Batch, to: &mut Vector) {
+        let (keys, factor, offset) = (batch.cached_keys(self.column), self.factor, self.offset);
+        to.clear_text(false);
+        to.words.resize(keys.len(), 0);
+        vectorized(
+            #[inline(always)]
+            || {
+                to.words
+                    .iter_mut()
+                    .zip(&*keys)
+                    .for_each(|(to, key)| *to = key.wrapping_mul(factor).wrapping_add(offset))
+            },
+        );
+        drop(keys);
+        batch.mark_nulls(self.column, to);
+    }
+}
 
 /// Makes `left` null wherever `right` is.
 fn spread_nulls(left: &mut Vector, right: &Vector) {

@@ -47,6 +47,7 @@ impl<'a> BoundCall<'a> {
             arrays.push(std::mem::take(to).into_arrow(*kind)?);
         }
         *to = Vector::from_arrow(&self.kernel.apply(arrays, batch.len())?, self.kind);
+        debug_assert!(to.longest() <= self.worst.longest, "a function gave a longer string than it said it could");
         Ok(())
     }
 }

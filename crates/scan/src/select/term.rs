@@ -1,7 +1,14 @@
 //! An expression bound to one section's columns.
 
 use super::{
-    Columns, arithmetic, batch::Batch, call::BoundCall, cost::RowCost, find_column, memo::Memoized, test::Test,
+    Columns,
+    arithmetic::{self, Linear},
+    batch::Batch,
+    call::BoundCall,
+    cost::RowCost,
+    find_column,
+    memo::Memoized,
+    test::Test,
     time_column,
 };
 use crate::{
@@ -30,6 +37,7 @@ pub(crate) enum Term<'a> {
     Call(Box<BoundCall<'a>>),
     Memoized(Box<Memoized<'a>>),
     ToDouble(Box<Self>),
+    Linear(Linear<'a>),
     Arithmetic {
         sides: Box<[Self; 2]>,
         operator: Operator,
@@ -80,6 +88,11 @@ impl<'a> Term<'a> {
             Expr::Arithmetic(left, operator, right) => {
                 same_kind(left, right)?;
                 let sides = Box::new([Self::bind(left, columns)?, Self::bind(right, columns)?]);
+                if let [Self::Column(column), Self::Constant(Cell::Word(constant), _)] = *sides
+                    && let Some(linear) = Linear::of(column, *operator, constant)
+                {
+                    return Ok(Self::Linear(linear));
+                }
                 Self::Arithmetic { sides, operator: *operator, of_doubles: expr.kind() == ColumnType::Double }
             }
             Expr::Case(branches, otherwise) => {
@@ -103,7 +116,11 @@ impl<'a> Term<'a> {
             Self::Call(call) => call.longest(),
             Self::Memoized(memoized) => memoized.longest(),
             Self::Case(branches, _) => branches.iter().map(|(_, then)| then.longest()).max().unwrap_or(0),
-            Self::Constant(..) | Self::TimeFloor(..) | Self::ToDouble(_) | Self::Arithmetic { .. } => 0,
+            Self::Constant(..)
+            | Self::TimeFloor(..)
+            | Self::ToDouble(_)
+            | Self::Linear(_)
+            | Self::Arithmetic { .. } => 0,
         }
     }
 
@@ -116,6 +133,7 @@ impl<'a> Term<'a> {
             Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
             Self::Call(call) => call.add_cost(cost),
             Self::Memoized(memoized) => memoized.add_cost(cost),
+            Self::Linear(_) => {}
             Self::ToDouble(inner) => inner.add_cost(cost),
             Self::Arithmetic { sides, .. } => sides.iter_mut().for_each(|side| side.add_cost(cost)),
             Self::Case(branches, _) => {
@@ -139,6 +157,7 @@ impl<'a> Term<'a> {
                     cell => (0..batch.len()).for_each(|_| to.push(cell)),
                 }
             }
+            Self::Linear(linear) => linear.eval(batch, to),
             Self::Call(call) => call.eval(batch, to)?,
             Self::Memoized(memoized) => memoized.eval(batch, to)?,
             Self::Column(column) => batch.values(column, to),

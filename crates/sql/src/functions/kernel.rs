@@ -79,6 +79,18 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>
     Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
 }
 
+/// What is null in just the rows in which `value` is. A column can tell that without computing anything.
+pub fn null_source(value: &Expr) -> &Expr {
+    /// These give null only for null.
+    const STRICT: [&str; 8] = ["btrim", "initcap", "length", "lower", "ltrim", "reverse", "rtrim", "upper"];
+    match value {
+        Expr::Call(call) if call.arguments.len() == 1 && STRICT.contains(&call.name.as_str()) => {
+            null_source(&call.arguments[0])
+        }
+        _ => value,
+    }
+}
+
 enum Body {
     Function(Arc<ScalarUDF>),
     Cast(CastOptions<'static>),

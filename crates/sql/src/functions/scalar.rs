@@ -37,6 +37,14 @@ pub struct Definition {
     count: RangeInclusive<usize>,
     gives: ColumnType,
     body: fn(&Call) -> Result<Value>,
+    /// For a function of one argument: the same as `body`, for many rows at once.
+    for_array: Option<fn(&ArrayRef) -> ArrayRef>,
+}
+
+impl Definition {
+    pub const fn with_array_form(self, for_array: fn(&ArrayRef) -> ArrayRef) -> Self {
+        Self { for_array: Some(for_array), ..self }
+    }
 }
 
 pub const fn define(
@@ -46,7 +54,7 @@ pub const fn define(
     gives: ColumnType,
     body: fn(&Call) -> Result<Value>,
 ) -> Definition {
-    Definition { names, takes, count, gives, body }
+    Definition { names, takes, count, gives, body, for_array: None }
 }
 
 /// One row's arguments.
@@ -239,6 +247,10 @@ impl ScalarUDFImpl for Scalar {
     }
 
     fn invoke_with_args(&self, batch: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if let (Some(for_array), [ColumnarValue::Array(array)]) = (self.definition.for_array, &batch.args[..]) {
+            spend(array.to_data().get_slice_memory_size()?)?;
+            return Ok(ColumnarValue::Array(for_array(array)));
+        }
         let constant = |argument: &ColumnarValue| match argument {
             ColumnarValue::Scalar(scalar) => values::value(scalar).ok_or_else(wrong_type),
             ColumnarValue::Array(_) => Ok(Value::Null),

@@ -6,7 +6,11 @@ use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
     Value,
 };
-use datafusion::error::Result;
+use datafusion::{
+    arrow::array::{Array, ArrayRef, AsArray, Int64Array},
+    error::Result,
+};
+use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
 pub const GROWING: [&str; 7] = ["concat", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
@@ -15,7 +19,8 @@ pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),
     define("length strlen char_length character_length", &[Text], 1..=1, Long, |c| {
         Ok(Value::Long(c.text(0).chars().count() as i64))
-    }),
+    })
+    .with_array_form(lengths),
     define("strpos", &[Text, Text], 2..=2, Long, |c| {
         Ok(Value::Long(c.text(0).find(c.text(1)).map_or(0, |at| c.text(0)[..at].chars().count() as i64 + 1)))
     }),
@@ -47,6 +52,15 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
     define("like_escape", &[Text, Text], 2..=2, Text, like_escape),
 ];
+
+fn lengths(texts: &ArrayRef) -> ArrayRef {
+    let texts = texts.as_string::<i32>();
+    let count = |row| match texts.value(row) {
+        text if text.is_ascii() => text.len() as i64,
+        text => text.chars().count() as i64,
+    };
+    Arc::new(Int64Array::new((0..texts.len()).map(count).collect(), texts.nulls().cloned()))
+}
 
 fn concat(call: &Call) -> Result<Value> {
     let Some(parts) = (0..call.count()).map(|place| call.optional_text(place)).collect::<Option<Vec<_>>>() else {

@@ -12,7 +12,14 @@ use baton_types::{
     time::{DAY, HOUR, MINUTE, Period, SECOND},
 };
 use chrono::{Datelike, SecondsFormat, Timelike};
-use datafusion::error::Result;
+use datafusion::{
+    arrow::{
+        array::AsArray,
+        datatypes::{Int64Type, TimestampMillisecondType},
+    },
+    error::Result,
+};
+use std::sync::Arc;
 
 /// How a string becomes a time, and what it does with a fraction of a millisecond.
 pub const ROUND_DOWN: &str = "to_timestamp";
@@ -74,8 +81,12 @@ pub const FUNCTIONS: &[Definition] = &[
             None => time.to_rfc3339_opts(SecondsFormat::Millis, false),
         }))
     }),
-    define("millis_to_timestamp", &[Long], 1..=1, Timestamp, |c| Ok(Value::Long(c.long(0)))),
-    define("timestamp_to_millis", &[Timestamp], 1..=1, Long, |c| Ok(Value::Long(c.long(0)))),
+    define("millis_to_timestamp", &[Long], 1..=1, Timestamp, |c| Ok(Value::Long(c.long(0)))).with_array_form(
+        |millis| Arc::new(millis.as_primitive::<Int64Type>().reinterpret_cast::<TimestampMillisecondType>()),
+    ),
+    define("timestamp_to_millis", &[Timestamp], 1..=1, Long, |c| Ok(Value::Long(c.long(0)))).with_array_form(|times| {
+        Arc::new(times.as_primitive::<TimestampMillisecondType>().reinterpret_cast::<Int64Type>())
+    }),
     define("interval_start", &[Text], 1..=1, Timestamp, |c| {
         Ok(Value::Long(calendar::interval(c.text(0), c.query_zone())?.from))
     }),

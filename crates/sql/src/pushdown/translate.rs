@@ -86,7 +86,7 @@ impl Translator<'_> {
     fn is_null(self, expr: &Expr) -> Option<Condition> {
         match hole(expr) {
             Some(hole) => Some(Condition::Is(hole, Value::Null)),
-            None => Some(Condition::Fixed(Filter::IsNull(self.operand(expr)?))),
+            None => Some(Condition::Fixed(template::is_null(&self.operand(expr)?))),
         }
     }
 

@@ -109,8 +109,8 @@ const GRAMMAR: &[(&str, &str)] = &[
         "long_call",
         "STRPOS(domain, '.')\nSTRPOS({string}, {string})\nPARSE_LONG(LEFT({string}, 2), 16)\nTRY_CAST({string} AS BIGINT)
         CAST(price AS BIGINT)\nCAST(won AS BIGINT)\nGREATEST({long}, {long})\nLEAST({long}, {n})\nROUND({long} * 7, -1)
-        BITWISE_AND({long}, big) % 100\nBITWISE_OR({long}, {n})\nBITWISE_XOR({long}, {long})\nBITWISE_COMPLEMENT({long})
-        BITWISE_SHIFT_LEFT({long}, {n})\nBITWISE_SHIFT_RIGHT({long}, cost)\nBITWISE_CONVERT_DOUBLE_TO_LONG_BITS({double}) % 97
+        (BITWISE_AND({long}, big) % 100)\nBITWISE_OR({long}, {n})\nBITWISE_XOR({long}, {long})\nBITWISE_COMPLEMENT({long})
+        BITWISE_SHIFT_LEFT({long}, {n})\nBITWISE_SHIFT_RIGHT({long}, cost)\n(BITWISE_CONVERT_DOUBLE_TO_LONG_BITS({double}) % 97)
         TIMESTAMPDIFF(HOUR, {time}, {time})\nEXTRACT(MILLISECOND FROM {time})\nEXTRACT(DOW FROM {time})",
     ),
     (

@@ -4,6 +4,7 @@ mod cache;
 mod cases;
 mod engine;
 mod fixture;
+mod functions;
 mod generated;
 mod hostile;
 mod moving;

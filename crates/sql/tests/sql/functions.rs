@@ -1,0 +1,58 @@
+//! Functions in scans, over enough rows for full batches, and for what is remembered of each value to outgrow its room.
+
+use crate::fixture::{Fixture, lines};
+use baton_sql::Options;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use serde_json::json;
+
+const ROWS: i64 = 15_000;
+
+fn event(row: i64, random: &mut StdRng) -> String {
+    let mut event = json!({
+        "domain": format!("Ünï-{}.Example", random.random_range(0..4_000)),
+        "Country": (["de", "DE", "日本", ""][random.random_range(0..4)]),
+        "cost": random.random_range(-5..900),
+        "big": random.random_range(0..1_i64 << 40),
+        "price": f64::from(random.random_range(0..90_000)) / 100.0,
+    });
+    event.as_object_mut().unwrap().retain(|_, _| random.random_bool(0.8));
+    // From before 1970 until after it.
+    event["__time"] = json!((row - ROWS / 2) * 37_001);
+    event.to_string()
+}
+
+#[tokio::test]
+async fn many_rows_give_the_same_in_a_scan_as_above_it() {
+    let mut random = StdRng::seed_from_u64(0);
+    let fixture = Fixture::new(&(0..ROWS).map(|row| event(row, &mut random)).collect::<Vec<_>>());
+    let values = [
+        "LOWER(domain)",
+        "COALESCE(UPPER(Country), domain, 'none')",
+        "REGEXP_EXTRACT(domain, '-(\\d)', 1)",
+        "LENGTH(domain)",
+        "RIGHT(REPEAT(domain, 100) || COALESCE(Country, ''), 12)",
+        "FLOOR(4 * LOG10(price + 1))",
+        "big % 50",
+        "(big + cost) % 5000",
+        "cost * 3",
+        "CASE WHEN price < 10 THEN 0 WHEN big > 99999999999 THEN cost END",
+        "CASE WHEN cost >= 5 OR cost IS NULL THEN SQRT(cost - 5) END",
+        "EXTRACT(HOUR FROM __time)",
+        "TIMESTAMP_TO_MILLIS(__time) / 3600000",
+        "FLOOR(EXTRACT(EPOCH FROM __time) / 3600)",
+    ];
+    let forms = [
+        "SELECT @, COUNT(*), SUM(cost) FROM events GROUP BY 1 ORDER BY 1",
+        "SELECT @, COUNT(*) FROM events WHERE __time >= TIMESTAMP '1970-01-01' AND price > 100 GROUP BY 1 ORDER BY 1",
+        "SELECT Country, MIN(@), COUNT(DISTINCT @) FROM events GROUP BY 1 ORDER BY 1",
+        "SELECT COUNT(*), SUM(cost) FROM events WHERE CAST(@ AS VARCHAR) LIKE '%1%'",
+    ];
+    for value in values {
+        for sql in forms.map(|form| form.replace('@', value)) {
+            let answer = async |sql: &str| lines(&fixture.run(sql, &[], Options::default()).await.unwrap());
+            assert!(answer(&sql).await == answer(&sql.replace("events", "sys.plain")).await, "{sql}");
+            let scan = fixture.scans.lock().pop().unwrap().scan;
+            assert!(scan.top.is_some() || !scan.filter.is_true(), "{sql} was not pushed down");
+        }
+    }
+}
