@@ -63,8 +63,10 @@ expressions. The true worst case of `REGEXP_REPLACE` is the square of the text t
 ordinary queries would be refused. Their steps are sized for ordinary input instead. Each search reports its worst case as it starts,
 and a single one that could take over about 0.6 s is refused. Such scans never run on a network thread.
 
-At first a runaway was stopped only at its deadline, and until then it kept every thread of a data node. In `audit/run --hostile`
-an ordinary query then waited 53 s. Now a step whose functions take 0.4 s of CPU is refused (`work_budget::watched`).
+At first a runaway was stopped only at its deadline, and until then it kept a data node's threads from other long scans. We looked because
+an ordinary query once waited 53 s in `audit/run --hostile`; that run's seed was not kept, so this cause is likely but not proven. Beside four
+runaways with a deadline of 10 s, a `COUNT(DISTINCT)` took 9.6 s. Now a step whose functions take 0.4 s of CPU is refused
+(`work_budget::watched`), and it takes 3.1 s, since the runaways are refused one after the other. Quick scans were not held up either way.
 
 ## Other people's buckets
 
