@@ -93,7 +93,7 @@ impl World {
     }
 
     pub fn place(&mut self, files: &[PartFile]) {
-        let load = LoadId(0);
+        let load = LoadId(self.catalog.version.0);
         let loading = vec![
             TableOp::BeginLoad { load, replace: None },
             TableOp::Stage { load, files: files.to_vec() },
