@@ -67,12 +67,12 @@ groups:
         expr: sum(rate(baton_queries_total{outcome=~"overloaded|deadline"}[5m])) / sum(rate(baton_queries_total[5m])) > 0.01
         for: 5m
         labels: {severity: warn}
-        annotations: {summary: "Queries are refused or run out of time. See sys.queries and `baton advise`."}
+        annotations: {summary: "Queries are refused or run out of time. See sys.queries and sys.tuning."}
       - alert: BatonSlowQueries
         expr: histogram_quantile(0.99, sum by (le) (rate(baton_query_seconds_bucket[5m]))) > 1
         for: 15m
         labels: {severity: warn}
-        annotations: {summary: "The 99th percentile is above a second. See sys.queries and `baton advise`."}
+        annotations: {summary: "The 99th percentile is above a second. See sys.queries and sys.tuning."}
       - alert: BatonPanic
         expr: increase(baton_panics_total[10m]) > 0
         labels: {severity: warn}

@@ -74,6 +74,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: confirm, in: query, schema: {type: boolean, default: false}}
+        - {name: If-Match, in: header, description: "The ETag from reading the table; 409 if it has changed since", schema: {type: string}}
       requestBody: *table_body
       responses: {"200": {$ref: "#/components/responses/Destroyed"}, default: *error}
     delete:
@@ -83,7 +84,7 @@ paths:
   /v1/tables/{table}/advice:
     parameters: [*table]
     get:
-      summary: The table file that recent queries call for
+      summary: The table file with what tuning would choose now
       parameters: [{name: budget, in: query, schema: {type: number, default: 0.5}}]
       responses: *table_reply
   /v1/tables/{table}/offsets:
@@ -328,7 +329,7 @@ components:
         stats:
           description: All are null if a row filter applied
           type: object
-          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic, partitioned_bytes: *statistic}
+          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic, cpu_us: *statistic, partitioned_bytes: *statistic}
         query_id: *string
     Table:
       type: object

@@ -23,6 +23,11 @@ impl Credential {
         Self(Some((name.into(), hash(token))))
     }
 
+    /// What stands for it in the query log.
+    pub fn log_tag(&self) -> u64 {
+        self.0.as_ref().map_or(0, |(_, token_hash)| baton_broker::user_tag(token_hash))
+    }
+
     /// Whom it claims to be.
     pub fn name(&self) -> Option<&Arc<str>> {
         self.0.as_ref().map(|(name, _)| name)

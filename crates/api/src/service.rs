@@ -111,7 +111,8 @@ impl Service {
             }))),
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
-        let answer = Abortable::new(self.broker.query_with_catalog(query.options, work), cancelled).await;
+        let options = QueryOptions { user: query.by.log_tag(), ..query.options };
+        let answer = Abortable::new(self.broker.query_with_catalog(options, work), cancelled).await;
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
             QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
             other => other.into(),

@@ -5,7 +5,6 @@
 //!          one version  cached partials  each piece once  by `peers`' health
 //! ```
 
-mod advise;
 mod exchange;
 mod gather;
 mod memory;
@@ -18,6 +17,7 @@ mod reuse;
 mod route;
 mod system;
 mod trace;
+mod tuning;
 mod way;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
@@ -42,6 +42,7 @@ pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use exchange::Partitioning;
 pub use reuse::Tending;
 pub use trace::Stats;
+pub use tuning::{TuningConfig, report::user_tag};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -60,6 +61,7 @@ pub struct Config {
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
     pub tending: Tending,
+    pub tuning: TuningConfig,
 }
 
 impl Config {
@@ -75,6 +77,7 @@ impl Config {
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
             tending: Tending::default(),
+            tuning: TuningConfig::default(),
         }
     }
 }
@@ -87,6 +90,9 @@ pub struct QueryOptions {
     pub allow_partial: bool,
     pub cache: bool,
     pub summaries: bool,
+    /// Whether its scans go into the query log, and the [`user_tag`] that they have there.
+    pub is_logged: bool,
+    pub user: u64,
 }
 
 impl QueryOptions {
@@ -94,7 +100,15 @@ impl QueryOptions {
     pub const LONGEST: Duration = Duration::from_secs(300);
 
     pub fn new(id: QueryId) -> Self {
-        Self { id, timeout: Duration::from_secs(30), allow_partial: false, cache: true, summaries: true }
+        Self {
+            id,
+            timeout: Duration::from_secs(30),
+            allow_partial: false,
+            cache: true,
+            summaries: true,
+            is_logged: true,
+            user: 0,
+        }
     }
 }
 
@@ -144,7 +158,8 @@ pub struct Broker {
     running: Semaphore,
     gate: overload::Gate,
     partitioning: Partitioning,
-    recent: advise::Recent,
+    tuning: TuningConfig,
+    query_log: tuning::QueryLog,
 }
 
 impl Broker {
@@ -155,6 +170,7 @@ impl Broker {
         replica: Arc<Replica>,
         deep: Arc<dyn Store>,
     ) -> Arc<Self> {
+        let name = config.node.name.clone();
         let broker = Arc::new(Self {
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             peers: Peers::new(env.clone(), transport),
@@ -167,12 +183,15 @@ impl Broker {
             running: Semaphore::new(config.max_queries),
             partitioning: config.partitioning,
             gate: overload::Gate::default(),
-            recent: advise::Recent::default(),
+            tuning: config.tuning,
+            query_log: tuning::QueryLog::new(&name, config.tuning.log_bytes, config.tuning.log_retention, env.random()),
             env,
             replica,
             deep,
         });
         broker.env.start(reuse::keep_tending(broker.clone()));
+        broker.env.start(tuning::keep_saving_log(broker.clone()));
+        broker.env.start(tuning::keep_tuning(broker.clone(), name));
         broker
     }
 

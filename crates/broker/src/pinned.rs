@@ -1,6 +1,6 @@
 //! One query's view of the cluster: one catalog version, one `NOW()`.
 
-use crate::{Broker, QueryOptions, Stats, exchange::GroupBy, gather::Reader, system, trace::Trace};
+use crate::{Broker, QueryOptions, Stats, exchange::GroupBy, gather::Reader, system, trace::Trace, tuning::Recording};
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
@@ -105,7 +105,7 @@ impl Snapshot for Pinned {
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         let (mut reader, intervals) = self.reader(scan)?;
-        self.broker.recent.note(self.options.id, reader.table.id, &scan.scan, intervals.hull());
+        let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
         let rows = match intervals.as_slice() {
             [window] if self.options.cache => self.broker.windows.answer(&reader, *window, self.now).await,
             _ => reader.answer(&intervals).await,
@@ -115,16 +115,19 @@ impl Snapshot for Pinned {
             Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
             failed => failed,
         };
-        let rows = match rows {
-            Err(error @ QueryError::TooLarge(_)) => {
-                let plan = Plan::new(&scan.scan, &scan.stages).ok_or(error)?;
+        let is_too_large = matches!(rows, Err(QueryError::TooLarge(_)));
+        let rows = match is_too_large.then(|| Plan::new(&scan.scan, &scan.stages)).flatten() {
+            Some(plan) => {
                 // A new reader holds none of the memory that this one reserved.
                 reader = self.reader(scan)?.0;
-                Box::pin(GroupBy { reader: &reader, intervals: &intervals, plan }.answer()).await?
+                Box::pin(GroupBy { reader: &reader, intervals: &intervals, plan }.answer()).await
             }
-            rows => rows?,
+            None => rows,
         };
-        self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
+        let trace = reader.trace.into_inner();
+        recording.finish(rows.as_ref().map(|_| &trace));
+        let rows = rows?;
+        self.finished.lock().push((scan.clone(), trace));
         Ok(rows)
     }
 
@@ -140,12 +143,20 @@ impl Snapshot for Pinned {
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {
         let Ok((reader, intervals)) = self.reader(scan) else { return Vec::new() };
-        if let Some((_, trace)) = self.finished.lock().iter().find(|(ran, _)| ran == scan) {
-            return trace.describe(reader.table, true);
+        let plan = reader.plan(&intervals);
+        let (mut lines, raw_rows) = match self.finished.lock().iter().find(|(ran, _)| ran == scan) {
+            Some((_, trace)) => (trace.describe(reader.table, true), trace.read().raw),
+            None => {
+                let mut trace = Trace::default();
+                trace.planned(&plan);
+                let raw = plan.parts.iter().filter(|planned| planned.summary().is_none());
+                (trace.describe(reader.table, false), raw.map(|planned| planned.part.rows()).sum())
+            }
+        };
+        if raw_rows >= self.broker.tuning.min_rows {
+            lines.extend(baton_tuning::suggestions(&scan.scan, reader.table));
         }
-        let mut trace = Trace::default();
-        trace.planned(&reader.plan(&intervals));
-        trace.describe(reader.table, false)
+        lines
     }
 
     fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
@@ -153,13 +164,13 @@ impl Snapshot for Pinned {
     }
 
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
-        let (rows, memory) = system::read(name, &self.broker, self.catalog.clone()).await?;
+        let (rows, memory) = system::read(name, &self.broker, self.catalog.clone(), None).await?;
         self.system_memory.lock().push(memory);
         Ok(rows)
     }
 
     async fn system_table_about(&self, name: &str, tables: &BTreeSet<String>) -> Result<RecordBatch, QueryError> {
-        let (rows, memory) = system::read_about(name, tables, &self.broker, &self.catalog).await?;
+        let (rows, memory) = system::read_about(name, tables, self.options.user, &self.broker, &self.catalog).await?;
         self.system_memory.lock().push(memory);
         Ok(rows)
     }

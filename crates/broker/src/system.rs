@@ -1,9 +1,12 @@
 //! The tables in the schema `sys`: the catalog and the leader's status, in plain sight.
 
-use crate::Broker;
-use arrow_array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
+use crate::{Broker, tuning::report};
+use arrow_array::{
+    ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray,
+};
 use arrow_schema::SchemaRef;
 use baton_catalog::{Catalog, Part, Table};
+use baton_tuning::log::LoggedScan;
 use baton_types::{Content, EnvExt, Interval, Level, Millis, NodeId, QueryError, TableId, in_flight::Reservation};
 use baton_wire::{Ingestion, Status};
 use std::{
@@ -11,49 +14,87 @@ use std::{
     sync::{Arc, LazyLock},
 };
 
-/// A table's name, whether it needs the leader's status, and how it is made.
-type Definition = (&'static str, bool, fn(&Catalog, &Status) -> RecordBatch);
+/// How a system table is made, which says what it needs beside the catalog.
+#[derive(Clone, Copy)]
+enum Maker {
+    Catalog(fn(&Catalog) -> RecordBatch),
+    Status(fn(&Catalog, &Status) -> RecordBatch),
+    /// From the whole log, of which it shows only sums.
+    LogTotals(fn(&Catalog, &[LoggedScan]) -> RecordBatch),
+    /// From those entries of the log that the reader may see.
+    LogEntries(fn(&Catalog, &[LoggedScan]) -> RecordBatch),
+}
+
+impl Maker {
+    fn make(self, catalog: &Catalog, status: &Status, log: &[LoggedScan]) -> RecordBatch {
+        match self {
+            Self::Catalog(make) => make(catalog),
+            Self::Status(make) => make(catalog, status),
+            Self::LogTotals(make) | Self::LogEntries(make) => make(catalog, log),
+        }
+    }
+}
 
 /// The first column of each system table whose rows are about tables.
-const TABLE_NAME: &str = "table_name";
+pub(crate) const TABLE_NAME: &str = "table_name";
 
 /// Reserved for each row of `sys.segments` before it is made: about twice a usual row, as arrays grow by doubling.
 const SEGMENT_ROW_BYTES: usize = 400;
+/// A reader of the query log has this broker's sample and that of the others.
+const LOG_COPIES: usize = 2;
 
-const TABLES: [Definition; 7] = [
-    ("segments", false, segments),
-    ("masks", false, masks),
-    ("rejected", false, rejected),
-    ("skips", false, skips),
-    ("partitions", true, partitions),
-    ("nodes", true, nodes),
-    ("jobs", true, jobs),
+const TABLES: [(&str, Maker); 9] = [
+    ("segments", Maker::Catalog(segments)),
+    ("masks", Maker::Catalog(masks)),
+    ("rejected", Maker::Catalog(rejected)),
+    ("skips", Maker::Catalog(skips)),
+    ("partitions", Maker::Status(partitions)),
+    ("nodes", Maker::Status(nodes)),
+    ("jobs", Maker::Status(jobs)),
+    ("tuning", Maker::LogTotals(report::tuning)),
+    ("query_log", Maker::LogEntries(report::query_log)),
 ];
 
 pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
     static SCHEMAS: LazyLock<Vec<(&str, SchemaRef)>> = LazyLock::new(|| {
-        TABLES.iter().map(|(name, _, make)| (*name, make(&Catalog::default(), &Status::default()).schema())).collect()
+        let schema = |maker: &Maker| maker.make(&Catalog::default(), &Status::default(), &[]).schema();
+        TABLES.iter().map(|(name, maker)| (*name, schema(maker))).collect()
     });
     SCHEMAS.clone()
 }
 
 /// The rows come with the memory that they take.
+/// With `only_user`, the scans of other users are left out.
 pub(crate) async fn read(
     name: &str,
     broker: &Broker,
     catalog: Arc<Catalog>,
+    only_user: Option<u64>,
 ) -> Result<(RecordBatch, Reservation), QueryError> {
     let unknown = || QueryError::Invalid(format!("there is no table sys.{name}"));
-    let &(_, needs_status, make) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
-    let status = match needs_status {
-        true => broker.status().await.map_err(|error| QueryError::Unavailable(error.to_string()))?,
-        false => Status::default(),
-    };
+    let &(_, maker) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
     // The other tables have a bounded number of rows for each table, partition or node.
     let parts: usize = catalog.tables.values().map(|table| table.timeline.len()).sum();
-    let mut memory = Reservation::new(if name == "segments" { parts * SEGMENT_ROW_BYTES } else { 0 })?;
+    let mut memory = Reservation::new(match maker {
+        Maker::LogTotals(_) | Maker::LogEntries(_) => LOG_COPIES * broker.tuning.log_bytes,
+        _ if name == "segments" => parts * SEGMENT_ROW_BYTES,
+        _ => 0,
+    })?;
+    let (mut status, mut log) = (Status::default(), Vec::new());
+    match maker {
+        Maker::Catalog(_) => {}
+        Maker::Status(_) => {
+            status = broker.status().await.map_err(|error| QueryError::Unavailable(error.to_string()))?
+        }
+        Maker::LogTotals(_) | Maker::LogEntries(_) => {
+            log = broker.query_log.read(broker).await.map_err(|error| QueryError::Unavailable(error.to_string()))?;
+        }
+    }
+    if let (Maker::LogEntries(_), Some(user)) = (maker, only_user) {
+        log.retain(|entry| entry.user == user);
+    }
     let build = move || {
-        let rows = make(&catalog, &status);
+        let rows = maker.make(&catalog, &status, &log);
         let bytes = rows.get_array_memory_size();
         memory.shrink_to(bytes);
         memory.grow(bytes - memory.bytes())?;
@@ -62,10 +103,11 @@ pub(crate) async fn read(
     broker.env.compute(build).await
 }
 
-/// Reads a system table from a copy of the catalog that has only `tables`.
+/// Reads a system table from a copy of the catalog that has only `tables`, for a user who is no admin.
 pub(crate) async fn read_about(
     name: &str,
     tables: &BTreeSet<String>,
+    user: u64,
     broker: &Broker,
     catalog: &Catalog,
 ) -> Result<(RecordBatch, Reservation), QueryError> {
@@ -76,17 +118,17 @@ pub(crate) async fn read_about(
     for table in catalog.tables.values().filter(|table| !tables.contains(&table.spec.name)) {
         visible.tables.remove(&table.id);
     }
-    read(name, broker, Arc::new(visible)).await
+    read(name, broker, Arc::new(visible), Some(user)).await
 }
 
 /// Builds a table a column at a time.
-struct Columns<R> {
+pub(crate) struct Columns<R> {
     rows: Vec<R>,
     columns: Vec<(&'static str, ArrayRef, bool)>,
 }
 
 impl<R> Columns<R> {
-    fn of(rows: impl IntoIterator<Item = R>) -> Self {
+    pub fn of(rows: impl IntoIterator<Item = R>) -> Self {
         Self { rows: rows.into_iter().collect(), columns: Vec::new() }
     }
 
@@ -95,33 +137,37 @@ impl<R> Columns<R> {
         self
     }
 
-    fn text<T: Into<Option<String>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+    pub fn text<T: Into<Option<String>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
         self.with(name, |rows| Arc::new(StringArray::from_iter(rows.iter().map(|row| value(row).into()))))
     }
 
-    fn long<T: Into<Option<u64>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+    pub fn long<T: Into<Option<u64>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
         self.with(name, |rows| Arc::new(Int64Array::from_iter(rows.iter().map(|row| Some(value(row).into()? as i64)))))
     }
 
-    fn time<T: Into<Option<Millis>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+    pub fn double(self, name: &'static str, value: impl Fn(&R) -> f64) -> Self {
+        self.with(name, |rows| Arc::new(Float64Array::from_iter_values(rows.iter().map(value))))
+    }
+
+    pub fn time<T: Into<Option<Millis>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
         self.with(name, |rows| Arc::new(TimestampMillisecondArray::from_iter(rows.iter().map(|row| value(row).into()))))
     }
 
-    fn flag(self, name: &'static str, value: impl Fn(&R) -> bool) -> Self {
+    pub fn flag(self, name: &'static str, value: impl Fn(&R) -> bool) -> Self {
         self.with(name, |rows| Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(value(row))))))
     }
 
-    fn interval(self, value: impl Fn(&R) -> Interval) -> Self {
+    pub fn interval(self, value: impl Fn(&R) -> Interval) -> Self {
         self.time("start_time", |row| value(row).from).time("end_time", |row| value(row).to)
     }
 
-    fn done(self) -> RecordBatch {
+    pub fn done(self) -> RecordBatch {
         RecordBatch::try_from_iter_with_nullable(self.columns).expect("the columns are equally long")
     }
 }
 
 /// A row for each item of each table, with the table's name as the first column.
-fn per_table<'a, I: IntoIterator>(
+pub(crate) fn per_table<'a, I: IntoIterator>(
     catalog: &'a Catalog,
     items: impl Fn(&'a Table) -> I,
 ) -> Columns<(&'a Table, I::Item)> {
@@ -137,7 +183,7 @@ fn joined(items: impl Iterator<Item = String>) -> Option<String> {
     items.reduce(|all, item| all + ", " + &item)
 }
 
-fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
+fn segments(catalog: &Catalog) -> RecordBatch {
     let sections = |table: &Table, part: &Part| {
         let Content::Summaries(sections) = &part.file.content else { return None };
         joined(sections.iter().filter_map(|section| {
@@ -162,7 +208,7 @@ fn segments(catalog: &Catalog, _: &Status) -> RecordBatch {
         .done()
 }
 
-fn masks(catalog: &Catalog, _: &Status) -> RecordBatch {
+fn masks(catalog: &Catalog) -> RecordBatch {
     per_table(catalog, |table| &table.masks)
         .long("version", |(_, mask)| mask.version.0)
         .time("committed", |(_, mask)| mask.at)
@@ -174,7 +220,7 @@ fn masks(catalog: &Catalog, _: &Status) -> RecordBatch {
         .done()
 }
 
-fn rejected(catalog: &Catalog, _: &Status) -> RecordBatch {
+fn rejected(catalog: &Catalog) -> RecordBatch {
     per_table(catalog, |table| &table.rejects)
         .long("log_partition", |(_, reject)| u64::from(reject.partition.0))
         .long("log_offset", |(_, reject)| reject.offset.0)
@@ -183,7 +229,7 @@ fn rejected(catalog: &Catalog, _: &Status) -> RecordBatch {
         .done()
 }
 
-fn skips(catalog: &Catalog, _: &Status) -> RecordBatch {
+fn skips(catalog: &Catalog) -> RecordBatch {
     per_table(catalog, |table| table.partitions().flat_map(|(id, tail)| tail.skips.iter().map(move |skip| (id, skip))))
         .long("log_partition", |(_, (partition, _))| u64::from(partition.0))
         .time("committed", |(_, (_, skip))| skip.at)

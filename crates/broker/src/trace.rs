@@ -2,8 +2,9 @@
 
 use crate::way::Way;
 use baton_catalog::{Plan, Table};
-use baton_types::{Level, NodeId, SummaryId};
+use baton_types::{ChoiceId, Interval, Level, NodeId, SummaryId};
 use baton_wire::RowsRead;
+use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -12,6 +13,8 @@ pub struct Stats {
     pub rows_read: u64,
     pub pieces: u64,
     pub nodes: u64,
+    /// What the nodes spent on reading rows.
+    pub cpu_us: u64,
     /// Of the groups that nodes partitioned, because there were too many for one table.
     pub partitioned_bytes: u64,
 }
@@ -23,6 +26,7 @@ impl Stats {
             stats.rows_read += trace.read.raw + trace.read.summarised;
             stats.pieces += trace.raw_files + trace.tails + trace.summaries.values().sum::<u64>();
             stats.partitioned_bytes += trace.run_bytes;
+            stats.cpu_us += trace.read.cpu_us;
             nodes.extend(&trace.nodes);
         }
         Self { nodes: nodes.len() as u64, ..stats }
@@ -33,6 +37,8 @@ impl Stats {
 pub(crate) struct Trace {
     /// What the cache supplied.
     pub reused: Option<&'static str>,
+    /// What the cache left to be read, if it was asked and had no whole result.
+    pub uncached: Option<SmallVec<[Interval; 2]>>,
     pub second_tries: u64,
     /// If it was partitioned: its steps, the bytes of their runs, and how many of those were on disk.
     steps: u64,
@@ -58,6 +64,16 @@ impl Trace {
         }
     }
 
+    pub fn read(&self) -> RowsRead {
+        self.read
+    }
+
+    pub fn summaries_read(&self) -> Vec<SummaryId> {
+        let mut ids: Vec<_> = self.summaries.keys().map(|(id, _)| *id).collect();
+        ids.dedup();
+        ids
+    }
+
     /// What has been read so far, in rows that were scanned in order.
     pub fn effort(&self) -> u64 {
         const INDEXED_ROW: u64 = 20;
@@ -72,6 +88,8 @@ impl Trace {
         self.read.raw += read.raw;
         self.read.summarised += read.summarised;
         self.read.indexed += read.indexed;
+        self.read.selected += read.selected;
+        self.read.cpu_us += read.cpu_us;
         if !self.nodes.contains(&node) {
             self.nodes.push(node);
         }
@@ -107,9 +125,14 @@ impl Trace {
             let level = level.map(|level| format!(" per {}", level.name())).unwrap_or_default();
             lines.push(format!("{summary}{level}: {pieces} pieces"));
         }
+        for note in
+            self.summaries_read().into_iter().filter_map(|id| table.physical.choices.notes.note(&ChoiceId::Summary(id)))
+        {
+            lines.push(format!("chosen by tuning: {}", note.reason));
+        }
         lines.push(format!("raw: {} files, {} tails", self.raw_files, self.tails));
         if ran {
-            let RowsRead { raw, summarised, indexed } = self.read;
+            let RowsRead { raw, summarised, indexed, .. } = self.read;
             lines.push(format!(
                 "read: {raw} raw rows ({indexed} by an index), {summarised} summary rows, on {} nodes, {} second tries",
                 self.nodes.len(),

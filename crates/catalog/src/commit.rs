@@ -176,6 +176,11 @@ pub enum TableOp {
         inputs: Vec<FileId>,
         file: PartFile,
     },
+    /// An update, if the table's definition is still the one that was committed at `declared_at`.
+    UpdateIfUnchanged {
+        declared_at: Version,
+        spec: Arc<TableSpec>,
+    },
 }
 
 /// Why an op changed nothing.
@@ -296,7 +301,7 @@ impl Catalog {
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
                 self.last_table = id;
-                self.tables.insert(id, Arc::new(Table::new(id, spec)?));
+                self.tables.insert(id, Arc::new(Table::new(id, spec, self.version)?));
             }
             Op::DropTable(id) => {
                 let table = self.tables.remove(&id).ok_or_else(no_table)?;

@@ -18,6 +18,8 @@ pub struct Table {
     pub id: TableId,
     /// As its owner declared it. Files are written by [`Physical::spec`].
     pub spec: Arc<TableSpec>,
+    /// The version that created or last updated `spec`. Clients know it as the revision, or the `ETag`.
+    pub declared_at: Version,
     pub physical: Arc<Physical>,
     /// By partition.
     pub tails: Vec<Arc<Tail>>,
@@ -64,10 +66,11 @@ impl Load {
 }
 
 impl Table {
-    pub(crate) fn new(id: TableId, spec: Arc<TableSpec>) -> Result<Self, Refusal> {
+    pub(crate) fn new(id: TableId, spec: Arc<TableSpec>, declared_at: Version) -> Result<Self, Refusal> {
         let mut table = Self {
             id,
             spec: spec.clone(),
+            declared_at,
             physical: Arc::new(Physical::of(&spec)?),
             tails: Vec::new(),
             timeline: Timeline::default(),
@@ -121,8 +124,17 @@ impl Table {
                 }
                 let moves_horizon = (spec.retention, spec.chunk) != (self.spec.retention, self.spec.chunk);
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
-                self.spec = spec;
+                (self.spec, self.declared_at) = (spec, step.version);
                 if moves_horizon { self.apply_retention(self.expiry.clock, step) } else { Ok(()) }
+            }
+            TableOp::UpdateIfUnchanged { declared_at, spec } => {
+                require!(
+                    declared_at == self.declared_at,
+                    Stale,
+                    "somebody else has changed the table since revision {declared_at}; read it again, at revision {}",
+                    self.declared_at
+                );
+                self.perform(TableOp::Update(spec), step)
             }
             TableOp::Partitions(count) => {
                 require!(count <= TableSpec::MAX_PARTITIONS, Invalid, "{count} partitions are too many");

@@ -2,7 +2,7 @@
 
 use crate::security;
 use anyhow::Context;
-use reqwest::{Method, RequestBuilder, Url};
+use reqwest::{Method, RequestBuilder, Url, header::ETAG};
 use serde_json::Value;
 use std::{path::PathBuf, time::Duration};
 
@@ -108,6 +108,11 @@ impl Client {
     }
 
     pub async fn send(&self, request: RequestBuilder) -> Result<Value, Failure> {
+        self.send_for_etag(request).await.map(|(body, _)| body)
+    }
+
+    /// Also gives the reply's `ETag`, without its quotes.
+    pub async fn send_for_etag(&self, request: RequestBuilder) -> Result<(Value, Option<String>), Failure> {
         let broker = self.url.origin().ascii_serialization();
         let broken = |error: reqwest::Error| {
             let (unsent, error) = (error.is_connect(), anyhow::Error::from(error));
@@ -124,11 +129,12 @@ impl Client {
         };
         let response = request.send().await.map_err(broken)?;
         let status = response.status();
+        let etag = response.headers().get(ETAG).and_then(|tag| Some(tag.to_str().ok()?.trim_matches('"').to_owned()));
         let body: Value = serde_json::from_slice(&response.bytes().await.map_err(broken)?)
             .map_err(|_| Failure::Unknown(format!("{broker} answered {status}, but not as a broker; check --url")))?;
         let field = |name: &str| body[name].as_str().unwrap_or(status.as_str()).to_owned();
         match body["code"].as_str() {
-            _ if status.is_success() => Ok(body),
+            _ if status.is_success() => Ok((body, etag)),
             Some("overloaded" | "unavailable") => Err(Failure::Busy(field("message"))),
             Some("outcome_unknown" | "internal") | None => Err(Failure::Unknown(field("message"))),
             Some("unauthenticated") => {

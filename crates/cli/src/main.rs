@@ -59,12 +59,12 @@ enum Command {
     Sql(sql::Args),
     /// Shows nodes, tables, partitions and the work that is due
     Status(status::Args),
-    /// Prints a table file with the sort key and summaries that recent queries call for
+    /// Prints a table file with what tuning would choose for recent queries, and changes nothing
     Advise {
         table: String,
-        /// What summaries may take, as a share of the raw bytes
-        #[arg(long, value_name = "SHARE", default_value_t = 0.5)]
-        budget: f64,
+        /// What summaries may take, as a share of the raw bytes [default: the cluster's budget, 0.5 unless it is set]
+        #[arg(long, value_name = "SHARE")]
+        budget: Option<f64>,
         #[command(flatten)]
         connection: Connection,
     },

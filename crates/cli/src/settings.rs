@@ -210,6 +210,13 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "For the bodies of all appends and uploads; further ones wait unread" upload_memory: Size = upload_bytes in 15,
     "One query's groups on each server or ingester, in one table; larger group-bys are partitioned" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,
+    "For a broker's sample of the scans that it was asked; reading the whole log takes up to four times this" query_log_memory: Size = tuning.log_bytes in 1,
+    "How long a scan, with its literals, may stay in the query log" query_log_retention: Span = tuning.log_retention,
+    "Between two saves of the query log, and two rounds of tuning" tuning_interval: Span = tuning.interval,
+    "How long queries must go on before tuning builds anything for them; 0s makes it act on every query, for tests" tuning_patience: Span = tuning.patience,
+    "What summaries, copies and indexes may take, in percent of a table's raw bytes" tuning_bytes_percent: usize = tuning.bytes_percent,
+    "What tuning's measurements and the upkeep of summaries may take, in percent of the servers' cores" tuning_cpu_percent: Count = tuning.cpu_percent,
+    "Tables with fewer rows are not tuned" tuning_rows: Count = tuning.min_rows,
 });
 
 fn variable(flag: &str) -> String {

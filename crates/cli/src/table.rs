@@ -8,7 +8,7 @@ use crate::{
 use anyhow::Context;
 use baton_segment::Rows;
 use baton_types::{Offset, TIME, TableSpec, time::DAY};
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
 
@@ -28,11 +28,21 @@ enum Command {
     /// Creates the table that a table file describes (`-` is standard input)
     Create { file: PathBuf },
     /// Changes a table to what a table file describes
-    Update { file: PathBuf },
+    Update {
+        file: PathBuf,
+        /// Only if the table is still at this revision, which `baton table show --revision` prints
+        #[arg(long, value_name = "N")]
+        if_revision: Option<u64>,
+    },
     /// Prints the tables' names
     List,
     /// Prints a table's file
-    Show { table: String },
+    Show {
+        table: String,
+        /// Print its revision instead
+        #[arg(long)]
+        revision: bool,
+    },
     /// Removes a table and all its rows
     Drop { table: String },
     /// Removes the saved rows that lie in an interval, match a condition, or both
@@ -69,7 +79,15 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             items(&tables).for_each(|table| terminal::print(&(terminal::cell(&table["name"]) + "\n")));
             return Ok(());
         }
-        Command::Show { table } => return Ok(client.get(&["tables", &table]).await.map(|spec| print_file(&spec))?),
+        Command::Show { table, revision: wants_revision } => {
+            let (spec, revision) = read_table(client, &table).await?;
+            if wants_revision {
+                terminal::print(&format!("{revision}\n"));
+            } else {
+                print_file(&spec);
+            }
+            return Ok(());
+        }
         Command::Create { file } => {
             let spec = read(&file)?;
             let reply = client.post_change(&["tables"], &json!(spec)).await?;
@@ -78,7 +96,9 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             }
             (format!("created {}", spec.name), reply)
         }
-        Command::Update { file } => (format!("updated from {}", file.display()), update(client, &file, yes).await?),
+        Command::Update { file, if_revision } => {
+            (format!("updated from {}", file.display()), update(client, &file, if_revision, yes).await?)
+        }
         Command::Drop { table } => {
             let request = client.request(Method::DELETE, &["tables", &table]);
             let says = |count: &Value| format!("This drops {table} and its {}, for good.", rows(count));
@@ -168,12 +188,21 @@ async fn destroy(
     Ok(client.change(request).await?)
 }
 
-async fn update(client: &Client, file: &Path, yes: bool) -> anyhow::Result<Value> {
+/// The table's file and its revision.
+async fn read_table(client: &Client, table: &str) -> anyhow::Result<(Value, u64)> {
+    let (spec, etag) = client.send_for_etag(client.request(Method::GET, &["tables", table])).await?;
+    Ok((spec, etag.and_then(|tag| tag.parse().ok()).context("the reply has no ETag; does a proxy remove it?")?))
+}
+
+/// It is refused if the table changes between our checks, or the user's confirmation, and the commit.
+async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: bool) -> anyhow::Result<Value> {
     let next = read(file)?;
     let path = ["tables", next.name.as_str()];
-    let current: TableSpec = serde_json::from_value(client.get(&path).await?)?;
+    let (current, revision) = read_table(client, &next.name).await?;
+    let current: TableSpec = serde_json::from_value(current)?;
     current.validate_change(&next).with_context(|| file.display().to_string())?;
-    let put = || client.request(Method::PUT, &path).json(&next);
+    let expected = format!("\"{}\"", if_revision.unwrap_or(revision));
+    let put = || client.request(Method::PUT, &path).header(IF_MATCH, &expected).json(&next);
     let Some(kept) = next.retention_if_shorter_than(&current) else { return Ok(client.change(put()).await?) };
     let count = client.send(put().query(&[("dry_run", true)])).await;
     let rows = count.ok().and_then(|count| count["rows"].as_u64());
@@ -192,7 +221,7 @@ fn read(file: &Path) -> anyhow::Result<TableSpec> {
     TableSpec::from_json(&text).with_context(|| file.display().to_string())
 }
 
-pub async fn advise(connection: &Connection, table: &str, budget: f64) -> anyhow::Result<()> {
+pub async fn advise(connection: &Connection, table: &str, budget: Option<f64>) -> anyhow::Result<()> {
     let client = Client::new(connection)?;
     let request = client.request(Method::GET, &["tables", table, "advice"]).query(&[("budget", budget)]);
     print_file(&client.send(request).await?);

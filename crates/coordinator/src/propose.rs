@@ -40,7 +40,7 @@ pub(crate) async fn run(
         Op::Table(table, TableOp::FinishLoad { load, files }) => {
             term.during(loads::finish(&term, ops, table, load, files)).await?
         }
-        Op::CreateTable(_) | Op::Table(_, TableOp::Update(_)) => {
+        Op::CreateTable(_) | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
             ops.push(Op::StartClocks(term.during(agreed_time(&term)).await?.min(clock)));

@@ -84,6 +84,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
         nodes,
         tables,
         jobs: jobs.statuses(),
+        server_threads: servers.iter().filter(|it| it.standing == Standing::Up).map(|it| it.threads).sum(),
         settled,
         problems: term.cluster_problems(),
     })

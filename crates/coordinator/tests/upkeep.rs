@@ -259,7 +259,7 @@ fn a_chosen_order_reaches_old_files_only_where_it_is_asked_for() {
     let layout = Layout { sort_by: vec!["n".into()], indexes: Vec::new() };
     world.tune(Choices { layout: layout.clone(), ..Choices::default() });
     assert_eq!(world.tasks, []);
-    world.tune(Choices { layout, rewrite: Interval::new(START + 80 * DAY, LATER).into(), summaries: Vec::new() });
+    world.tune(Choices { layout, rewrite: Interval::new(START + 80 * DAY, LATER).into(), ..Choices::default() });
     assert_eq!(
         world.tasks.iter().map(|(kind, is_paced, _)| (*kind, *is_paced)).collect::<Vec<_>>(),
         [("sort", true); 5]

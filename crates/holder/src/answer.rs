@@ -61,7 +61,8 @@ impl Answer {
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
-        let read = RowsRead { raw: stats.raw, summarised: stats.summarised, indexed: stats.indexed };
+        let Stats { raw, summarised, indexed, selected, cpu, .. } = stats;
+        let read = RowsRead { raw, summarised, indexed, selected, cpu_us: cpu.as_micros() as u64 };
         exchange
             .reply::<RunScan>(partial, limits.grouping, move |produced| Scanned { produced, covered, declined, read })
             .await

@@ -1,7 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::world::{Dice, Weather, ms};
-use baton_broker::{Partitioning, SieveSizes, Tending};
+use baton_broker::{Partitioning, SieveSizes, Tending, TuningConfig};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -181,7 +181,16 @@ impl Scenario {
         let tending = Tending { every: dice.duration(500, 5_000), rows_for_a_read: 5 };
         // So that some group-bys of a few hundred groups are partitioned, in several runs.
         let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };
+        let interval = dice.duration(2_000, 8_000);
+        let tuning = TuningConfig {
+            interval,
+            patience: Duration::ZERO,
+            min_rows: 1,
+            log_bytes: 64 << 10,
+            ..TuningConfig::default()
+        };
         baton_broker::Config {
+            tuning,
             cache_bytes,
             sieves,
             partitioning,

@@ -105,16 +105,27 @@ pub struct ThreadUsage {
 
 impl ThreadUsage {
     pub fn now() -> Self {
-        // SAFETY: all zeros is a valid value of both, and they outlive the calls.
-        let (usage, cpu) = unsafe {
-            let mut both: (libc::rusage, libc::timespec) = std::mem::zeroed();
+        // SAFETY: all zeros is a valid value, and it outlives the call.
+        let usage = unsafe {
+            #[allow(unused_mut)]
+            let mut usage: libc::rusage = std::mem::zeroed();
             #[cfg(target_os = "linux")]
-            libc::getrusage(libc::RUSAGE_THREAD, &mut both.0);
-            // The times in `rusage` move only with the kernel's tick.
-            libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut both.1);
-            both
+            libc::getrusage(libc::RUSAGE_THREAD, &mut usage);
+            usage
         };
-        Self { cpu: Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32), major_faults: usage.ru_majflt as u64 }
+        // The times in `rusage` move only with the kernel's tick.
+        Self { cpu: Self::cpu_time(), major_faults: usage.ru_majflt as u64 }
+    }
+
+    /// The CPU time alone, which takes one system call in place of two.
+    pub fn cpu_time() -> Duration {
+        // SAFETY: all zeros is a valid value, and it outlives the call.
+        let cpu = unsafe {
+            let mut cpu: libc::timespec = std::mem::zeroed();
+            libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut cpu);
+            cpu
+        };
+        Duration::new(cpu.tv_sec as u64, cpu.tv_nsec as u32)
     }
 
     pub fn since(self, earlier: Self) -> Self {

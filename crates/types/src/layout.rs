@@ -1,11 +1,11 @@
 //! How raw rows are laid out in files, and what tuning has chosen for a table.
 
-use crate::{Intervals, LayoutId, Summary};
+use crate::{Intervals, LayoutId, Summary, TuningNotes};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// The order of a file's rows, and its indexes.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Layout {
     pub sort_by: Vec<String>,
     pub indexes: Vec<String>,
@@ -59,4 +59,5 @@ pub struct Choices {
     /// Existing files that have rows in these intervals are rewritten in the new layout too.
     pub rewrite: Intervals,
     pub summaries: Vec<Arc<Summary>>,
+    pub notes: TuningNotes,
 }

@@ -14,6 +14,7 @@ mod snapshot;
 mod summary;
 mod table;
 pub mod time;
+mod tuning;
 mod value;
 pub mod work_budget;
 
@@ -30,6 +31,7 @@ pub use snapshot::{Snapshot, TableScan};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
 pub use table::{Column, ColumnType, Source, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
+pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;
 
 /// The event-time column that every table has.

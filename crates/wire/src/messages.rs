@@ -255,6 +255,8 @@ pub struct Status {
     pub tables: Vec<TableStatus>,
     /// Those that run, and the last few that ended.
     pub jobs: Vec<JobStatus>,
+    /// The cores that all running servers plan to use.
+    pub server_threads: u32,
     /// No load, handoff, compaction, summary or repair work is due or running.
     pub settled: bool,
     /// What an operator must mend, with how, if it is not about one table or one member of the cluster.
@@ -351,6 +353,10 @@ pub struct RowsRead {
     pub summarised: u64,
     /// Of the raw rows, those that an index led to.
     pub indexed: u64,
+    /// Of both kinds of rows, those that passed the filter.
+    pub selected: u64,
+    /// The CPU time that reading them took.
+    pub cpu_us: u64,
 }
 
 /// Copies files from deep storage to the server's disk. Answered when all are there and verified.

@@ -5,9 +5,13 @@ use super::{
     guard::{Admin, Known, Looking, Ruling},
     message::{Json, Options, Reply},
 };
-use crate::Code;
+use crate::{ApiError, Code};
+use axum::{
+    http::{HeaderMap, header},
+    response::IntoResponse,
+};
 use baton_catalog::{Op, TableOp, Tail, retained_from};
-use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, scan::Filter};
+use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, Version, scan::Filter};
 use serde_json::{Value, json};
 
 pub async fn list(Known { caller, .. }: Known) -> Reply {
@@ -23,8 +27,17 @@ pub struct ShowMode {
     tuned_layout: bool,
 }
 
-pub async fn show(named: Looking, Options(mode): Options<ShowMode>) -> Reply {
-    Ok(json!(if mode.tuned_layout { &named.table.physical.spec } else { &named.table.spec }).into())
+pub async fn show(named: Looking, Options(mode): Options<ShowMode>) -> impl IntoResponse {
+    let spec = if mode.tuned_layout { &named.table.physical.spec } else { &named.table.spec };
+    ([(header::ETAG, format!("\"{}\"", named.table.declared_at))], axum::Json(json!(spec)))
+}
+
+/// The revision that `If-Match` names. `None` without that header, or for `*`.
+fn expected_revision(headers: &HeaderMap) -> Result<Option<Version>, ApiError> {
+    let Some(tag) = headers.get(header::IF_MATCH).filter(|tag| *tag != "*") else { return Ok(None) };
+    let revision = tag.to_str().ok().and_then(|tag| tag.trim_matches('"').parse().ok());
+    let malformed = || Code::BadRequest.because("If-Match: give the one ETag that reading the table returned");
+    Ok(Some(Version(revision.ok_or_else(malformed)?)))
 }
 
 pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
@@ -47,7 +60,14 @@ pub struct UpdateMode {
     confirm: bool,
 }
 
-pub async fn update(named: Ruling, Options(mode): Options<UpdateMode>, Json(spec): Json<TableSpec>) -> Reply {
+pub async fn update(
+    named: Ruling,
+    headers: HeaderMap,
+    Options(mode): Options<UpdateMode>,
+    Json(spec): Json<TableSpec>,
+) -> Reply {
+    // Without If-Match, the update still depends on the definition that the checks below have seen.
+    let declared_at = expected_revision(&headers)?.unwrap_or(named.table.declared_at);
     // Nodes connect to the address that a table names, with the cluster's credentials.
     if spec.source.kafka != named.table.spec.source.kafka {
         named.caller.require_admin()?;
@@ -71,7 +91,7 @@ pub async fn update(named: Ruling, Options(mode): Options<UpdateMode>, Json(spec
         named.table.spec.validate_change(&spec)?;
         super::backlog::wait_until_saved(&named.service, &named.table).await?;
     }
-    named.change("an update", TableOp::Update(spec.into())).await
+    named.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await
 }
 
 #[derive(serde::Deserialize)]
@@ -81,8 +101,9 @@ pub struct Budget {
 }
 
 pub async fn advice(Ruling { by, table }: Ruling, Options(Budget { budget }): Options<Budget>) -> Reply {
-    let budget = Some(budget.unwrap_or(0.5)).filter(|budget| (0.0..=100.0).contains(budget));
-    let budget = budget.ok_or_else(|| Code::BadRequest.because("budget: give a share of the raw bytes, like 0.5"))?;
+    if budget.is_some_and(|budget| !(0.0..=100.0).contains(&budget)) {
+        return Err(Code::BadRequest.because("budget: give a share of the raw bytes, like 0.5"));
+    }
     Ok(json!(by.service.broker.advise(&table.spec.name, budget).await?).into())
 }
 

@@ -154,6 +154,7 @@ impl Windows {
                 (false, true) => Some("all but the window's two edges"),
                 (_, false) => None,
             };
+            reader.trace.lock().uncached = Some(edge.gained.iter().chain(body.gained.iter()).collect());
             let (is_opening, before) = (!body.adds, reader.trace.lock().effort());
             let both = try_join(edge.read(reader, &window.way), body.read(reader, &window.way));
             let (edge, body) = self.openings.pace(is_opening && !has_slid, both).await?;

@@ -46,14 +46,21 @@ pub(super) struct Update<T> {
     rows: T,
     /// Whether the rows add to the cached partial, or replace it.
     pub adds: bool,
+    /// The time that is read, beside events that were saved since.
+    pub gained: Intervals,
     interval: Interval,
     version: Version,
 }
 
 impl<'a> Update<Plan<'a>> {
     pub fn of(cached: &Option<Covered<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
-        let anew =
-            || Self { rows: reader.plan(&interval.into()), adds: false, interval, version: reader.catalog.version };
+        let anew = || Self {
+            rows: reader.plan(&interval.into()),
+            adds: false,
+            gained: interval.into(),
+            interval,
+            version: reader.catalog.version,
+        };
         cached.as_ref().and_then(|cached| Self::extending(cached, interval, reader)).unwrap_or_else(anew)
     }
 
@@ -62,12 +69,12 @@ impl<'a> Update<Plan<'a>> {
         let gained = Intervals::from(interval).subtract(&cached.interval.into());
         let mut rows = if gained.is_empty() { Plan::default() } else { reader.plan(&gained) };
         rows.add_appended(appended.tails);
-        Some(Self { rows, adds: true, interval, version: reader.catalog.version })
+        Some(Self { rows, adds: true, gained, interval, version: reader.catalog.version })
     }
 
     pub async fn read(self, reader: &Reader<'a>, way: &Way) -> Result<Update<Replies>, QueryError> {
-        let Self { rows, adds, interval, version } = self;
-        Ok(Update { rows: reader.read(rows, way).await?, adds, interval, version })
+        let Self { rows, adds, gained, interval, version } = self;
+        Ok(Update { rows: reader.read(rows, way).await?, adds, gained, interval, version })
     }
 }
 

@@ -229,6 +229,16 @@ fn replies_tell_nothing_of_hidden_rows_or_tables() {
     it.rule(&["load", "u", &file(&it.cluster, "a.ndjson", events(0..3))]);
     assert_eq!(rows(it.by(&reader), "SELECT DISTINCT table_name FROM sys.segments"), json!([["u"]]));
 
+    // The log shows a user its own scans only, and nothing of a table whose rows are filtered for it.
+    rows(it.by(&reader), "SELECT SUM(n) FROM u WHERE s = 'mine'");
+    rows(it.by(&it.admin), "SELECT SUM(n) FROM u WHERE s = 'another'");
+    let logged = "SELECT user_name, conditions FROM sys.query_log WHERE conditions LIKE 's IN%' ORDER BY 2";
+    assert_eq!(rows(it.by(&reader), logged), json!([["reader", "s IN ('mine')"]]));
+    assert_eq!(rows(it.by(&it.admin), logged), json!([[null, "s IN ('another')"], ["reader", "s IN ('mine')"]]));
+    for table in ["query_log", "tuning"] {
+        assert_eq!(ask(&format!("SELECT COUNT(*) FROM sys.{table}"))["rows"], json!([[0]]));
+    }
+
     let monitor = it.user("monitor", &["*", "read"]);
     let scrape =
         |token: &str| it.cluster.request("GET", "/metrics", &[("Authorization", &format!("Bearer {token}"))], b"").0;

@@ -2,7 +2,6 @@
 //!
 //! `SEED=N` makes other rows and other queries.
 
-mod advise;
 mod bench;
 mod bounds;
 mod files;
@@ -12,3 +11,4 @@ mod queries;
 mod stream;
 mod summaries;
 mod support;
+mod tuning;

@@ -55,6 +55,8 @@ pub struct Stats {
     /// Of both, those that passed the filter.
     pub selected: u64,
     pub blocks: u64,
+    /// Of all threads together. Only a pool with threads measures it.
+    pub cpu: std::time::Duration,
 }
 
 impl AddAssign for Stats {
@@ -64,6 +66,7 @@ impl AddAssign for Stats {
         self.indexed += other.indexed;
         self.selected += other.selected;
         self.blocks += other.blocks;
+        self.cpu += other.cpu;
     }
 }
 
@@ -290,7 +293,7 @@ impl<'a> Folder<'a> {
         }
         let Reading { outputs, sifted, scan, output_cost, .. } = reading;
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
-        self.stats += Stats { raw, summarised, indexed, blocks, selected: 0 };
+        self.stats += Stats { raw, summarised, indexed, blocks, ..Stats::default() };
         if let Some(sifter) = &mut self.sifter {
             self.stats.selected += self.batch.selected() as u64;
             self.batch.retain(|batch| sifter.sift(sifted, scan, section, batch, output_cost))?;

@@ -14,7 +14,7 @@ use crate::{
     select::{STEP_ROWS, cost::StepBudget},
 };
 use baton_segment::Section;
-use baton_types::scan::Scan;
+use baton_types::{ThreadUsage, scan::Scan};
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::VecDeque,
@@ -135,6 +135,8 @@ struct Seat<'a> {
     job: &'a Job,
     bytes: usize,
     left: bool,
+    /// What the CPU clock of its thread showed when the lane last began to run there, or was last accounted for.
+    cpu_mark: Duration,
 }
 
 impl Job {
@@ -189,7 +191,7 @@ impl Job {
         (shared.is_wanted() && !shared.claims.is_empty() && !shared.crowded).then(|| {
             shared.seated += 1;
             shared.claiming += 1;
-            Seat { job: self, bytes: 0, left: false }
+            Seat { job: self, bytes: 0, left: false, cpu_mark: ThreadUsage::cpu_time() }
         })
     }
 
@@ -254,7 +256,9 @@ impl<'a> Seat<'a> {
                 }
                 if let Some(lasted) = lasted {
                     reading.shorten_step_after(lasted);
+                    folder.stats.cpu += self.take_cpu();
                     slice.renew().await;
+                    self.cpu_mark = ThreadUsage::cpu_time();
                 }
                 if claim.rows.is_empty() || reading.selector.is_hopeless() || folder.is_satisfied() {
                     break;
@@ -264,6 +268,11 @@ impl<'a> Seat<'a> {
             current = Some((input, reading));
         }
         Ok(())
+    }
+
+    fn take_cpu(&mut self) -> Duration {
+        let now = ThreadUsage::cpu_time();
+        now.saturating_sub(std::mem::replace(&mut self.cpu_mark, now))
     }
 
     fn hold(&mut self, shared: &mut Shared, bytes: usize) {
@@ -313,13 +322,15 @@ impl<'a> Seat<'a> {
 
     /// Merges with the spare for as long as there is one, then becomes it, or else is the result. The last lane keeps
     /// its seat if there are claims left.
-    fn leave(&mut self, (mut partial, stats): (Partial, Stats)) -> Result<()> {
+    fn leave(&mut self, (mut partial, mut stats): (Partial, Stats)) -> Result<()> {
         let job = self.job;
+        stats.cpu += self.take_cpu();
         let mut shared = job.shared.lock();
         shared.stats += stats;
         while let Some((spare, bytes)) = shared.spare.take().filter(|_| shared.is_wanted()) {
             self.bytes += bytes;
             MutexGuard::unlocked(&mut shared, || partial.absorb(&job.plan.scan, spare));
+            shared.stats.cpu += self.take_cpu();
             self.hold(&mut shared, partial.heap_bytes());
             job.plan.limits.check(self.bytes)?;
         }

@@ -27,7 +27,10 @@ use crate::{
     sieve, summary,
 };
 use admission::Backlog;
-use baton_types::scan::{Expr, Function, Grouping, Output, Scan, Sieve, Standing, Trial};
+use baton_types::{
+    ThreadUsage,
+    scan::{Expr, Function, Grouping, Output, Scan, Sieve, Standing, Trial},
+};
 use cost::Tariff;
 use disk::Disk;
 use job::{Claim, Job, Plan, goes_backwards};
@@ -294,8 +297,9 @@ impl Pool {
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
-                let tariff = Tariff::new(&scan);
-                let (first, done) = start(&scan, &inputs, &hashes, tariff, step, limits)?;
+                let (tariff, cpu_before) = (Tariff::new(&scan), ThreadUsage::cpu_time());
+                let (first, mut done) = start(&scan, &inputs, &hashes, tariff, step, limits)?;
+                done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
                 Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default()))
             }
         };

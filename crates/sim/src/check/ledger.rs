@@ -132,7 +132,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Assign { .. } => "ops: assignments",
             TableOp::Stop { .. } => "ops: stops",
             TableOp::Skip { .. } => "ops: skips",
-            TableOp::Update(_) => "ops: table updates",
+            TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. } => "ops: table updates",
             TableOp::FinishLoad { .. } => "ops: loads and replacements",
             TableOp::Rollback(_) => "ops: rollbacks",
             TableOp::Delete { .. } => "ops: deletes",

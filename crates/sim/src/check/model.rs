@@ -114,7 +114,9 @@ impl Model {
                 self.saved.entry(*partition).or_default().insert(version, saved);
                 self.shifts.entry(*partition).or_default().insert(version, saved.0 as i64 - resume.0 as i64);
             }
-            TableOp::Update(spec) => self.has_extra = spec.column("extra").is_some(),
+            TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => {
+                self.has_extra = spec.column("extra").is_some()
+            }
             TableOp::BeginLoad { load, replace: Some(interval) } => {
                 self.replacing.insert(*load, (*interval, self.rows.len()));
             }

@@ -1,0 +1,335 @@
+//! The tuning loop: saves the query log, and on one broker also decides and commits. See docs/tuning.md.
+//!
+//! The decisions are in `baton_tuning`. All that this loop must remember is in the catalog and in the log, and its
+//! commit is a compare-and-set, so it does no harm if two brokers run it at once or if one dies at any point.
+
+mod measure;
+mod query_log;
+mod recording;
+pub(crate) mod report;
+
+pub(crate) use query_log::QueryLog;
+pub(crate) use recording::Recording;
+
+use crate::Broker;
+use baton_catalog::{Catalog, Op, Role, Table, TableOp};
+use baton_tuning::{Inputs, Policy, Statistics, decide, log::LoggedScan};
+use baton_types::{Choices, DeclaredSummary, EnvExt, Millis, QueryError, TableId, TableSpec};
+use baton_wire::{NodeState, Status};
+use measure::Sampler;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// A table's statistics are measured anew after this time, once its rows have doubled, or once they are so many.
+const STATISTICS_MAX_AGE: Duration = Duration::from_secs(6 * 3_600);
+const MAX_MEASUREMENTS: usize = 2_000;
+/// Only so many tables' statistics are kept between rounds. The others are measured each time that they are needed.
+const MAX_TABLES_MEASURED: usize = 64;
+/// Each pass of a decision may ask for measurements that depend on those of the last. None needs this many.
+const MAX_PASSES: usize = 12;
+/// A table's rounds are spaced so that deciding takes at most a hundredth of a core.
+const PAUSE_PER_DECIDING: u32 = 100;
+/// After failed rounds the wait grows to 2 to the power of this many intervals, which is about an hour and a half.
+const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+const ABANDONED_FILES_INTERVAL: Duration = Duration::from_secs(3_600);
+/// A summary counts as built once it covers this share of the rows. The newest never are covered.
+const BUILT_COVERAGE: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct TuningConfig {
+    /// Between two saves of the query log, and two rounds of tuning.
+    pub interval: Duration,
+    /// See [`Policy`] for these four.
+    pub patience: Duration,
+    pub bytes_percent: usize,
+    pub cpu_percent: usize,
+    pub min_rows: u64,
+    pub log_bytes: usize,
+    pub log_retention: Duration,
+}
+
+impl Default for TuningConfig {
+    fn default() -> Self {
+        Self {
+            interval: Duration::from_secs(20),
+            patience: Duration::from_secs(60),
+            bytes_percent: 50,
+            cpu_percent: 10,
+            min_rows: 1_000_000,
+            log_bytes: 8 << 20,
+            log_retention: Duration::from_secs(7 * 24 * 3_600),
+        }
+    }
+}
+
+impl TuningConfig {
+    fn policy(&self) -> Policy {
+        Policy {
+            bytes_share: self.bytes_percent as f64 / 100.0,
+            cpu_share: self.cpu_percent as f64 / 100.0,
+            patience: self.patience.as_millis() as Millis,
+            min_rows: self.min_rows,
+        }
+    }
+}
+
+/// What one decision goes by, besides the statistics. It is [`Inputs`] in a form that another thread can own.
+struct Question {
+    table: Arc<Table>,
+    log: Vec<LoggedScan>,
+    policy: Policy,
+    cores: f64,
+    built_at: Option<Millis>,
+    is_advice: bool,
+}
+
+/// What the loop keeps of a table between rounds. Losing it only delays.
+struct TableState {
+    statistics: Statistics,
+    measured_at: Instant,
+    measured_rows: u64,
+    /// The revision of the table's design that was seen to be built, and when.
+    built: Option<(u64, Millis)>,
+    /// The revision, the newest entry of the log and the files' count at the last round. Until one changes, none is due.
+    last_seen: Option<(u64, Millis, usize)>,
+    next_round: Instant,
+    /// How many rounds in a row have failed.
+    failures: u32,
+}
+
+impl TableState {
+    fn new(table: &Table) -> Self {
+        let (statistics, now) = (Statistics::default(), Instant::now());
+        Self {
+            statistics,
+            measured_at: now,
+            measured_rows: table.stored_rows(),
+            built: None,
+            last_seen: None,
+            next_round: now,
+            failures: 0,
+        }
+    }
+
+    /// A measurement could be what makes nodes fail, so each further failure doubles the wait. Overload is no such sign.
+    fn postpone_after(&mut self, error: &QueryError, interval: Duration) {
+        if !matches!(error, QueryError::Overloaded(_)) {
+            self.next_round = Instant::now() + interval * ((1 << self.failures.min(MAX_BACKOFF_DOUBLINGS)) - 1);
+            self.failures += 1;
+        }
+    }
+
+    fn forget_stale_statistics(&mut self, table: &Table) {
+        let has_grown = table.stored_rows() > 2 * self.measured_rows;
+        if has_grown
+            || self.measured_at.elapsed() > STATISTICS_MAX_AGE
+            || self.statistics.measurements() > MAX_MEASUREMENTS
+        {
+            *self = Self { built: self.built, failures: self.failures, ..Self::new(table) };
+        }
+    }
+}
+
+pub(crate) async fn keep_saving_log(broker: Arc<Broker>) {
+    let mut next_cleanup = Instant::now() + ABANDONED_FILES_INTERVAL;
+    loop {
+        sleep(broker.tuning.interval).await;
+        // Entries are dropped with their tables, so the catalog must be no older than any of them.
+        if broker.head().await.is_err() {
+            continue;
+        }
+        let mut outcome = broker.query_log.save(&broker).await;
+        if Instant::now() >= next_cleanup {
+            next_cleanup = Instant::now() + ABANDONED_FILES_INTERVAL;
+            outcome = outcome.and(broker.query_log.delete_abandoned(&broker).await);
+        }
+        if let Err(error) = outcome {
+            tracing::debug!(%error, "cannot save the query log");
+        }
+    }
+}
+
+pub(crate) async fn keep_tuning(broker: Arc<Broker>, own_name: String) {
+    let mut states = BTreeMap::new();
+    loop {
+        sleep(broker.tuning.interval).await;
+        if let Err(error) = tune_tables(&broker, &own_name, &mut states).await {
+            tracing::debug!(%error, "a round of tuning was given up");
+        }
+    }
+}
+
+fn unavailable(error: impl ToString) -> QueryError {
+    QueryError::Unavailable(error.to_string())
+}
+
+/// Whether tuning may change the table, or may have to take something back.
+fn is_tuned(table: &Table, policy: &Policy) -> bool {
+    table.spec.tuning.is_auto() && table.stored_rows() >= policy.min_rows
+}
+
+/// The servers' cores, and the share of them that is due to each table with a stream.
+fn cores(status: &Status, catalog: &Catalog) -> (f64, f64) {
+    let streams = catalog.tables.values().filter(|table| table.tails.iter().any(|tail| tail.cut < tail.saved)).count();
+    let all = f64::from(status.server_threads.max(1));
+    (all, all / streams.max(1) as f64)
+}
+
+async fn tune_tables(
+    broker: &Arc<Broker>,
+    own_name: &str,
+    states: &mut BTreeMap<TableId, TableState>,
+) -> Result<(), QueryError> {
+    let (policy, catalog) = (broker.tuning.policy(), broker.newest());
+    states.retain(|id, _| catalog.tables.get(id).is_some_and(|table| is_tuned(table, &policy)));
+    if !catalog.tables.values().any(|table| is_tuned(table, &policy)) {
+        return Ok(());
+    }
+    let status = broker.status().await.map_err(unavailable)?;
+    let tuner = status.nodes.iter().find(|it| it.node.role == Role::Broker && it.state == NodeState::Up);
+    if tuner.is_none_or(|it| it.node.name != own_name) {
+        states.clear();
+        return Ok(());
+    }
+
+    let mut logs = BTreeMap::<TableId, Vec<_>>::new();
+    for entry in broker.query_log.read(broker).await.map_err(unavailable)? {
+        logs.entry(entry.table).or_default().push(entry);
+    }
+    for (id, log) in logs {
+        let Some(table) = broker.newest().tables.get(&id).filter(|table| is_tuned(table, &policy)).cloned() else {
+            continue;
+        };
+        if states.get(&id).is_some_and(|state| Instant::now() < state.next_round) {
+            continue;
+        }
+        let mut state = states.remove(&id).unwrap_or_else(|| TableState::new(&table));
+        match tune_table(broker, table, log, &status, &mut state).await {
+            Ok(()) => state.failures = 0,
+            Err(error) => {
+                tracing::debug!(table = %id, %error, "a round of tuning was given up");
+                state.postpone_after(&error, broker.tuning.interval);
+            }
+        }
+        if states.values().filter(|state| state.statistics.measurements() > 0).count() >= MAX_TABLES_MEASURED {
+            state.statistics = Statistics::default();
+        }
+        states.insert(id, state);
+    }
+    Ok(())
+}
+
+async fn tune_table(
+    broker: &Arc<Broker>,
+    table: Arc<Table>,
+    log: Vec<LoggedScan>,
+    status: &Status,
+    state: &mut TableState,
+) -> Result<(), QueryError> {
+    let revision = table.physical.revision;
+    let seen = (revision, log.iter().map(|entry| entry.at).max().unwrap_or(0), table.timeline.len());
+    if state.last_seen == Some(seen) {
+        return Ok(());
+    }
+    // The status of the round in which a revision is first seen may be from before its work became due.
+    let is_known = state.last_seen.is_some_and(|(last, ..)| last == revision);
+    state.built = state.built.filter(|(built, _)| *built == revision);
+    if state.built.is_none() && is_known && is_built(broker, &table, status).await {
+        state.built = Some((revision, broker.env.now()));
+    }
+    state.forget_stale_statistics(&table);
+
+    let (policy, (all_cores, cores)) = (broker.tuning.policy(), cores(status, &broker.newest()));
+    let built_at = state.built.map(|(_, at)| at);
+    let question = Question { table: table.clone(), log, policy, cores, built_at, is_advice: false };
+    let (choices, deciding) = answer(broker, question, &mut state.statistics, policy.cpu_share * all_cores).await?;
+    state.next_round = Instant::now() + deciding * PAUSE_PER_DECIDING;
+    if choices != *table.physical.choices {
+        let (sort_by, indexes, summaries) =
+            (choices.layout.sort_by.join(", "), choices.layout.indexes.join(", "), choices.summaries.len());
+        broker
+            .propose(Op::Table(table.id, TableOp::Tune { revision, choices: choices.into() }))
+            .await
+            .map_err(unavailable)?;
+        metrics::counter!("baton_tuning_changes_total").increment(1);
+        tracing::info!(
+            table = table.spec.name,
+            sort_by,
+            indexes,
+            summaries,
+            "tuning has changed its choices; see sys.tuning"
+        );
+    }
+    state.last_seen = Some(seen);
+    Ok(())
+}
+
+async fn is_built(broker: &Broker, table: &Arc<Table>, status: &Status) -> bool {
+    let is_idle = status.tables.iter().any(|it| it.id == table.id && it.jobs_due == 0);
+    let table = table.clone();
+    let is_covered = move || {
+        let (coverage, enough) = (table.coverage(), BUILT_COVERAGE * table.stored_rows() as f64);
+        let is_covered = |id| coverage.get(id).is_some_and(|it| it.covered_rows as f64 >= enough);
+        table.physical.choices.layout.indexes.is_empty() && table.physical.summaries.iter().all(|it| is_covered(&it.id))
+    };
+    is_idle || broker.env.background(is_covered).await
+}
+
+/// Decides, taking measurements on at most `cores` until none is missing. Also gives the time that the last pass took.
+async fn answer(
+    broker: &Arc<Broker>,
+    question: Question,
+    statistics: &mut Statistics,
+    cores: f64,
+) -> Result<(Choices, Duration), QueryError> {
+    let (question, now) = (Arc::new(question), broker.env.now());
+    let empty = || QueryError::Invalid(format!("{} has no rows to measure; load some first", question.table.spec.name));
+    let sampler = Sampler::new(broker, &question.table, cores).ok_or_else(empty)?;
+    for _ in 0..MAX_PASSES {
+        let (asked, known, started) = (question.clone(), std::mem::take(statistics), Instant::now());
+        let pass = move || {
+            let Question { table, log, policy, cores, built_at, is_advice } = &*asked;
+            let inputs =
+                Inputs { table, log, now, policy: *policy, cores: *cores, built_at: *built_at, is_advice: *is_advice };
+            (decide(&inputs, &known), known)
+        };
+        let decided;
+        (decided, *statistics) = broker.env.background(pass).await;
+        match decided {
+            Ok(choices) => return Ok((choices, started.elapsed())),
+            Err(missing) => {
+                for probe in missing {
+                    let measurement = sampler.measure(&probe).await?;
+                    statistics.insert(probe, measurement);
+                }
+            }
+        }
+    }
+    Err(QueryError::Internal("tuning keeps asking for further measurements".into()))
+}
+
+impl Broker {
+    /// The table's file with what tuning would choose now, if it did not wait to see whether the traffic lasts.
+    /// Nothing is changed. `bytes_share` stands in for the configured budget.
+    pub async fn advise(self: &Arc<Self>, name: &str, bytes_share: Option<f64>) -> Result<TableSpec, QueryError> {
+        let catalog = self.head().await?;
+        let table = catalog.table(name).ok_or_else(|| QueryError::Invalid(format!("there is no table {name:?}")))?;
+        let mut log = self.query_log.read(self).await.map_err(unavailable)?;
+        log.retain(|entry| entry.table == table.id);
+        if log.is_empty() {
+            let why = format!("the cluster has seen no queries on {name}; run your dashboards for a minute first");
+            return Err(QueryError::Invalid(why));
+        }
+        let mut policy = self.tuning.policy();
+        policy.bytes_share = bytes_share.unwrap_or(policy.bytes_share);
+        let (all_cores, cores) = cores(&self.status().await.map_err(unavailable)?, &catalog);
+        let question = Question { table: table.clone(), log, policy, cores, built_at: None, is_advice: true };
+        let (choices, _) = answer(self, question, &mut Statistics::default(), all_cores).await?;
+
+        let mut spec = table.spec.with_layout(table.spec.layout().extended_by(&choices.layout));
+        let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);
+        let added = choices.summaries.iter().filter(|summary| !is_declared(summary.id()));
+        spec.summaries.extend(added.map(|summary| DeclaredSummary::of(summary)));
+        Ok(spec)
+    }
+}

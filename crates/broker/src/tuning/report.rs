@@ -1,0 +1,161 @@
+//! `sys.query_log` and `sys.tuning`: what is asked, and what has been chosen for it.
+
+use crate::system::{Columns, TABLE_NAME, per_table};
+use arrow_array::RecordBatch;
+use baton_catalog::{Catalog, Coverage, Table};
+use baton_tuning::log::{CacheUse, LoggedScan};
+use baton_types::{
+    ChoiceId, Content, DeclaredSummary, Layout, Millis,
+    scan::{Output, Scan},
+};
+use std::collections::BTreeMap;
+
+/// Stands for a token in the log. Like the catalog's hash of it, it does not give the token away.
+pub fn user_tag(token_hash: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(*token_hash.first_chunk().expect("a hash is longer"))
+}
+
+fn joined<T: ToString>(items: &[T]) -> Option<String> {
+    (!items.is_empty()).then(|| items.iter().map(T::to_string).collect::<Vec<_>>().join(", "))
+}
+
+fn keys_and_values(scan: &Scan) -> (Option<String>, Option<String>) {
+    match &scan.output {
+        Output::Groups { keys, aggregates } => (joined(keys), joined(aggregates)),
+        Output::Rows(values) => (None, joined(values)),
+    }
+}
+
+pub(crate) fn query_log(catalog: &Catalog, log: &[LoggedScan]) -> RecordBatch {
+    let users: BTreeMap<_, _> = catalog.users.iter().map(|(name, user)| (user_tag(&user.token_hash), name)).collect();
+    let summaries = |table: &Table, entry: &LoggedScan| {
+        let name =
+            |id| table.physical.summary(id).map_or_else(|| "(dropped)".to_owned(), |it| it.definition.to_string());
+        entry.summaries.iter().copied().map(name).reduce(|all, name| all + "; " + &name)
+    };
+    let cache = |cache| match cache {
+        CacheUse::Miss => "miss",
+        CacheUse::Partial => "partial",
+        CacheUse::Hit => "hit",
+    };
+    Columns::of(log.iter().filter_map(|entry| Some((&**catalog.tables.get(&entry.table)?, entry))))
+        .text(TABLE_NAME, |(table, _)| table.spec.name.clone())
+        .time("asked", |(_, entry)| entry.at)
+        .text("user_name", |(_, entry)| users.get(&entry.user).map(|name| name.to_string()))
+        .double("scans", |(_, entry)| entry.count)
+        .text("conditions", |(_, entry)| (!entry.scan.filter.is_true()).then(|| entry.scan.filter.to_string()))
+        .text("group_keys", |(_, entry)| keys_and_values(&entry.scan).0)
+        .text("outputs", |(_, entry)| keys_and_values(&entry.scan).1)
+        .interval(|(_, entry)| entry.window.hull())
+        .text("cache", |(_, entry)| cache(entry.cache).to_owned())
+        .long("uncached_ms", |(_, entry)| entry.read.iter().map(|interval| interval.length() as u64).sum::<u64>())
+        .text("summaries", |(table, entry)| summaries(table, entry))
+        .flag("finished", |(_, entry)| entry.cost.is_some())
+        .long("cpu_us", |(_, entry)| entry.cost.map(|cost| cost.cpu_us))
+        .long("raw_rows", |(_, entry)| entry.cost.map(|cost| cost.raw_rows))
+        .long("summary_rows", |(_, entry)| entry.cost.map(|cost| cost.summary_rows))
+        .long("selected_rows", |(_, entry)| entry.cost.map(|cost| cost.selected_rows))
+        .done()
+}
+
+/// A row of `sys.tuning`.
+#[derive(Default)]
+struct Row {
+    kind: &'static str,
+    definition: String,
+    origin: &'static str,
+    reason: Option<String>,
+    since: Option<Millis>,
+    /// Sort keys and indexes are inside the raw files, and have no size of their own.
+    built: Option<Coverage>,
+    covered_rows: u64,
+    /// The logged scans that read it, or that pick values of its first column.
+    uses: f64,
+    cpu_us: f64,
+    last_used: Option<Millis>,
+}
+
+impl Row {
+    fn new(table: &Table, id: &ChoiceId, kind: &'static str, definition: String, is_declared: bool) -> Self {
+        let note = table.physical.choices.notes.note(id).filter(|_| !is_declared);
+        let (reason, since) = note.map(|note| (note.reason.clone(), note.since)).unzip();
+        Self {
+            kind,
+            definition,
+            origin: if is_declared { "declared" } else { "chosen" },
+            reason,
+            since,
+            ..Self::default()
+        }
+    }
+
+    fn used_by<'a>(mut self, entries: impl Iterator<Item = &'a LoggedScan>) -> Self {
+        for entry in entries {
+            self.uses += entry.count;
+            self.cpu_us += entry.count * entry.cost.map_or(0, |cost| cost.cpu_us) as f64;
+            self.last_used = self.last_used.max(Some(entry.at));
+        }
+        self
+    }
+}
+
+/// The rows of the timeline that are in files with this sort key and these indexes.
+fn rows_laid_out(table: &Table, wanted: &Layout) -> u64 {
+    let rows = |content: &Content| match content {
+        Content::Rows { rows, layout, .. } => table.physical.layout(layout.id)?.satisfies(wanted).then_some(*rows),
+        _ => None,
+    };
+    table.timeline.iter().filter_map(|part| rows(&part.file.content)).sum()
+}
+
+fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
+    let (physical, mut coverage, mut rows) = (&table.physical, table.coverage(), Vec::new());
+    let entries = || log.iter().filter(|entry| entry.table == table.id);
+    let mut add_layout = |row: Row, layout: Layout| {
+        let column = layout.seekable_columns().next().expect("it has a column");
+        let uses = entries()
+            .filter(|it| it.scan.filter.values_of(column).is_some() && it.cost.is_some_and(|it| it.raw_rows > 0));
+        rows.push(Row { covered_rows: rows_laid_out(table, &layout), ..row.used_by(uses) });
+    };
+    if let Some(definition) = joined(&physical.spec.sort_by) {
+        let row =
+            Row::new(table, &ChoiceId::SortKey, "sort key", definition, physical.spec.sort_by == table.spec.sort_by);
+        add_layout(row, Layout { sort_by: physical.spec.sort_by.clone(), indexes: Vec::new() });
+    }
+    for name in &physical.spec.indexes {
+        let row =
+            Row::new(table, &ChoiceId::Index(name.clone()), "index", name.clone(), table.spec.indexes.contains(name));
+        add_layout(row, Layout { sort_by: Vec::new(), indexes: vec![name.clone()] });
+    }
+    for kept in &physical.summaries {
+        let definition = serde_json::to_string(&DeclaredSummary::of(&kept.definition)).expect("plain data");
+        let kind = if kept.definition.is_copy() { "copy" } else { "summary" };
+        let row = Row::new(table, &ChoiceId::Summary(kept.id), kind, definition, kept.is_declared);
+        let (row, built) =
+            (row.used_by(entries().filter(|it| it.summaries.contains(&kept.id))), coverage.remove(&kept.id));
+        let built = built.unwrap_or_default();
+        rows.push(Row { covered_rows: built.covered_rows, built: Some(built), ..row });
+    }
+    for rejection in &physical.choices.notes.rejected {
+        let kind = if matches!(rejection.id, ChoiceId::Index(_)) { "index" } else { "summary" };
+        let (definition, reason) = (rejection.definition.clone(), Some(rejection.reason.clone()));
+        rows.push(Row { kind, definition, origin: "dropped", reason, since: Some(rejection.at), ..Row::default() });
+    }
+    rows
+}
+
+pub(crate) fn tuning(catalog: &Catalog, log: &[LoggedScan]) -> RecordBatch {
+    per_table(catalog, |table| rows_of(table, log))
+        .text("kind", |(_, row)| row.kind.to_owned())
+        .text("definition", |(_, row)| row.definition.clone())
+        .text("origin", |(_, row)| row.origin.to_owned())
+        .text("reason", |(_, row)| row.reason.clone())
+        .time("since", |(_, row)| row.since)
+        .long("bytes", |(_, row)| row.built.as_ref().map(|built| built.bytes))
+        .long("num_rows", |(_, row)| row.built.as_ref().map(|built| built.rows))
+        .double("coverage", |(table, row)| row.covered_rows as f64 / table.timeline.rows().max(1) as f64)
+        .long("uses", |(_, row)| row.uses.round() as u64)
+        .time("last_used", |(_, row)| row.last_used)
+        .long("cpu_us_per_use", |(_, row)| (row.uses > 0.0).then(|| (row.cpu_us / row.uses) as u64))
+        .done()
+}

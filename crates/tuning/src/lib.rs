@@ -1,0 +1,25 @@
+//! Chooses a table's sort key, indexes, summaries and second copies from a log of its queries. It is pure: the broker
+//! keeps the log, takes the measurements that are asked for, and commits what is decided. See docs/tuning.md.
+//!
+//! ```text
+//! log ─► workload ─► candidates ─► options ─► select ─► decide ─► Choices
+//!          ▲                         ▲ priced by `cost`   ▲ `review` of what was chosen before
+//!          └── density, statistics ──┘
+//! ```
+
+mod candidates;
+mod cost;
+mod decide;
+pub mod density;
+pub mod log;
+mod options;
+mod review;
+mod select;
+mod sort_key;
+mod statistics;
+mod suggest;
+mod workload;
+
+pub use decide::{Inputs, Policy, decide};
+pub use statistics::{GroupSizes, Measurement, Probe, Statistics};
+pub use suggest::suggestions;

@@ -1,0 +1,180 @@
+//! Everything that a table has or could have, each with its size and with what it does for each demand.
+
+use crate::{
+    Inputs, candidates,
+    cost::{self, Effect, Levels, penalty},
+    sort_key,
+    statistics::Statistics,
+    workload::{Demand, Workload, group_by},
+};
+use baton_scan::summary::answers;
+use baton_types::{
+    ChoiceId, Layout, Summary, SummaryShape,
+    scan::{Filter, Output},
+};
+use std::sync::Arc;
+
+/// Each candidate takes a measurement, so only the costliest families get a summary, and only so many copies are tried.
+const MAX_FAMILIES: usize = 64;
+const MAX_COPIES: usize = 32;
+/// A summary's bytes are taken from its files, in place of the estimate, once it covers this share of the rows.
+const MEASURED_COVERAGE: f64 = 0.3;
+/// For each row, if it cannot be measured.
+const INDEX_BYTES: f64 = 1.5;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Structure {
+    Index(String),
+    Summary(Arc<Summary>),
+}
+
+impl Structure {
+    pub fn id(&self) -> ChoiceId {
+        match self {
+            Self::Index(column) => ChoiceId::Index(column.clone()),
+            Self::Summary(summary) => ChoiceId::Summary(summary.id()),
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        match self {
+            Self::Index(column) => format!("index on {column}"),
+            Self::Summary(summary) => summary.to_string(),
+        }
+    }
+
+    /// Indexes and copies give rows, and so can serve the edges that a summary leaves.
+    pub fn gives_rows(&self) -> bool {
+        !matches!(self, Self::Summary(summary) if !summary.is_copy())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Origin {
+    Declared,
+    Chosen,
+    New,
+}
+
+pub(crate) struct DesignOption {
+    pub structure: Structure,
+    pub origin: Origin,
+    pub bytes: f64,
+    /// For the demands that it can serve, by their positions.
+    pub effects: Vec<(usize, Effect)>,
+}
+
+pub(crate) struct Pricing<'a> {
+    pub inputs: &'a Inputs<'a>,
+    pub workload: &'a Workload<'a>,
+    pub statistics: &'a Statistics,
+}
+
+impl Pricing<'_> {
+    fn rows(&self) -> f64 {
+        self.workload.eras.iter().map(|era| era.rows()).sum()
+    }
+
+    fn effects(&self, effect: impl Fn(&Demand) -> Option<Effect>) -> Vec<(usize, Effect)> {
+        self.workload.demands.iter().enumerate().filter_map(|(at, demand)| Some((at, effect(demand)?))).collect()
+    }
+
+    /// What the table has now: what is declared, and then what was chosen.
+    pub fn existing(&self) -> Vec<DesignOption> {
+        let (table, coverage) = (self.inputs.table, self.inputs.table.coverage());
+        let origin = |is_declared| if is_declared { Origin::Declared } else { Origin::Chosen };
+        let indexes = table.physical.spec.indexes.iter();
+        let mut options: Vec<_> =
+            indexes.map(|name| self.index(name, origin(table.spec.indexes.contains(name)))).collect();
+        for kept in &table.physical.summaries {
+            let structure = Structure::Summary(kept.definition.clone());
+            let unpriced = || DesignOption { structure, origin: Origin::New, bytes: 0.0, effects: Vec::new() };
+            let mut option = self.summary(&kept.definition).unwrap_or_else(unpriced);
+            option.origin = origin(kept.is_declared);
+            if let Some(built) = coverage.get(&kept.id) {
+                let share = (built.covered_rows as f64 / self.rows()).min(1.0);
+                let bytes = built.bytes as f64;
+                option.bytes = if share >= MEASURED_COVERAGE { bytes / share } else { option.bytes.max(bytes) };
+            }
+            options.push(option);
+        }
+        options
+    }
+
+    /// What the table could have, for the demands that cost most as it is.
+    pub fn candidates(&self, costs: &[f64]) -> Vec<DesignOption> {
+        let Workload { demands, families, columns, .. } = self.workload;
+        let by_family = group_by(demands.iter().zip(costs), |(demand, _)| demand.family);
+        let mut totals = Vec::new();
+        for members in by_family {
+            if !self.inputs.is_advice && !self.inputs.policy.is_lasting(members.iter().map(|(demand, _)| demand.entry))
+            {
+                continue;
+            }
+            let total: f64 = members.iter().map(|(demand, cost)| demand.weight * penalty(**cost)).sum();
+            totals.push((&families[members[0].0.family][..], total));
+        }
+        totals.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let costliest: Vec<_> = totals.into_iter().take(MAX_FAMILIES).map(|(family, _)| family).collect();
+
+        let is_valid = |summary: &Summary| summary.validate(&self.inputs.table.spec).is_ok();
+        let mut wanted = Vec::new();
+        for summary in costliest.iter().filter_map(|family| candidates::summary_for(family, columns)).filter(is_valid) {
+            if self.levels(&summary).is_some_and(|levels| !levels.is_fine()) {
+                wanted.extend(candidates::for_busy_keys(&summary, columns));
+            }
+            wanted.push(summary);
+        }
+        wanted.extend(candidates::copies_for(&costliest, self.workload).into_iter().take(MAX_COPIES));
+
+        let distinct = group_by(wanted.into_iter().filter(is_valid), Summary::id).into_iter();
+        let mut options: Vec<_> = distinct.filter_map(|same| self.summary(&Arc::new(same[0].clone()))).collect();
+        options.extend(columns.iter().map(|it| self.index(&it.column.name, Origin::New)));
+        options
+    }
+
+    fn levels(&self, summary: &Summary) -> Option<Levels> {
+        Some(Levels::new(self.statistics.groups(&summary.filter, summary.keys())?, self.workload.eras))
+    }
+
+    /// `None` if it has not been measured, or cannot be.
+    fn summary(&self, summary: &Arc<Summary>) -> Option<DesignOption> {
+        let workload = self.workload;
+        // Nothing can be said of the size of one whose filter passes no row of the sample.
+        self.statistics.groups(&summary.filter, summary.keys()).filter(|groups| !groups.sizes.is_empty())?;
+        let (bytes, effects) = match &summary.shape {
+            SummaryShape::Groups { keys, .. } => {
+                let levels = self.levels(summary)?;
+                let leading = keys.first().and_then(|key| workload.position(&key.as_column()?.name));
+                let effect = |demand: &Demand| {
+                    let scan = &demand.entry.scan;
+                    let is_served = matches!(scan.output, Output::Groups { .. }) && answers(summary, scan);
+                    is_served.then(|| levels.effect(workload, demand, leading))
+                };
+                (levels.bytes(summary, workload.eras, self.statistics), self.effects(effect))
+            }
+            SummaryShape::Copy { columns, sort_by } => {
+                let layout = Layout { sort_by: sort_by.clone(), indexes: Vec::new() };
+                let share = self.statistics.groups(&summary.filter, &[]).map(|sizes| sizes.selectivity());
+                let (bytes_per_row, share) =
+                    self.statistics.bytes_per_row(&summary.filter, columns, layout).zip(share)?;
+                let key = sort_key::modelled(sort_by, workload);
+                let effect =
+                    |it: &Demand| answers(summary, &it.entry.scan).then(|| cost::copied(workload, it, &key, share));
+                (self.rows() * share * bytes_per_row, self.effects(effect))
+            }
+        };
+        Some(DesignOption { structure: Structure::Summary(summary.clone()), origin: Origin::New, bytes, effects })
+    }
+
+    fn index(&self, name: &str, origin: Origin) -> DesignOption {
+        let columns = Vec::from_iter(self.inputs.table.spec.column(name).cloned());
+        let size =
+            |indexes| self.statistics.bytes_per_row(&Filter::TRUE, &columns, Layout { sort_by: Vec::new(), indexes });
+        let measured = Option::zip(size(vec![name.to_owned()]), size(Vec::new()));
+        let bytes = self.rows() * measured.map_or(INDEX_BYTES, |(with, without)| (with - without).max(0.0));
+        let column = self.workload.position(name);
+        let effects = self.effects(|demand| cost::indexed(self.workload, demand, column?));
+        DesignOption { structure: Structure::Index(name.to_owned()), origin, bytes, effects }
+    }
+}

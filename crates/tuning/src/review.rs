@@ -1,0 +1,91 @@
+//! Checks each choice against what has happened since it was made.
+
+use crate::{
+    Inputs,
+    cost::PER_SCAN,
+    options::DesignOption,
+    select::{Design, Gain},
+    workload::Workload,
+};
+use baton_types::{ChoiceNote, Millis, time::DAY};
+
+/// A choice may go unused for this many times as long as it has been in use, so that a dashboard which is open every
+/// day keeps its summary over a weekend. The bounds are a number of [`crate::Policy::patience`], and a time.
+const IDLE_PER_USE: Millis = 3;
+const MIN_IDLE_PATIENCES: Millis = 15;
+const MAX_IDLE: Millis = 4 * DAY;
+/// Nothing is concluded from fewer entries of the log.
+const MIN_EVIDENCE: usize = 40;
+/// Only scans that a choice should make at least this much cheaper can show that it does not.
+const EXPECTED_COST_SHARE: f64 = 0.5;
+/// A choice does not pay if those scans still take this share of the time that they would take without it.
+const UNPAID_COST_SHARE: f64 = 0.9;
+
+pub(crate) enum Verdict {
+    Keep,
+    Unused,
+    /// With the reason, for people.
+    DoesNotPay(String),
+}
+
+/// The CPU time that some demands took, and what the model says of them before their gains, in nanoseconds.
+struct Evidence {
+    entries: usize,
+    measured: f64,
+    modelled: f64,
+}
+
+impl Evidence {
+    fn of(gains: impl Iterator<Item = Gain>, workload: &Workload) -> Self {
+        let mut evidence = Self { entries: 0, measured: 0.0, modelled: 0.0 };
+        for gain in gains {
+            let demand = &workload.demands[gain.demand];
+            if let Some(cost) = demand.entry.cost.filter(|_| demand.was_read) {
+                evidence.entries += 1;
+                evidence.measured += demand.entry.count * cost.cpu_us as f64 * 1e3;
+                evidence.modelled += demand.entry.count * (gain.before + PER_SCAN);
+            }
+        }
+        evidence
+    }
+}
+
+fn is_telling(gain: &Gain) -> bool {
+    gain.after + PER_SCAN <= EXPECTED_COST_SHARE * (gain.before + PER_SCAN)
+}
+
+/// For [`ChoiceNote::measured_percent`]. `current` is the design that the logged scans ran on.
+pub(crate) fn measured_percent(option: &DesignOption, current: &Design, workload: &Workload) -> u32 {
+    let evidence = Evidence::of(current.gains(option).filter(is_telling), workload);
+    if evidence.entries == 0 { 100 } else { (100.0 * evidence.measured / evidence.modelled) as u32 }
+}
+
+/// `others` is the table's design without `option`.
+pub(crate) fn review(
+    option: &DesignOption,
+    note: &ChoiceNote,
+    others: &Design,
+    workload: &Workload,
+    inputs: &Inputs,
+) -> Verdict {
+    let asked_at = |gain: &Gain| workload.demands[gain.demand].entry.at;
+    let last_use = others.gains(option).map(|gain| asked_at(&gain)).fold(note.since, Millis::max);
+    let least_idle = MIN_IDLE_PATIENCES * inputs.policy.patience;
+    let allowed_idle = (IDLE_PER_USE * (last_use - note.since)).min(MAX_IDLE).max(least_idle);
+    // While nobody asks anything, nothing is learned about what is needed.
+    let asked_since = inputs.log.iter().filter(|entry| entry.at > last_use + allowed_idle).count();
+    if asked_since >= MIN_EVIDENCE {
+        return Verdict::Unused;
+    }
+
+    let Some(built_at) = inputs.built_at else { return Verdict::Keep };
+    let evidence = Evidence::of(others.gains(option).filter(|it| asked_at(it) > built_at && is_telling(it)), workload);
+    let without = evidence.modelled * f64::from(note.measured_percent) / 100.0;
+    if evidence.entries < MIN_EVIDENCE || evidence.measured < UNPAID_COST_SHARE * without {
+        return Verdict::Keep;
+    }
+    let percent = 100.0 * evidence.measured / without.max(1.0);
+    Verdict::DoesNotPay(format!(
+        "once it was built, its scans took {percent:.0}% of the CPU time that they took before"
+    ))
+}

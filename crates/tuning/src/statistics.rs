@@ -1,0 +1,156 @@
+//! What has been measured of a table's rows. The decisions ask for measurements here, and the broker takes them.
+
+use baton_types::{Column, Layout, Summary, Value, scan::Expr, scan::Filter};
+use foldhash::fast::FixedState;
+use std::{cell::RefCell, collections::HashMap};
+
+/// A measurement to take on a sample of the table.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Probe {
+    /// How the rows that pass the filter fall into groups.
+    Groups { filter: Filter, keys: Vec<Expr> },
+    /// A column's most frequent values.
+    FrequentValues(Column),
+    /// What the rows that pass the filter take when these columns of theirs are written in this layout.
+    Size { filter: Filter, columns: Vec<Column>, layout: Layout },
+    /// What a row of a summary takes. It has no sketches, whose size depends on the level.
+    CellSize(Summary),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Measurement {
+    Groups(GroupSizes),
+    /// With the share of all rows that each has, most frequent first.
+    FrequentValues(Vec<(Value, f64)>),
+    BytesPerRow(f64),
+    /// It needs too much memory, or some row makes it fail. What depends on it is not chosen.
+    Impossible,
+}
+
+/// A histogram of the sizes of groups. However many groups there are, it has few entries.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct GroupSizes {
+    /// All rows of the sample, whether or not they passed the filter.
+    pub sampled_rows: f64,
+    /// A number of rows, and how many groups have that many.
+    pub sizes: Vec<(f64, f64)>,
+}
+
+impl GroupSizes {
+    fn sum(&self, of_size: impl Fn(f64) -> f64) -> f64 {
+        self.sizes.iter().map(|(size, groups)| groups * of_size(*size)).sum()
+    }
+
+    /// The share of the rows that pass the filter.
+    pub fn selectivity(&self) -> f64 {
+        self.sum(|size| size).max(0.5) / self.sampled_rows
+    }
+
+    pub fn groups(&self) -> f64 {
+        self.sum(|_| 1.0).max(1.0)
+    }
+
+    /// The share of the rows that are in the group of a row drawn at random. Busy values are asked for more often.
+    pub fn typical_share(&self) -> f64 {
+        self.sum(|size| size * size).max(1.0) / self.sum(|size| size).max(1.0) / self.sampled_rows
+    }
+
+    /// How many groups of equal size would be as varied.
+    pub fn variety(&self) -> f64 {
+        let rows = self.sum(|size| size);
+        self.sum(|size| size / rows * (rows / size).ln()).exp()
+    }
+
+    /// How many groups to expect among so many rows of the table.
+    pub fn groups_among(&self, rows: f64) -> f64 {
+        /// The growth is compared between the whole sample and this share of it.
+        const SMALLER: f64 = 0.25;
+        let share = rows / self.sampled_rows;
+        if share <= 1.0 || self.sizes.is_empty() {
+            return self.groups_in_share(share.min(1.0));
+        }
+        // Groups grow as a power of the rows. The exponent is the share of the groups that have a single row, and it
+        // falls as the keys run out. We take it to go on falling as fast as it does within the sample.
+        let (exponent, earlier) = (self.exponent_at(1.0), self.exponent_at(SMALLER));
+        if exponent == 0.0 {
+            return self.groups();
+        }
+        let decay = ((earlier / exponent).ln() / -SMALLER.ln()).max(0.01);
+        self.groups() * (exponent * (1.0 - share.powf(-decay)) / decay).exp()
+    }
+
+    fn groups_in_share(&self, share: f64) -> f64 {
+        self.sum(|size| 1.0 - (1.0 - share).powf(size))
+    }
+
+    fn exponent_at(&self, share: f64) -> f64 {
+        self.sum(|size| size * share * (1.0 - share).powf(size - 1.0)) / self.groups_in_share(share)
+    }
+}
+
+/// Looking up a measurement that has not been taken notes it as missing.
+#[derive(Debug, Default)]
+pub struct Statistics {
+    taken: HashMap<Probe, Measurement, FixedState>,
+    missing: RefCell<Vec<Probe>>,
+}
+
+impl Statistics {
+    pub fn insert(&mut self, probe: Probe, measurement: Measurement) {
+        self.taken.insert(probe, measurement);
+    }
+
+    pub fn measurements(&self) -> usize {
+        self.taken.len()
+    }
+
+    /// Fails with the measurements that were looked up in vain since the last call.
+    pub(crate) fn require_complete(&self) -> Result<(), Vec<Probe>> {
+        let missing = self.missing.take();
+        if missing.is_empty() { Ok(()) } else { Err(missing) }
+    }
+
+    fn get(&self, probe: Probe) -> Option<&Measurement> {
+        let found = self.taken.get(&probe);
+        if found.is_none() && !self.missing.borrow().contains(&probe) {
+            self.missing.borrow_mut().push(probe);
+        }
+        found
+    }
+
+    pub(crate) fn groups(&self, filter: &Filter, keys: &[Expr]) -> Option<&GroupSizes> {
+        let mut keys = keys.to_vec();
+        keys.sort_by_cached_key(Expr::to_string);
+        match self.get(Probe::Groups { filter: filter.clone(), keys })? {
+            Measurement::Groups(sizes) => Some(sizes),
+            _ => None,
+        }
+    }
+
+    /// How the rows in which a column is not null are spread over its values.
+    pub(crate) fn values(&self, column: &Column) -> Option<&GroupSizes> {
+        let value = Expr::Column(column.clone());
+        self.groups(&Filter::Not(Box::new(Filter::IsNull(value.clone()))), &[value])
+    }
+
+    pub(crate) fn frequent_values(&self, column: &Column) -> &[(Value, f64)] {
+        match self.get(Probe::FrequentValues(column.clone())) {
+            Some(Measurement::FrequentValues(values)) => values,
+            _ => &[],
+        }
+    }
+
+    pub(crate) fn bytes_per_cell(&self, summary: Summary) -> Option<f64> {
+        match self.get(Probe::CellSize(summary))? {
+            Measurement::BytesPerRow(bytes) => Some(*bytes),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn bytes_per_row(&self, filter: &Filter, columns: &[Column], layout: Layout) -> Option<f64> {
+        match self.get(Probe::Size { filter: filter.clone(), columns: columns.to_vec(), layout })? {
+            Measurement::BytesPerRow(bytes) => Some(*bytes),
+            _ => None,
+        }
+    }
+}
