@@ -82,17 +82,20 @@ pub(crate) struct ColumnEntry {
     pub blocks: Extent,
     pub dictionary: Option<Extent>,
     pub index: Option<Extent>,
+    pub bloom_filter: Option<Extent>,
     /// The bytes of all its dictionary's values, if that is compressed. Merging files holds them all in memory.
     pub expanded_bytes: u64,
 }
 
 impl ColumnEntry {
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        [Some(self.blocks), self.dictionary, self.index].into_iter().flatten()
+        [Some(self.blocks), self.dictionary, self.index, self.bloom_filter].into_iter().flatten()
     }
 
     pub fn extents_mut(&mut self) -> impl Iterator<Item = &mut Extent> {
-        [Some(&mut self.blocks), self.dictionary.as_mut(), self.index.as_mut()].into_iter().flatten()
+        [Some(&mut self.blocks), self.dictionary.as_mut(), self.index.as_mut(), self.bloom_filter.as_mut()]
+            .into_iter()
+            .flatten()
     }
 }
 

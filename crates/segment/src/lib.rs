@@ -7,6 +7,7 @@
 //! its code in a sorted [`Dictionary`], and a double is mapped by [`Column::double`]. So all filters are ranges of keys.
 //! docs/segment-format.md has the byte layout.
 
+mod bloom;
 mod dictionary;
 mod double;
 mod format;

@@ -22,7 +22,7 @@ const SCANS_EACH: usize = 6;
 #[derive(Serialize, Deserialize)]
 struct Footer(Holds, Vec<Section>);
 type Section = (Option<(u64, u32, Summary)>, u32, Vec<Column>);
-type Column = (String, u32, Option<u8>, Option<i64>, Extent, Option<Extent>, Option<Extent>, u64);
+type Column = (String, u32, Option<u8>, Option<i64>, Extent, Option<Extent>, Option<Extent>, Option<Extent>, u64);
 type Extent = (usize, usize, u64);
 
 #[derive(Serialize, Deserialize)]
@@ -34,7 +34,7 @@ enum Holds {
 impl Footer {
     fn extents(&mut self) -> impl Iterator<Item = &mut Extent> {
         let columns = self.1.iter_mut().flat_map(|section| &mut section.2);
-        columns.flat_map(|it| [Some(&mut it.4), it.5.as_mut(), it.6.as_mut()]).flatten()
+        columns.flat_map(|it| [Some(&mut it.4), it.5.as_mut(), it.6.as_mut(), it.7.as_mut()]).flatten()
     }
 
     /// With the checksums of `body`, and 0 for extents outside it.

@@ -86,8 +86,11 @@ impl<'a> Key<'a> {
         cost.add(KEY_NANOS, KEY_BYTES);
         cost.add_text(self.longest());
         match self {
-            Self::Stored(StoredKey { slots: Some((_, count)), has_room_for_ids, .. }) => {
+            Self::Stored(StoredKey { slots: Some((_, count)), has_room_for_ids, term, .. }) => {
                 *has_room_for_ids = cost.grant_table(*count * size_of::<u32>());
+                if let Term::Column(column) = term {
+                    cost.add(column.dictionary().decoding_nanos(), 0);
+                }
             }
             Self::Stored(key) => key.term.add_cost(cost),
             Self::Computed(key) => key.add_cost(cost),

@@ -5,7 +5,7 @@
 //! expression says what it can cost at worst, and steps get as few rows as it takes. See journal/scan-bounds.md.
 
 use crate::{ScanError, error::Result};
-use baton_segment::BLOCK;
+use baton_segment::{BLOCK, Column};
 
 /// Copying, hashing or searching text handles about this many bytes in a nanosecond, at worst.
 const TEXT_BYTES_PER_NANO: usize = 2;
@@ -61,6 +61,12 @@ impl RowCost {
     /// Adds one copy of a string of up to `bytes` for each row.
     pub fn add_text(&mut self, bytes: usize) {
         self.add(bytes / TEXT_BYTES_PER_NANO, bytes);
+    }
+
+    /// Adds decoding one of a column's values for each row.
+    pub fn add_value_of(&mut self, column: &Column) {
+        self.add(column.dictionary().decoding_nanos(), 0);
+        self.add_text(column.dictionary().longest());
     }
 
     /// Adds `passes` over a string of up to `bytes` for each row.

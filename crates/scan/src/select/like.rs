@@ -130,6 +130,36 @@ impl Pattern {
         (self.middle.len() + 2) * size_of::<Finder>()
     }
 
+    /// Calls `on_match` with the position of each text that matches. The texts are end to end in `bytes`.
+    pub fn for_each_match(&mut self, bytes: &[u8], ends: &[i64], mut on_match: impl FnMut(usize)) {
+        let start_of = |i: usize| i.checked_sub(1).map_or(0, |previous| ends[previous] as usize);
+        let has_no_ends = self.head.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
+        let is_one_part = has_no_ends && self.middle.len() == 1;
+        let mut i = 0;
+        while i < ends.len() {
+            let mut has_the_part = false;
+            // One search through all the texts passes over those that lack the literal.
+            if let Some(literal) = self.required_literal() {
+                let Some(found) = literal.find(&bytes[start_of(i)..]).map(|at| start_of(i) + at) else { return };
+                i += ends[i..].iter().take_while(|&&end| (end as usize) < found + literal.needle().len()).count();
+                has_the_part = is_one_part && found >= start_of(i);
+            }
+            let text = &bytes[start_of(i)..ends[i] as usize];
+            if has_the_part || str::from_utf8(text).is_ok_and(|text| self.matches(text)) {
+                on_match(i);
+            }
+            i += 1;
+        }
+    }
+
+    /// Bytes that every match has somewhere. The head is of no use here: a dictionary finds that by its order.
+    fn required_literal(&self) -> Option<&Finder<'static>> {
+        match self.middle.first().or(self.tail.as_ref())? {
+            Part::Literal(finder) if !self.ignore_case && !finder.needle().is_empty() => Some(finder),
+            _ => None,
+        }
+    }
+
     pub fn matches(&mut self, text: &str) -> bool {
         if !self.ignore_case {
             return self.matches_exactly(text);

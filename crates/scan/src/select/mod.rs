@@ -5,6 +5,7 @@ pub(crate) mod batch;
 mod call;
 pub(crate) mod cost;
 mod like;
+mod like_codes;
 pub(crate) mod memo;
 pub(crate) mod slots;
 pub(crate) mod term;

@@ -128,7 +128,8 @@ impl<'a> Term<'a> {
     pub fn add_cost(&mut self, cost: &mut RowCost) {
         cost.add(VALUE_NANOS, size_of::<i64>());
         match self {
-            Self::Constant(..) | Self::Column(_) | Self::Earlier(..) => cost.add_text(self.longest()),
+            Self::Column(column) => cost.add_value_of(column),
+            Self::Constant(..) | Self::Earlier(..) => cost.add_text(self.longest()),
             Self::TimeFloor(_, grain) if grain.zone.is_some() => cost.add(ZONED_TIME_NANOS, 0),
             Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
             Self::Call(call) => call.add_cost(cost),

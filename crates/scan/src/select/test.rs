@@ -5,6 +5,7 @@ use super::{
     batch::{Batch, Picked, is_cached},
     cost::RowCost,
     like::Pattern,
+    like_codes::LikeCodes,
     memo::{Inputs, Memo},
     term::{Term, can_fail, same_kind},
 };
@@ -40,7 +41,7 @@ pub(crate) enum Test<'a> {
     Between(&'a Column, RangeInclusive<i64>),
     /// Sorted keys, and what is known of each code if the column is coded.
     AnyOf(&'a Column, SmallVec<[i64; 4]>, Verdicts),
-    Like(&'a Column, Box<Pattern>, Verdicts),
+    Like(Box<LikeCodes<'a>>),
     /// All that cannot be told from one column's keys.
     Computed(Box<Computed<'a>>),
 }
@@ -104,6 +105,11 @@ impl<'a> Test<'a> {
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
             }
             Filter::Like { value, pattern, ignore_case } => {
+                if let Term::Column(column) = Term::bind(value, columns)?
+                    && column.kind().is_coded()
+                {
+                    return Self::like(column, pattern, *ignore_case);
+                }
                 (value, Check::Like(Box::new(Pattern::new(pattern, *ignore_case))))
             }
             Filter::Equal(left, right) | Filter::Less(left, right) => {
@@ -117,12 +123,8 @@ impl<'a> Test<'a> {
             (Term::Column(column), Check::IsNull) => {
                 Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
             }
-            (Term::Column(column), Check::In(values, _)) => Self::any_of(column, values),
-            (Term::Column(column), Check::Like(pattern)) if column.kind().is_coded() => {
-                let (prefix, suffices) = pattern.prefix();
-                let starts = Self::between(column, column.dictionary().with_prefix(prefix.as_bytes()));
-                let rest = if suffices { Self::Always(true) } else { Self::Like(column, pattern, Verdicts::default()) };
-                Self::all([Ok(starts), Ok(rest)].into_iter())?
+            (Term::Column(column), Check::In(values, _)) if are_quickly_found(column, values) => {
+                Self::any_of(column, values)?
             }
             (left, check) => {
                 let sides: [&Expr; 2] = match filter {
@@ -145,15 +147,32 @@ impl<'a> Test<'a> {
         if covers { Self::Always(true) } else { Self::Between(column, low..=high) }
     }
 
-    fn any_of(column: &'a Column, values: &[Value]) -> Self {
-        let mut keys: SmallVec<[i64; 4]> = values.iter().filter_map(|value| column.key_of(value)).collect();
+    fn like(column: &'a Column, text: &'a str, ignore_case: bool) -> Result<Self> {
+        let pattern = Box::new(Pattern::new(text, ignore_case));
+        let (prefix, suffices) = pattern.prefix();
+        let candidates = column.dictionary().with_prefix(prefix.as_bytes());
+        let starts = Self::between(column, candidates.clone());
+        if suffices {
+            return Ok(starts);
+        }
+        let rest = Self::Like(Box::new(LikeCodes::new(column, pattern, (text, ignore_case), &candidates)));
+        Self::all([Ok(starts), Ok(rest)].into_iter())
+    }
+
+    fn any_of(column: &'a Column, values: &[Value]) -> Result<Self> {
+        let mut keys = SmallVec::<[i64; 4]>::new();
+        for key in values.iter().filter_map(|value| column.key_of(value)) {
+            if column.may_contain(key)? {
+                keys.push(key);
+            }
+        }
         keys.sort_unstable();
         keys.dedup();
-        match (keys.first(), keys.last()) {
+        Ok(match (keys.first(), keys.last()) {
             (Some(&low), Some(&high)) if high.abs_diff(low) < keys.len() as u64 => Self::between(column, low..=high),
             (None, _) => Self::Always(false),
             _ => Self::AnyOf(column, keys, Verdicts::default()),
-        }
+        })
     }
 
     pub fn not(self) -> Self {
@@ -214,10 +233,7 @@ impl<'a> Test<'a> {
             Self::Between(..) => cost.add(1, 0),
             Self::AnyOf(_, keys, _) if keys.len() <= FEW_KEYS => cost.add(keys.len(), 0),
             Self::AnyOf(column, _, verdicts) => verdicts.add_cost(column, cost),
-            Self::Like(column, pattern, verdicts) => {
-                verdicts.add_cost(column, cost);
-                add_cost_of_like(pattern, column.dictionary().longest(), cost);
-            }
+            Self::Like(like) => like.add_cost(cost),
             Self::Computed(computed) => {
                 let Computed { left, check, memo, .. } = &mut **computed;
                 cost.add(CHECK_NANOS, 0);
@@ -250,7 +266,8 @@ impl<'a> Test<'a> {
                 }),
                 _ => among,
             },
-            Self::Always(true) | Self::Like(..) | Self::Computed(_) => among,
+            Self::Like(like) => those(among, |i| like.may_match(bounds(like.column(), i))),
+            Self::Always(true) | Self::Computed(_) => among,
         }
     }
 
@@ -317,15 +334,14 @@ impl<'a> Test<'a> {
                     }
                 },
             ),
-            (Self::Like(column, pattern, verdicts), _) => {
-                let mut passes = |code| {
-                    verdicts.of(column, code, || is_like(pattern, Cell::Text(&column.dictionary().get(code as u32))))
-                };
-                match batch {
-                    Some(batch) => keep_in(batch, column, &mut picked[0].rows, passes),
-                    None => stream(column, picked, |_| true, |block, rows| keep_keys(column, block, rows, &mut passes)),
-                }
-            }
+            (Self::Like(like), Some(batch)) => like.narrow_batch(batch, &mut picked[0].rows),
+            (Self::Like(like), None) => stream(
+                like.column(),
+                picked,
+                |_| true,
+                #[inline(always)]
+                |block, rows| like.narrow_block(block, rows),
+            ),
             (Self::Computed(computed), _) => {
                 picked.iter_mut().filter(|it| !it.rows.is_empty()).try_for_each(|it| computed.narrow(batch, it))?;
             }
@@ -338,6 +354,15 @@ impl<'a> Test<'a> {
         let mut passed = SmallVec::<[_; 1]>::from_slice(picked);
         self.narrow_in(batch, &mut passed).map(|()| subtract(picked, &passed))
     }
+}
+
+/// Whether looking up all `values` in a column's dictionary takes less than a step may. It is done while binding, which
+/// cannot be stopped. Otherwise each row's value is looked up among them.
+fn are_quickly_found(column: &Column, values: &[Value]) -> bool {
+    const MOST_NANOS: usize = 20_000_000;
+    let dictionary = column.dictionary();
+    let probes = values.len() * (dictionary.len().max(1).ilog2() as usize + 2);
+    probes.saturating_mul(dictionary.decoding_nanos()) <= MOST_NANOS
 }
 
 /// The bits of `among` that pass.

@@ -2,7 +2,9 @@
 
 use super::{Block, Body, Index};
 use crate::{
-    Dictionary, Result, check, double,
+    Dictionary, Result,
+    bloom::BloomFilter,
+    check, double,
     format::{BLOCK, BlockEntry, Coding, ColumnEntry, Extent, Kind, MASK_BYTES, word},
     prefetch,
 };
@@ -35,7 +37,25 @@ pub struct Column {
     has_nulls: bool,
     mostly_zero_blocks: usize,
     dictionary: Dictionary,
-    index: Option<(Body, Extent, OnceLock<Result<Index>>)>,
+    index: Option<Lazy<Index>>,
+    bloom_filter: Option<Box<Lazy<BloomFilter>>>,
+}
+
+/// An extent that is fetched and checked when it is first asked for.
+struct Lazy<T> {
+    body: Body,
+    extent: Extent,
+    checked: OnceLock<Result<T>>,
+}
+
+impl<T> Lazy<T> {
+    fn new(body: &Body, extent: Extent) -> Self {
+        Self { body: body.clone(), extent, checked: OnceLock::new() }
+    }
+
+    fn get(&self, open: impl FnOnce(Bytes) -> Result<T>) -> Result<&T> {
+        self.checked.get_or_init(|| open(self.body.fetch(self.extent)?)).as_ref().map_err(Clone::clone)
+    }
 }
 
 impl Column {
@@ -59,7 +79,8 @@ impl Column {
             has_nulls: false,
             mostly_zero_blocks: 0,
             dictionary: dictionary.unwrap_or_default(),
-            index: entry.index.map(|extent| (body.clone(), extent, OnceLock::new())),
+            index: entry.index.map(|extent| Lazy::new(body, extent)),
+            bloom_filter: entry.bloom_filter.map(|extent| Box::new(Lazy::new(body, extent))),
         };
         match constant {
             Some(key) => (column.min, column.max, column.has_nulls) = (key, key, kind.is_coded() && key == 0),
@@ -143,8 +164,16 @@ impl Column {
 
     /// Its row lists, if it has any. They are checked when first asked for.
     pub fn index(&self) -> Result<Option<&Index>> {
-        let Some((body, extent, checked)) = &self.index else { return Ok(None) };
-        checked.get_or_init(|| Index::open(body.fetch(*extent)?, self.rows)).as_ref().map(Some).map_err(Clone::clone)
+        self.index.as_ref().map(|index| index.get(|bytes| Index::open(bytes, self.rows))).transpose()
+    }
+
+    pub(super) fn bloom_filter(&self) -> Result<Option<&BloomFilter>> {
+        self.bloom_filter.as_ref().map(|filter| filter.get(BloomFilter::open)).transpose()
+    }
+
+    /// False only if no row has the key. A column of numeric ids can usually tell, without reading a block.
+    pub fn may_contain(&self, key: i64) -> Result<bool> {
+        Ok((self.min..=self.max).contains(&key) && self.bloom_filter()?.is_none_or(|filter| filter.may_contain(key)))
     }
 
     #[inline(always)]

@@ -27,7 +27,7 @@ fn flipped_bits_and_cuts_are_noticed() {
 
 fn extents(footer: &mut Footer) -> impl Iterator<Item = &mut Extent> {
     let columns = footer.sections.iter_mut().flat_map(|section| &mut section.columns);
-    columns.flat_map(|it| [Some(&mut it.blocks), it.dictionary.as_mut(), it.index.as_mut()]).flatten()
+    columns.flat_map(ColumnEntry::extents_mut)
 }
 
 /// The sample with a few bytes changed, mostly where an extent starts, and all checksums made to fit.
@@ -71,6 +71,17 @@ fn exercise(column: &Column) {
             assert!(rows.is_sorted_by(|a, b| a < b) && rows.iter().all(|&row| (row as usize) < column.rows()));
         }
     }
+}
+
+#[test]
+fn a_bloom_filter_that_hides_a_key_is_refused() {
+    let bloom_filter = |footer: &Footer| footer.sections[0].columns.iter().find_map(|it| it.bloom_filter).unwrap();
+    let mut footer: Footer = postcard::from_bytes(&SAMPLE[footer_start(SAMPLE)..]).unwrap();
+    let (mut body, Extent { at, bytes, .. }) = (SAMPLE[..footer_start(SAMPLE) - SLACK].to_vec(), bloom_filter(&footer));
+    body[at as usize..][..8].fill(0);
+    let checksum = format::checksum(&body[at as usize..][..bytes as usize]);
+    extents(&mut footer).filter(|extent| extent.at == at).for_each(|extent| extent.checksum = checksum);
+    assert!(Segment::from_bytes(crate::write::seal(body, &footer)).unwrap().verify().is_err());
 }
 
 #[test]

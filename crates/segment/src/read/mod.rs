@@ -124,6 +124,7 @@ impl Segment {
             for (name, _) in section.columns() {
                 let column = section.column(name)?.expect("it is listed");
                 column.dictionary().verify(column.kind())?;
+                column.bloom_filter()?.map(|filter| filter.verify(column)).transpose()?;
                 column.index()?.map(|index| index.verify(column)).transpose()?;
             }
         }
@@ -204,10 +205,10 @@ impl Section {
         self.entry.columns.iter().map(|it| (it.name.as_str(), it.kind))
     }
 
-    /// The bytes in the file of a column's blocks, and of its dictionary.
+    /// The bytes in the file of a column's blocks, and of its dictionary or Bloom filter.
     pub fn column_bytes(&self, name: &str) -> Option<(u64, u64)> {
         let entry = &self.entry.columns[self.position(name)?];
-        Some((entry.blocks.bytes, entry.dictionary.map_or(0, |extent| extent.bytes)))
+        Some((entry.blocks.bytes, entry.dictionary.or(entry.bloom_filter).map_or(0, |extent| extent.bytes)))
     }
 
     /// `None` if it is absent or all null. The caller must check that its kind is the one expected.

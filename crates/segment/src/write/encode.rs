@@ -2,8 +2,8 @@
 
 use super::{File, block::BlockWriter, index};
 use crate::{
-    Compression, Field, Kind, Mask, dictionary, double,
-    format::{BLOCK, BlockEntry, ColumnEntry},
+    Compression, Field, Kind, Mask, bloom, dictionary, double,
+    format::{BLOCK, BlockEntry, ColumnEntry, Extent},
     rows::{Keys, Loaded},
 };
 
@@ -53,8 +53,17 @@ pub fn column(
     });
     let indexed = indexed && constant.is_none() && keys.len() >= index::LEAST_ROWS;
     let index = indexed.then(|| file.extent(|to| index::write(&keys, valid.as_deref(), to)));
+    let may_be_ids = field.kind == Kind::Long && compression == Compression::Full;
+    let bloom_filter = may_be_ids.then(|| write_bloom_filter(keys, valid.as_deref(), file)).flatten();
     let Field { name, kind } = field.clone();
-    Some(ColumnEntry { name, kind, decimals, constant, blocks, dictionary, index, expanded_bytes })
+    Some(ColumnEntry { name, kind, decimals, constant, blocks, dictionary, index, bloom_filter, expanded_bytes })
+}
+
+fn write_bloom_filter(mut keys: Vec<i64>, valid: Option<&[bool]>, file: &mut File) -> Option<Extent> {
+    if let Some(valid) = valid {
+        keys = keys.into_iter().zip(valid).filter_map(|(key, &valid)| valid.then_some(key)).collect();
+    }
+    bloom::is_worthwhile(&keys).then(|| file.extent(|to| bloom::write(&keys, to)))
 }
 
 fn pick<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {

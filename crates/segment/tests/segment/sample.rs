@@ -4,7 +4,8 @@ use crate::model::{self, Row};
 use baton_segment::Segment;
 use baton_types::{Column, ColumnType, TableSpec, Value};
 
-/// They reach the basic encodings: constant, dense, sparse and empty blocks, nulls, both kinds of doubles, and indexes.
+/// They reach the basic encodings: constant, dense, sparse and empty blocks, nulls, both kinds of doubles, indexes,
+/// and a Bloom filter.
 fn rows() -> Vec<Row> {
     let row = |i: i64| {
         let every = |step: i64, value: Value| if i % step == 0 && i < 2_500 { value } else { Value::Null };
@@ -16,6 +17,7 @@ fn rows() -> Vec<Row> {
             every(3, Value::Double(i as f64 / 100.0)),
             every(2, Value::Boolean(i % 3 == 0)),
             every(500, Value::Double(1.0 / i as f64)),
+            Value::Long((i / 100 % 8) << 40),
         ]
     };
     (0..33_000).map(row).collect()
@@ -58,7 +60,9 @@ fn check(file_name: &str, spec: &TableSpec, rows: &[Row]) {
 fn version_2_is_readable() {
     let mut spec = model::spec(&["s"]);
     spec.columns.push(Column { name: "e".into(), kind: ColumnType::Double });
+    spec.columns.push(Column { name: "id".into(), kind: ColumnType::Long });
     check("v2.seg", &spec, &rows());
+    spec.columns.pop();
     spec.sort_by.clear();
     spec.columns.push(Column { name: "u".into(), kind: ColumnType::String });
     check("v2-compressed.seg", &spec, &compressible_rows());

@@ -1,0 +1,279 @@
+//! LIKE on a column of strings, decided once for each code of its dictionary.
+//!
+//! At first only the values that selected rows have are tested, a batch at a time. Once many rows have come, the whole
+//! dictionary is *swept* in order, which is cheaper for each value. The sweep advances with the rows, so that no step of
+//! the scan gets long. After it, blocks and whole files that have no matching code are skipped.
+
+use super::{batch::Batch, cost::RowCost, like::Pattern};
+use baton_segment::{BLOCK, Column, Mask};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{
+            AtomicU8, AtomicUsize,
+            Ordering::{AcqRel, Relaxed},
+        },
+    },
+};
+
+/// The sweep starts once there has been a row for every so many values. A scan of fewer rows would not gain from it.
+const VALUES_PER_ROW_BEFORE_SWEEP: usize = 8;
+/// From then on, each row advances the sweep by so many values.
+const SWEPT_PER_ROW: usize = 4;
+/// A smaller dictionary is tested so quickly that each thread does it for itself.
+const LEAST_SHARED_VALUES: usize = 4_096;
+/// More ranges of matching codes are not listed, since hardly a block would be without one.
+const MOST_RANGES: usize = 1_024;
+/// Up to this many ranges are each compared with the packed block. With more, each row's code is looked up.
+const FEW_RANGES: usize = 8;
+/// The most that looking up a row's verdict takes, in nanoseconds.
+const LOOKUP_NANOS: usize = 20;
+
+const UNKNOWN: u8 = 0;
+const FAILS: u8 = 1;
+const MATCHES: u8 = 2;
+
+/// What is known about one pattern and one column. The threads that scan the column share it.
+struct Verdicts {
+    by_code: Box<[AtomicU8]>,
+    rows_seen: AtomicUsize,
+    /// How many candidates have been handed to a thread for sweeping, and how many of those it has finished.
+    claimed: AtomicUsize,
+    swept: AtomicUsize,
+    /// Set when the sweep has ended, unless there are more than [`MOST_RANGES`].
+    matching: OnceLock<Vec<RangeInclusive<i64>>>,
+}
+
+/// A column's serial, a pattern's text, and whether it ignores case.
+type VerdictsKey = (u64, String, bool);
+
+/// The tables that running scans hold. Each of those counts its table as its own memory, and nothing outlives them.
+static IN_USE: Mutex<BTreeMap<VerdictsKey, Weak<Verdicts>>> = Mutex::new(BTreeMap::new());
+
+impl Verdicts {
+    fn new(column: &Column) -> Self {
+        let by_code = (0..=column.dictionary().len()).map(|_| AtomicU8::new(UNKNOWN)).collect();
+        let (rows_seen, claimed, swept, matching) = Default::default();
+        Self { by_code, rows_seen, claimed, swept, matching }
+    }
+
+    fn shared(column: &Column, key: VerdictsKey) -> Arc<Self> {
+        if let Some(known) = IN_USE.lock().get(&key).and_then(Weak::upgrade) {
+            return known;
+        }
+        // It is made outside the lock, so two threads may each make one. Then the first is kept.
+        let (made, mut in_use) = (Arc::new(Self::new(column)), IN_USE.lock());
+        in_use.retain(|_, verdicts| verdicts.strong_count() > 0);
+        in_use.entry(key).or_insert_with(|| Arc::downgrade(&made)).upgrade().unwrap_or(made)
+    }
+
+    #[inline]
+    fn get(&self, code: u32) -> u8 {
+        self.by_code[code as usize].load(Relaxed)
+    }
+
+    fn list_matching(&self, codes: Range<u32>) -> Option<Vec<RangeInclusive<i64>>> {
+        let mut ranges = Vec::<RangeInclusive<i64>>::new();
+        for code in codes.filter(|&code| self.get(code) == MATCHES).map(i64::from) {
+            match ranges.last_mut() {
+                Some(last) if last.end() + 1 == code => *last = *last.start()..=code,
+                _ => ranges.push(code..=code),
+            }
+            if ranges.len() > MOST_RANGES {
+                return None;
+            }
+        }
+        Some(ranges)
+    }
+}
+
+pub(crate) struct LikeCodes<'a> {
+    column: &'a Column,
+    pattern: Box<Pattern>,
+    source: (&'a str, bool),
+    /// The codes whose values start as the pattern does. No other can match.
+    candidates: Range<u32>,
+    /// Without room for verdicts, each row is tested anew.
+    has_room: bool,
+    /// Made when the first row comes.
+    verdicts: Option<Arc<Verdicts>>,
+    /// What [`baton_segment::Dictionary::gather`] writes to.
+    ends: Vec<i64>,
+    bytes: Vec<u8>,
+}
+
+impl<'a> LikeCodes<'a> {
+    /// `source` is the text of `pattern`, and whether it ignores case.
+    pub fn new(
+        column: &'a Column,
+        pattern: Box<Pattern>,
+        source: (&'a str, bool),
+        candidates: &RangeInclusive<i64>,
+    ) -> Self {
+        let candidates = *candidates.start() as u32..*candidates.end() as u32 + 1;
+        Self {
+            column,
+            pattern,
+            source,
+            candidates,
+            has_room: false,
+            verdicts: None,
+            ends: Vec::new(),
+            bytes: Vec::new(),
+        }
+    }
+
+    pub fn column(&self) -> &'a Column {
+        self.column
+    }
+
+    /// Adds the most that one row can cost.
+    pub fn add_cost(&mut self, cost: &mut RowCost) {
+        let dictionary = self.column.dictionary();
+        self.has_room = cost.grant_table(dictionary.len() + MOST_RANGES * size_of::<RangeInclusive<i64>>());
+        cost.add(LOOKUP_NANOS + dictionary.decoding_nanos(), 0);
+        // Each value is decoded, searched for a part of the pattern, and then matched.
+        cost.add_search(dictionary.longest(), 2 + self.pattern.passes());
+        // A chunk of values, twice while a compressed dictionary puts them in order, and one with its case folded.
+        let chunk_bytes = dictionary.values_per_chunk() * (dictionary.longest() + size_of::<i64>());
+        cost.add_fixed(self.pattern.heap_bytes() + 2 * chunk_bytes + dictionary.longest());
+        // Sweeping multiplies the time, so it is left out where a single value is slow to match.
+        if self.sweeps() {
+            cost.add_search(SWEPT_PER_ROW * dictionary.longest(), 2 + self.pattern.passes());
+        }
+    }
+
+    fn sweeps(&self) -> bool {
+        const MOST_SEARCHED_BYTES: usize = 1 << 20;
+        self.has_room && self.column.dictionary().longest().saturating_mul(self.pattern.passes()) <= MOST_SEARCHED_BYTES
+    }
+
+    /// The ranges of matching codes that reach into some bounds, if they are known.
+    fn matching_within(&self, (min, max): (i64, i64)) -> Option<&[RangeInclusive<i64>]> {
+        let ranges = self.verdicts.as_ref()?.matching.get()?;
+        let ranges = &ranges[ranges.partition_point(|range| *range.end() < min)..];
+        Some(&ranges[..ranges.partition_point(|range| *range.start() <= max)])
+    }
+
+    /// False only if no code within the bounds matches.
+    pub fn may_match(&self, bounds: (i64, i64)) -> bool {
+        self.matching_within(bounds).is_none_or(|ranges| !ranges.is_empty())
+    }
+
+    /// Takes out the rows of a block that do not match.
+    #[inline(always)]
+    pub fn narrow_block(&mut self, block: usize, rows: &mut Mask) {
+        let block = self.column.block(block);
+        if let Some(ranges) = self.matching_within((block.min(), block.max())).filter(|it| it.len() <= FEW_RANGES) {
+            let mut found = Mask::NONE;
+            ranges.iter().for_each(|range| found |= &block.between(range));
+            *rows &= &found;
+            return;
+        }
+        *rows &= &block.valid();
+        let (room, mut codes) = (&mut [0; BLOCK], [0; BLOCK]);
+        let listed = rows.list(room);
+        if listed.len() == BLOCK {
+            block.unpack_u32(0, &mut codes);
+        } else {
+            block.gather_u32(0, listed, &mut codes);
+        }
+        *rows = self.matching_rows(listed, &codes[..listed.len()]);
+    }
+
+    /// Takes out the positions of a batch that do not match.
+    pub fn narrow_batch(&mut self, batch: &Batch, positions: &mut Mask) {
+        *positions &= &batch.valid(self.column);
+        let (keys, room, mut codes) = (batch.cached_keys(self.column), &mut [0; BLOCK], [0; BLOCK]);
+        let listed = positions.list(room);
+        codes.iter_mut().zip(listed).for_each(|(code, &position)| *code = keys[usize::from(position)] as u32);
+        *positions = self.matching_rows(listed, &codes[..listed.len()]);
+    }
+
+    /// Those of the `listed` rows whose code matches. None of the codes is that of null.
+    #[inline(always)]
+    fn matching_rows(&mut self, listed: &[u16], codes: &[u32]) -> Mask {
+        let found = &mut [UNKNOWN; BLOCK][..codes.len()];
+        if self.has_room {
+            self.look_up(codes, found);
+        } else {
+            found.fill(FAILS);
+            self.test(codes, |i| found[i] = MATCHES);
+        }
+        let matches = Mask::of(found, |verdict| verdict == MATCHES);
+        if listed.len() == BLOCK {
+            return matches;
+        }
+        let mut rows = Mask::NONE;
+        matches.for_each(|i| rows.insert(listed[i].into()));
+        rows
+    }
+
+    #[inline(always)]
+    fn look_up(&mut self, codes: &[u32], found: &mut [u8]) {
+        let verdicts = self.verdicts.take().unwrap_or_else(|| self.find_verdicts());
+        if self.sweeps() {
+            self.sweep(&verdicts, codes.len());
+        }
+        found.iter_mut().zip(codes).for_each(|(found, &code)| *found = verdicts.get(code));
+        let unknown = Mask::of(found, |verdict| verdict == UNKNOWN);
+        if !unknown.is_empty() {
+            let mut new_codes = Vec::with_capacity(unknown.count());
+            unknown.for_each(|i| new_codes.push(codes[i]));
+            new_codes.dedup();
+            self.decide(&verdicts, &new_codes);
+            unknown.for_each(|i| found[i] = verdicts.get(codes[i]));
+        }
+        self.verdicts = Some(verdicts);
+    }
+
+    fn find_verdicts(&self) -> Arc<Verdicts> {
+        if self.column.dictionary().len() < LEAST_SHARED_VALUES {
+            return Arc::new(Verdicts::new(self.column));
+        }
+        Verdicts::shared(self.column, (self.column.serial(), self.source.0.to_owned(), self.source.1))
+    }
+
+    /// Notes that so many `rows` have come, and advances the sweep by their share.
+    fn sweep(&mut self, verdicts: &Verdicts, rows: usize) {
+        let count = self.candidates.len();
+        if verdicts.claimed.load(Relaxed) >= count
+            || (verdicts.rows_seen.fetch_add(rows, Relaxed) + rows) * VALUES_PER_ROW_BEFORE_SWEEP < count
+        {
+            return;
+        }
+        let first = verdicts.claimed.fetch_add(rows * SWEPT_PER_ROW, Relaxed);
+        let codes: Vec<_> = self.candidates.clone().skip(first).take(rows * SWEPT_PER_ROW).collect();
+        self.decide(verdicts, &codes);
+        // This ordering lets the thread that finishes last see the verdicts of all the others.
+        if !codes.is_empty()
+            && verdicts.swept.fetch_add(codes.len(), AcqRel) + codes.len() == count
+            && let Some(ranges) = verdicts.list_matching(self.candidates.clone())
+        {
+            _ = verdicts.matching.set(ranges);
+        }
+    }
+
+    /// Each verdict is stored once it is final, since other threads may read it at any time.
+    fn decide(&mut self, verdicts: &Verdicts, codes: &[u32]) {
+        let mut found = vec![FAILS; codes.len()];
+        self.test(codes, |i| found[i] = MATCHES);
+        codes.iter().zip(found).for_each(|(&code, verdict)| verdicts.by_code[code as usize].store(verdict, Relaxed));
+    }
+
+    /// Calls `on_match` with the position of each of `codes` that matches.
+    fn test(&mut self, codes: &[u32], mut on_match: impl FnMut(usize)) {
+        let dictionary = self.column.dictionary();
+        let chunk = dictionary.values_per_chunk();
+        for (codes, first) in codes.chunks(chunk).zip((0..).step_by(chunk)) {
+            self.ends.clear();
+            self.ends.extend(codes.iter().map(|&code| i64::from(code)));
+            self.bytes.clear();
+            dictionary.gather(&mut self.ends, &mut self.bytes);
+            self.pattern.for_each_match(&self.bytes, &self.ends, |i| on_match(first + i));
+        }
+    }
+}
