@@ -10,6 +10,7 @@ use crate::{
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
     route::{Errand, Target, mix, route},
+    shapes::ShapeKind,
     trace::Trace,
     way::Way,
 };
@@ -67,6 +68,7 @@ pub(crate) struct Reader<'a> {
     pub affinity: u64,
     /// That of its next read.
     pub standing: Mutex<Standing>,
+    pub shape: ShapeKind,
     pub trace: Mutex<Trace>,
     reserved: OwnedReservation,
     /// The nodes that have a request of over [`LIGHT_ROWS`], once for each.
@@ -99,8 +101,8 @@ impl<'a> Reader<'a> {
         options: QueryOptions,
     ) -> Self {
         let reserved = OwnedReservation::new(&broker.merging);
-        let (standing, trace, busy) = Default::default();
-        Self { broker, catalog, table, scan, options, affinity: mix(scan), standing, trace, reserved, busy }
+        let (standing, shape, trace, busy) = Default::default();
+        Self { broker, catalog, table, scan, options, affinity: mix(scan), standing, shape, trace, reserved, busy }
     }
 
     /// For one of the steps of this scan, once it is partitioned.
@@ -177,9 +179,13 @@ impl<'a> Reader<'a> {
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
         let standing = match *self.standing.lock() {
+            Standing::New if self.shape == ShapeKind::Dashboard => Standing::Dashboard,
             Standing::New if self.is_foreseen() => Standing::Foreseen,
             standing => standing,
         };
+        if standing.is_protected() {
+            self.reserved.0.protect();
+        }
         let round = Round { reader: self, way, standing, rows, nodes: AtomicUsize::new(0) };
         let Gathered { replies, lost } = self.broker.gate.admit(standing, rows, round.gather(errands)).await?;
         *self.standing.lock() = standing.continued();

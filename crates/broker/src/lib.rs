@@ -15,6 +15,7 @@ mod pinned;
 mod quarantine;
 mod reuse;
 mod route;
+mod shapes;
 mod system;
 mod trace;
 mod tuning;
@@ -157,6 +158,7 @@ pub struct Broker {
     sieves: SieveSizes,
     running: Semaphore,
     gate: overload::Gate,
+    shapes: shapes::Shapes,
     partitioning: Partitioning,
     tuning: TuningConfig,
     query_log: tuning::QueryLog,
@@ -183,6 +185,7 @@ impl Broker {
             running: Semaphore::new(config.max_queries),
             partitioning: config.partitioning,
             gate: overload::Gate::default(),
+            shapes: shapes::Shapes::default(),
             tuning: config.tuning,
             query_log: tuning::QueryLog::new(&name, config.tuning.log_bytes, config.tuning.log_retention, env.random()),
             env,

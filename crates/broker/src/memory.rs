@@ -7,6 +7,7 @@ use std::sync::{
 };
 
 /// A scan that holds no more than this may use the last quarter of the memory, so large scans never crowd it out.
+/// So may a dashboard's scan of any size.
 const SMALL_BYTES: u64 = 4 << 20;
 
 pub(crate) struct MergeMemory {
@@ -25,9 +26,15 @@ pub(crate) struct Reservation {
     memory: Arc<MergeMemory>,
     bytes: AtomicU64,
     is_cancelled: AtomicBool,
+    is_protected: AtomicBool,
 }
 
 impl Reservation {
+    /// Lets it use the memory that is kept back from other large scans.
+    pub fn protect(&self) {
+        self.is_protected.store(true, Relaxed);
+    }
+
     /// Fails if the memory is not to be had, or if the scan has been cancelled.
     pub fn grow(&self, bytes: usize) -> Result<(), QueryError> {
         if self.is_cancelled.load(Relaxed) {
@@ -43,7 +50,7 @@ impl Reservation {
             let advice = "group by less, filter, or approximate";
             return Err(QueryError::TooLarge(format!("merging needs over {mib} MiB; {advice}")));
         }
-        let available = if mine <= SMALL_BYTES { limit } else { limit - limit / 4 };
+        let available = if mine <= SMALL_BYTES || self.is_protected.load(Relaxed) { limit } else { limit - limit / 4 };
         let take = |used: u64| Some(used + bytes).filter(|used| *used <= available);
         if self.memory.used.fetch_update(Relaxed, Relaxed, take).is_err() {
             return Err(QueryError::Overloaded("other large queries have this broker's memory; try again".into()));
@@ -64,8 +71,8 @@ pub(crate) struct OwnedReservation(pub Arc<Reservation>);
 
 impl OwnedReservation {
     pub fn new(memory: &Arc<MergeMemory>) -> Self {
-        let (bytes, is_cancelled) = Default::default();
-        Self(Arc::new(Reservation { memory: memory.clone(), bytes, is_cancelled }))
+        let (bytes, is_cancelled, is_protected) = Default::default();
+        Self(Arc::new(Reservation { memory: memory.clone(), bytes, is_cancelled, is_protected }))
     }
 }
 
@@ -90,6 +97,10 @@ mod tests {
         second.0.grow(25 * MIB).unwrap();
         assert!(matches!(second.0.grow(1), Err(QueryError::Overloaded(_))));
         small.0.grow(MIB).unwrap();
+        let dashboard = OwnedReservation::new(&memory);
+        dashboard.0.protect();
+        dashboard.0.grow(20 * MIB).unwrap();
+        drop(dashboard);
 
         let merging = first.0.clone();
         drop(first);

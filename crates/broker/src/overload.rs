@@ -32,7 +32,7 @@ const SIZES: usize = u64::BITS.div_ceil(3) as usize;
 #[derive(Default)]
 pub(crate) struct Gate {
     /// For each [`rank`]: light ones, then heavy ones.
-    overdue: [[AtomicUsize; 2]; 3],
+    overdue: [[AtomicUsize; 2]; 4],
     pauses: [Mutex<Pause>; SIZES],
 }
 
@@ -67,8 +67,9 @@ impl Pause {
 fn rank(standing: Standing) -> usize {
     match standing {
         Standing::Refresh => 0,
-        Standing::Foreseen => 1,
-        Standing::New | Standing::Continued => 2,
+        Standing::Dashboard => 1,
+        Standing::Foreseen => 2,
+        Standing::New | Standing::Continued => 3,
     }
 }
 
@@ -157,6 +158,19 @@ mod tests {
             };
             assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, expected);
             assert_eq!(admitted(&gate).await, "++++++");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dashboard_is_refused_only_because_of_dashboards() {
+        let gate = Gate::default();
+        for (standing, is_admitted) in [(New, true), (Foreseen, true), (Dashboard, false)] {
+            let stuck = join_all((0..500).map(|_| gate.admit::<()>(standing, LIGHT, pending())));
+            let probe = async {
+                sleep(2 * OVERDUE).await;
+                gate.admit(Dashboard, HEAVY, async { Ok(()) }).await.is_ok()
+            };
+            assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, is_admitted, "{standing:?}");
         }
     }
 

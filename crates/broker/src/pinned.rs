@@ -106,6 +106,8 @@ impl Snapshot for Pinned {
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         let (mut reader, intervals) = self.reader(scan)?;
         let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
+        let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
+        reader.shape = observed.kind;
         let rows = match intervals.as_slice() {
             [window] if self.options.cache => self.broker.windows.answer(&reader, *window, self.now).await,
             _ => reader.answer(&intervals).await,
@@ -127,6 +129,7 @@ impl Snapshot for Pinned {
         let trace = reader.trace.into_inner();
         recording.finish(rows.as_ref().map(|_| &trace));
         let rows = rows?;
+        observed.answered(trace.effort());
         self.finished.lock().push((scan.clone(), trace));
         Ok(rows)
     }

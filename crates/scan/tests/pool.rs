@@ -141,6 +141,17 @@ async fn many_large_scans_are_whole_or_refused_and_leave_nothing_behind() {
     assert_eq!(large(0).await, Ok((FILES * FILE_ROWS) as usize));
 }
 
+#[tokio::test]
+async fn a_dashboard_gets_memory_while_other_scans_hold_all_of_it() {
+    let pool = Pool::new(1, 1024 * MIB);
+    let _others = pool.hold(1024 * MIB);
+    let run = |standing| {
+        pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), Limits { standing, ..Limits::of(256 * MIB) })
+    };
+    assert!(matches!(run(Standing::New).await, Err(ScanError::Overloaded(_))));
+    assert_eq!(run(Standing::Dashboard).await.unwrap().0.len(), (FILES * FILE_ROWS) as usize);
+}
+
 /// Waits until no thread of the pool holds the scan.
 async fn until_released(scan: &Arc<Scan>) {
     while Arc::strong_count(scan) > 1 {

@@ -67,9 +67,16 @@ pub enum Standing {
     Foreseen,
     /// For a window that has been answered before.
     Refresh,
+    /// It has the shape of a dashboard's panel, but is not a refresh: a first opening, or a panel that is never cached.
+    Dashboard,
 }
 
 impl Standing {
+    /// Whether it is served first, and may use the memory that is kept back from other reads.
+    pub fn is_protected(self) -> bool {
+        matches!(self, Self::Refresh | Self::Dashboard)
+    }
+
     /// That of the next pass.
     pub fn continued(self) -> Self {
         if self == Self::New { Self::Continued } else { self }

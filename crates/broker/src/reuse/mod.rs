@@ -11,7 +11,7 @@
 mod tend;
 mod window;
 
-use crate::{gather::Reader, openings::Openings};
+use crate::{gather::Reader, openings::Openings, shapes::ShapeKind};
 use arrow_array::RecordBatch;
 use baton_types::{
     Interval, Millis, QueryError, TableId,
@@ -143,9 +143,7 @@ impl Windows {
             entry.is_some_and(|it| it.window.try_lock().is_ok_and(|it| it.was_answered()))
         };
         let has_slid = !window.was_answered() && former.is_some_and(was_answered);
-        if has_slid || window.was_answered() {
-            *reader.standing.lock() = Standing::Refresh;
-        }
+        let is_repeat = has_slid || window.was_answered();
         let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
         let rows = loop {
             let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
@@ -156,6 +154,11 @@ impl Windows {
             };
             reader.trace.lock().uncached = Some(edge.gained.iter().chain(body.gained.iter()).collect());
             let (is_opening, before) = (!body.adds, reader.trace.lock().effort());
+            if is_repeat {
+                // A report that is computed all over again is expected, but must not take the dashboards' place.
+                let is_costly_again = is_opening && reader.shape == ShapeKind::Costly;
+                *reader.standing.lock() = if is_costly_again { Standing::Foreseen } else { Standing::Refresh };
+            }
             let both = try_join(edge.read(reader, &window.way), body.read(reader, &window.way));
             let (edge, body) = self.openings.pace(is_opening && !has_slid, both).await?;
 

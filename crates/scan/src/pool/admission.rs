@@ -143,6 +143,16 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_dashboard_of_any_cost_is_admitted_when_all_others_are_refused() {
+        let (backlog, costs) = (Backlog::default(), [1, 8, 32, 256, 2_000, 16_000, 60_000].map(|cost| cost * MS));
+        let fill = |standing, cost| Vec::from_iter(std::iter::from_fn(|| backlog.admit(standing, cost, 2).ok()));
+        let _admitted = costs.map(|cost| [fill(New, cost), fill(Foreseen, cost)]);
+        for cost in costs {
+            assert!(backlog.admit(Dashboard, cost, 2).is_ok() && backlog.admit(Refresh, cost, 2).is_ok(), "{cost:?}");
+        }
+    }
+
     /// Scans of 100 ms arrive evenly, so many in each second, and 50 a second are served. For each second: how many
     /// were refused, how many ended, and the longest that one of those took.
     fn flood(rates: &[u32], standing: Standing) -> Vec<(u32, u32, Duration)> {

@@ -1,6 +1,6 @@
 //! Sorts scans into classes. Each is admitted and queued apart, so a flood in one neither refuses nor starves another.
 
-use baton_types::scan::Standing::{self, Foreseen, Refresh};
+use baton_types::scan::Standing::{self, Dashboard, Foreseen, Refresh};
 use std::time::Duration;
 
 /// Work that costs more than this, by estimate or so far, is expensive.
@@ -39,10 +39,17 @@ const fn terms(only_for: Option<Standing>, most_cost: Duration, tier: Tier, weig
     Terms { only_for, most_cost, tier, weight, aim }
 }
 
-/// A scan is in the first that fits it.
-const CLASSES: [Terms; 11] = [
+/// At least twice the weights of a tier's unprotected classes together, so that they get at most a third of it.
+const PROTECTED_WEIGHT: u32 = 16;
+
+/// A scan is in the first that fits it. A protected scan never shares a class with others, whatever it costs.
+const CLASSES: [Terms; 15] = [
     terms(Some(Refresh), ms(32), Tier::Refresh, 1, ms(1_000)),
-    terms(Some(Refresh), ms(2_000), Tier::Expensive, 2, ms(1_000)),
+    terms(Some(Refresh), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(1_000)),
+    terms(Some(Refresh), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
+    terms(Some(Dashboard), ms(32), Tier::Cheap, PROTECTED_WEIGHT, ms(1_000)),
+    terms(Some(Dashboard), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(2_000)),
+    terms(Some(Dashboard), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
     terms(Some(Foreseen), ms(32), Tier::Cheap, 2, ms(1_000)),
     terms(Some(Foreseen), ms(2_000), Tier::Expensive, 2, ms(1_000)),
     // Also the start of every new scan, which finds out its cost. So a refusal is prompt.

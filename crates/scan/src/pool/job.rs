@@ -25,7 +25,7 @@ use std::{
 use tokio::sync::oneshot;
 
 /// A scan that holds less is not refused because others hold too much, until all hold a quarter more than they should.
-/// Then only scans that hold no more than the second are spared.
+/// Then only scans that hold no more than the second are spared. That quarter is also for dashboards' scans of any size.
 const FREE_BYTES: usize = 4 << 20;
 const ALWAYS_FREE_BYTES: usize = 256 << 10;
 /// A lane accounts for its memory at the end of each slice, and as soon as it has grown by this much.
@@ -294,7 +294,13 @@ impl<'a> Seat<'a> {
         }
         limits.check(folder.partial_bytes())?;
         let used = memory.used.load(Relaxed);
-        let free = if used > memory.budget + memory.budget / 4 { ALWAYS_FREE_BYTES } else { FREE_BYTES };
+        let free = if used > memory.budget + memory.budget / 4 {
+            ALWAYS_FREE_BYTES
+        } else if limits.standing.is_protected() {
+            usize::MAX
+        } else {
+            FREE_BYTES
+        };
         let pool_is_full = grew && shared.bytes > free && used > memory.budget;
         // Lanes grow alike, so their tables all double at about the same moment.
         if shared.bytes <= limits.memory_bytes / 2 && !pool_is_full {

@@ -267,7 +267,7 @@ impl Pool {
         standing: Standing,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let is_expected = matches!(standing, Standing::Refresh | Standing::Foreseen);
+        let is_expected = standing.is_protected() || standing == Standing::Foreseen;
         match &self.0 {
             Some(threads) if !is_expected || threads.disk.is_slow() => self.on_a_thread(standing, work).await,
             _ => contained(work),
