@@ -80,14 +80,12 @@ pub(crate) struct Shapes {
     seen_filters: Cache<u64, (), UnitWeighter, FixedState>,
 }
 
-/// A scan that is under way. It joins its shape's history when it is dropped.
+/// A scan that is under way.
 pub(crate) struct ObservedScan {
     pub kind: ShapeKind,
     shape: u64,
     history: Arc<Mutex<History>>,
     is_repeat: bool,
-    /// `None` until it has been answered.
-    rows_read: Option<u64>,
 }
 
 impl Default for Shapes {
@@ -106,28 +104,17 @@ impl Shapes {
         }
         let Ok(history) = self.histories.get_or_insert_with(&shape, || Ok::<_, Infallible>(Arc::default()));
         let kind = history.lock().kind();
-        ObservedScan { kind, shape, history, is_repeat, rows_read: None }
+        ObservedScan { kind, shape, history, is_repeat }
     }
 }
 
 impl ObservedScan {
-    pub fn answered(mut self, rows_read: u64) {
-        self.rows_read = Some(rows_read);
-    }
-}
-
-impl Drop for ObservedScan {
-    fn drop(&mut self) {
-        let rows = match self.rows_read {
-            Some(rows) => MAX_COUNTED_ROWS.min(rows as f64),
-            // A dashboard that lost its place because of a failure would then fail more often, and never regain it.
-            None if self.kind == ShapeKind::Dashboard => return,
-            // Overload must not leave only the cheap scans of a costly shape to be counted.
-            None => MAX_COUNTED_ROWS,
-        };
+    /// Adds the scan to its shape's history. A scan that failed is left out, since its cost is not known. If it counted
+    /// as large, a panel that was refused before it had been recognised would stay costly, and go on being refused.
+    pub fn answered(self, rows_read: u64) {
         let mut history = self.history.lock();
         let before = history.kind();
-        history.add(rows, self.is_repeat);
+        history.add(MAX_COUNTED_ROWS.min(rows_read as f64), self.is_repeat);
         let (kind, mean_rows) = (history.kind(), history.mean_rows as u64);
         drop(history);
         if kind != before {
@@ -215,14 +202,14 @@ mod tests {
     fn questions_that_are_costly_or_never_come_back_are_not_dashboards() {
         let shapes = Shapes::default();
         assert_eq!(kind_after(&shapes, "repeated", 3, |_| Some(MANY_ROWS)), ShapeKind::Costly);
-        assert_eq!(kind_after(&shapes, "refused", 3, |number| (number % 4 > 0).then_some(FEW_ROWS)), ShapeKind::Costly);
         assert_eq!(kind_after(&shapes, "ever new", 400, |_| Some(FEW_ROWS)), ShapeKind::Unknown);
     }
 
     #[test]
-    fn a_dashboard_keeps_its_place_through_an_outage() {
+    fn failures_neither_keep_a_dashboard_from_its_place_nor_cost_it_that() {
         let shapes = Shapes::default();
-        assert_eq!(kind_after(&shapes, "tenant", 100, |_| Some(FEW_ROWS)), ShapeKind::Dashboard);
+        let half_refused = |number| (number % 2 == 0).then_some(FEW_ROWS);
+        assert_eq!(kind_after(&shapes, "tenant", 100, half_refused), ShapeKind::Dashboard);
         assert_eq!(kind_after(&shapes, "tenant", 100, |_| None), ShapeKind::Dashboard);
     }
 
