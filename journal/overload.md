@@ -66,10 +66,41 @@ We took that over refusing queries in a healthy cluster.
 - `SCHED_IDLE` for expensive scans, and cheap ones at niceness 10: refreshes' median halved, but analysts read 8 to 21% fewer rows.
 - Cheap scans at niceness 9 or 10 rather than 5, or longer kernel time slices for scans: no clear change in the onset below.
 
+## First openings that no summary answers
+
+On the yardstick's `shop`, dashboards' queries failed beside analysts and reports. With 20 million rows, 8 cores and `baton advise` applied, the failures were all in the four panels
+that had no summary, and the errors were the backlog's refusals and timeouts, none of memory. Each first opening of those panels was a *new* read. One of them compares two periods,
+and since a scan of two intervals is never cached, it was new every time. A large seller's opening costs what an analyst's question does, so no rule about one scan's cost can tell them apart.
+
+**The broker now judges a scan by its shape** (`broker/src/shapes.rs`): its columns and aggregates, without constants. A shape that reads under a million rows on average, and whose
+filters recur, is a dashboard's. Its scans have classes of their own at any cost, a rank at the broker above foreseen reads, and the memory that was kept back for small scans.
+Conversely, a costly shape's repeat that must be computed all over again is now only foreseen, where it was a refresh. On `shop`, the shapes that we took for panels averaged 1,000 to 400,000 rows.
+
+We considered three other signs, and built none of them. Having a summary does not do, since `advise` also made summaries for analysts and reports. A shape's frequency does not, since a script can flood one shape.
+A priority in the request would, but only for clients that set it.
+
+Each row is one run of the whole mix at 1,000 queries/s from a cold start, on a machine whose other work had a load of 60 to 130 on 32 cores. That starves the expensive tier by turns, so
+only the pattern means much. The last row also has partitioned group-bys and functions on the data nodes, which make the same load lighter.
+
+| | Seconds | Failed: dashboards | Analysts | Reports |
+|---|---|---|---|---|
+| Before | 15 | 30 | 78 | 79 |
+| Before, on a busier machine | 20 | 1,069 | 399 | 192 |
+| By shape; a failed scan counts as large | 15 | 0 | 147 | 110 |
+| The same, on a busier machine | 20 | 1,319 | 475 | 178 |
+| **By shape; a failed scan does not count** | 20 | 0 | 81 | 106 |
+
+We first counted a failed scan as large, lest overload leave only an analysts' shape's cheap scans to be averaged. That was a trap: a panel that was refused before its sixteenth answer was judged costly,
+and so went on being refused. Leaving failures out errs the other way, and mends itself: a shape that is wrongly protected gets its large scans answered, and they raise its mean.
+The log did show some shapes going to and fro at the threshold.
+
+To repeat it: `WORKLOAD=shop TUNING=advised STEPS=all scripts/compare round . mixed:1000`, after `history` and `load` ([performance.md](../docs/performance.md#the-commands)).
+
 ## Still open
 
 - **The onset.** When analysts jump to five times the capacity, no class is behind yet, and for up to two seconds refreshes' p99 is 100 to 300 ms. In `schedstat` the threads for requests then
   wait for a core four times as long as they run. Next we would send new cheap scans to the expensive threads while the cheap ones have a queue, and merge and encode new reads' partials at a lower priority.
-- An opening that no summary answers is a new read, and is refused like an analyst's of its size. An analyst who repeats a question gets a refresh's standing.
+- A panel is unprotected for its first 16 answers on each broker, and for good if it reads over a million rows on average and is never cached. Judging by shape has not been measured on a quiet machine, at 100 million rows, or on `adx`.
+- Partitioned group-bys may briefly hold one and a half times a node's memory for scans, and above one and a quarter a dashboard's scan of over 256 KiB is refused too.
 - SQL's planning and operators have one pool on the broker for all queries. A hedge that overtakes an analyst's read makes refreshes shun that node too.
 - Nothing here was measured with cold data, or on more than one machine.
