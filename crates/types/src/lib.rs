@@ -29,7 +29,7 @@ pub use layout::{Choices, Layout, TuningMode};
 pub use part::{Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
 pub use snapshot::{Snapshot, TableScan};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
-pub use table::{Column, ColumnType, Source, Span, SpecError, TableSpec};
+pub use table::{Column, ColumnType, Keep, Source, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;

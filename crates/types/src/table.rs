@@ -23,6 +23,8 @@ pub struct TableSpec {
     pub replicas: u8,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub retention: Option<Span>,
+    #[serde(default, skip_serializing_if = "Keep::is_everything")]
+    pub keep: Keep,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sort_by: Vec<String>,
     /// Columns whose values get a list of their rows, for selective filters that the sort key does not serve.
@@ -158,6 +160,7 @@ impl TableSpec {
             "retention: must be at least one chunk ({})",
             self.chunk
         );
+        self.keep.validate()?;
         self.source.validate()?;
         let time = self.field_of(TIME);
         require!(
@@ -272,6 +275,31 @@ impl ColumnType {
 impl fmt::Display for ColumnType {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(["timestamp", "string", "long", "double", "boolean"][*self as usize])
+    }
+}
+
+/// How long raw rows stay where, by event time. `None` is until the table's retention.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keep {
+    /// Older raw rows leave the servers, and are only in deep storage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub local: Option<Span>,
+    /// Older raw rows are deleted, which leaves their summaries.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raw: Option<Span>,
+}
+
+impl Keep {
+    pub fn is_everything(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn validate(&self) -> Result<(), SpecError> {
+        require!(self.local.is_none(), "keep.local: is not supported yet; leave it out");
+
+        require!(self.raw.is_none(), "keep.raw: is not supported yet; leave it out");
+        Ok(())
     }
 }
 
