@@ -48,12 +48,12 @@ impl Frame {
     pub fn of_packed_groups(scan: &Scan, groups: Groups) -> Result<Self> {
         let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("they are its groups") };
         let (rows, mut columns) = (groups.keys.len(), Vec::new());
-        let finish = |(state, aggregate): (&crate::partial::state::State, _)| {
-            let values = state.finish(aggregate, &groups.rows, 0..rows as u32);
+        let finish = |(position, aggregate)| {
+            let values = groups.state(position).finish(aggregate, &groups.rows, 0..rows as u32);
             let values = values.map_err(|error| ScanError::Invalid(error.to_string()))?;
             Ok(FrameColumn::new(aggregate.function.kind(), values))
         };
-        let finished: Vec<_> = groups.states.iter().zip(aggregates).map(finish).collect::<Result<_>>()?;
+        let finished: Vec<_> = aggregates.iter().enumerate().map(finish).collect::<Result<_>>()?;
         let mut packed_keys = groups.keys.into_first_column().unwrap_or_default();
         if let [only] = &keys[..] {
             columns.push(FrameColumn::new(only.kind(), std::mem::take(&mut packed_keys)));

@@ -7,7 +7,7 @@ use arrow_array::{
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
 use arrow_buffer::{NullBuffer, OffsetBuffer};
-use baton_segment::prefetch;
+use baton_segment::{Mask, prefetch, vectorized};
 use baton_types::{ColumnType, QueryError, Value};
 use std::{cmp::Ordering, sync::Arc};
 
@@ -18,10 +18,12 @@ pub(crate) fn to_word(double: f64) -> i64 {
     if double.is_nan() { 0x7ff8 << 48 } else { flip((double + 0.0).to_bits() as i64) }
 }
 
+#[inline]
 pub(crate) fn to_double(word: i64) -> f64 {
     f64::from_bits(flip(word) as u64)
 }
 
+#[inline]
 fn flip(bits: i64) -> i64 {
     bits ^ ((bits >> 63) as u64 >> 1) as i64
 }
@@ -107,6 +109,47 @@ impl Vector {
             self.nulls.resize(row + 1, false);
         }
         self.nulls[row] = true;
+    }
+
+    /// Makes null exactly those of the first `rows` that are not `present`.
+    pub fn set_nulls(&mut self, present: &Mask, rows: usize) {
+        self.nulls.clear();
+        if present.count() == rows {
+            return;
+        }
+        self.nulls.resize(rows.next_multiple_of(64), false);
+        vectorized(
+            #[inline(always)]
+            || {
+                for (nulls, word) in self.nulls.as_chunks_mut::<64>().0.iter_mut().zip(present.0) {
+                    nulls.iter_mut().enumerate().for_each(|(bit, null)| *null = word & (1 << bit) == 0);
+                }
+            },
+        );
+        self.nulls.truncate(rows);
+    }
+
+    /// The rows that are not null. It must not be longer than a block.
+    pub fn present(&self) -> Mask {
+        Mask::first(self.len()).without(&Mask::of(&self.nulls, |null| null))
+    }
+
+    /// Drops the rows that are null, and returns where the others were. It must not be longer than a block.
+    pub fn drop_nulls(&mut self, spare: &mut Self) -> Mask {
+        let present = self.present();
+        if present.count() < self.len() {
+            spare.clear_text(self.is_text);
+            if self.is_text {
+                spare.words.clear();
+                present.for_each(|row| spare.push(self.get(row)));
+            } else {
+                spare.words.resize(present.count(), 0);
+                present.compress(&self.words, &mut spare.words);
+            }
+            std::mem::swap(self, spare);
+        }
+        self.nulls.clear();
+        present
     }
 
     #[inline]

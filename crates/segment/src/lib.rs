@@ -20,7 +20,7 @@ mod write;
 pub use dictionary::{Dictionary, split_at_ends};
 pub use format::{BLOCK, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
-pub use pack::{prefetch, translate, vectorized};
+pub use pack::{Lane, prefetch, translate, vectorized};
 pub use read::{Block, Column, Index, Listing, Section, Segment, ZONE};
 pub use rows::{Field, LABEL, MAX_RECORD_BYTES, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};

@@ -2,7 +2,7 @@
 
 use crate::{
     format::{BLOCK, MASK_BYTES},
-    pack::{self, Simd},
+    pack::{self, Lane, Simd},
 };
 use std::ops::{BitAndAssign, BitOrAssign};
 
@@ -29,12 +29,12 @@ impl Mask {
     #[inline(always)]
     pub fn of<T: Copy>(items: &[T], test: impl Fn(T) -> bool) -> Self {
         let mut mask = Self::NONE;
-        for (word, items) in mask.0.iter_mut().zip(items.chunks(64)) {
-            let mut flags = [0; 64];
-            flags.iter_mut().zip(items).for_each(|(flag, &item)| *flag = u8::from(test(item)));
-            // The product gathers the low bits of eight bytes in its top byte.
-            let gather = |flags: &[u8; 8]| u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-            *word = flags.as_chunks().0.iter().rev().fold(0, |word, flags| word << 8 | gather(flags));
+        let (whole, rest) = items.as_chunks::<64>();
+        for (word, items) in mask.0.iter_mut().zip(whole) {
+            *word = word_of(items, &test);
+        }
+        if let Some(word) = mask.0.get_mut(whole.len()).filter(|_| !rest.is_empty()) {
+            *word = word_of(rest, &test);
         }
         mask
     }
@@ -99,6 +99,24 @@ impl Mask {
         &to[..count]
     }
 
+    /// Writes the items in its rows, all of which `items` must have, to the start of `to`.
+    #[inline]
+    pub fn compress<T: Lane>(&self, items: &[T], to: &mut [T]) {
+        pack::compress(Simd::best(), items, self, to);
+    }
+
+    /// Numbers its rows from `first`, and adds to `numbers` the number of each that is also one of `rows`.
+    #[inline]
+    pub fn number(&self, rows: &Self, first: usize, numbers: &mut Self) {
+        pack::extract(Simd::best(), rows, self, first, numbers);
+    }
+
+    /// Those of its rows whose rank among them is in `ranks`.
+    #[inline]
+    pub fn at_ranks(&self, ranks: &Self) -> Self {
+        pack::deposit(Simd::best(), ranks, self)
+    }
+
     #[inline]
     pub fn for_each(&self, mut visit: impl FnMut(usize)) {
         for (i, mut word) in self.0.into_iter().enumerate() {
@@ -108,6 +126,30 @@ impl Mask {
             }
         }
     }
+}
+
+/// A bit for each of up to 64 items.
+#[inline(always)]
+fn word_of<T: Copy>(items: &[T], test: &impl Fn(T) -> bool) -> u64 {
+    let mut flags = [0; 64];
+    flags.iter_mut().zip(items).for_each(|(flag, &item)| *flag = if test(item) { u8::MAX } else { 0 });
+    flags.as_chunks().0.iter().rev().fold(0, |word, flags| word << 16 | top_bits(flags))
+}
+
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn top_bits(bytes: &[u8; 16]) -> u64 {
+    use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8};
+    // SAFETY: the load takes 16 bytes, and SSE2 is part of x86-64.
+    unsafe { _mm_movemask_epi8(_mm_loadu_si128(bytes.as_ptr().cast())) as u64 }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+#[inline(always)]
+fn top_bits(bytes: &[u8; 16]) -> u64 {
+    // The product gathers the top bits of eight bytes in its top byte.
+    let gather = |bytes| (u64::from_le_bytes(bytes) & 0x8080_8080_8080_8080).wrapping_mul(0x0002_0408_1020_4081) >> 56;
+    bytes.as_chunks().0.iter().rev().fold(0, |bits, &bytes| bits << 8 | gather(bytes))
 }
 
 impl BitAndAssign<&Self> for Mask {

@@ -1,5 +1,9 @@
 //! Feeds one aggregate from one section: with its raw values, or with what a summary stored.
 
+use super::{
+    tables::CodeHashes,
+    text_sources::{ExtremeCodes, HashedCodes},
+};
 use crate::{
     ScanError,
     error::Result,
@@ -9,7 +13,7 @@ use crate::{
     },
     select::{
         Columns,
-        batch::{Batch, take},
+        batch::{Batch, compress, nonzero_positions},
         cost::RowCost,
         find_column, full_column,
         term::Term,
@@ -46,6 +50,8 @@ enum Source<'a> {
     Nonzero(&'a Column),
     /// For the least or greatest long: only the blocks whose bounds pass what is known.
     Outliers(&'a Column),
+    ExtremeText(ExtremeCodes<'a>),
+    DistinctText(HashedCodes<'a>),
     /// The values that the aggregate before has just read, in the same rows.
     Again,
     /// The state is absent if every value was null, or if the count is all that is wanted.
@@ -64,6 +70,7 @@ pub(super) struct Grouped<'a> {
     pub weights: Option<&'a [i64]>,
     /// How many groups the partial has.
     pub groups: usize,
+    pub hashes: &'a CodeHashes,
     /// Values below zero count as zero, so that a sum bounds that of any of the rows.
     pub only_gains: bool,
 }
@@ -80,31 +87,56 @@ impl Grouped<'_> {
     }
 }
 
+/// Room for the groups and weights of some of a batch's rows.
 #[derive(Default)]
-pub(super) struct FeedScratch {
-    passed: Vec<u16>,
-    subset: Batch,
+struct Room {
     targets: Vec<u32>,
     weights: Vec<i64>,
+}
+
+impl<'a> Grouped<'a> {
+    /// The groups and weights of the rows at some positions. The batch stays as it is.
+    fn at(self, positions: &Mask, room: &'a mut Room) -> Self {
+        let weights = self.weights.map(|all| {
+            compress(all, positions, &mut room.weights);
+            room.weights.as_slice()
+        });
+        Self { targets: self.targets.at(positions, &mut room.targets), weights, ..self }
+    }
+
+    /// Every row has been counted already, so this takes those that are not `present` off again.
+    fn uncount_nulls(self, present: &Mask, state: &mut State, room: &mut Room) {
+        let nulls = Mask::first(self.batch.len()).without(present);
+        if nulls.is_empty() {
+            return;
+        }
+        let nulls = if present.is_empty() { self } else { self.at(&nulls, room) };
+        state.counted.subtract_rows(self.groups, nulls.targets, nulls.weights);
+    }
+
+    /// As [`Self::at`], but free if no row is left out.
+    fn only(self, present: &Mask, room: &'a mut Room) -> Self {
+        if present.count() == self.batch.len() { self } else { self.at(present, room) }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FeedScratch {
+    subset: Batch,
+    room: Room,
     source: SourceScratch,
 }
 
 #[derive(Default)]
 struct SourceScratch {
+    /// The last values that were read, without the nulls, and their positions in the batch.
     values: Vector,
+    present: Option<Mask>,
+    spare: Vector,
+    codes: Vec<u32>,
+    present_codes: Vec<u32>,
     nonzero: (Vec<u16>, Vec<i64>),
-    targets: Vec<u32>,
-}
-
-/// The groups of the rows at some positions.
-fn targets_at<'a>(all: Targets, positions: &[u16], room: &'a mut Vec<u32>) -> Targets<'a> {
-    match all {
-        Targets::Same { group, .. } => Targets::Same { group, rows: positions.len() },
-        Targets::Few { each, .. } | Targets::Each(each) => {
-            take(each, positions, room);
-            Targets::of(room)
-        }
-    }
+    room: Room,
 }
 
 impl<'a> Feed<'a> {
@@ -153,6 +185,11 @@ impl<'a> Feed<'a> {
                 term.add_cost(cost);
                 cost.add_text(term.longest());
             }
+            (Source::ExtremeText(codes), _) => cost.add_text(2 * codes.column.dictionary().longest()),
+            (Source::DistinctText(codes), _) => {
+                codes.add_cost(cost);
+                cost.add_text(codes.column.dictionary().longest());
+            }
             (Source::Again, Some(value)) if value.kind() == ColumnType::String => {
                 cost.add_text(Term::bind(value, columns)?.longest());
             }
@@ -164,30 +201,30 @@ impl<'a> Feed<'a> {
         Ok(())
     }
 
+    /// For when the partial's groups have been numbered anew.
+    pub fn forget_groups(&mut self) {
+        if let Source::ExtremeText(codes) = &mut self.source {
+            codes.forget_groups();
+        }
+    }
+
     pub fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut FeedScratch) -> Result<()> {
-        let FeedScratch { passed, subset, targets, weights, source } = scratch;
+        let FeedScratch { subset, room, source } = scratch;
         let Some(filter) = &mut self.filter else { return self.source.feed(state, rows, source) };
         let passing = filter.passing(rows.batch, Mask::first(rows.batch.len()))?;
-        if let (Source::Rows, Targets::Same { group, .. }, None) = (&self.source, rows.targets, rows.weights) {
-            state.counted.add(group, passing.count() as i64);
+        if passing.is_empty() {
             return Ok(());
         }
-        passed.resize(BLOCK, 0);
-        let passed = passing.list(passed.first_chunk_mut().expect("just made room"));
-        if passed.is_empty() {
-            return Ok(());
-        }
-        let targets = targets_at(rows.targets, passed, targets);
-        let weights = rows.weights.map(|all| {
-            take(all, passed, weights);
-            weights.as_slice()
-        });
-        state.counted.add_rows(rows.groups, targets, weights);
+        let passed = rows.only(&passing, room);
+        state.counted.add_rows(rows.groups, passed.targets, passed.weights);
         if matches!(self.source, Source::Rows) {
             return Ok(());
         }
-        rows.batch.subset(passed, subset);
-        self.source.feed(state, Grouped { batch: subset, targets, weights, ..rows }, source)
+        if passing.count() == rows.batch.len() {
+            return self.source.feed(state, rows, source);
+        }
+        rows.batch.subset(passing.list(&mut [0; BLOCK]), subset);
+        self.source.feed(state, Grouped { batch: subset, ..passed }, source)
     }
 }
 
@@ -195,69 +232,98 @@ impl<'a> Source<'a> {
     /// A source that leaves out values that cannot change the aggregate, if there is one.
     fn partly(function: &Function, columns: Columns<'a>) -> Option<Self> {
         let section = columns.section().filter(|section| section.summary().is_none())?;
-        let Expr::Column(column) = operand(function)? else { return None };
-        let column = section.column(&column.name).ok()?.filter(|it| it.kind() == Kind::Long && !it.has_nulls())?;
-        match function {
-            Function::Sum(_) | Function::Avg(_) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
-            Function::Min(_) | Function::Max(_) => Some(Self::Outliers(column)),
+        let Expr::Column(wanted) = operand(function)? else { return None };
+        let column = section.column(&wanted.name).ok()??;
+        match (column.kind(), function) {
+            (Kind::String, Function::Min(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, false))),
+            (Kind::String, Function::Max(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, true))),
+            (Kind::String, Function::ApproxDistinct(_)) => Some(Self::DistinctText(HashedCodes::new(column))),
+            _ if column.has_nulls() => None,
+            (Kind::Long, Function::Sum(_) | Function::Avg(_)) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
+            (Kind::Long, Function::Min(_) | Function::Max(_)) => Some(Self::Outliers(column)),
             _ => None,
         }
     }
 
-    /// Every row has been counted already, so this takes the nulls off again.
     fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut SourceScratch) -> Result<()> {
-        let values = &mut scratch.values;
-        let Grouped { batch, targets, weights, groups, .. } = rows;
+        let SourceScratch { values, spare, codes, present_codes, room, .. } = scratch;
+        let Grouped { batch, targets, groups, .. } = rows;
         match self {
-            Self::Rows => return Ok(()),
+            Self::Rows => {}
             Self::Stored { nulls, state: stored, needs_state } => {
-                return feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), values);
+                feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), scratch)?;
             }
-            Self::Presence(column) => {
-                values.clear_text(false);
-                values.words.resize(batch.len(), 0);
-                batch.mark_nulls(column, values);
+            Self::Presence(column) => rows.uncount_nulls(&batch.valid(column), state, room),
+            Self::Values(Term::Column(column)) => {
+                scratch.present = Some(batch.present_values(column, values));
+                feed_values(state, rows, scratch);
             }
-            Self::Values(term) => term.eval(batch, values)?,
+            Self::Values(term) => {
+                term.eval(batch, values)?;
+                scratch.present = Some(values.drop_nulls(spare));
+                feed_values(state, rows, scratch);
+            }
+            Self::Again => feed_values(state, rows, scratch),
             Self::Nonzero(column) => {
                 let (positions, keys) = batch.nonzero(column, &mut scratch.nonzero);
                 values.reset(ColumnType::Long);
                 values.words.extend_from_slice(keys);
                 rows.adjust(values);
-                state.add(groups, targets_at(targets, positions, &mut scratch.targets), values, None);
-                return Ok(());
+                state.add(groups, targets.listed(positions, &mut room.targets), values, None);
             }
             Self::Outliers(column) => {
                 let matter = state.may_change(targets);
                 values.clear_text(false);
-                if !matter((column.min(), column.max())) || !batch.keys_where(column, matter, &mut values.words) {
-                    return Ok(());
+                if matter((column.min(), column.max())) && batch.keys_where(column, matter, &mut values.words) {
+                    state.add(groups, targets, values, None);
                 }
             }
-            Self::Again => {}
-        }
-        rows.adjust(values);
-        if values.nulls.is_empty() {
-            state.add(groups, targets, values, weights);
-            return Ok(());
-        }
-        targets.for_each(|row, group| {
-            if values.is_null(row) {
-                state.counted.add(group, -weights.map_or(1, |weights| weights[row]));
+            Self::ExtremeText(extreme) if !extreme.may_change(rows) => {
+                rows.uncount_nulls(&batch.valid(extreme.column), state, room);
             }
-        });
-        let (present, owners) = present(values, targets);
-        let weights = weights.map(|weights| present.iter().map(|&row| weights[row as usize]).collect::<Vec<_>>());
-        state.add(groups, Targets::of(&owners), &values.take(present.into_iter()), weights.as_deref());
+            Self::ExtremeText(extreme) => {
+                let rows = read_codes(extreme.column, state, rows, (codes, present_codes), room);
+                extreme.feed(state, rows, present_codes, values);
+            }
+            Self::DistinctText(hashed) => {
+                let rows = read_codes(hashed.column, state, rows, (codes, present_codes), room);
+                hashed.hash(present_codes, rows.hashes, values);
+                state.add_sparse_entries(rows.targets, present_codes);
+            }
+        }
         Ok(())
     }
 }
 
-/// The rows that are not null, and their groups.
-fn present(values: &Vector, targets: Targets) -> (Vec<u32>, Vec<u32>) {
-    let mut present = (Vec::with_capacity(values.len()), Vec::with_capacity(values.len()));
-    targets.for_each(|row, group| present.extend((!values.is_null(row)).then_some((row as u32, group))));
-    present
+/// Feeds the values that the scratch has.
+fn feed_values(state: &mut State, rows: Grouped, scratch: &mut SourceScratch) {
+    let SourceScratch { values, present, room, .. } = scratch;
+    let present = present.as_ref().expect("values have been read");
+    rows.uncount_nulls(present, state, room);
+    if !present.is_empty() {
+        let rows = rows.only(present, room);
+        rows.adjust(values);
+        state.add(rows.groups, rows.targets, values, rows.weights);
+    }
+}
+
+/// Replaces `present_codes` with the codes that are not null, takes the nulls off the count, and returns the other rows.
+fn read_codes<'r>(
+    column: &Column,
+    state: &mut State,
+    rows: Grouped<'r>,
+    (all_codes, present_codes): (&mut Vec<u32>, &mut Vec<u32>),
+    room: &'r mut Room,
+) -> Grouped<'r> {
+    if !column.has_nulls() {
+        rows.batch.codes(column, 0, present_codes);
+        return rows;
+    }
+    rows.batch.codes(column, 0, all_codes);
+    let present = nonzero_positions(all_codes);
+    compress(all_codes, &present, present_codes);
+    rows.uncount_nulls(&present, state, room);
+    rows.only(&present, room)
 }
 
 fn feed_stored(
@@ -265,24 +331,18 @@ fn feed_stored(
     rows @ Grouped { batch, targets, weights, groups, .. }: Grouped,
     nulls: &Column,
     stored: Option<Option<&Column>>,
-    values: &mut Vector,
+    SourceScratch { values, room, .. }: &mut SourceScratch,
 ) -> Result<()> {
     if nulls.max() != 0 || matches!(stored, Some(None)) {
         batch.keys(nulls, &mut values.words);
         if matches!(stored, Some(None)) && Some(values.words.as_slice()) != weights {
             return Err(ScanError::Internal("a summary was asked for an aggregate that it does not keep".into()));
         }
-        values.words.iter_mut().for_each(|nulls| *nulls = nulls.wrapping_neg());
-        state.counted.add_rows(groups, targets, Some(&values.words));
+        state.counted.subtract_rows(groups, targets, Some(&values.words));
     }
     let Some(Some(stored)) = stored else { return Ok(()) };
-    batch.values(stored, values);
+    let present = batch.present_values(stored, values);
     rows.adjust(values);
-    let outcome = if values.nulls.is_empty() {
-        state.add_stored(groups, targets, values)
-    } else {
-        let (present, owners) = present(values, targets);
-        state.add_stored(groups, Targets::of(&owners), &values.take(present.into_iter()))
-    };
+    let outcome = state.add_stored(groups, rows.only(&present, room).targets, values);
     outcome.map_err(|_| baton_segment::Error::Corrupt("a stored sketch is malformed".into()).into())
 }

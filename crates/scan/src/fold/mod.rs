@@ -1,5 +1,6 @@
 //! Folds the selected rows of one input after another into a partial, on one thread.
 
+mod bounds;
 mod computed_key;
 mod feed;
 mod key;
@@ -8,6 +9,7 @@ mod rows;
 mod sift;
 mod stage;
 pub(crate) mod tables;
+mod text_sources;
 pub(crate) mod vocabulary;
 
 use crate::{
@@ -31,6 +33,7 @@ use baton_types::{
     ColumnType,
     scan::{Aggregate, Expr, Order, Output, Scan},
 };
+use bounds::Bounds;
 use feed::{Feed, FeedScratch, Grouped};
 use key::{Key, KeyScratch};
 use partition::Partitioner;
@@ -42,7 +45,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tables::CodeTables;
+use tables::CodeHashes;
 use vocabulary::{Numbering, Vocabulary};
 
 /// The rows that a scan looked at, after pruning.
@@ -82,6 +85,8 @@ pub(crate) struct Reading<'a> {
     /// How many rows the next step may select from: a power of two. It follows how many of them are selected.
     pub step: usize,
     sifted: Option<Sifted<'a>>,
+    /// If there are any, no row needs to be read.
+    bounds: Option<Bounds<'a>>,
     /// The [`Folder::bar`] that the selector knows.
     bar: i64,
 }
@@ -92,6 +97,10 @@ enum Outputs<'a> {
 }
 
 impl Reading<'_> {
+    pub fn needs_rows(&self) -> bool {
+        self.bounds.is_none()
+    }
+
     /// Some costs cannot be foreseen, such as that of a sketch that has grown large. They show in how long a slice took.
     pub fn shorten_step_after(&mut self, slice: Duration) {
         const LONG_SLICE: Duration = Duration::from_millis(100);
@@ -145,8 +154,9 @@ impl<'a> Outputs<'a> {
 
     /// For when the folder's table has been emptied.
     fn forget_ids(&mut self) {
-        if let Self::Groups { keys, .. } = self {
+        if let Self::Groups { keys, feeds, .. } = self {
             keys.iter_mut().for_each(Key::forget_ids);
+            feeds.iter_mut().for_each(Feed::forget_groups);
         }
     }
 }
@@ -191,6 +201,7 @@ pub(crate) struct Folder<'a> {
     budget: StepBudget,
     /// What the whole scan may hold.
     memory_bytes: usize,
+    hashes: &'a CodeHashes,
     sifter: Option<Sifter<'a>>,
     partitioner: Option<Partitioner<'a>>,
     /// For each key, or for none.
@@ -210,7 +221,7 @@ struct Scratch {
 }
 
 impl<'a> Folder<'a> {
-    pub fn new(scan: &'a Scan, hashes: &'a CodeTables<u32>, budget: StepBudget, memory_bytes: usize) -> Self {
+    pub fn new(scan: &'a Scan, hashes: &'a CodeHashes, budget: StepBudget, memory_bytes: usize) -> Self {
         let sifter = scan.sieve.as_ref().and_then(|sieve| Some(Sifter::new(sieve, Ranking::of(scan)?, hashes)));
         let (numberings, batch, scratch) = Default::default();
         Self {
@@ -222,6 +233,7 @@ impl<'a> Folder<'a> {
             worst_nanos: 0,
             budget,
             memory_bytes,
+            hashes,
             sifter,
             partitioner: None,
             numberings,
@@ -243,8 +255,10 @@ impl<'a> Folder<'a> {
         let scan = input.scan(self.scan)?;
         let selector = Selector::new(input, &scan.filter, self.budget)?;
         selector.cost.check(self.memory_bytes)?;
-        let (step, output_cost) = (selector.step(), RowCost::within(self.budget));
-        Ok(Reading { selector, scan, outputs: None, output_cost, step, sifted: None, bar: i64::MAX })
+        let bounds = if self.partitioner.is_none() { Bounds::of(scan, &selector)? } else { None };
+        let step = if bounds.is_some() { selector.section.rows().next_power_of_two() } else { selector.step() };
+        let output_cost = RowCost::within(self.budget);
+        Ok(Reading { selector, scan, outputs: None, output_cost, step, sifted: None, bounds, bar: i64::MAX })
     }
 
     /// What reading an input holds between steps, beside the folder's own memory.
@@ -283,6 +297,10 @@ impl<'a> Folder<'a> {
             self.apply_bar(&mut reading.selector)?;
         }
         if reading.selector.is_hopeless() || self.is_satisfied() {
+            return Ok(true);
+        }
+        if let Some(bounds) = &reading.bounds {
+            self.add_bounds(bounds, rows.len());
             return Ok(true);
         }
         let (section, asked) = (reading.selector.section, rows.len());
@@ -344,10 +362,10 @@ impl<'a> Folder<'a> {
     }
 
     fn add_batch(&mut self, outputs: &mut Outputs) -> Result<()> {
-        let Self { scan, batch, scratch, .. } = self;
+        let Self { scan, batch, scratch, hashes, .. } = self;
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
-                add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, scratch)?;
+                add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, hashes, scratch)?;
                 if self.patience.is_over(groups, self.stats.selected) {
                     return Err(crate::ScanError::TooLarge("the query has too many groups for one table".into()));
                 }
@@ -392,6 +410,7 @@ fn add_to_groups(
     (keys, numberings): (&mut [Key], &mut [Option<Numbering>]),
     feeds: &mut [Feed],
     weights: Option<&Column>,
+    hashes: &CodeHashes,
     scratch: &mut Scratch,
 ) -> Result<()> {
     for (column, key) in keys.iter_mut().enumerate() {
@@ -408,7 +427,8 @@ fn add_to_groups(
         batch.keys(column, &mut scratch.weights);
         scratch.weights.as_slice()
     });
-    let rows = Grouped { batch, targets, weights, groups: partial.grow(), only_gains: false };
+    let rows = Grouped { batch, targets, weights, groups: partial.grow(), hashes, only_gains: false };
     partial.rows.add_rows(rows.groups, targets, weights);
-    feeds.iter_mut().zip(&mut partial.states).try_for_each(|(feed, state)| feed.feed(state, rows, &mut scratch.feed))
+    let mut fed = feeds.iter_mut().zip(&mut partial.states).filter(|(_, state)| state.owner().is_none());
+    fed.try_for_each(|(feed, state)| feed.feed(state, rows, &mut scratch.feed))
 }

@@ -2,7 +2,7 @@
 
 use super::{
     feed::{Feed, FeedScratch, Grouped},
-    tables::CodeTables,
+    tables::CodeHashes,
 };
 use crate::{
     error::Result,
@@ -36,7 +36,7 @@ const STRINGS_PER_ROW: usize = 64;
 pub(super) struct Sifter<'a> {
     sieve: &'a Sieve,
     ranking: Ranking<'a>,
-    hashes: &'a CodeTables<u32>,
+    hashes: &'a CodeHashes,
     /// All three are empty until a row comes.
     open_bits: Vec<u32>,
     rows: Counts,
@@ -104,7 +104,7 @@ impl<'a> Hashed<'a> {
         Ok(Self { term, by_code: None, memo, rows_seen: 0 })
     }
 
-    fn read(&mut self, batch: &Batch, tables: &CodeTables<u32>, scratch: &mut Scratch) -> Result<()> {
+    fn read(&mut self, batch: &Batch, tables: &CodeHashes, scratch: &mut Scratch) -> Result<()> {
         self.rows_seen += batch.len();
         if let Term::Column(column) = self.term
             && column.kind().is_coded()
@@ -112,7 +112,11 @@ impl<'a> Hashed<'a> {
             if self.by_code.is_none() {
                 let pays = column.dictionary().len() <= self.rows_seen * STRINGS_PER_ROW;
                 let make = || hash_of_each_code(column);
-                self.by_code = if pays { Some(tables.get_or_make(column, make)) } else { tables.get(column) };
+                self.by_code = if pays {
+                    Some(tables.for_sieves.get_or_make(column, make))
+                } else {
+                    tables.for_sieves.get(column)
+                };
             }
             if let Some(by_code) = &self.by_code {
                 batch.codes(column, column.min(), &mut scratch.codes);
@@ -130,7 +134,7 @@ impl<'a> Hashed<'a> {
 }
 
 impl<'a> Sifter<'a> {
-    pub fn new(sieve: &'a Sieve, ranking: Ranking<'a>, hashes: &'a CodeTables<u32>) -> Self {
+    pub fn new(sieve: &'a Sieve, ranking: Ranking<'a>, hashes: &'a CodeHashes) -> Self {
         let (open_bits, rows, buckets, scratch) = Default::default();
         Self { sieve, ranking, hashes, open_bits, rows, state: State::new(ranking.function), buckets, scratch }
     }
@@ -190,7 +194,11 @@ impl<'a> Sifter<'a> {
         if !self.ranking.sums() {
             self.rows.add_rows(groups, targets, weights);
         }
-        feed.feed(&mut self.state, Grouped { batch, targets, weights, groups, only_gains: true }, &mut scratch.feed)?;
+        feed.feed(
+            &mut self.state,
+            Grouped { batch, targets, weights, groups, hashes: self.hashes, only_gains: true },
+            &mut scratch.feed,
+        )?;
         let Scratch { codes: places, hashes: words, .. } = scratch;
         places.clear();
         places.extend(buckets.iter().map(|bucket| bucket / 32));

@@ -6,7 +6,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -50,5 +50,36 @@ impl<T> CodeTables<T> {
             Table { column: column.watch(), entries }
         });
         table.entries.clone()
+    }
+}
+
+/// The hashes of the strings that codes stand for.
+#[derive(Default)]
+pub(crate) struct CodeHashes {
+    /// For a sieve, from the least code that the column has.
+    pub for_sieves: CodeTables<u32>,
+    /// For sketches of distinct values. They are filled in as scans meet the codes, and are 0 until then.
+    pub entries: CodeTables<AtomicU32>,
+    /// With more bytes than this, it keeps no further table of entries.
+    budget: usize,
+}
+
+impl CodeHashes {
+    pub fn within(budget: usize) -> Self {
+        Self { budget, ..Self::default() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.for_sieves.bytes() + self.entries.bytes()
+    }
+
+    /// The table that scans share, or else one for the caller alone.
+    pub fn entries_for(&self, column: &Column) -> Arc<[AtomicU32]> {
+        let make = || (0..=column.max()).map(|_| AtomicU32::new(0)).collect();
+        if self.bytes() < self.budget {
+            self.entries.get_or_make(column, make)
+        } else {
+            self.entries.get(column).unwrap_or_else(make)
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! a scan with many groups. So a pool remembers the number that each code stands for, as scans meet it. Their lanes
 //! group by these numbers, and strings are put back once, at the end. See journal/kernels.md.
 
-use super::tables::CodeTables;
+use super::tables::{CodeHashes, CodeTables};
 use crate::{partial::dictionary::Dictionary, select::batch::values_of_keys, vector::Vector};
 use baton_segment::{Column, prefetch};
 use baton_types::ColumnType;
@@ -21,18 +21,18 @@ use std::{
 pub(crate) struct Vocabularies {
     budget: usize,
     by_name: Mutex<BTreeMap<String, Arc<Vocabulary>>>,
-    hashes: Mutex<Arc<CodeTables<u32>>>,
+    hashes: Mutex<Arc<CodeHashes>>,
 }
 
 impl Vocabularies {
     pub fn new(budget: usize) -> Self {
-        Self { budget, by_name: Mutex::default(), hashes: Mutex::default() }
+        Self { budget, by_name: Mutex::default(), hashes: Mutex::new(Arc::new(CodeHashes::within(budget))) }
     }
 
-    pub fn hashes(&self) -> Arc<CodeTables<u32>> {
+    pub fn hashes(&self) -> Arc<CodeHashes> {
         let mut hashes = self.hashes.lock();
         if hashes.bytes() > self.budget {
-            *hashes = Arc::default();
+            *hashes = Arc::new(CodeHashes::within(self.budget));
         }
         hashes.clone()
     }

@@ -63,7 +63,7 @@ impl Partial {
     pub fn empty(scan: &Scan) -> Self {
         Self(match &scan.output {
             Output::Groups { keys, aggregates } => {
-                let states = aggregates.iter().map(|it| State::new(&it.function)).collect();
+                let states = State::for_all(aggregates);
                 let mut groups = Groups { keys: Keys::new(keys), rows: Counts::default(), states, ceilings: None };
                 groups.grow();
                 Body::Groups(groups)
@@ -168,7 +168,8 @@ impl Partial {
             Output::Groups { keys, aggregates } => {
                 let keys = Keys::read(keys, &mut from)?;
                 let rows = Counts::read(keys.len(), &mut from)?;
-                let states = aggregates.iter().map(|it| State::read(&it.function, keys.len(), &mut from));
+                let states = State::for_all(aggregates).into_iter().zip(aggregates);
+                let states = states.map(|(empty, it)| empty.read(&it.function, keys.len(), &mut from));
                 let states = states.collect::<Result<_, _>>()?;
                 Body::Groups(Groups { keys, rows, states, ceilings: Ceilings::read(&mut from)? })
             }
@@ -236,6 +237,11 @@ impl Groups {
         groups
     }
 
+    /// The state that serves the aggregate at a position.
+    pub fn state(&self, position: usize) -> &State {
+        &self.states[self.states[position].owner().unwrap_or(position)]
+    }
+
     /// Its groups, and the values in their sets.
     pub fn entries(&self) -> usize {
         self.keys.len() + self.states.iter().map(State::set_members).sum::<usize>()
@@ -272,7 +278,7 @@ impl Groups {
     ) -> Result<Vector, QueryError> {
         match column.checked_sub(self.keys.columns.len()) {
             None => Ok(self.keys.columns[column].values().take(groups.map(|group| self.keys.id(column, group)))),
-            Some(index) => self.states[index].finish(&aggregates[index], &self.rows, groups),
+            Some(index) => self.state(index).finish(&aggregates[index], &self.rows, groups),
         }
     }
 

@@ -2,13 +2,14 @@
 
 use super::{
     dictionary::{Dictionary, Pairs},
-    totals::{Counts, Sums, Targets, lowest, raise},
+    totals::{Counts, Sums, Targets, add_doubles, lowest, raise},
 };
 use crate::{
     codec::{Malformed, Reader, Writer},
-    sketch::{Distinct, ExtremeText, Quantiles, Sketch, Sketches, hash_text, hash_word},
+    sketch::{Distinct, ExtremeText, Quantiles, Sketch, Sketches, bucket, hash_of_entry, hash_text, hash_word},
     vector::{Cell, Vector, to_double, to_word},
 };
+use baton_segment::{BLOCK, vectorized};
 use baton_types::{
     ColumnType, QueryError,
     scan::{Aggregate, Expr, Function},
@@ -50,6 +51,8 @@ enum Kept {
         sketches: Sketches<Quantiles>,
         of_doubles: bool,
     },
+    /// Nothing, since the state at this position serves this aggregate too.
+    SameAs(usize),
 }
 
 /// Evaluates `$then` with the sketches of any variant that has some, and matches the other arms as usual.
@@ -71,7 +74,71 @@ fn set_sizes(members: &Pairs) -> Counts {
     sizes
 }
 
+/// The sketches of `ApproxDistinct` take up to [`BLOCK`] `items`, each of which has a `hash`.
+#[inline(always)]
+fn add_hashes<T: Copy>(each: &mut Sketches<Distinct>, targets: Targets, items: &[T], hash: impl Fn(T) -> u64) {
+    vectorized(
+        #[inline(always)]
+        || {
+            let hashes = &mut [0; BLOCK][..items.len()];
+            hashes.iter_mut().zip(items).for_each(|(to, &item)| *to = hash(item));
+            if let Targets::Same { group, .. } = targets {
+                return each.change(group, |it| it.add_all(hashes));
+            }
+            targets.for_each(
+                #[inline(always)]
+                |row, group| each.change_quickly(group, |it| it.add_if_dense(hashes[row]), |it| it.add(hashes[row])),
+            );
+        },
+    );
+}
+
+/// Likewise for `ApproxQuantile`.
+fn add_to_quantiles(
+    each: &mut Sketches<Quantiles>,
+    targets: Targets,
+    (words, value): (&[i64], impl Fn(i64) -> f64),
+    weights: Option<&[i64]>,
+) {
+    let buckets = &mut [0; BLOCK][..words.len()];
+    vectorized(
+        #[inline(always)]
+        || buckets.iter_mut().zip(words).for_each(|(to, &word)| *to = bucket(value(word))),
+    );
+    targets.for_each(
+        #[inline(always)]
+        |row, group| {
+            let (bucket, times) = (buckets[row], weights.map_or(1, |weights| weights[row] as u64));
+            each.change_quickly(group, |it| it.count_in_window(bucket, times), |it| it.count(bucket, times));
+        },
+    );
+}
+
+/// Whether two aggregates are quantiles of the same values, so that one sketch serves both.
+fn share_a_sketch(first: &Aggregate, second: &Aggregate) -> bool {
+    match (&first.function, &second.function) {
+        (Function::ApproxQuantile(a, _), Function::ApproxQuantile(b, _)) => a == b && first.filter == second.filter,
+        _ => false,
+    }
+}
+
 impl State {
+    /// An empty state for each aggregate. Neighbours share one if they can.
+    pub fn for_all(aggregates: &[Aggregate]) -> Vec<Self> {
+        let mut states = Vec::with_capacity(aggregates.len());
+        for sharing in aggregates.chunk_by(share_a_sketch) {
+            let owner = states.len();
+            states.push(Self::new(&sharing[0].function));
+            states.resize(owner + sharing.len(), Self { counted: Counts::default(), kept: Kept::SameAs(owner) });
+        }
+        states
+    }
+
+    /// The position of the state that serves in its place, if another does. It is then never fed.
+    pub fn owner(&self) -> Option<usize> {
+        if let Kept::SameAs(owner) = self.kept { Some(owner) } else { None }
+    }
+
     pub fn new(function: &Function) -> Self {
         let kind = operand(function).map_or(ColumnType::Long, Expr::kind);
         let kept = match (function, kind) {
@@ -93,7 +160,7 @@ impl State {
 
     pub fn grow(&mut self, groups: usize) {
         match_kept!(&mut self.kept, sketches => sketches.grow(groups),
-            Kept::Nothing | Kept::LongSum(_) | Kept::Values(_) => {}
+            Kept::Nothing | Kept::SameAs(_) | Kept::LongSum(_) | Kept::Values(_) => {}
             Kept::DoubleSum(sums) => sums.resize(groups, 0.0),
             Kept::Extreme { words, .. } => words.resize(groups, i64::MIN),
         );
@@ -106,17 +173,17 @@ impl State {
         move |(min, max)| (min ^ flip).max(max ^ flip) > lowest
     }
 
-    /// Adds values, none of them null, each as often as its weight says. The caller keeps `counted`.
+    /// Adds up to [`BLOCK`] values, none of them null, each as often as its weight says. The caller keeps `counted`.
     pub fn add(&mut self, groups: usize, targets: Targets, values: &Vector, weights: Option<&[i64]>) {
         let words = values.words.as_slice();
         let weight = |row: usize| weights.map_or(1, |weights| weights[row]);
         match &mut self.kept {
-            Kept::Nothing => {}
+            Kept::Nothing | Kept::SameAs(_) => {}
             Kept::LongSum(sums) if weights.is_none() => sums.add_rows(groups, targets, words),
             Kept::LongSum(sums) => {
                 targets.for_each(|row, group| sums.add(group, i128::from(words[row]) * i128::from(weight(row))));
             }
-            Kept::DoubleSum(sums) if weights.is_none() => targets.fold(sums, (words, to_double), (0.0, f64::add)),
+            Kept::DoubleSum(sums) if weights.is_none() => add_doubles(sums, targets, words),
             Kept::DoubleSum(sums) => {
                 targets.for_each(|row, group| sums[group as usize] += to_double(words[row]) * weight(row) as f64);
             }
@@ -131,20 +198,24 @@ impl State {
                 kept.0.intern(values, &mut ids);
                 kept.1.intern(&mut owners, &ids, [groups, kept.0.len()]);
             }
-            Kept::Distinct(each) => match targets {
-                _ if values.is_text => {
-                    targets.for_each(|row, group| each.change(group, |it| it.add(hash_text(values.text(row)))));
-                }
-                Targets::Same { group, .. } => {
-                    each.change(group, |it| it.add_words(words));
-                }
-                _ => targets.for_each(|row, group| each.change(group, |it| it.add(hash_word(words[row])))),
-            },
-            Kept::Quantiles { sketches, of_doubles } => targets.for_each(|row, group| {
-                let value = if *of_doubles { to_double(words[row]) } else { words[row] as f64 };
-                sketches.change(group, |it| it.add(value, weight(row) as u64));
-            }),
+            Kept::Distinct(each) if values.is_text => {
+                let hashes: Vec<_> = (0..values.len()).map(|row| hash_text(values.text(row))).collect();
+                add_hashes(each, targets, &hashes, |hash| hash);
+            }
+            Kept::Distinct(each) => add_hashes(each, targets, words, hash_word),
+            Kept::Quantiles { sketches, of_doubles: true } => {
+                add_to_quantiles(sketches, targets, (words, to_double), weights);
+            }
+            Kept::Quantiles { sketches, of_doubles: false } => {
+                add_to_quantiles(sketches, targets, (words, |word| word as f64), weights);
+            }
         }
+    }
+
+    /// As [`Self::add`] for `ApproxDistinct`, given the values' [`sparse_entry`](crate::sketch::sparse_entry).
+    pub fn add_sparse_entries(&mut self, targets: Targets, entries: &[u32]) {
+        let Kept::Distinct(each) = &mut self.kept else { unreachable!("it keeps a sketch of distinct values") };
+        add_hashes(each, targets, entries, hash_of_entry);
     }
 
     /// Adds states, none of them null, that [`Self::stored`] made. The caller keeps `counted`.
@@ -183,7 +254,7 @@ impl State {
     pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
         self.counted.merge(groups, &other.counted, targets);
         match (&mut self.kept, &other.kept) {
-            (Kept::Nothing, Kept::Nothing) => {}
+            (Kept::Nothing, Kept::Nothing) | (Kept::SameAs(_), Kept::SameAs(_)) => {}
             (Kept::LongSum(mine), Kept::LongSum(theirs)) => mine.merge(groups, theirs, targets),
             (Kept::DoubleSum(mine), Kept::DoubleSum(theirs)) => {
                 Targets::Each(targets).fold(mine, (theirs, |it| it), (0.0, f64::add));
@@ -223,6 +294,7 @@ impl State {
         out.words.reserve(groups.len());
         match &self.kept {
             Kept::Nothing => out.words.extend(groups.map(count)),
+            Kept::SameAs(_) => unreachable!("`Groups::state` gives the state that is shared"),
             Kept::LongSum(sums) if function.kind() == ColumnType::Double => {
                 groups.for_each(|group| out.push(double(group, sums.get(group) as f64)));
             }
@@ -274,7 +346,7 @@ impl State {
 
     pub fn heap_bytes(&self) -> usize {
         let kept = match_kept!(&self.kept, sketches => sketches.heap_bytes(),
-            Kept::Nothing => 0,
+            Kept::Nothing | Kept::SameAs(_) => 0,
             Kept::LongSum(sums) => sums.heap_bytes(),
             Kept::DoubleSum(sums) => sums.capacity() * 8,
             Kept::Extreme { words, .. } => words.capacity() * 8,
@@ -286,7 +358,7 @@ impl State {
     pub fn write(&self, to: &mut Writer) {
         self.counted.write(to);
         match_kept!(&self.kept, sketches => sketches.write(to),
-            Kept::Nothing => {}
+            Kept::Nothing | Kept::SameAs(_) => {}
             Kept::LongSum(sums) => sums.write(to),
             Kept::DoubleSum(sums) => to.words(sums.iter().map(|&sum| to_word(sum))),
             Kept::Extreme { words, .. } => to.words(words.iter().copied()),
@@ -301,7 +373,7 @@ impl State {
     pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
         self.counted.write_groups(groups, to);
         match_kept!(&self.kept, sketches => groups.iter().for_each(|&group| sketches.get(group).write(to)),
-            Kept::Nothing => {}
+            Kept::Nothing | Kept::SameAs(_) => {}
             Kept::LongSum(sums) => sums.write_groups(groups, to),
             Kept::DoubleSum(sums) => to.words_at(groups, |group| to_word(sums[group as usize])),
             Kept::Extreme { words, .. } => to.words_at(groups, |group| words[group as usize]),
@@ -309,11 +381,12 @@ impl State {
         );
     }
 
-    pub fn read(function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
-        let mut state = Self { counted: Counts::read(groups, from)?, ..Self::new(function) };
+    /// Fills an empty state of `function`.
+    pub fn read(self, function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
+        let mut state = Self { counted: Counts::read(groups, from)?, ..self };
         let one_each = |from: &mut Reader| from.words().ok().filter(|words| words.len() == groups).ok_or(Malformed);
         match_kept!(&mut state.kept, sketches => *sketches = Sketches::read(groups, from)?,
-            Kept::Nothing => {}
+            Kept::Nothing | Kept::SameAs(_) => {}
             Kept::LongSum(sums) => *sums = Sums::read(groups, from)?,
             Kept::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
             Kept::Extreme { words, .. } => *words = one_each(from)?,

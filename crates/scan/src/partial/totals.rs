@@ -1,6 +1,10 @@
 //! Arrays with a number for each group, and the loops that add rows to them.
 
-use crate::codec::{Malformed, Reader, Writer};
+use crate::{
+    codec::{Malformed, Reader, Writer},
+    select::batch::compress,
+    vector::to_double,
+};
 use baton_segment::{BLOCK, Mask, vectorized};
 
 /// Up to this many neighbouring groups are [`Targets::Few`].
@@ -39,12 +43,47 @@ impl<'a> Targets<'a> {
         }
     }
 
+    /// The groups of the rows at some positions.
+    pub fn at<'r>(self, positions: &Mask, room: &'r mut Vec<u32>) -> Targets<'r> {
+        match self {
+            Self::Same { group, .. } => Targets::Same { group, rows: positions.count() },
+            Self::Few { each, first, count } if positions.count() >= 2 * FEW => {
+                compress(each, positions, room);
+                Targets::Few { each: room, first, count }
+            }
+            Self::Few { each, .. } | Self::Each(each) => {
+                compress(each, positions, room);
+                Targets::Each(room)
+            }
+        }
+    }
+
+    /// As [`Self::at`], for positions that are listed.
+    pub fn listed<'r>(self, positions: &[u16], room: &'r mut Vec<u32>) -> Targets<'r> {
+        match self {
+            Self::Same { group, .. } => Targets::Same { group, rows: positions.len() },
+            Self::Few { each, .. } | Self::Each(each) => {
+                room.clear();
+                room.extend(positions.iter().map(|&position| each[usize::from(position)]));
+                Targets::of(room)
+            }
+        }
+    }
+
     /// Calls `visit` with each row and its group.
-    #[inline]
+    #[inline(always)]
     pub fn for_each(self, mut visit: impl FnMut(usize, u32)) {
         match self {
-            Self::Same { group, rows } => (0..rows).for_each(|row| visit(row, group)),
-            Self::Few { each, .. } | Self::Each(each) => each.iter().enumerate().for_each(|(row, &it)| visit(row, it)),
+            Self::Same { group, rows } => {
+                for row in 0..rows {
+                    visit(row, group);
+                }
+            }
+            Self::Few { each, .. } | Self::Each(each) => {
+                for (row, &group) in each.iter().enumerate() {
+                    visit(row, group);
+                }
+            }
         }
     }
 
@@ -108,6 +147,25 @@ fn visit_if_few(each: &[u32], values: &[i64], matters: impl Fn(i64) -> bool, mut
     )
 }
 
+/// Adds the doubles that `words` stand for to their groups' sums.
+pub(crate) fn add_doubles(sums: &mut [f64], targets: Targets, words: &[i64]) {
+    // The compiler keeps the order of additions of doubles, so it uses vectors only for sums that are apart.
+    const LANES: usize = 16;
+    let Targets::Same { group, .. } = targets else {
+        return targets.fold(sums, (words, to_double), (0.0, |sum, value| sum + value));
+    };
+    sums[group as usize] += vectorized(
+        #[inline(always)]
+        || {
+            let ((whole, rest), mut lanes) = (words.as_chunks::<LANES>(), [0.0; LANES]);
+            for words in whole {
+                lanes.iter_mut().zip(words).for_each(|(lane, &word)| *lane += to_double(word));
+            }
+            lanes.into_iter().chain(rest.iter().map(|&word| to_double(word))).sum::<f64>()
+        },
+    );
+}
+
 /// No group among the targets has a lower `best`.
 pub(crate) fn lowest(best: &[i64], targets: Targets) -> i64 {
     let among = match targets {
@@ -168,6 +226,19 @@ impl Counts {
         }
     }
 
+    /// Undoes [`Self::add_rows`].
+    pub fn subtract_rows(&mut self, groups: usize, targets: Targets, weights: Option<&[i64]>) {
+        match (weights, targets) {
+            (Some(weights), _) => {
+                targets.fold(self.first(groups), (weights, i64::wrapping_neg), (0, i64::wrapping_add))
+            }
+            (None, Targets::Same { group, rows }) => self.add(group, -(rows as i64)),
+            (None, Targets::Few { each, .. } | Targets::Each(each)) => {
+                targets.fold(self.first(groups), (each, |_| -1), (0, i64::wrapping_add));
+            }
+        }
+    }
+
     pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
         if !other.0.is_empty() {
             self.add_rows(groups, Targets::Each(targets), Some(&other.0));
@@ -202,6 +273,16 @@ fn magnitude(words: &[i64]) -> u128 {
         + 1
 }
 
+/// Adds the upper and the lower halves apart. Neither sum can overflow with fewer than 2^31 values.
+pub(crate) fn exact_sum(values: &[i64]) -> i128 {
+    let add = |(upper, lower): (i64, i64), value: &i64| (upper + (value >> 32), lower + (value & 0xffff_ffff));
+    let (upper, lower) = vectorized(
+        #[inline(always)]
+        || values.iter().fold((0, 0), add),
+    );
+    (i128::from(upper) << 32) + i128::from(lower)
+}
+
 /// An exact sum for each group: `low + carry * 2^64`. The carries take no room and no time until a sum overflows.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Sums {
@@ -230,15 +311,14 @@ impl Sums {
 
     pub fn add_rows(&mut self, groups: usize, targets: Targets, values: &[i64]) {
         let low = self.low.first(groups);
-        let touched = match targets {
-            Targets::Same { group, .. } => Some(&low[group as usize..][..1]),
-            Targets::Few { first, count, .. } => Some(&low[first as usize..][..count]),
-            Targets::Each(_) => None,
-        };
         let cannot_overflow = |sums| magnitude(sums) + magnitude(values) * values.len() as u128 <= i64::MAX as u128;
-        if touched.is_some_and(cannot_overflow) {
-            return targets.fold(low, (values, |it| it), (0, i64::wrapping_add));
-        }
+        let each = match targets {
+            Targets::Same { group, .. } => return self.add(group, exact_sum(values)),
+            Targets::Few { first, count, .. } if cannot_overflow(&low[first as usize..][..count]) => {
+                return targets.fold(low, (values, |it| it), (0, i64::wrapping_add));
+            }
+            Targets::Few { each, .. } | Targets::Each(each) => each,
+        };
         let mut add = |group: u32, value: i64| {
             let (sum, wrapped) = low[group as usize].overflowing_add(value);
             low[group as usize] = sum;
@@ -247,13 +327,8 @@ impl Sums {
                 self.carry.add(group, value.signum());
             }
         };
-        match targets {
-            Targets::Same { group, .. } => values.iter().for_each(|&value| add(group, value)),
-            Targets::Few { each, .. } | Targets::Each(each) => {
-                if !visit_if_few(each, values, |value| value != 0, &mut add) {
-                    each.iter().zip(values).for_each(|(&group, &value)| add(group, value));
-                }
-            }
+        if !visit_if_few(each, values, |value| value != 0, &mut add) {
+            each.iter().zip(values).for_each(|(&group, &value)| add(group, value));
         }
     }
 

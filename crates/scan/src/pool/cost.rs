@@ -134,6 +134,9 @@ impl<'a> Tariff<'a> {
     /// Whether reading it costs at most `budget`, even if every row that pruning leaves is selected, and
     /// whether selecting them is within one `step`.
     pub fn fits(&self, reading: &Reading, budget: Duration, step: StepBudget) -> bool {
+        if !reading.needs_rows() {
+            return true;
+        }
         let selector = &reading.selector;
         let rows = selector.indexed_share().unwrap_or(1.0) * BLOCK as f64;
         let most = (budget.as_nanos() as f64 / self.price(0, rows.min(1.0), rows)) as usize;

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Patience, Reading, leading_column, spell, tables::CodeTables, vocabulary::Vocabulary},
+    fold::{Folder, Patience, Reading, leading_column, spell, tables::CodeHashes, vocabulary::Vocabulary},
     partitioned::Storage,
     select::{STEP_ROWS, cost::StepBudget},
 };
@@ -85,7 +85,7 @@ pub(super) struct Plan {
     pub done: Partial,
     /// For each key, or for none.
     pub vocabularies: Vec<Option<Arc<Vocabulary>>>,
-    pub hashes: Arc<CodeTables<u32>>,
+    pub hashes: Arc<CodeHashes>,
     pub patience: Patience,
     pub limits: Limits,
     pub step: StepBudget,

@@ -18,7 +18,7 @@ use crate::{
     error::Result,
     fold::{
         Folder, Patience, leading_column,
-        tables::CodeTables,
+        tables::CodeHashes,
         vocabulary::{Vocabularies, Vocabulary},
     },
     partial::Body,
@@ -107,7 +107,7 @@ impl Limits {
     fn folder<'a>(
         &self,
         scan: &'a Scan,
-        hashes: &'a CodeTables<u32>,
+        hashes: &'a CodeHashes,
         step: StepBudget,
         table_bytes: usize,
         storage: &Arc<Storage>,
@@ -391,7 +391,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     check_grouping(scan, limits)?;
     let inputs = &mut inputs.to_vec();
     summary::prepare(scan, inputs);
-    let hashes = CodeTables::default();
+    let hashes = CodeHashes::default();
     let step = StepBudget::of(limits.memory_bytes / STEPS_IN_SCAN);
     let table_bytes = (limits.memory_bytes / TABLES_IN_POOL).min(MAX_TABLE_BYTES);
     let mut folder = limits.folder(scan, &hashes, step, table_bytes, &unbounded_storage());
@@ -411,7 +411,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
 fn start(
     scan: &Scan,
     inputs: &[Input],
-    hashes: &CodeTables<u32>,
+    hashes: &CodeHashes,
     tariff: Tariff,
     step: StepBudget,
     limits: Limits,

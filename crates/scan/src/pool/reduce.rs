@@ -4,7 +4,7 @@ use super::{Limits, Memory, conclude, queue::Slice};
 use crate::{
     Partial, ScanError, Stats,
     error::Result,
-    fold::tables::CodeTables,
+    fold::tables::CodeHashes,
     partitioned::{Runs, Storage, reduce::Reducer},
     select::cost::StepBudget,
 };
@@ -138,7 +138,7 @@ impl ReduceJob {
     async fn work(&self) -> Result<Option<Partial>> {
         let (Reduction { groups, runs, next, .. }, mut claiming) = (&self.reduction, false);
         let Some(first) = self.claim(&mut claiming) else { return Ok(None) };
-        let hashes = CodeTables::default();
+        let hashes = CodeHashes::default();
         let folder = self.limits.folder(next, &hashes, self.step, self.table_bytes, &self.storage);
         let mut reducer = Reducer::new(groups, folder, &self.storage, self.table_bytes);
         let mut pace = Pace { job: self, slice: self.memory.as_ref().map(|_| Slice::start()), bytes: 0 };

@@ -1,11 +1,8 @@
 //! Selected rows of one section, taken a batch at a time. A batch spans as many blocks as it needs to fill up, so that
 //! later steps pay their fixed costs seldom, and what the next rows need is loaded while these are read.
 
-use crate::{
-    error::Result,
-    vector::{Vector, to_word},
-};
-use baton_segment::{BLOCK, Block, Column, Kind, Mask, vectorized};
+use crate::{error::Result, vector::Vector};
+use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, vectorized};
 use std::{
     cell::{Ref, RefCell},
     ops::{Range, RangeInclusive},
@@ -24,6 +21,10 @@ static EVERY_ROW: [u16; BLOCK] = {
 const AHEAD: usize = 16;
 /// With fewer rows for each block, a batch is read row by row.
 const THIN: usize = 8;
+/// With at least this many of a block's rows, keeping their mask costs less than it saves.
+const MASKED: usize = 64;
+/// With at least this many, unpacking the whole block and dropping the other rows is faster than gathering them.
+const DENSE: usize = 3 * BLOCK / 8;
 
 /// Some rows of one block.
 #[derive(Clone, Copy)]
@@ -53,6 +54,8 @@ struct Run {
     /// Where they are in [`Batch::rows`], unless they are the whole block.
     start: u32,
     len: u32,
+    /// Its place in [`Batch::masks`], if it has one.
+    mask: Option<u16>,
 }
 
 /// Invariant: the batch has at most [`BLOCK`] rows, so a [`Mask`] can name its *positions*.
@@ -62,6 +65,8 @@ pub(crate) struct Batch {
     runs: Vec<Run>,
     /// Each row's number in its block, then leftovers.
     rows: Vec<u16>,
+    /// The same rows, for some of the runs that have many.
+    masks: Vec<Mask>,
     /// The runs of this batch, and their rows in all.
     current: Range<usize>,
     len: usize,
@@ -96,18 +101,23 @@ impl Batch {
     pub fn select(&mut self, picked: &[Picked]) {
         self.restart();
         self.runs.clear();
+        self.masks.clear();
         vectorized(
             #[inline(always)]
             || {
                 let mut start = 0;
                 for Picked { block, rows } in picked.iter().filter(|it| !it.rows.is_empty()) {
-                    let mut run = Run { block: *block as u32, start: start as u32, len: BLOCK as u32 };
+                    let mut run = Run { block: *block as u32, start: start as u32, len: BLOCK as u32, mask: None };
                     if rows.0.iter().fold(!0, |all, word| all & word) != !0 {
                         if self.rows.len() < start + BLOCK {
                             self.rows.resize(start + BLOCK + BLOCK / 8, 0);
                         }
                         run.len = rows.list(self.rows[start..].first_chunk_mut().expect("just made room")).len() as u32;
                         start += run.len as usize;
+                        if run.len as usize >= MASKED {
+                            run.mask = u16::try_from(self.masks.len()).ok();
+                            self.masks.push(*rows);
+                        }
                     }
                     self.runs.push(run);
                 }
@@ -132,7 +142,9 @@ impl Batch {
         self.runs.truncate(count);
         let mut end = listed.len() as u32;
         for run in self.runs.iter_mut().rev() {
-            (run.block, run.len, end) = (listed[run.start as usize] / BLOCK as u32, end - run.start, run.start);
+            let Run { start, .. } = *run;
+            *run = Run { block: listed[start as usize] / BLOCK as u32, start, len: end - start, mask: None };
+            end = start;
         }
     }
 
@@ -190,11 +202,22 @@ impl Batch {
         other.rows.reserve(positions.len());
         for (block, rows, first) in self.blocks() {
             let start = other.rows.len();
-            other.rows.extend(positions.iter().map_while(|&position| rows.get(usize::from(position) - first)));
+            if rows.len() == BLOCK {
+                other.rows.extend_from_slice(positions);
+            } else {
+                other.rows.extend(positions.iter().map_while(|&position| rows.get(usize::from(position) - first)));
+            }
             let len = other.rows.len() - start;
-            other.runs.extend((len > 0).then_some(Run { block: block as u32, start: start as u32, len: len as u32 }));
+            if len > 0 {
+                other.runs.push(Run { block: block as u32, start: start as u32, len: len as u32, mask: None });
+            }
             positions = &positions[len..];
         }
+    }
+
+    #[inline(always)]
+    fn mask_of(&self, run: Run) -> Option<&Mask> {
+        run.mask.map(|place| &self.masks[usize::from(place)])
     }
 
     #[inline(always)]
@@ -211,9 +234,9 @@ impl Batch {
         })
     }
 
-    /// Visits what [`Self::blocks`] gives, while loading those ahead whose bounds say that it `reads` them.
+    /// Visits each block, its run and the position of that run's first row, while loading those ahead whose bounds say that it `reads` them.
     #[inline(always)]
-    fn read(&self, column: &Column, reads: impl Fn((i64, i64)) -> bool, mut visit: impl FnMut(Block, &[u16], usize)) {
+    fn read(&self, column: &Column, reads: impl Fn((i64, i64)) -> bool, mut visit: impl FnMut(Block, Run, usize)) {
         vectorized(
             #[inline(always)]
             || {
@@ -237,7 +260,7 @@ impl Batch {
                         }
                     }
                     let run = self.runs[i];
-                    visit(column.block(run.block as usize), self.rows_of(run), first);
+                    visit(column.block(run.block as usize), run, first);
                     first += run.len as usize;
                 }
             },
@@ -266,14 +289,15 @@ impl Batch {
             column,
             &matter,
             #[inline(always)]
-            |block, rows, first| {
-                let (to, matters) = (&mut to[first..][..rows.len()], matter((block.min(), block.max())));
+            |block, run, first| {
+                let (to, matters) = (&mut to[first..][..run.len as usize], matter((block.min(), block.max())));
                 any |= matters;
-                match <&mut [i64; BLOCK]>::try_from(&mut *to) {
-                    Ok(whole) if matters => block.unpack(whole),
-                    Ok(_) => {}
-                    Err(_) if matters => block.gather(rows, to),
-                    Err(_) => to.fill(block.min()),
+                match (<&mut [i64; BLOCK]>::try_from(&mut *to), self.mask_of(run)) {
+                    (Ok(whole), _) if matters => block.unpack(whole),
+                    (Ok(_), _) => {}
+                    _ if !matters => to.fill(block.min()),
+                    (_, Some(rows)) if run.len as usize >= DENSE => unpack_rows(|all| block.unpack(all), rows, to),
+                    _ => block.gather(self.rows_of(run), to),
                 }
             },
         );
@@ -293,9 +317,15 @@ impl Batch {
             column,
             |_| true,
             #[inline(always)]
-            |block, rows, first| match (&mut to[first..][..rows.len()]).try_into() {
-                Ok(whole) => block.unpack_u32(base, whole),
-                Err(_) => block.gather_u32(base, rows, &mut to[first..]),
+            |block, run, first| {
+                let to = &mut to[first..][..run.len as usize];
+                match (<&mut [u32; BLOCK]>::try_from(&mut *to), self.mask_of(run)) {
+                    (Ok(whole), _) => block.unpack_u32(base, whole),
+                    (_, Some(rows)) if run.len as usize >= DENSE => {
+                        unpack_rows(|all| block.unpack_u32(base, all), rows, to);
+                    }
+                    _ => block.gather_u32(base, self.rows_of(run), to),
+                }
             },
         );
     }
@@ -316,7 +346,8 @@ impl Batch {
             column,
             |_| true,
             #[inline(always)]
-            |block, rows, first| {
+            |block, run, first| {
+                let rows = self.rows_of(run);
                 let positions = positions[count..].first_chunk_mut().expect("there is room");
                 let found = block.gather_nonzero(rows, positions, keys[count..].first_chunk_mut().expect("likewise"));
                 positions[..found].iter_mut().for_each(|position| *position += first as u16);
@@ -363,52 +394,97 @@ impl Batch {
 
     /// The positions that are not null.
     pub fn valid(&self, column: &Column) -> Mask {
-        let mut nulls = Vector::default();
-        self.mark_nulls(column, &mut nulls);
-        Mask::first(self.len).without(&Mask::of(&nulls.nulls, |null| null))
+        if !column.has_nulls() {
+            return Mask::first(self.len);
+        }
+        let is_coded = column.kind().is_coded();
+        if is_coded && (self.len < MASKED * self.current.len() || self.cached.borrow().0 == Some(column.serial())) {
+            return nonzero_positions(&self.cached_keys(column));
+        }
+        let mut found = Mask::NONE;
+        self.read(
+            column,
+            |(min, max)| is_coded && min == 0 && max > 0,
+            #[inline(always)]
+            |block, run, first| match self.mask_of(run) {
+                _ if run.len as usize == BLOCK => found = block.valid(),
+                Some(rows) => rows.number(&block.valid(), first, &mut found),
+                None => {
+                    let valid = block.valid();
+                    for (position, &row) in (first..).zip(self.rows_of(run)) {
+                        found.0[position / 64] |= u64::from(valid.contains(row.into())) << (position % 64);
+                    }
+                }
+            },
+        );
+        found
     }
 
     pub fn mark_nulls(&self, column: &Column, to: &mut Vector) {
-        if !column.has_nulls() {
-            return;
-        }
-        for (block, rows, start) in self.blocks().filter(|it| column.block(it.0).has_nulls()) {
-            let valid = column.block(block).valid();
-            to.nulls.resize(start, false);
-            to.nulls.extend(rows.iter().map(|&row| !valid.contains(row.into())));
+        if column.has_nulls() {
+            to.set_nulls(&self.valid(column), self.len);
         }
     }
 
     /// Each row's value.
     pub fn values(&self, column: &Column, to: &mut Vector) {
-        to.clear_text(column.kind().is_coded());
         self.keys(column, &mut to.words);
-        if to.is_text {
-            column.dictionary().gather(&mut to.words, &mut to.bytes);
-        } else if column.kind() == Kind::Double {
-            to.words.iter_mut().for_each(|word| *word = to_word(column.double(*word)));
+        decode_keys(column, to);
+        if !to.is_text {
+            self.mark_nulls(column, to);
         }
-        self.mark_nulls(column, to);
+    }
+
+    /// The values of the rows that are not null. Returns their positions.
+    pub fn present_values(&self, column: &Column, to: &mut Vector) -> Mask {
+        let present = self.valid(column);
+        match present.count() {
+            0 => to.words.clear(),
+            count if count == self.len => self.keys(column, &mut to.words),
+            _ => compress(&self.cached_keys(column), &present, &mut to.words),
+        }
+        decode_keys(column, to);
+        present
     }
 }
 
+/// Writes the keys of some of a block's rows, given a way to unpack them all.
+#[inline(never)]
+fn unpack_rows<T: Lane + Default>(unpack: impl FnOnce(&mut [T; BLOCK]), rows: &Mask, to: &mut [T]) {
+    let mut all = [T::default(); BLOCK];
+    unpack(&mut all);
+    rows.compress(&all, to);
+}
+
+pub(crate) fn nonzero_positions<T: Lane>(keys: &[T]) -> Mask {
+    vectorized(
+        #[inline(always)]
+        || Mask::of(keys, |key| key.into() != 0),
+    )
+}
+
 /// Replaces `taken` with the `items` at some positions.
-pub(crate) fn take<T: Copy>(items: &[T], positions: &[u16], taken: &mut Vec<T>) {
-    taken.clear();
-    taken.extend(positions.iter().map(|&position| items[usize::from(position)]));
+pub(crate) fn compress<T: Lane + Default>(items: &[T], positions: &Mask, taken: &mut Vec<T>) {
+    taken.resize(positions.count(), T::default());
+    positions.compress(items, taken);
 }
 
 /// Replaces `to` with what some of a column's keys stand for.
 pub(crate) fn values_of_keys(column: &Column, keys: impl Iterator<Item = i64>, to: &mut Vector) {
-    to.clear_text(column.kind().is_coded());
     to.words.clear();
     to.words.extend(keys);
-    if to.is_text {
-        if column.has_nulls() {
-            to.nulls.extend(to.words.iter().map(|&code| code == 0));
+    decode_keys(column, to);
+}
+
+/// Turns a vector whose words are keys of `column` into that of their values.
+fn decode_keys(column: &Column, keys: &mut Vector) {
+    keys.clear_text(column.kind().is_coded());
+    if keys.is_text {
+        if column.has_nulls() && keys.words.contains(&0) {
+            keys.nulls.extend(keys.words.iter().map(|&code| code == 0));
         }
-        column.dictionary().gather(&mut to.words, &mut to.bytes);
+        column.dictionary().gather(&mut keys.words, &mut keys.bytes);
     } else if column.kind() == Kind::Double {
-        to.words.iter_mut().for_each(|word| *word = to_word(column.double(*word)));
+        column.unscale(&mut keys.words);
     }
 }

@@ -213,6 +213,10 @@ impl<'a> Selector<'a> {
         Ok(())
     }
 
+    pub fn selects_all(&self) -> bool {
+        matches!(self.test, Test::Always(true)) && self.listings.is_empty()
+    }
+
     pub fn is_hopeless(&self) -> bool {
         matches!(self.test, Test::Always(false))
     }

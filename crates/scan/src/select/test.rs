@@ -451,14 +451,18 @@ fn keep(rows: &mut Mask, mut passes: impl FnMut(usize, usize) -> bool) {
 impl Computed<'_> {
     fn narrow(&mut self, outer: Option<&Batch>, picked: &mut Picked) -> Result<()> {
         let Self { left, check, memo, verdicts, batch, values, .. } = self;
-        let room = &mut [0; BLOCK];
-        let listed = picked.rows.list(room);
-        if let Some(outer) = outer {
-            outer.subset(listed, batch);
-        } else {
-            batch.select(&[*picked]);
-            batch.advance();
-        }
+        let batch = match outer {
+            Some(outer) if picked.rows.count() == outer.len() => outer,
+            Some(outer) => {
+                outer.subset(picked.rows.list(&mut [0; BLOCK]), batch);
+                batch
+            }
+            None => {
+                batch.select(&[*picked]);
+                batch.advance();
+                batch
+            }
+        };
         let passed = match memo.as_mut().and_then(|memo| memo.pays_for(batch).then_some(memo)) {
             Some(memo) => {
                 memo.look_up(batch, verdicts, |firsts, verdicts| {
@@ -473,12 +477,7 @@ impl Computed<'_> {
             }
             None => check.passing(left, batch, values)?,
         };
-        if listed.len() == BLOCK {
-            picked.rows = passed;
-        } else {
-            picked.rows = Mask::NONE;
-            passed.for_each(|position| picked.rows.insert(listed[position].into()));
-        }
+        picked.rows = picked.rows.at_ranks(&passed);
         Ok(())
     }
 }
@@ -501,37 +500,69 @@ impl Check<'_> {
         if let Self::Compare(_, term) = self {
             term.eval(batch, right)?;
         }
+        if let Some(passed) = self.passing_words(left, right) {
+            return Ok(passed);
+        }
         let likely = if left.is_text { None } else { self.sift(&left.words) };
         let mut passed = likely.unwrap_or_else(|| Mask::first(batch.len()));
         keep(&mut passed, |_, position| self.passes(left, right, position));
         Ok(passed)
     }
 
-    /// The positions of at least those words that pass, if that is quickly told.
-    fn sift(&mut self, words: &[i64]) -> Option<Mask> {
-        let word = |bound: &Bound<Cell>, open: i64| match bound {
-            Bound::Included(Cell::Word(word)) | Bound::Excluded(Cell::Word(word)) => *word,
-            _ => open,
-        };
-        match self {
+    /// The positions that pass, if vector instructions can tell.
+    fn passing_words(&self, left: &Vector, right: &Vector) -> Option<Mask> {
+        let mut passed = match self {
+            Self::IsNull => return Some(Mask::first(left.len()).without(&left.present())),
+            _ if left.is_text => return None,
             Self::Range(low, high) => {
-                let (low, high) = (word(low, i64::MIN), word(high, i64::MAX));
-                Some(vectorized(
+                let edge = |bound: &Bound<Cell>, inwards: i128, open: i64| match *bound {
+                    Bound::Included(Cell::Word(word)) => Some(i128::from(word)),
+                    Bound::Excluded(Cell::Word(word)) => Some(i128::from(word) + inwards),
+                    Bound::Unbounded => Some(i128::from(open)),
+                    _ => None,
+                };
+                let (low, high) = (edge(low, 1, i64::MIN)?, edge(high, -1, i64::MAX)?);
+                let (Ok(low), Ok(high)) = (i64::try_from(low), i64::try_from(high)) else { return Some(Mask::NONE) };
+                vectorized(
                     #[inline(always)]
-                    || Mask::of(words, |word| (low <= word) & (word <= high)),
-                ))
+                    || Mask::of(&left.words, |word| (low <= word) & (word <= high)),
+                )
             }
-            Self::In(values, sieve) => {
-                let place = |word: i64| (word as u16 as usize / 64, word as u16 % 64);
-                if sieve.is_empty() {
-                    sieve.resize(1 << 10, 0);
-                    let places = values.iter().map(|value| place(word(&Bound::Included(value.into()), 0)));
-                    places.for_each(|(i, bit)| sieve[i] |= 1 << bit);
+            Self::Compare(wanted, _) => {
+                let (flags, pairs) = (&mut [false; BLOCK][..left.len()], left.words.iter().zip(&right.words));
+                let mut passed = vectorized(
+                    #[inline(always)]
+                    || {
+                        match wanted {
+                            Ordering::Equal => flags.iter_mut().zip(pairs).for_each(|(flag, (a, b))| *flag = a == b),
+                            Ordering::Less => flags.iter_mut().zip(pairs).for_each(|(flag, (a, b))| *flag = a < b),
+                            Ordering::Greater => flags.iter_mut().zip(pairs).for_each(|(flag, (a, b))| *flag = a > b),
+                        }
+                        Mask::of(flags, |flag| flag)
+                    },
+                );
+                passed &= &right.present();
+                passed
+            }
+            Self::In(..) | Self::Like(_) => return None,
+        };
+        passed &= &left.present();
+        Some(passed)
+    }
+
+    /// The positions of at least those words that are in a list, if that is the check.
+    fn sift(&mut self, words: &[i64]) -> Option<Mask> {
+        let Self::In(values, sieve) = self else { return None };
+        let place = |word: i64| (word as u16 as usize / 64, word as u16 % 64);
+        if sieve.is_empty() {
+            sieve.resize(1 << 10, 0);
+            for value in values.iter() {
+                if let Cell::Word(word) = value.into() {
+                    sieve[place(word).0] |= 1 << place(word).1;
                 }
-                Some(Mask::of(words, |word| sieve[place(word).0] >> place(word).1 & 1 == 1))
             }
-            _ => None,
         }
+        Some(Mask::of(words, |word| sieve[place(word).0] >> place(word).1 & 1 == 1))
     }
 
     fn passes(&mut self, left: &Vector, right: &Vector, position: usize) -> bool {

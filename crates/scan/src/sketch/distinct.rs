@@ -11,6 +11,11 @@ const MAX_RANK: usize = 64 - INDEX_BITS as usize + 1;
 /// A sparse entry is the first 26 bits of a hash, then in 6 bits the rank of the other 38.
 const SPARSE_BITS: u32 = 26;
 const MAX_SPARSE: usize = 512;
+/// Up to this many entries are inserted one by one. More are appended, and sorted in.
+const FEW_ENTRIES: usize = 8;
+/// Looking for the lowest register pays with at least this many hashes. From this rank on, it rules out most of them.
+const MANY_HASHES: usize = 256;
+const HIGH_RANK: u8 = 2;
 
 /// The finalizer of SplitMix64.
 #[inline]
@@ -31,6 +36,12 @@ fn rank(hash: u64, skip: u32) -> u8 {
     ((hash << skip) | (1 << (skip - 1))).leading_zeros() as u8 + 1
 }
 
+/// All that a sketch needs to know of a hash. It is never 0.
+#[inline]
+pub(crate) fn sparse_entry(hash: u64) -> u32 {
+    ((hash >> (64 - SPARSE_BITS)) as u32) << 6 | u32::from(rank(hash, SPARSE_BITS))
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum Distinct {
     /// Sorted and distinct; at most [`MAX_SPARSE`].
@@ -45,40 +56,60 @@ impl Default for Distinct {
 }
 
 impl Distinct {
-    #[inline]
     pub fn add(&mut self, hash: u64) {
-        match self {
-            Self::Dense(registers) => raise(registers, hash),
-            Self::Sparse(_) => {
-                self.add_entry(((hash >> (64 - SPARSE_BITS)) as u32) << 6 | u32::from(rank(hash, SPARSE_BITS)))
-            }
-        }
+        self.add_entry(sparse_entry(hash));
+    }
+
+    /// Adds a hash if the sketch is dense, which takes no memory. Returns whether it is.
+    #[inline(always)]
+    pub fn add_if_dense(&mut self, hash: u64) -> bool {
+        let Self::Dense(registers) = self else { return false };
+        raise(registers, hash);
+        true
     }
 
     /// Once every register is high, few hashes can raise one, and those are found with vector instructions.
-    pub fn add_words(&mut self, words: &[i64]) {
-        let (Self::Dense(registers), 256..) = (&mut *self, words.len()) else {
-            return words.iter().for_each(|&word| self.add(hash_word(word)));
-        };
+    pub fn add_all(&mut self, hashes: &[u64]) {
+        let Self::Dense(registers) = self else { return self.add_entries(hashes.iter().map(|&it| sparse_entry(it))) };
         vectorized(
             #[inline(always)]
             || {
-                let lowest = registers.iter().fold(u8::MAX, |min, &it| min.min(it));
-                for words in words.chunks(BLOCK) {
-                    let promising = Mask::of(words, |word| hash_word(word) << INDEX_BITS <= u64::MAX >> lowest);
-                    promising.for_each(|row| raise(registers, hash_word(words[row])));
+                let lowest =
+                    if hashes.len() < MANY_HASHES { 0 } else { registers.iter().fold(u8::MAX, |min, &it| min.min(it)) };
+                if lowest < HIGH_RANK {
+                    return hashes.iter().for_each(|&hash| raise(registers, hash));
+                }
+                for hashes in hashes.chunks(BLOCK) {
+                    let promising = Mask::of(hashes, |hash| hash << INDEX_BITS <= u64::MAX >> lowest);
+                    promising.list(&mut [0; BLOCK]).iter().for_each(|&row| raise(registers, hashes[usize::from(row)]));
                 }
             },
         );
     }
 
+    fn add_entries(&mut self, new: impl ExactSizeIterator<Item = u32>) {
+        match self {
+            Self::Sparse(entries) if new.len() > FEW_ENTRIES => {
+                entries.extend(new);
+                entries.sort();
+                entries.dedup();
+                if entries.len() > MAX_SPARSE {
+                    self.registers();
+                } else {
+                    entries.shrink_to(2 * entries.len());
+                }
+            }
+            _ => new.for_each(|entry| self.add_entry(entry)),
+        }
+    }
+
     fn add_entry(&mut self, entry: u32) {
         match self {
-            Self::Dense(registers) => raise(registers, hash_like(entry)),
+            Self::Dense(registers) => raise(registers, hash_of_entry(entry)),
             Self::Sparse(entries) => match entries.binary_search(&entry) {
                 Ok(_) => {}
                 Err(place) if entries.len() < MAX_SPARSE => entries.insert(place, entry),
-                Err(_) => raise(self.registers(), hash_like(entry)),
+                Err(_) => raise(self.registers(), hash_of_entry(entry)),
             },
         }
     }
@@ -87,7 +118,7 @@ impl Distinct {
     fn registers(&mut self) -> &mut [u8; REGISTERS] {
         if let Self::Sparse(entries) = self {
             let mut registers = Box::new([0; REGISTERS]);
-            entries.iter().for_each(|&entry| raise(&mut registers, hash_like(entry)));
+            entries.iter().for_each(|&entry| raise(&mut registers, hash_of_entry(entry)));
             *self = Self::Dense(registers);
         }
         let Self::Dense(registers) = self else { unreachable!("just made dense") };
@@ -122,16 +153,21 @@ fn raise(registers: &mut [u8; REGISTERS], hash: u64) {
 }
 
 /// A hash that has this sparse entry.
-fn hash_like(entry: u32) -> u64 {
+#[inline]
+pub(crate) fn hash_of_entry(entry: u32) -> u64 {
     u64::from(entry >> 6) << (64 - SPARSE_BITS) | (1 << (64 - SPARSE_BITS)) >> (entry & 63)
 }
 
 impl Sketch for Distinct {
     fn merge(&mut self, other: &Self) {
         match other {
-            Self::Sparse(entries) => entries.iter().for_each(|&entry| self.add_entry(entry)),
+            Self::Sparse(entries) => self.add_entries(entries.iter().copied()),
             Self::Dense(theirs) => {
-                self.registers().iter_mut().zip(theirs.iter()).for_each(|(mine, &theirs)| *mine = theirs.max(*mine));
+                let mine = self.registers();
+                vectorized(
+                    #[inline(always)]
+                    || mine.iter_mut().zip(theirs.iter()).for_each(|(mine, &theirs)| *mine = theirs.max(*mine)),
+                );
             }
         }
     }
@@ -184,6 +220,27 @@ mod tests {
             let error = |run: i64| (of((0..count).map(|i| (run << 40) + i * (run + 1))).estimate() - count) as f64;
             let deviation = ((0..40).map(|run| error(run).powi(2)).sum::<f64>() / 40.0).sqrt();
             assert!(deviation <= 0.015 * count as f64, "{deviation} at {count}");
+        }
+    }
+
+    #[test]
+    fn batches_and_merges_give_the_bytes_that_single_hashes_do() {
+        let bytes = |sketch: &Distinct| {
+            let mut to = Writer::default();
+            sketch.write(&mut to);
+            to.0
+        };
+        for count in [5, 100, 512, 513, 3_000, 700_000] {
+            let hashes: Vec<_> = (0..count).chain(0..count / 2).map(hash_word).collect();
+            let (mut batched, mut merged) = (Distinct::default(), Distinct::default());
+            hashes.chunks(BLOCK).for_each(|batch| batched.add_all(batch));
+            for batch in hashes.chunks(300).rev() {
+                let mut part = Distinct::default();
+                part.add_all(batch);
+                merged.merge(&part);
+            }
+            let expected = bytes(&of(0..count));
+            assert!(bytes(&batched) == expected && bytes(&merged) == expected, "{count}");
         }
     }
 

@@ -7,9 +7,9 @@ mod distinct;
 mod extreme;
 mod quantiles;
 
-pub(crate) use distinct::{Distinct, hash_text, hash_word};
+pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
 pub(crate) use extreme::ExtremeText;
-pub(crate) use quantiles::Quantiles;
+pub(crate) use quantiles::{Quantiles, bucket};
 
 use crate::codec::{Malformed, Reader, Writer};
 
@@ -46,6 +46,14 @@ impl<S: Sketch> Sketches<S> {
         let before = sketch.heap_bytes();
         change(sketch);
         self.bytes = self.bytes + sketch.heap_bytes() - before;
+    }
+
+    /// As [`Self::change`], but first tries a `quick` way. That must take no memory, and returns whether it sufficed.
+    #[inline(always)]
+    pub fn change_quickly(&mut self, group: u32, quick: impl FnOnce(&mut S) -> bool, slow: impl FnOnce(&mut S)) {
+        if !quick(&mut self.each[group as usize]) {
+            self.change(group, slow);
+        }
     }
 
     /// `groups` says where each of the other's goes.

@@ -161,7 +161,8 @@ fn columns(key_names: &[String], scan: &Scan, partial: &Partial) -> Result<Vec<(
         let kind = if name == TIME { key.kind() } else { stored_kind(key.kind()) };
         columns.push((name.to_owned(), groups.column(aggregates, i, all.iter().copied())?.into_arrow(kind)?));
     }
-    for (position, (aggregate, state)) in aggregates.iter().zip(&groups.states).enumerate() {
+    for (position, aggregate) in aggregates.iter().enumerate() {
+        let state = groups.state(position);
         let column = value_column(position, aggregate);
         let nulls = named("NULLS", &column.name);
         if columns.iter().all(|(name, _)| *name != nulls) {

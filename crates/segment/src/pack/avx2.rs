@@ -27,7 +27,7 @@ static TINY: [[[u16; 8]; 2]; 9] = {
     table
 };
 
-#[target_feature(enable = "avx2,bmi1,bmi2,popcnt")]
+#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
 pub fn run<R>(work: impl FnOnce() -> R) -> R {
     work()
 }
@@ -270,4 +270,16 @@ pub fn deposit(ranks: &Mask, mask: &Mask) -> Mask {
         *word = _pdep_u64(next, *word);
     }
     rows
+}
+
+#[target_feature(enable = "bmi2,popcnt")]
+pub fn extract(rows: &Mask, mask: &Mask, mut rank: usize, ranks: &mut Mask) {
+    const WORDS: usize = BLOCK / 64;
+    for (&rows, &mask) in rows.0.iter().zip(&mask.0) {
+        let bits = u128::from(_pext_u64(rows, mask)) << (rank % 64);
+        // Where these indexes wrap around, there are no bits to add.
+        ranks.0[rank / 64 % WORDS] |= bits as u64;
+        ranks.0[(rank / 64 + 1) % WORDS] |= (bits >> 64) as u64;
+        rank += mask.count_ones() as usize;
+    }
 }

@@ -25,7 +25,9 @@ static PLANS: [[Plan; 65]; 4] = {
 
 /// Compiles functions for this level.
 macro_rules! kernels {
-    ($($function:item)*) => { $(#[target_feature(enable = "avx512vl,avx512vbmi,avx512vbmi2,bmi1,bmi2,popcnt")] $function)* };
+    ($($function:item)*) => {
+        $(#[target_feature(enable = "avx512vl,avx512dq,avx512cd,avx512vbmi,avx512vbmi2,bmi1,bmi2,lzcnt,popcnt")] $function)*
+    };
 }
 
 kernels! {
@@ -101,6 +103,27 @@ fn between_in<const SIZE: usize>(packed: Packed<'_>, low: u64, range: u64) -> Ma
         bytes[i * (8 / SIZE)..][..8 / SIZE].copy_from_slice(&bits.to_le_bytes()[..8 / SIZE]);
     });
     Mask::read(&bytes)
+}
+
+pub fn compress<T: Lane>(items: &[T], mask: &Mask, to: &mut [T]) {
+    assert!(items.len() <= BLOCK && mask.without(&Mask::first(items.len())).is_empty() && mask.count() <= to.len());
+    let (lanes, mut written) = (64 / size_of::<T>(), 0);
+    for i in 0..items.len().div_ceil(lanes) {
+        let bits = mask.0[i * lanes / 64] >> (i * lanes % 64) & ((1 << lanes) - 1);
+        let taken = (1u32 << bits.count_ones()) - 1;
+        // SAFETY: by the assertion, the loads touch only items, and the stores only as many places as the mask has rows.
+        unsafe {
+            let (from, to) = (items.as_ptr().add(i * lanes), to.as_mut_ptr().add(written));
+            if size_of::<T>() == 4 {
+                let items = _mm512_maskz_loadu_epi32(bits as u16, from.cast());
+                _mm512_mask_storeu_epi32(to.cast(), taken as u16, _mm512_mask_compress_epi32(items, bits as u16, items));
+            } else {
+                let items = _mm512_maskz_loadu_epi64(bits as u8, from.cast());
+                _mm512_mask_storeu_epi64(to.cast(), taken as u8, _mm512_mask_compress_epi64(items, bits as u8, items));
+            }
+        }
+        written += bits.count_ones() as usize;
+    }
 }
 
 /// Needs as many positions as `to` is long.

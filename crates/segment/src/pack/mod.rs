@@ -217,6 +217,26 @@ pub fn translate(table: &[u32; 16], places: &[u32], to: &mut [u32]) {
     to.iter_mut().zip(places).for_each(|(to, &place)| *to = table[place as usize % 16]);
 }
 
+/// Writes the items in the mask's rows, all of which `items` must have, to the start of `to`.
+pub fn compress<T: Lane>(simd: Simd, items: &[T], mask: &Mask, to: &mut [T]) {
+    on!(simd, Avx512 => avx512::compress(items, mask, to));
+    let mut rows = [0; BLOCK];
+    let count = list(simd, mask, &mut rows);
+    to[..count].iter_mut().zip(&rows).for_each(|(to, &row)| *to = items[usize::from(row)]);
+}
+
+/// The inverse of [`deposit`]: adds to `ranks` the rank among the rows of `mask`, counted from `first`, of each of
+/// `rows` that is in it. All those ranks must be below [`BLOCK`].
+pub fn extract(simd: Simd, rows: &Mask, mask: &Mask, first: usize, ranks: &mut Mask) {
+    on!(simd, Avx512 => avx2::extract(rows, mask, first, ranks));
+    on!(simd, Avx2 => avx2::extract(rows, mask, first, ranks));
+    let mut rank = first;
+    mask.for_each(|row| {
+        ranks.0[rank / 64] |= u64::from(rows.contains(row)) << (rank % 64);
+        rank += 1;
+    });
+}
+
 /// The rows of `mask` whose rank among its rows is in `ranks`.
 pub fn deposit(simd: Simd, ranks: &Mask, mask: &Mask) -> Mask {
     on!(simd, Avx512 => avx2::deposit(ranks, mask));

@@ -43,8 +43,9 @@ fn detect() -> Level {
         macro_rules! has {
             ($($feature:tt)*) => { $(is_x86_feature_detected!($feature))&&* };
         }
-        if has!("avx2" "bmi1" "bmi2" "popcnt") {
-            return if has!("avx512vl" "avx512vbmi" "avx512vbmi2") { Level::Avx512 } else { Level::Avx2 };
+        if has!("avx2" "bmi1" "bmi2" "lzcnt" "popcnt") {
+            let has_avx512 = has!("avx512vl" "avx512dq" "avx512cd" "avx512vbmi" "avx512vbmi2");
+            return if has_avx512 { Level::Avx512 } else { Level::Avx2 };
         }
     }
     Level::Portable

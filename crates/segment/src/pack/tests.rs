@@ -100,3 +100,27 @@ fn runs_and_tables_are_spread_alike_at_all_levels() {
         check(random, &longs.map(|long| long as u32));
     }
 }
+
+#[test]
+fn rows_are_picked_alike_at_all_levels() {
+    let random = &mut StdRng::seed_from_u64(4);
+    for _ in 0..300 {
+        let count = random.random_range(0..=BLOCK);
+        let (mask, rows) = (random_mask(random, count), random_mask(random, BLOCK));
+        let listed: Vec<_> = (0..count).filter(|&row| mask.contains(row)).collect();
+        let first = random.random_range(0..=BLOCK - listed.len());
+        let (longs, codes): (Vec<_>, Vec<_>) = (0..count).map(|row| (!(row as i64), row as u32)).unzip();
+        for simd in levels() {
+            let (mut picked_longs, mut picked_codes) = (vec![0; listed.len()], vec![0; listed.len()]);
+            compress(simd, &longs, &mask, &mut picked_longs);
+            compress(simd, &codes, &mask, &mut picked_codes);
+            assert!(listed.iter().map(|&row| longs[row]).eq(picked_longs));
+            assert!(listed.iter().map(|&row| codes[row]).eq(picked_codes));
+
+            let (mut ranks, mut expected) = (Mask::NONE, Mask::NONE);
+            extract(simd, &rows, &mask, first, &mut ranks);
+            (first..).zip(&listed).filter(|it| rows.contains(*it.1)).for_each(|(rank, _)| expected.insert(rank));
+            assert_eq!(ranks, expected);
+        }
+    }
+}

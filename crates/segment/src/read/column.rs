@@ -314,6 +314,16 @@ impl Column {
         double::value(key, self.decimals)
     }
 
+    /// Turns keys of a column of doubles into the unscaled keys of their values, which are the same in every file.
+    pub fn unscale(&self, keys: &mut [i64]) {
+        if let Some(decimals) = self.decimals {
+            crate::vectorized(
+                #[inline(always)]
+                move || keys.iter_mut().for_each(|key| *key = double::key(double::value(*key, Some(decimals)))),
+            );
+        }
+    }
+
     /// What one of its keys stands for. Binary values have no such form, and give null.
     pub fn value(&self, key: i64) -> Value {
         match self.kind {
