@@ -22,10 +22,10 @@ use crate::{
     summary,
     vector::Vector,
 };
-use baton_segment::{BLOCK, Column, Kind, Mask, vectorized};
+use baton_segment::{BLOCK, Column, Kind, Mask, Section, vectorized};
 use baton_types::{
-    ColumnType,
-    scan::{Aggregate, Expr, Filter, Function},
+    ColumnType, Value,
+    scan::{Aggregate, Expr, Filter, Function, Operator},
 };
 
 /// The most that one row takes for each aggregate, apart from its text, if it starts a group.
@@ -50,6 +50,8 @@ enum Source<'a> {
     Nonzero(&'a Column),
     /// For the least or greatest long: only the blocks whose bounds pass what is known.
     Outliers(&'a Column),
+    /// For a sum of a column of longs plus a constant, which cannot overflow in any row.
+    Shifted(&'a Column, i64),
     ExtremeText(ExtremeCodes<'a>),
     DistinctText(HashedCodes<'a>),
     /// The values that the aggregate before has just read, in the same rows.
@@ -149,7 +151,7 @@ impl<'a> Feed<'a> {
         let counts = |function: &Function| matches!(function, Function::Count(_));
         let read_already = before.is_some_and(|it| {
             let alike = operand(&it.function) == operand(function) && it.filter == *filter;
-            alike && !counts(&it.function) && Source::partly(&it.function, columns).is_none()
+            alike && !counts(&it.function) && Source::shortcut(&it.function, columns).is_none()
         });
         let stored = match columns.summary() {
             Some(section) => summary::stored_in(section, function)?.map(|stored| (section, stored)),
@@ -165,7 +167,7 @@ impl<'a> Feed<'a> {
             (Some(_), None) if read_already && columns.summary().is_none() => Source::Again,
             (Some(value), None) => match Term::bind(value, columns)? {
                 Term::Column(column) if counts(function) => Source::Presence(column),
-                term => Source::partly(function, columns).unwrap_or(Source::Values(term)),
+                term => Source::shortcut(function, columns).unwrap_or(Source::Values(term)),
             },
         };
         Ok(Self { filter: (!filter.is_true()).then(|| Test::bind(filter, columns)).transpose()?, source })
@@ -229,10 +231,14 @@ impl<'a> Feed<'a> {
 }
 
 impl<'a> Source<'a> {
-    /// A source that leaves out values that cannot change the aggregate, if there is one.
-    fn partly(function: &Function, columns: Columns<'a>) -> Option<Self> {
+    /// A source that is quicker than reading every value, if there is one. It leaves nothing for [`Self::Again`].
+    fn shortcut(function: &Function, columns: Columns<'a>) -> Option<Self> {
         let section = columns.section().filter(|section| section.summary().is_none())?;
-        let Expr::Column(wanted) = operand(function)? else { return None };
+        let wanted = match (function, operand(function)?) {
+            (_, Expr::Column(wanted)) => wanted,
+            (Function::Sum(_) | Function::Avg(_), computed) => return Self::shifted(computed, section),
+            _ => return None,
+        };
         let column = section.column(&wanted.name).ok()??;
         match (column.kind(), function) {
             (Kind::String, Function::Min(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, false))),
@@ -243,6 +249,19 @@ impl<'a> Source<'a> {
             (Kind::Long, Function::Min(_) | Function::Max(_)) => Some(Self::Outliers(column)),
             _ => None,
         }
+    }
+
+    fn shifted(value: &Expr, section: &'a Section) -> Option<Self> {
+        let Expr::Arithmetic(left, operator, right) = value else { return None };
+        let (Expr::Column(wanted), &Expr::Literal(Value::Long(constant), _)) = (&**left, &**right) else { return None };
+        let shift = match operator {
+            Operator::Add => constant,
+            Operator::Subtract => constant.checked_neg()?,
+            _ => return None,
+        };
+        let column = section.column(&wanted.name).ok()??;
+        let fits = column.min().checked_add(shift).is_some() && column.max().checked_add(shift).is_some();
+        (fits && column.kind() == Kind::Long && !column.has_nulls()).then_some(Self::Shifted(column, shift))
     }
 
     fn feed(&mut self, state: &mut State, rows: Grouped, scratch: &mut SourceScratch) -> Result<()> {
@@ -278,6 +297,17 @@ impl<'a> Source<'a> {
                     state.add(groups, targets, values, None);
                 }
             }
+            Self::Shifted(column, shift) => match targets {
+                Targets::Same { group, .. } if !rows.only_gains => {
+                    state.add_to_sum(group, batch.cached_sum(column) + i128::from(*shift) * batch.len() as i128);
+                }
+                _ => {
+                    values.reset(ColumnType::Long);
+                    values.words.extend(batch.cached_keys(column).iter().map(|key| key + *shift));
+                    rows.adjust(values);
+                    state.add(groups, targets, values, None);
+                }
+            },
             Self::ExtremeText(extreme) if !extreme.may_change(rows) => {
                 rows.uncount_nulls(&batch.valid(extreme.column), state, room);
             }

@@ -7,7 +7,14 @@ use crate::{
     vector::{Cell, Vector},
 };
 use baton_segment::{BLOCK, Mask, vectorized};
-use baton_types::scan::{Order, Scan, Top};
+use baton_types::{
+    Value,
+    scan::{Order, Scan, Top},
+};
+use std::ops::Bound::{Excluded, Unbounded};
+
+/// Searching a dictionary twice takes about as long as reading this many of its strings.
+const MANY_STRINGS: usize = 64;
 
 #[derive(Default)]
 pub(super) struct RowScratch {
@@ -49,14 +56,12 @@ fn contenders(partial: &Rows, top: &Top, terms: &mut [Term], batch: &Batch, scra
         let (last, values) =
             (partial.columns[order.column].get(top::limit(top) - 1), &mut scratch.columns[order.column]);
         if nth == 0 {
-            terms[order.column].eval(batch, values)?;
-            (ahead, tied) = compare(values, last, order);
+            (ahead, tied) = compare_term(&mut terms[order.column], batch, last, order, values)?;
         } else {
             let room = &mut [0; BLOCK];
             let positions = std::mem::replace(&mut tied, Mask::NONE).list(room);
             batch.subset(positions, &mut scratch.subset);
-            terms[order.column].eval(&scratch.subset, values)?;
-            let (before, equal) = compare(values, last, order);
+            let (before, equal) = compare_term(&mut terms[order.column], &scratch.subset, last, order, values)?;
             before.for_each(|row| ahead.insert(positions[row].into()));
             equal.for_each(|row| tied.insert(positions[row].into()));
         }
@@ -66,6 +71,24 @@ fn contenders(partial: &Rows, top: &Top, terms: &mut [Term], batch: &Batch, scra
     }
     ahead |= &tied;
     Ok(ahead)
+}
+
+/// As [`compare`], for a term's values in a batch. Those of a column of strings are compared by their codes.
+fn compare_term(term: &mut Term, batch: &Batch, bar: Cell, order: Order, values: &mut Vector) -> Result<(Mask, Mask)> {
+    if let (Term::Column(column), Cell::Text(text), MANY_STRINGS..) = (&*term, bar, batch.len())
+        && let Ok(text) = str::from_utf8(text)
+    {
+        let bar = Value::String(text.into());
+        let (low, high) = if order.descending { (Excluded(&bar), Unbounded) } else { (Unbounded, Excluded(&bar)) };
+        let mut before = batch.between(column, &column.keys_between(low, high));
+        if order.nulls_first {
+            before |= &Mask::first(batch.len()).without(&batch.valid(column));
+        }
+        let equal = column.key_of(&bar).map_or(Mask::NONE, |code| batch.between(column, &(code..=code)));
+        return Ok((before, equal));
+    }
+    term.eval(batch, values)?;
+    Ok(compare(values, bar, order))
 }
 
 /// The values that come before `bar` in this order, and those that equal it.

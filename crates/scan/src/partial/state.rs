@@ -212,6 +212,12 @@ impl State {
         }
     }
 
+    /// As [`Self::add`] for a sum of longs, given the total of some values in one group.
+    pub fn add_to_sum(&mut self, group: u32, total: i128) {
+        let Kept::LongSum(sums) = &mut self.kept else { unreachable!("it keeps a sum of longs") };
+        sums.add(group, total);
+    }
+
     /// As [`Self::add`] for `ApproxDistinct`, given the values' [`sparse_entry`](crate::sketch::sparse_entry).
     pub fn add_sparse_entries(&mut self, targets: Targets, entries: &[u32]) {
         let Kept::Distinct(each) = &mut self.kept else { unreachable!("it keeps a sketch of distinct values") };

@@ -1,10 +1,10 @@
 //! Selected rows of one section, taken a batch at a time. A batch spans as many blocks as it needs to fill up, so that
 //! later steps pay their fixed costs seldom, and what the next rows need is loaded while these are read.
 
-use crate::{error::Result, vector::Vector};
+use crate::{error::Result, partial::totals::exact_sum, vector::Vector};
 use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, vectorized};
 use std::{
-    cell::{Ref, RefCell},
+    cell::{Cell, Ref, RefCell},
     ops::{Range, RangeInclusive},
 };
 
@@ -76,6 +76,8 @@ pub(crate) struct Batch {
     spread: Vec<u32>,
     /// A column's serial, and its keys. The filters of several aggregates often share it.
     cached: RefCell<(Option<u64>, Vec<i64>)>,
+    /// A column's serial, and the sum of its keys.
+    summed: Cell<Option<(u64, i128)>>,
 }
 
 impl Batch {
@@ -159,6 +161,7 @@ impl Batch {
         let horizon = self.runs.len().min(end + (end - start + 1).min(AHEAD));
         self.loading = self.loading.end..horizon.max(self.loading.end);
         self.cached.get_mut().0 = None;
+        self.summed.set(None);
         self.spread.clear();
         if self.len < THIN * (end - start) {
             self.number_rows();
@@ -390,6 +393,17 @@ impl Batch {
             self.keys(column, keys);
         }
         Ref::map(self.cached.borrow(), |it| it.1.as_slice())
+    }
+
+    pub fn cached_sum(&self, column: &Column) -> i128 {
+        match self.summed.get() {
+            Some((serial, sum)) if serial == column.serial() => sum,
+            _ => {
+                let sum = exact_sum(&self.cached_keys(column));
+                self.summed.set(Some((column.serial(), sum)));
+                sum
+            }
+        }
     }
 
     /// The positions that are not null.

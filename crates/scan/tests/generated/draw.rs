@@ -237,6 +237,33 @@ impl Draw {
         scan
     }
 
+    /// A scan of the kind that the aggregates have shortcuts for: neighbours take the same column, mostly as it is.
+    pub fn scan_of_plain_columns(&mut self) -> Scan {
+        let mut aggregates = Vec::new();
+        for _ in 0..1 + self.below(3) {
+            let value = self.expr(&[], 0).0;
+            let filter = if self.below(4) == 0 { self.filter(0) } else { Filter::TRUE };
+            for _ in 0..1 + self.below(3) {
+                let (value, kind) = (value.clone(), value.kind());
+                let function = match self.below(7) {
+                    0 => Function::Count(value),
+                    1 => Function::ApproxDistinct(value),
+                    2 | 3 if kind.is_number() => Function::ApproxQuantile(value, self.below(1_000_000) as u32),
+                    4 if kind == ColumnType::Long => {
+                        let constant = Box::new(Expr::Literal(self.value("large"), kind));
+                        Function::Sum(Expr::Arithmetic(Box::new(value), self.pick(&OPERATORS[..2]), constant))
+                    }
+                    5 => Function::Min(value),
+                    _ => Function::Max(value),
+                };
+                aggregates.push(Aggregate { function, filter: filter.clone() });
+            }
+        }
+        let keys = self.several(1, |it| it.expr(&[], 0).0);
+        let filter = if self.below(2) == 0 { Filter::TRUE } else { self.filter(0) };
+        Scan { filter, output: Output::Groups { keys, aggregates }, top: None, sieve: None }
+    }
+
     pub fn summary(&mut self) -> (Summary, Level) {
         let mut by = self.several(3, |it| it.pick(&["tenant", "word", "small", "flag", "ratio"]).to_owned());
         by.sort();
