@@ -125,11 +125,13 @@ fn raw_rows_agree_with_the_reference() {
         let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
         let spec = draw.table();
         let files = files(&mut draw, &spec);
-        for _ in 0..60 {
-            let scan = Arc::new(draw.scan(&[]));
+        for round in 0..80 {
+            let is_plain = round >= 60;
+            let scan = Arc::new(if is_plain { draw.scan_of_plain_columns() } else { draw.scan(&[]) });
             let (mut inputs, mut rows) = (Vec::new(), Vec::new());
             for (whole, all) in &files {
-                let (input, before) = (draw.part_of(whole), rows.len());
+                let input = if is_plain && draw.below(2) == 0 { whole.clone() } else { draw.part_of(whole) };
+                let before = rows.len();
                 rows.extend(all.iter().filter(|row| is_visible(&input, row)));
                 assert_eq!(visible_rows(&input).unwrap().map_or(all.len(), |it| it.len()), rows.len() - before);
                 inputs.push(input);
