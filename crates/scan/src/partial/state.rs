@@ -115,7 +115,7 @@ fn add_to_quantiles(
 }
 
 /// Whether two aggregates are quantiles of the same values, so that one sketch serves both.
-fn share_a_sketch(first: &Aggregate, second: &Aggregate) -> bool {
+pub(crate) fn share_a_sketch(first: &Aggregate, second: &Aggregate) -> bool {
     match (&first.function, &second.function) {
         (Function::ApproxQuantile(a, _), Function::ApproxQuantile(b, _)) => a == b && first.filter == second.filter,
         _ => false,

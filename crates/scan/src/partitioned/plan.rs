@@ -7,7 +7,10 @@
 //! counted by the keys. So one key with very many values is spread over all partitions like any others.
 
 use super::{PARTITIONS, Runs};
-use crate::{Input, Limits, Partial, Pool, Reduction, ScanError, partial::state::operand};
+use crate::{
+    Input, Limits, Partial, Pool, Reduction, ScanError,
+    partial::state::{operand, share_a_sketch},
+};
 use baton_types::{
     Value,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
@@ -47,15 +50,24 @@ fn distinct_value(aggregate: &Aggregate) -> Option<&Expr> {
     if let Function::CountDistinct(value) = &aggregate.function { Some(value) } else { None }
 }
 
-/// An aggregate that no row goes into, whose state can be merged with that of `aggregate` if that has a filter.
-fn empty_like(aggregate: &Aggregate) -> Aggregate {
-    let mut function = aggregate.function.clone();
-    let (Some(fed), Some(argument)) = (operand(&aggregate.function), function.argument_mut()) else {
-        return Aggregate { function, filter: FALSE };
-    };
+/// Aggregates that no row goes into, whose states can be merged with those of `aggregates` if those have filters.
+fn empty_like(aggregates: &[Aggregate]) -> Vec<Aggregate> {
+    // Neighbours must share a sketch exactly where the originals do. Two ways to write "never" keep the others apart.
+    let never = [FALSE, not(Filter::TRUE)];
+    let mut empty = Vec::with_capacity(aggregates.len());
+    for (sharing, filter) in aggregates.chunk_by(share_a_sketch).zip(never.iter().cycle()) {
+        empty.extend(sharing.iter().map(|it| Aggregate { function: of_null(&it.function), filter: filter.clone() }));
+    }
+    empty
+}
+
+/// The same function of a null, which reads no column.
+fn of_null(original: &Function) -> Function {
+    let mut function = original.clone();
+    let (Some(fed), Some(argument)) = (operand(original), function.argument_mut()) else { return function };
     let null = Expr::Literal(Value::Null, fed.kind());
     *argument = if fed.kind() == argument.kind() { null } else { Expr::ToDouble(Box::new(null)) };
-    Aggregate { function, filter: FALSE }
+    function
 }
 
 impl Plan {
@@ -112,7 +124,7 @@ impl Plan {
             self.steps.push(Step { input, scan: pairs, output });
 
             let value = columns.pop().expect("the value is the last key");
-            let mut counts: Vec<_> = plain.iter().map(empty_like).collect();
+            let mut counts = empty_like(&plain);
             counts[position].filter = not(Filter::IsNull(value));
             counting.push((Some(output), groups(Filter::TRUE, columns, counts)));
         }
