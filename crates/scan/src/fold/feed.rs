@@ -187,10 +187,14 @@ impl<'a> Feed<'a> {
                 term.add_cost(cost);
                 cost.add_text(term.longest());
             }
-            (Source::ExtremeText(codes), _) => cost.add_text(2 * codes.column.dictionary().longest()),
+            (Source::ExtremeText(codes), _) => {
+                cost.add_value_of(codes.column);
+                // The state keeps a copy.
+                cost.add_text(codes.column.dictionary().longest());
+            }
             (Source::DistinctText(codes), _) => {
                 codes.add_cost(cost);
-                cost.add_text(codes.column.dictionary().longest());
+                cost.add_value_of(codes.column);
             }
             (Source::Again, Some(value)) if value.kind() == ColumnType::String => {
                 cost.add_text(Term::bind(value, columns)?.longest());
