@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
 | [density](density.md) | What made 600,000 events/s on one machine dear: inputs, early summaries, the log; bursts of queries |
 | [segment-format](segment-format.md) | Our own format against Parquet |
+| [compression](compression.md) | Strings as symbols, ids or compressed pages (e74c874 has each design); runs, tables and lines in blocks; searches that skip |
 | **Keeping them** | |
 | [file-sequence](file-sequence.md) | The catalog's commits in files and in etcd, and trimming |
 | [election](election.md) | Who leads, and who is taken for dead |
