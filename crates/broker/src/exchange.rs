@@ -45,7 +45,7 @@ pub struct Partitioning {
 
 impl Default for Partitioning {
     fn default() -> Self {
-        Self { most_groups: 1 << 17, table_groups: 1 << 18 }
+        Self { most_groups: 1 << 17, table_groups: 1 << 17 }
     }
 }
 

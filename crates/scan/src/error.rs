@@ -12,6 +12,9 @@ pub enum ScanError {
     /// It needs more memory than one query may have.
     #[error("{0}")]
     TooLarge(String),
+    /// It would be faster [partitioned](crate::partitioned), and no sieve would help.
+    #[error("the query has too many groups for one table")]
+    NeedsPartitions,
     /// A single row could take more time or memory than a scan may, so no other way of running it would help.
     #[error("the query could take too much time or memory for a single row; use shorter strings or patterns, or fewer")]
     TooCostly,
@@ -61,7 +64,7 @@ impl From<ScanError> for QueryError {
         match error {
             ScanError::Invalid(message) => Self::Invalid(message),
             ScanError::TooLarge(message) | ScanError::Refused(message) => Self::TooLarge(message),
-            ScanError::TooCostly => Self::TooLarge(error.to_string()),
+            ScanError::TooCostly | ScanError::NeedsPartitions => Self::TooLarge(error.to_string()),
             ScanError::Overloaded(message) => Self::Overloaded(message),
             ScanError::Corrupt { reason: message, .. }
             | ScanError::Panicked(message)

@@ -5,6 +5,7 @@ mod computed_key;
 mod feed;
 mod key;
 mod partition;
+pub(crate) mod patience;
 mod rows;
 mod sift;
 mod stage;
@@ -37,6 +38,7 @@ use bounds::Bounds;
 use feed::{Feed, FeedScratch, Grouped};
 use key::{Key, KeyScratch};
 use partition::Partitioner;
+use patience::Patience;
 use rows::RowScratch;
 use serde::{Deserialize, Serialize};
 use sift::{Sifted, Sifter};
@@ -168,24 +170,6 @@ pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     match &values[order.column] {
         Expr::Column(column) if Kind::from(column.kind) == Kind::Long => Some((&column.name, *order)),
         _ => None,
-    }
-}
-
-/// With how many groups and distinct values a folder gives up, as too large.
-#[derive(Clone, Copy)]
-pub(crate) struct Patience {
-    pub groups: u64,
-    /// After this many rows it takes far more groups, since the work so far would be lost.
-    pub early_rows: u64,
-    pub counts_sets: bool,
-}
-
-impl Patience {
-    pub const ENDLESS: Self = Self { groups: u64::MAX, early_rows: 0, counts_sets: false };
-
-    fn is_over(self, groups: &Groups, rows: u64) -> bool {
-        let groups = if self.counts_sets { groups.entries() } else { groups.keys.len() };
-        groups as u64 / if rows <= self.early_rows { 1 } else { 16 } > self.groups
     }
 }
 
@@ -366,9 +350,7 @@ impl<'a> Folder<'a> {
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, hashes, scratch)?;
-                if self.patience.is_over(groups, self.stats.selected) {
-                    return Err(crate::ScanError::TooLarge("the query has too many groups for one table".into()));
-                }
+                self.patience.check(groups, self.stats.selected)?;
             }
             (Outputs::Rows(terms), Body::Rows(rows)) => {
                 if rows::add_rows(rows, scan, terms, batch, &mut scratch.rows)?

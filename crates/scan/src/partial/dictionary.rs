@@ -52,7 +52,7 @@ pub(crate) fn look_up(table: &[u32], places: &[u32], ids: &mut [u32]) -> bool {
 struct Slots {
     /// 0, or a hash above an id plus 1. At most half are taken.
     slots: Vec<u64>,
-    /// The ids below this are in it.
+    /// How many ids it has. Unless they were given by [`Self::find_or_add_as`], they are those below this.
     len: u32,
 }
 
@@ -96,10 +96,16 @@ impl Slots {
     /// Gives the next id to what it does not find. Room must have been reserved.
     #[inline]
     fn find_or_add(&mut self, hash: u32, is_it: impl Fn(usize) -> bool) -> u32 {
+        self.find_or_add_as(self.len, hash, is_it)
+    }
+
+    /// Gives `new_id` to what it does not find. Room must have been reserved.
+    #[inline]
+    fn find_or_add_as(&mut self, new_id: u32, hash: u32, is_it: impl Fn(usize) -> bool) -> u32 {
         let place = self.probe(hash, is_it);
         if self.slots[place] == 0 {
             self.len += 1;
-            self.slots[place] = u64::from(hash) << 32 | u64::from(self.len);
+            self.slots[place] = u64::from(hash) << 32 | u64::from(new_id + 1);
         }
         self.slots[place] as u32 - 1
     }
@@ -255,7 +261,73 @@ enum PairIndex {
         cells: Vec<u32>,
         shift: u32,
     },
-    Hashed(Slots, RandomState),
+    Sparse(SparsePairs),
+}
+
+/// For pairs that are too spread out for a grid. One key often decides the other, as a city does its country. So the first
+/// pair of each id on the side that has more of them is found directly, and only further pairs are hashed.
+#[derive(Clone, Debug)]
+struct SparsePairs {
+    /// 0 for the left, 1 for the right.
+    side: usize,
+    /// For each id of that side, the other half of its first pair and that pair's id, or [`UNKNOWN`] twice.
+    firsts: Vec<[u32; 2]>,
+    others: Slots,
+    seed: RandomState,
+}
+
+impl SparsePairs {
+    fn of(pairs: &[[u32; 2]], counts: [usize; 2]) -> Self {
+        let side = usize::from(counts[1] > counts[0]);
+        let (firsts, others) = (vec![[UNKNOWN; 2]; counts[side]], Slots::default());
+        let mut index = Self { side, firsts, others, seed: RandomState::default() };
+        for (&pair, id) in pairs.iter().zip(0..) {
+            let first = &mut index.firsts[pair[side] as usize];
+            if first[1] == UNKNOWN {
+                *first = [pair[1 - side], id];
+            } else {
+                index.others.reserve(1);
+                index.others.find_or_add_as(id, hash_pair(&index.seed, pair), |_| false);
+            }
+        }
+        index
+    }
+
+    /// Replaces each of `left`, at most a block of them, with the id of its pair, which is added to `pairs` if it is new.
+    fn find_or_add(&mut self, pairs: &mut Vec<[u32; 2]>, left: &mut [u32], right: &[u32]) {
+        let Self { side, firsts, others, seed } = self;
+        if firsts.len() > CACHED {
+            (if *side == 0 { &*left } else { right }).iter().for_each(|&id| prefetch(firsts, id as usize));
+        }
+        let (mut missed, mut misses) = ([0u16; BLOCK], 0);
+        for (row, (left, &right)) in left.iter_mut().zip(right).enumerate() {
+            let (own, other) = if *side == 0 { (*left, right) } else { (right, *left) };
+            let first = &mut firsts[own as usize];
+            if first[1] == UNKNOWN {
+                *first = [other, pairs.len() as u32];
+                pairs.push([*left, right]);
+            }
+            // Without a branch, which would often be mispredicted.
+            *left = std::hint::select_unpredictable(first[0] == other, first[1], *left);
+            missed[misses % BLOCK] = row as u16;
+            misses += usize::from(first[0] != other);
+        }
+        for rows in missed[..misses].chunks(AHEAD) {
+            let pair = |left: &[u32], row: u16| [left[usize::from(row)], right[usize::from(row)]];
+            let hashes = others.prepare(0..rows.len(), |nth| hash_pair(seed, pair(left, rows[nth])));
+            if pairs.len() > CACHED {
+                hashes.iter().for_each(|&hash| prefetch(pairs, others.likely(hash)));
+            }
+            for (&row, hash) in rows.iter().zip(hashes) {
+                let pair = pair(left, row);
+                let id = others.find_or_add_as(pairs.len() as u32, hash, |id| pairs[id] == pair);
+                if id as usize == pairs.len() {
+                    pairs.push(pair);
+                }
+                left[usize::from(row)] = id;
+            }
+        }
+    }
 }
 
 #[inline]
@@ -283,7 +355,7 @@ impl Pairs {
         match &self.index {
             PairIndex::Unbuilt => 0,
             PairIndex::Grid { cells, .. } => cells.capacity() * 4,
-            PairIndex::Hashed(index, _) => index.slots.capacity() * 8,
+            PairIndex::Sparse(index) => (index.firsts.capacity() + index.others.slots.capacity()) * 8,
         }
     }
 
@@ -321,26 +393,16 @@ impl Pairs {
                     }
                 }
             }
-            PairIndex::Hashed(index, seed) => {
-                for (left, right) in left.chunks_mut(AHEAD).zip(right.chunks(AHEAD)) {
-                    let hashes = index.prepare(0..left.len(), |row| hash_pair(seed, [left[row], right[row]]));
-                    if pairs.len() > CACHED {
-                        hashes.iter().for_each(|&hash| prefetch(pairs, index.likely(hash)));
-                    }
-                    for ((left, &right), hash) in left.iter_mut().zip(right).zip(hashes) {
-                        let pair = [*left, right];
-                        *left = index.find_or_add(hash, |id| pairs[id] == pair);
-                        if *left as usize == pairs.len() {
-                            pairs.push(pair);
-                        }
-                    }
+            PairIndex::Sparse(index) => {
+                for (left, right) in left.chunks_mut(BLOCK).zip(right.chunks(BLOCK)) {
+                    index.find_or_add(pairs, left, right);
                 }
             }
         }
     }
 
     /// A grid is chosen once it is affordable, and kept until it is twice as large as that. Its places fit 32 bits.
-    fn choose_index(&mut self, [lefts, rights]: [usize; 2]) {
+    fn choose_index(&mut self, counts @ [lefts, rights]: [usize; 2]) {
         let needed_shift = rights.next_power_of_two().trailing_zeros();
         let size = lefts << needed_shift;
         let for_rows = (self.rows.min(self.pairs.len() * 2) * Self::CELLS_PER_ROW).min(Self::MAX_CELLS_FOR_ROWS);
@@ -349,7 +411,9 @@ impl Pairs {
             PairIndex::Grid { cells, shift } if *shift == needed_shift && size <= 2 * affordable => {
                 cells.resize(size, UNKNOWN)
             }
-            PairIndex::Hashed(..) if size > affordable => {}
+            PairIndex::Sparse(index) if size > affordable && 2 * counts[index.side] >= counts[1 - index.side] => {
+                index.firsts.resize(counts[index.side], [UNKNOWN; 2]);
+            }
             _ if size <= affordable => {
                 let mut cells = Vec::with_capacity(size + size / 2);
                 cells.resize(size, UNKNOWN);
@@ -358,11 +422,7 @@ impl Pairs {
                 }
                 self.index = PairIndex::Grid { cells, shift: needed_shift };
             }
-            _ => {
-                let (mut index, seed) = (Slots::default(), RandomState::default());
-                index.catch_up(self.pairs.len(), |id| hash_pair(&seed, self.pairs[id]));
-                self.index = PairIndex::Hashed(index, seed);
-            }
+            _ => self.index = PairIndex::Sparse(SparsePairs::of(&self.pairs, counts)),
         }
     }
 

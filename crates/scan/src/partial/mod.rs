@@ -242,9 +242,9 @@ impl Groups {
         &self.states[self.states[position].owner().unwrap_or(position)]
     }
 
-    /// Its groups, and the values in their sets.
-    pub fn entries(&self) -> usize {
-        self.keys.len() + self.states.iter().map(State::set_members).sum::<usize>()
+    /// The values in all its sets.
+    pub fn set_members(&self) -> usize {
+        self.states.iter().map(State::set_members).sum()
     }
 
     /// What [`Partial::encode`] writes between the keys and the checksum, for a partial of only these groups.

@@ -6,7 +6,7 @@ use crate::{
     fold::Reading,
     select::{STEP_ROWS, Selector, batch::Batch, cost::StepBudget},
 };
-use baton_segment::{BLOCK, Section, ZONE};
+use baton_segment::{BLOCK, Column, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
     scan::{Expr, Filter, Function, Output, Scan},
@@ -29,6 +29,8 @@ const PER_GROUP: f64 = 50.0;
 const PER_BUCKET: f64 = 4.0;
 /// Where the keys could make more groups than there are rows, this many are taken to share one.
 const ROWS_PER_GROUP: f64 = 8.0;
+/// What a run costs however few its groups are, to write and to merge.
+const RUN_OVERHEAD: Duration = Duration::from_micros(500);
 /// A lane gets at least this much work and, if lanes are costly, still at most about the second.
 const LANE_WORK: [Duration; 2] = [Duration::from_micros(300), Duration::from_millis(150)];
 
@@ -56,9 +58,17 @@ pub(super) struct Estimate {
     /// The work that each further lane adds, since it finds the same groups again.
     per_lane: Duration,
     pub selected: usize,
+    /// The groups and distinct values that one input alone is likely to have, if the filter does not pick by them.
+    pub likely_groups: u64,
 }
 
 impl Estimate {
+    /// For the same scan when it is partitioned. Its lanes then share no work, but each of their groups is written out.
+    pub fn partitioned(self) -> Self {
+        let runs = nanos(self.selected as f64 / ROWS_PER_GROUP * PER_GROUP);
+        Self { cost: self.cost.saturating_sub(self.per_lane) + runs, per_lane: RUN_OVERHEAD, ..self }
+    }
+
     /// As many as do not add more than half to the work.
     pub fn lanes(&self) -> usize {
         let [least, most] = LANE_WORK;
@@ -152,6 +162,7 @@ impl<'a> Tariff<'a> {
         // Each sample stands for an equal share of all the blocks, so large inputs are the likely ones.
         let share = inputs.iter().map(blocks_of).sum::<f64>() / SAMPLED_INPUTS as f64;
         let (mut blocks, mut selected, mut groups, mut passed) = (0.0, 0.0, 1.0f64, share / 2.0);
+        let mut likely_groups = 0.0f64;
         for input in inputs {
             let weight = (((passed + blocks_of(input)) / share).floor() - (passed / share).floor()) * share;
             passed += blocks_of(input);
@@ -165,6 +176,8 @@ impl<'a> Tariff<'a> {
             blocks += weight * left;
             selected += weight * left * rows;
             groups = groups.max(self.most_groups(input.section()?));
+            let selected_share = left * rows / BLOCK as f64;
+            likely_groups = likely_groups.max(self.most_strings(input.section()?) as f64 * selected_share);
         }
         let made = self.scan.sieve.as_ref().map_or(1.0, |it| it.open.len() as f64 / f64::from(it.bits).exp2());
         let buckets = self.scan.sieve.as_ref().map_or(0.0, |it| f64::from(it.bits).exp2());
@@ -173,21 +186,40 @@ impl<'a> Tariff<'a> {
             cost: nanos(self.price(inputs.len(), blocks, selected) + per_lane),
             per_lane: nanos(per_lane),
             selected: selected as usize,
+            likely_groups: (likely_groups * made) as u64,
         })
+    }
+
+    /// The keys, and the values that are counted distinctly.
+    fn grouped_by(&self) -> impl Iterator<Item = &'a Expr> {
+        let (keys, aggregates) = match &self.scan.output {
+            Output::Groups { keys, aggregates } => (&keys[..], &aggregates[..]),
+            Output::Rows(_) => Default::default(),
+        };
+        let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_)));
+        keys.iter().chain(sets.filter_map(|it| it.function.argument()))
     }
 
     /// Counts only what is plain from the columns that are open.
     fn most_groups(&self, section: &Section) -> f64 {
-        let Output::Groups { keys, aggregates } = &self.scan.output else { return 1.0 };
-        let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_)));
-        let values = |key: &Expr| match key {
-            Expr::Column(column) if section.is_open(&column.name) => {
-                section.column(&column.name).ok().flatten().map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0)
-            }
-            _ => 100.0,
+        let values = |key: &Expr| match open_column(key, section) {
+            Some(column) => column.map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0),
+            None => 100.0,
         };
-        keys.iter().chain(sets.filter_map(|it| it.function.argument())).map(values).product()
+        self.grouped_by().map(values).product()
     }
+
+    /// The largest dictionary that it groups by, among those that are open.
+    fn most_strings(&self, section: &Section) -> usize {
+        let columns = self.grouped_by().filter_map(|key| open_column(key, section)?);
+        columns.map(|column| column.dictionary().len()).max().unwrap_or(0)
+    }
+}
+
+/// `None` unless it is a column that can be looked at without first being checked. The inner one is for a column of nulls.
+fn open_column<'s>(value: &Expr, section: &'s Section) -> Option<Option<&'s Column>> {
+    let Expr::Column(column) = value else { return None };
+    section.is_open(&column.name).then(|| section.column(&column.name).ok().flatten())
 }
 
 /// Whether the columns that `list` visits, and those that place the input's rows, are small or have been checked.

@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Patience, Reading, leading_column, spell, tables::CodeHashes, vocabulary::Vocabulary},
+    fold::{Folder, Reading, leading_column, patience::Patience, spell, tables::CodeHashes, vocabulary::Vocabulary},
     partitioned::Storage,
     select::{STEP_ROWS, cost::StepBudget},
 };

@@ -17,7 +17,8 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Folder, Patience, leading_column,
+        Folder, leading_column,
+        patience::Patience,
         tables::CodeHashes,
         vocabulary::{Vocabularies, Vocabulary},
     },
@@ -87,16 +88,6 @@ impl Default for Limits {
 impl Limits {
     pub fn of(memory_bytes: usize) -> Self {
         Self { memory_bytes, trial: None, standing: Standing::New, grouping: Grouping::Whole { most_groups: u64::MAX } }
-    }
-
-    /// For a folder that will meet about so many rows.
-    fn patience(&self, rows: usize) -> Patience {
-        let (groups, counts_sets) = match (self.trial, self.grouping) {
-            (_, Grouping::Partitioned { .. }) => return Patience::ENDLESS,
-            (Some(trial), _) => (trial.most_groups, false),
-            (None, Grouping::Whole { most_groups }) => (most_groups, true),
-        };
-        Patience { groups, early_rows: groups.saturating_mul(4).max(rows as u64 / 4), counts_sets }
     }
 
     fn is_partitioned(&self) -> bool {
@@ -307,6 +298,7 @@ impl Pool {
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
+        let estimate = if limits.is_partitioned() { estimate.partitioned() } else { estimate };
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
         // With so few rows, two more passes would cost more than the groups.
@@ -323,7 +315,12 @@ impl Pool {
             done,
             vocabularies,
             hashes,
-            patience: limits.patience(estimate.selected / lanes),
+            patience: Patience::new(
+                limits.trial,
+                limits.grouping,
+                (estimate.selected / lanes) as u64,
+                estimate.likely_groups,
+            ),
             limits,
             step,
             table_bytes: threads.table_bytes(),
@@ -396,7 +393,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     let table_bytes = (limits.memory_bytes / TABLES_IN_POOL).min(MAX_TABLE_BYTES);
     let mut folder = limits.folder(scan, &hashes, step, table_bytes, &unbounded_storage());
     let backwards = goes_backwards(scan);
-    folder.patience = limits.patience(0);
+    folder.patience = Patience::new(limits.trial, limits.grouping, 0, 0);
     for mut claim in Claim::all(inputs, 0, backwards) {
         let mut reading = folder.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
         while !claim.rows.is_empty() {
