@@ -37,10 +37,14 @@ pub fn out_of_memory() -> QueryError {
     QueryError::TooLarge("the query needs more memory than one query may have; narrow it, group it or limit it".into())
 }
 
+/// Arrow has no error for a column with over 2 GiB of strings. It panics, and only the words of the panic tell why.
+pub fn is_column_too_large(panic_message: Option<&str>) -> bool {
+    panic_message.is_some_and(|message| message.contains("offset overflow"))
+}
+
 pub fn panicked(cause: Box<dyn Any + Send>) -> QueryError {
     let message = cause.downcast_ref::<String>().map(String::as_str).or(cause.downcast_ref::<&str>().copied());
-    // Arrow has no error for a column with over 2 GiB of strings. It panics, and only these words tell why.
-    if message.is_some_and(|message| message.contains("offset overflow")) {
+    if is_column_too_large(message) {
         return out_of_memory();
     }
     QueryError::Internal(message.unwrap_or("the SQL engine panicked").into())

@@ -63,8 +63,9 @@ impl Pace<'_> {
         if bytes > self.bytes {
             let used = memory.used.fetch_add(bytes - self.bytes, Relaxed) + bytes - self.bytes;
             self.bytes = bytes;
-            // Lanes leave between partitions when the pool is full, so this is seldom reached.
-            if used > memory.budget + memory.budget / 2 {
+            // Lanes leave between partitions when the pool is full, so this is seldom reached. It is below the point
+            // at which dashboards' scans are refused.
+            if used > memory.budget + memory.budget / 8 {
                 return Err(ScanError::Overloaded("other queries hold a node's memory; try again".into()));
             }
         }

@@ -24,6 +24,13 @@ const PLAN_CACHE_BYTES: usize = 2 << 20;
 /// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
 /// than hold more than so many bytes.
 pub fn serve(limit_memory: fn(usize)) -> io::Result<()> {
+    // That one panic is a refusal of the query, and not a bug to be reported.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        if !error::is_column_too_large(panic.payload_as_str()) {
+            report(panic);
+        }
+    }));
     std::thread::Builder::new().name("sql-worker".into()).stack_size(STACK_BYTES).spawn(move || {
         let served = std::panic::catch_unwind(|| serve_jobs(limit_memory));
         std::process::exit(i32::from(!matches!(served, Ok(Ok(())))));
