@@ -26,6 +26,8 @@ const LARGE_GAIN: f64 = 0.12;
 const LEARNING_GAIN: f64 = 0.015;
 /// What each new option must save, once something changes anyway.
 const OPTION_GAIN: f64 = 0.001;
+/// Between periods of learning, only families with this share of the penalty are measured. The others could not open one.
+const SETTLED_FAMILY_SHARE: f64 = 0.01;
 /// What another sort key must save beyond that, since it has files rewritten. The first one need not.
 const SORT_KEY_GAIN: f64 = 0.15;
 /// In units of [`Policy::patience`]: how long learning lasts, and how long new traffic must have lasted to change a
@@ -106,7 +108,9 @@ pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<P
     let mut round = Round::new(inputs, &workload, &existing);
     round.drop_what_does_not_pay();
     let current = round.design(round.current_key(), round.kept.iter().copied());
-    let mut candidates = pricing.candidates(&current.costs());
+    let is_settled = !round.is_learning() && !round.is_first() && !inputs.is_advice;
+    let min_share = if is_settled { inputs.policy.threshold(SETTLED_FAMILY_SHARE) } else { 0.0 };
+    let mut candidates = pricing.candidates(&current.costs(), min_share);
     statistics.require_complete()?;
     candidates.retain(|option| round.may_add(option, &current));
 
@@ -115,8 +119,7 @@ pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<P
     let gain = 1.0 - proposal.design.total_penalty() / current.total_penalty();
     let is_new =
         proposal.key != round.current_key() || proposal.design.options.iter().any(|it| it.origin == Origin::New);
-    let needed =
-        inputs.policy.threshold(if round.is_learning() || round.is_first() { LEARNING_GAIN } else { LARGE_GAIN });
+    let needed = inputs.policy.threshold(if is_settled { LARGE_GAIN } else { LEARNING_GAIN });
     if is_new && gain > needed {
         return Ok(round.adopt(&proposal, &current));
     }
@@ -265,7 +268,8 @@ impl<'a> Round<'a> {
         let first = proposal(sort_key::best_for(&bare, &spec.sort_by, workload));
         let others =
             [&unchanged.design, &first.design].map(|design| sort_key::best_for(design, &spec.sort_by, workload));
-        let penalty = |proposal: &Proposal| proposal.design.total_penalty();
+        let penalty =
+            |proposal: &Proposal| proposal.design.total_penalty() * sort_key::handicap(&proposal.key, workload);
         let rivals = others.into_iter().map(proposal).chain([first]);
         let best = rivals.min_by(|a, b| penalty(a).total_cmp(&penalty(b))).expect("there are three");
 

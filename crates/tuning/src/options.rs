@@ -101,8 +101,8 @@ impl Pricing<'_> {
         options
     }
 
-    /// What the table could have, for the demands that cost most as it is.
-    pub fn candidates(&self, costs: &[f64]) -> Vec<DesignOption> {
+    /// What the table could have, for the families that cost most as it is, and at least `min_share` of all.
+    pub fn candidates(&self, costs: &[f64], min_share: f64) -> Vec<DesignOption> {
         let Workload { demands, families, columns, .. } = self.workload;
         let by_family = group_by(demands.iter().zip(costs), |(demand, _)| demand.family);
         let mut totals = Vec::new();
@@ -114,6 +114,8 @@ impl Pricing<'_> {
             let total: f64 = members.iter().map(|(demand, cost)| demand.weight * penalty(**cost)).sum();
             totals.push((&families[members[0].0.family][..], total));
         }
+        let all: f64 = totals.iter().map(|(_, total)| total).sum();
+        totals.retain(|(_, total)| *total >= min_share * all);
         totals.sort_by(|a, b| b.1.total_cmp(&a.1));
         let costliest: Vec<_> = totals.into_iter().take(MAX_FAMILIES).map(|(family, _)| family).collect();
 

@@ -7,7 +7,8 @@ use crate::{
     select::{Design, Gain},
     workload::Workload,
 };
-use baton_types::{ChoiceNote, Millis, time::DAY};
+use baton_catalog::Table;
+use baton_types::{ChoiceId, ChoiceNote, Interval, Millis, SummaryId, time::DAY};
 
 /// A choice may go unused for this many times as long as it has been in use, so that a dashboard which is open every
 /// day keeps its summary over a weekend. The bounds are a number of [`crate::Policy::patience`], and a time.
@@ -50,6 +51,16 @@ impl Evidence {
     }
 }
 
+/// Whether servers have tried the summary on nearly all rows, and kept nothing of it.
+fn was_built_in_vain(table: &Table, id: SummaryId) -> bool {
+    /// The newest rows have never been tried.
+    const NEARLY_ALL: f64 = 0.8;
+    let roots = table.timeline.children(None, Interval::ALL);
+    let tried: u64 = roots.filter(|part| table.has_tried(part, id)).map(|part| part.rows()).sum();
+    let is_kept = || table.timeline.iter().flat_map(|part| part.sections()).any(|section| section.summary == id);
+    tried as f64 > NEARLY_ALL * table.timeline.rows() as f64 && !is_kept()
+}
+
 fn is_telling(gain: &Gain) -> bool {
     gain.after + PER_SCAN <= EXPECTED_COST_SHARE * (gain.before + PER_SCAN)
 }
@@ -78,6 +89,11 @@ pub(crate) fn review(
         return Verdict::Unused;
     }
 
+    if let ChoiceId::Summary(id) = note.id
+        && was_built_in_vain(inputs.table, id)
+    {
+        return Verdict::DoesNotPay("none of its levels had few enough rows to be kept".into());
+    }
     let Some(built_at) = inputs.built_at else { return Verdict::Keep };
     let evidence = Evidence::of(others.gains(option).filter(|it| asked_at(it) > built_at && is_telling(it)), workload);
     let without = evidence.modelled * f64::from(note.measured_percent) / 100.0;

@@ -23,6 +23,24 @@ const MAX_SIZED_COLUMNS: usize = 48;
 /// A column that no scan picks is taken to have so many values that nothing after it prunes.
 const UNMEASURED_VARIETY: f64 = 1e6;
 
+/// Files are pruned, cut into shards and compared with summaries by the first column of their key alone. The model of
+/// blocks does not see that, so a key's penalty is raised by this share if all scans pick only a later column.
+const LATER_COLUMN_HANDICAP: f64 = 0.25;
+
+/// What a key's penalty is multiplied by. See [`LATER_COLUMN_HANDICAP`].
+pub(crate) fn handicap(key: &[String], workload: &Workload) -> f64 {
+    let positions: Vec<_> = key.iter().map(|name| workload.position(name)).collect();
+    let (mut all, mut only_later) = (f64::MIN_POSITIVE, 0.0);
+    for demand in &workload.demands {
+        all += demand.weight;
+        let first_picked = positions.iter().position(|column| column.is_some_and(|it| demand.pick(it).is_some()));
+        if first_picked.is_some_and(|position| position > 0) {
+            only_later += demand.weight;
+        }
+    }
+    1.0 + LATER_COLUMN_HANDICAP * only_later / all
+}
+
 pub(crate) fn modelled(key: &[String], workload: &Workload) -> Vec<(Option<usize>, f64)> {
     let column = |name: &String| {
         let position = workload.position(name);
@@ -33,7 +51,8 @@ pub(crate) fn modelled(key: &[String], workload: &Workload) -> Vec<(Option<usize
 
 /// The key that starts with the declared columns and prunes best what the summaries of `design` leave to be read.
 pub(crate) fn best_for(design: &Design, declared: &[String], workload: &Workload) -> Vec<String> {
-    let scored = |key: Vec<String>| (design.penalty_if_sorted_by(&modelled(&key, workload)), key);
+    let scored =
+        |key: Vec<String>| (design.penalty_if_sorted_by(&modelled(&key, workload)) * handicap(&key, workload), key);
     let mut best = scored(declared.to_vec());
     let mut beam = vec![best.clone()];
     for _ in declared.len()..MAX_KEY_COLUMNS {

@@ -125,3 +125,13 @@ fn the_log_stays_within_its_bytes_and_still_counts_all_scans() {
     let counted: f64 = world.log().iter().map(|entry| entry.count).sum();
     assert!((26_000.0..34_000.0).contains(&counted), "{counted} of 30,000");
 }
+
+#[test]
+fn the_column_that_most_scans_pick_leads_the_sort_key() {
+    let mut world = World::new(json!({}));
+    world.policy.bytes_share = 0.0;
+    // With `device` first, a tenant's rows would be in four runs, which costs the many scans little in blocks.
+    let by_device = Panel { scans_a_round: 2, ..panel("device", "person") };
+    world.run(3, &[Panel { scans_a_round: 300, ..panel("tenant", "person") }, by_device]);
+    assert_eq!(world.choices().layout.sort_by[0], "tenant");
+}
