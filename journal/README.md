@@ -36,7 +36,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |
 | [clients](clients.md) | Druid's native queries and PostgreSQL's protocol, and what a real Druid answered |
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
-| [kernels](kernels.md), [selective-scans](selective-scans.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
+| [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [advise](advise.md) | Choosing a sort key and summaries for an unseen schema |
