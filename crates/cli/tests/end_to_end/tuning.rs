@@ -18,9 +18,10 @@ fn advice_makes_queries_cheaper_and_no_less_right() {
         format!("SELECT flag, {what} FROM t WHERE {window} AND tenant = '{tenant}' GROUP BY 1 ORDER BY 1 NULLS FIRST")
     };
     let (often, seldom) = (panel("SUM(price)", "bolt"), panel("MAX(small)", "bolt"));
-    // The tenant varies, so it becomes a key and not a filter.
+    // The tenant varies, so it becomes a key and not a filter. Neither has so many rows that the CPU time of its
+    // scans, which varies with the machine's load, would enter the decision.
     for what in ["SUM(price)", "MAX(small)"] {
-        site.compare(&panel(what, "acme"), Mode::ALL[1]).unwrap();
+        site.compare(&panel(what, "Ängström"), Mode::ALL[1]).unwrap();
     }
     // No summary can pay for it: every row has an id of its own.
     let unique = format!("SELECT id, COUNT(*) FROM t WHERE {window} AND label = 'x' GROUP BY 1 ORDER BY 1 LIMIT 5");
@@ -37,7 +38,7 @@ fn advice_makes_queries_cheaper_and_no_less_right() {
     };
     let frugal = advise("0.000001");
     assert!(frugal["summaries"].as_array().is_none_or(Vec::is_empty), "{frugal}");
-    assert!(frugal["sort_by"].as_array().unwrap().contains(&json!("tenant")), "{frugal}");
+    assert!(frugal["sort_by"].as_array().is_some_and(|key| key.contains(&json!("tenant"))), "{frugal}");
     let advice = advise("0.5");
     let shared = json!({"by": ["tenant", "flag"], "aggregates": ["COUNT(*)", "SUM(price)", "MAX(small)"]});
     assert_eq!(advice["summaries"], json!([shared]));
