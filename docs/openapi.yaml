@@ -341,6 +341,7 @@ components:
         chunk: {type: string, default: 10m}
         replicas: {type: integer, default: 2}
         retention: *string
+        keep: {type: object, properties: {local: *string}}
         sort_by: &strings {type: array, items: *string}
         indexes: *strings
         summaries:
@@ -387,6 +388,9 @@ components:
               segments: *integer
               rows: *integer
               bytes: *integer
+              local_bytes: *integer
+              deep_bytes: *integer
+              cold_before: *optional
               lag: {type: [integer, "null"]}
               rejected: *integer
               too_old: *integer

@@ -315,7 +315,7 @@ impl Catalog {
             Op::StartClocks(wall) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
                 for (id, mut table) in self.tables.clone() {
-                    if table.spec.retention.is_some() && table.expiry.clock.is_none() {
+                    if table.spec.needs_clock() && table.expiry.clock.is_none() {
                         Arc::make_mut(&mut table).start_clock(wall, &mut step)?;
                         self.tables.insert(id, table);
                     }

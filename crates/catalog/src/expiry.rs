@@ -12,7 +12,7 @@ use crate::{
     Cause, Mask, PacedClock, Refusal, Table,
     commit::{Step, require},
 };
-use baton_types::{Interval, Millis, PartFile, TableSpec, scan::Filter, time};
+use baton_types::{Interval, Millis, PartFile, Span, TableSpec, scan::Filter, time};
 use serde::{Deserialize, Serialize};
 
 /// The undo period is timed in this many steps, so rows may be kept longer than it by one of them.
@@ -21,13 +21,15 @@ const UNDO_STEPS: Millis = 32;
 /// Invariant: `kept_from <= accepted_from <= visible_from`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expiry {
-    /// It runs for as long as the table has a retention.
+    /// It runs for as long as the table [needs one](TableSpec::needs_clock).
     pub clock: Option<PacedClock>,
     /// Counts the changes of this state, so that a [`Tick`] is never applied to another than it was made from.
     revision: u64,
     pub visible_from: Millis,
     pub accepted_from: Millis,
     pub kept_from: Millis,
+    /// Raw rows before this are cold: see [`Table::is_cold`]. It is independent of the other horizons.
+    pub local_from: Millis,
     /// `accepted_from` as of the last change of the retention. Older rows were judged by another retention. Younger ones
     /// that `accepted_from` has passed since merely aged on their way to a commit: they are stored, and then expire.
     accepted_when_declared: Millis,
@@ -60,6 +62,7 @@ impl Default for Expiry {
             visible_from: never,
             accepted_from: never,
             kept_from: never,
+            local_from: never,
             accepted_when_declared: never,
             hidden: Vec::new(),
         }
@@ -68,8 +71,13 @@ impl Default for Expiry {
 
 /// Where the retained time starts at the time `now`. Whole chunks expire.
 pub fn retained_from(spec: &TableSpec, now: Millis) -> Millis {
-    let Some(retention) = spec.retention else { return Interval::ALL.from };
-    let oldest = now.saturating_sub(retention.0).clamp(Interval::ALL.from, Interval::ALL.to);
+    horizon_of(spec.retention, spec, now)
+}
+
+/// The start of the chunk that has the time `age` before `now`.
+fn horizon_of(age: Option<Span>, spec: &TableSpec, now: Millis) -> Millis {
+    let Some(age) = age else { return Interval::ALL.from };
+    let oldest = now.saturating_sub(age.0).clamp(Interval::ALL.from, Interval::ALL.to);
     (oldest - oldest.rem_euclid(spec.chunk.0)).max(Interval::ALL.from)
 }
 
@@ -103,7 +111,9 @@ impl Expiry {
     /// Puts the horizons where this clock and retention have them.
     fn follow(&mut self, clock: Option<PacedClock>, spec: &TableSpec) {
         self.revision = self.revision.wrapping_add(1);
-        self.clock = clock.filter(|_| spec.retention.is_some());
+        self.clock = clock.filter(|_| spec.needs_clock());
+        let local_from = |clock: PacedClock| horizon_of(spec.keep.local, spec, clock.reversible_now());
+        self.local_from = self.clock.map_or(Interval::ALL.from, local_from);
         let horizon = |now: Option<Millis>| now.map_or(Interval::ALL.from, |now| retained_from(spec, now));
         self.visible_from = horizon(self.clock.map(PacedClock::reversible_now));
         self.accepted_from = horizon(self.clock.map(PacedClock::irreversible_now));
@@ -146,6 +156,22 @@ impl Table {
         next.follow(clock, &self.spec);
         next.accepted_when_declared = next.accepted_from;
         self.set_expiry(next, step)
+    }
+
+    /// After the table has been declared anew, in place of `before`.
+    pub(crate) fn apply_ages(&mut self, before: &TableSpec, step: &mut Step) -> Result<(), Refusal> {
+        if before.retention.is_some() != self.spec.retention.is_some() {
+            // A first retention starts from a clock that its sender has confirmed, even if one was running for `keep`.
+            self.apply_retention(None, step)
+        } else if (before.retention, before.chunk) != (self.spec.retention, self.spec.chunk) {
+            self.apply_retention(self.expiry.clock, step)
+        } else if before.keep != self.spec.keep {
+            let mut next = self.expiry.clone();
+            next.follow(next.clock, &self.spec);
+            self.set_expiry(next, step)
+        } else {
+            Ok(())
+        }
     }
 
     pub(crate) fn tick(&mut self, tick: Tick, step: &mut Step) -> Result<(), Refusal> {

@@ -6,8 +6,8 @@ use crate::{
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
 use baton_types::{
-    FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject, TableId,
-    TableSpec, Version,
+    Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject,
+    TableId, TableSpec, Version,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,26 @@ impl Table {
         self.timeline.rows() + tails.map(PartFile::rows).sum::<u64>()
     }
 
+    /// Whether the file belongs in deep storage alone: it has raw rows or a second copy of them, and all are older than
+    /// `keep.local`. Summaries stay on servers.
+    pub fn is_cold(&self, file: &PartFile) -> bool {
+        let has_rows = match &file.content {
+            Content::Rows { .. } => true,
+            Content::Summaries(sections) => sections.iter().any(|section| section.level.is_none()),
+        };
+        has_rows && file.spans.hull().to <= self.expiry.local_from
+    }
+
+    /// How many servers should hold the file.
+    pub fn copies_wanted(&self, file: &PartFile) -> usize {
+        if self.is_cold(file) { 0 } else { self.spec.replicas.into() }
+    }
+
+    /// Of all its files in deep storage, but for garbage.
+    pub fn deep_bytes(&self) -> u64 {
+        self.timeline.bytes() + self.files_to_come().map(|file| file.bytes).sum::<u64>()
+    }
+
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
         self.timeline.iter().map(|part| part.file.file).chain(self.files_to_come())
     }
@@ -122,10 +142,10 @@ impl Table {
                 if spec.source != self.spec.source {
                     self.restart_readers();
                 }
-                let moves_horizon = (spec.retention, spec.chunk) != (self.spec.retention, self.spec.chunk);
+                let before = self.spec.clone();
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
                 (self.spec, self.declared_at) = (spec, step.version);
-                if moves_horizon { self.apply_retention(self.expiry.clock, step) } else { Ok(()) }
+                self.apply_ages(&before, step)
             }
             TableOp::UpdateIfUnchanged { declared_at, spec } => {
                 require!(

@@ -105,6 +105,10 @@ impl Part {
         if let Origin::Compacted { rewrites, .. } = self.origin { rewrites } else { 0 }
     }
 
+    fn local_bytes(&self) -> u64 {
+        if self.holders.is_empty() { 0 } else { self.file.file.bytes }
+    }
+
     fn place(&self) -> Place {
         let hull = self.file.spans.hull();
         let size = if self.is_attachment() { ATTACHED } else { (hull.length().max(1).ilog2() / 2 + 1) as u8 };
@@ -131,6 +135,7 @@ pub struct Timeline {
     by_place: OrdMap<Place, Arc<Part>>,
     rows: u64,
     bytes: u64,
+    local_bytes: u64,
 }
 
 impl Timeline {
@@ -150,6 +155,11 @@ impl Timeline {
     /// Of one copy of every part.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Of one copy of every part that a server holds.
+    pub fn local_bytes(&self) -> u64 {
+        self.local_bytes
     }
 
     pub fn get(&self, id: FileId) -> Option<&Arc<Part>> {
@@ -235,6 +245,7 @@ impl Timeline {
         require!(!self.by_id.contains_key(&part.id()), Invalid, "{} is part of the table already", part.id());
         self.rows += part.file.rows();
         self.bytes += part.file.file.bytes;
+        self.local_bytes += part.local_bytes();
         let part = Arc::new(part);
         self.by_place.insert(part.place(), part.clone());
         self.by_id.insert(part.id(), part);
@@ -247,6 +258,7 @@ impl Timeline {
         self.by_place.remove(&part.place());
         self.rows -= part.file.rows();
         self.bytes -= part.file.file.bytes;
+        self.local_bytes -= part.local_bytes();
         Ok(part)
     }
 

@@ -31,10 +31,11 @@ impl Copies {
         let (key, started) = (Key::of(table, file), Instant::now());
         let (asked, holders) = Default::default();
         let mut copies = Self { term: Arc::downgrade(term), key, bytes: file.file.bytes, asked, holders };
-        let wanted = term.catalog().tables.get(&table).map_or(1, |table| table.spec.replicas.into());
+        // A cold file is loaded too, and released after the commit: that checks what deep storage has of it.
+        let wanted = term.catalog().tables.get(&table).map_or(1, |table| table.copies_wanted(file).max(1));
         let (mut loading, mut hopeful) = (FuturesUnordered::new(), Holders::new());
         let mut deadline = started + patience(file.file.bytes);
-        let mut failure = CallError::Failed("no server is up".into());
+        let mut failure = CallError::Failed("no server is up, or all are full".into());
         loop {
             while hopeful.len() < wanted
                 && copies.asked.len() < wanted + SPARE_TRIES

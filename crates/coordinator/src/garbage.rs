@@ -4,7 +4,7 @@
 //! does not refer to it and has a floor above its stamp. Both stay true for ever, so a leader that is deposed or paused
 //! at any point can do no harm. The grace period only lets queries on earlier versions finish.
 
-use crate::{Context, term::Term};
+use crate::{Context, lost_files, term::Term};
 use baton_catalog::{Catalog, Op};
 use baton_types::{EnvExt, FileId, Version};
 use futures::{StreamExt, stream};
@@ -101,6 +101,7 @@ pub(crate) async fn sweep(term: Arc<Term>) {
     loop {
         let due = term.garbage.lock().next_sweep;
         sleep_until(due).await;
+        let before_listing = term.catalog();
         let paths = timeout(LIST_PATIENCE, term.deep.list(FileId::FOLDER)).await.ok().and_then(Result::ok);
         term.garbage.lock().note_sweep(paths.as_ref().map_or(0, Vec::len), Instant::now());
         let Some(paths) = paths else {
@@ -109,7 +110,9 @@ pub(crate) async fn sweep(term: Arc<Term>) {
         };
         let catalog = term.catalog();
         let (floor, version) = (catalog.floor, catalog.version);
-        let strays = term.env.background(move || unreferenced(&catalog, paths)).await;
+        let compare = move || (lost_files::find(&before_listing, &catalog, &paths), unreferenced(&catalog, paths));
+        let (lost, strays) = term.env.background(compare).await;
+        lost.into_iter().for_each(|(table, problem)| term.report(table, "lost files", problem));
         let (waiting, safe) = {
             let mut garbage = term.garbage.lock();
             garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), Instant::now());

@@ -44,6 +44,8 @@ pub struct Member {
     pub threads: u32,
     /// The memory that a server's jobs share. Zero if it is not known.
     pub job_bytes: u64,
+    /// How much a server may be given to hold. Zero if there is no limit, or it is not known.
+    pub capacity_bytes: u64,
     pub deep_storage: Reach,
 }
 
@@ -134,8 +136,20 @@ impl Members {
         let (incarnation, threads) = heard.map_or((0, 0), |it| (it.beat.incarnation, it.beat.report.threads));
         let deep_storage = heard.map_or(Reach::Fine, |it| it.beat.report.deep_storage);
         let job_bytes = heard.map_or(0, |it| it.beat.report.job_bytes);
+        let capacity_bytes = heard.map_or(0, |it| it.beat.report.capacity_bytes);
         let draining = catalog.draining.contains(&id);
-        Some(Member { id, node, standing, draining, steady, incarnation, threads, job_bytes, deep_storage })
+        Some(Member {
+            id,
+            node,
+            standing,
+            draining,
+            steady,
+            incarnation,
+            threads,
+            job_bytes,
+            capacity_bytes,
+            deep_storage,
+        })
     }
 
     /// In the order of their ids.

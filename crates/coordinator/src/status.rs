@@ -9,6 +9,9 @@ use crate::{
 use baton_catalog::{Role, Table};
 use baton_wire::{CallError, Ingestion, NodeState, NodeStatus, PartitionReport, Status, TableStatus};
 
+const FULL: &str = "it holds all that its --disk-capacity allows, and is given no more files; add servers or disk, or \
+                    shorten a table's keep.local";
+
 pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
     term.placing().await?;
     let servers = term.members(Role::Server);
@@ -33,6 +36,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
             Standing::Up => NodeState::Up,
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
+        let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
         let Holding { parts, bytes, .. } = holding;
         NodeStatus { id: member.id, node: (*member.node).clone(), state, parts, bytes, problem }
     };

@@ -1,10 +1,11 @@
-//! Segments in deep storage. Every call has a deadline, and nothing is handed out unverified.
+//! Segments in deep storage. Every call has a deadline, and no whole file is handed out unverified.
 
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef};
+use bytes::Bytes;
 use metrics::counter;
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// A call is given up after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
@@ -20,6 +21,15 @@ pub enum FetchError {
     Damaged(String),
     #[error("{0}")]
     Unavailable(String),
+}
+
+impl From<StoreError> for FetchError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::NotFound(_) => Self::Damaged(error.to_string()),
+            _ => Self::Unavailable(error.to_string()),
+        }
+    }
 }
 
 /// A file, and as much as is known of what it must hold. A server that has restarted knows only names.
@@ -46,10 +56,7 @@ impl Wanted {
     /// Reads it from any store, and checks every byte.
     pub async fn read(self, env: &dyn Env, store: &dyn Store) -> Result<Segment, FetchError> {
         let (id, size) = (self.id(), self.size().unwrap_or(LARGE_FILE));
-        let bytes = patiently(size, store.get(&id.path())).await.map_err(|error| match error {
-            StoreError::NotFound(_) => FetchError::Damaged(error.to_string()),
-            _ => FetchError::Unavailable(error.to_string()),
-        })?;
+        let bytes = patiently(size, store.get(&id.path())).await?;
         let verified = env.compute(move || {
             let segment = match self {
                 Self::Exactly(file) => Segment::open(bytes, &file),
@@ -84,6 +91,16 @@ impl Deep {
         let segment = wanted.read(&*self.env, &*self.store).await?;
         counter!("baton_deep_read_bytes_total").increment(segment.bytes().len() as u64);
         Ok(segment)
+    }
+
+    /// Exactly these bytes of a file. The caller must compare them with their checksums.
+    pub async fn fetch_range(&self, id: FileId, range: Range<u64>) -> Result<Bytes, FetchError> {
+        let (path, size) = (id.path(), range.end - range.start);
+        let bytes = patiently(size, self.store.get_range(&path, range.start as usize..range.end as usize)).await?;
+        counter!("baton_deep_read_bytes_total").increment(bytes.len() as u64);
+        counter!("baton_deep_range_bytes_total").increment(bytes.len() as u64);
+        counter!("baton_deep_range_requests_total").increment(1);
+        if bytes.len() as u64 == size { Ok(bytes) } else { Err(FetchError::Damaged(format!("{path} is cut off"))) }
     }
 
     /// Puts our copy in the place of a file that [`Self::fetch`] found damaged. If the file was garbage and had

@@ -2,7 +2,7 @@
 
 use baton_types::{ColumnType, Layout, Level, Millis, Summary};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// The rows in a block. Only a section's last block may have fewer.
 pub const BLOCK: usize = 1_024;
@@ -14,6 +14,26 @@ pub(crate) const VERSION: u32 = 2;
 pub(crate) const TRAILER_BYTES: usize = 20;
 pub(crate) const MAX_FOOTER_BYTES: usize = 16 << 20;
 pub(crate) const MASK_BYTES: usize = BLOCK / 8;
+
+/// The blocks in a page, which is the least that is fetched of a column in deep storage.
+pub(crate) const PAGE_BLOCKS: usize = 8;
+/// A column with fewer blocks has no checksums for its pages: fetching all of it takes no longer than a round trip.
+pub(crate) const LEAST_PAGED_BLOCKS: usize = 64;
+
+/// Of a column that has `blocks` in all.
+pub(crate) fn blocks_of_page(page: usize, blocks: usize) -> Range<usize> {
+    page * PAGE_BLOCKS..blocks.min((page + 1) * PAGE_BLOCKS)
+}
+
+/// The checksums of a column's pages follow its directory.
+pub(crate) fn page_checksum_at(page: usize, blocks: usize) -> usize {
+    blocks * BlockEntry::BYTES + page * size_of::<u64>()
+}
+
+/// Of the directory and the pages' checksums together.
+pub(crate) fn head_bytes(blocks: usize) -> usize {
+    page_checksum_at(blocks.div_ceil(PAGE_BLOCKS), blocks)
+}
 
 pub(crate) fn checksum(bytes: &[u8]) -> u64 {
     xxhash_rust::xxh3::xxh3_64(bytes)
@@ -80,6 +100,8 @@ pub(crate) struct ColumnEntry {
     /// The key of every row, if they share one. Then there are no blocks.
     pub constant: Option<i64>,
     pub blocks: Extent,
+    /// Of the first [`head_bytes`] of `blocks`, if its pages have checksums.
+    pub head_checksum: Option<u64>,
     pub dictionary: Option<Extent>,
     pub index: Option<Extent>,
     pub bloom_filter: Option<Extent>,
@@ -88,6 +110,14 @@ pub(crate) struct ColumnEntry {
 }
 
 impl ColumnEntry {
+    /// The least that has its directory and can be checked. `blocks` is how many it has.
+    pub fn head(&self, blocks: usize) -> Extent {
+        match self.head_checksum {
+            Some(checksum) => Extent { at: self.blocks.at, bytes: head_bytes(blocks) as u64, checksum },
+            None => self.blocks,
+        }
+    }
+
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         [Some(self.blocks), self.dictionary, self.index, self.bloom_filter].into_iter().flatten()
     }
@@ -100,11 +130,19 @@ impl ColumnEntry {
 }
 
 /// A checksummed stretch of the file.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Extent {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
     pub at: u64,
     pub bytes: u64,
     pub checksum: u64,
+}
+
+impl Extent {
+    /// Checks that these are its bytes.
+    pub fn verify(self, bytes: &[u8]) -> crate::Result<()> {
+        crate::check!(bytes.len() as u64 == self.bytes && checksum(bytes) == self.checksum, "it fails its checksum");
+        Ok(())
+    }
 }
 
 /// A block's entry in its column's directory.

@@ -18,10 +18,10 @@ mod rows;
 mod write;
 
 pub use dictionary::{Dictionary, split_at_ends};
-pub use format::{BLOCK, Kind, MAX_SECTION_ROWS};
+pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
 pub use pack::{Lane, prefetch, translate, vectorized};
-pub use read::{Block, Column, Index, Listing, Section, Segment, ZONE};
+pub use read::{Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE};
 pub use rows::{Field, LABEL, MAX_RECORD_BYTES, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 

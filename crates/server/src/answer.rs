@@ -11,7 +11,9 @@ use futures::{StreamExt, stream};
 const OPENS_AT_ONCE: usize = 32;
 
 /// A piece, and its position in the request.
-type Asked<'a> = (usize, &'a FilePiece);
+pub type Asked<'a> = (usize, &'a FilePiece);
+/// Pieces that could not be read, each with the reason.
+pub type Declined<'a> = Vec<(Asked<'a>, String)>;
 
 #[derive(Debug, PartialEq)]
 enum Verdict<T> {
@@ -40,33 +42,31 @@ impl Server {
         }
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
         if request.read_through {
-            // A round at a time, so that memory is bounded however much is asked for.
-            let mut rest = std::mem::take(&mut left).into_iter().peekable();
-            while let Some((first, _)) = rest.next() {
-                let (mut round, mut bytes) = (vec![first], first.1.file.bytes);
-                let most = self.borrowed.round_bytes();
-                while let Some((next, _)) =
-                    rest.next_if(|((_, piece), _)| bytes.saturating_add(piece.file.bytes) <= most)
-                {
-                    bytes += next.1.file.bytes;
-                    round.push(next);
-                }
-                let _room = self.borrowed.reserve(bytes).await;
-                left.extend(self.scan_pieces(&mut answer, round, true).await?);
-            }
+            let not_held = left.into_iter().map(|(asked, _)| asked).collect();
+            left = self.read_through(&mut answer, &request.scan, not_held).await?;
         }
         left.into_iter().for_each(|((position, _), why)| answer.decline(position, why));
         answer.finish(&self.exchange).await
     }
 
-    /// Adds to the answer the pieces that can be read. Returns the others, each with the reason.
-    async fn scan_pieces<'a>(
+    /// Adds to the answer the pieces that can be read. Returns the others.
+    pub(crate) async fn scan_pieces<'a>(
         &self,
         answer: &mut Answer,
         asked: Vec<Asked<'a>>,
         read_through: bool,
-    ) -> Result<Vec<(Asked<'a>, String)>, CallError> {
-        let (mut open, mut left) = self.open_all(asked, read_through).await;
+    ) -> Result<Declined<'a>, CallError> {
+        let (open, mut left) = self.open_all(asked, read_through).await;
+        left.extend(self.scan_open(answer, open).await?);
+        Ok(left)
+    }
+
+    pub(crate) async fn scan_open<'a>(
+        &self,
+        answer: &mut Answer,
+        mut open: Vec<(Asked<'a>, Source)>,
+    ) -> Result<Declined<'a>, CallError> {
+        let mut left = Vec::new();
         while !open.is_empty() {
             let inputs = open.iter().map(|((_, piece), source)| source.input(piece)).collect();
             let scanned = answer.scan(&self.pool, inputs).await;
@@ -95,7 +95,7 @@ impl Server {
         &self,
         asked: Vec<Asked<'a>>,
         read_through: bool,
-    ) -> (Vec<(Asked<'a>, Source)>, Vec<(Asked<'a>, String)>) {
+    ) -> (Vec<(Asked<'a>, Source)>, Declined<'a>) {
         let (mut open, mut closed, mut failed) = (Vec::with_capacity(asked.len()), Vec::new(), Vec::new());
         for asked in asked {
             match self.shelf.opened(&asked.1.file) {

@@ -7,6 +7,8 @@
 mod answer;
 mod compact;
 mod job;
+mod ranges;
+mod read_through;
 mod recheck;
 mod scrub;
 mod shelf;
@@ -24,6 +26,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use ranges::RangeReader;
 use recheck::Recheck;
 use shelf::Shelf;
 use source::Borrowed;
@@ -53,7 +56,9 @@ pub struct Config {
     pub fetch_bytes: u64,
     /// For all jobs together.
     pub job_bytes: u64,
-    /// The cache of files that were read through from deep storage. Scans may have as much again in use.
+    /// It is given no more files once it holds this much. Zero is no limit.
+    pub capacity_bytes: u64,
+    /// The cache of files and ranges that were read through from deep storage. Scans may have as much again in use.
     pub read_through_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
     pub scrub_bytes_per_second: u64,
@@ -73,6 +78,7 @@ impl Config {
             open_file_bytes: 1 << 30,
             fetch_bytes: 4 << 30,
             job_bytes: 16 << 30,
+            capacity_bytes: 0,
             read_through_bytes: 512 << 20,
             scrub_bytes_per_second: 4 << 20,
             scrub_pause: Duration::from_millis(500),
@@ -90,6 +96,7 @@ pub struct Server {
     shelf: Arc<Shelf>,
     recheck: Arc<Recheck>,
     borrowed: Borrowed,
+    ranges: RangeReader,
     job_memory: Budget,
     /// A turn for each summary that is being built.
     summarisers: Arc<Semaphore>,
@@ -116,13 +123,16 @@ impl Server {
             problem: reporting.problem(),
             threads: config.threads as u32,
             job_bytes: config.job_bytes,
+            capacity_bytes: config.capacity_bytes,
             rot_mark: rechecking.rot_mark(),
             ..Report::default()
         };
+        let borrowed = Borrowed::new(config.read_through_bytes);
         Arc::new(Self {
+            ranges: RangeReader::new(env.clone(), deep.clone(), borrowed.range_cache_bytes(), borrowed.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
-            borrowed: Borrowed::new(config.read_through_bytes),
+            borrowed,
             job_memory: Budget::new(config.job_bytes),
             summarisers: Arc::new(Semaphore::new((config.threads / 2).max(2))),
             epoch: AtomicU64::default(),

@@ -1,16 +1,13 @@
 //! Where a file is read from: this server's disk or, read through, deep storage.
 
-use crate::{Server, shelf::Mapped};
+use crate::{Server, ranges::cache_of, shelf::Mapped};
 use baton_catalog::FilePiece;
 use baton_holder::Wanted;
 use baton_scan::Input;
 use baton_segment::Segment;
 use baton_types::{Budget, FileRef, Reservation};
 use foldhash::fast::FixedState;
-use quick_cache::{
-    OptionsBuilder, Weighter,
-    sync::{Cache, DefaultLifecycle},
-};
+use quick_cache::{Weighter, sync::Cache};
 use std::sync::Arc;
 
 /// An open file. What was read from it counts only if [`Server::is_intact`] holds afterwards.
@@ -18,19 +15,22 @@ use std::sync::Arc;
 pub enum Source {
     Disk(Arc<Mapped>),
     Deep(Segment),
+    /// What one scan needs of one section.
+    Excerpt(Segment),
 }
 
 impl Source {
     pub fn segment(&self) -> &Segment {
         match self {
             Self::Disk(mapped) => &mapped.segment,
-            Self::Deep(segment) => segment,
+            Self::Deep(segment) | Self::Excerpt(segment) => segment,
         }
     }
 
     pub fn input(&self, piece: &FilePiece) -> Input {
         let FilePiece { file: _, section, intervals, offsets, hidden } = piece.clone();
-        Input { segment: self.segment().clone(), section: section.into(), intervals, offsets, hidden, rewritten: None }
+        let section = if matches!(self, Self::Excerpt(_)) { 0 } else { section.into() };
+        Input { segment: self.segment().clone(), section, intervals, offsets, hidden, rewritten: None }
     }
 }
 
@@ -52,6 +52,12 @@ impl Weighter<FileRef, Segment> for BySize {
 const KIB: u64 = 1 << 10;
 /// So many of the largest rounds of reading through fit in memory together.
 const ROUNDS_AT_ONCE: u64 = 4;
+/// Whole files get one part in so many of the cache, and ranges the rest.
+const WHOLE_FILES_SHARE: u64 = 4;
+/// A scan fetches a file of up to this size whole, which saves two round trips.
+const SMALL_FILE_BYTES: u64 = 1 << 20;
+/// With little memory a small file is smaller, so that this many still fit.
+const SMALL_FILES_AT_ONCE: u64 = 64;
 
 /// Files that were read through, in memory.
 pub struct Borrowed {
@@ -63,11 +69,20 @@ pub struct Borrowed {
 impl Borrowed {
     pub fn new(bytes: u64) -> Self {
         let bytes = bytes.max(KIB);
-        // One shard, since no file larger than its shard is kept.
-        let options = OptionsBuilder::new().shards(1).estimated_items_capacity(1_024).weight_capacity(bytes).build();
-        let options = options.expect("both capacities are set");
-        let cache = Cache::with_options(options, BySize, FixedState::default(), DefaultLifecycle::default());
-        Self { cache, room: Budget::new(bytes) }
+        Self { cache: cache_of(bytes / WHOLE_FILES_SHARE, BySize), room: Budget::new(bytes) }
+    }
+
+    pub fn range_cache_bytes(&self) -> u64 {
+        self.room.total() - self.room.total() / WHOLE_FILES_SHARE
+    }
+
+    pub fn room(&self) -> Budget {
+        self.room.clone()
+    }
+
+    /// Of a larger file, a scan fetches only ranges.
+    pub fn small_file_bytes(&self) -> u64 {
+        SMALL_FILE_BYTES.min(self.room.total() / SMALL_FILES_AT_ONCE)
     }
 
     /// How much one scan reads through at a time, unless a single file is larger.
@@ -99,7 +114,7 @@ impl Server {
     pub(crate) fn is_intact(&self, source: &Source) -> bool {
         match source {
             Source::Disk(mapped) => self.shelf.is_unchanged(mapped),
-            Source::Deep(_) => true,
+            Source::Deep(_) | Source::Excerpt(_) => true,
         }
     }
 }

@@ -8,8 +8,8 @@ use baton_segment::{Rows, Segment, Split};
 use baton_server::{Config, Server};
 use baton_storage::{DirStore, MemoryStore, Store};
 use baton_types::{
-    Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Level, Offset, PartFile,
-    QueryId, SystemEnv, TableSpec, Version,
+    Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, Hidden, Interval, Intervals, Level, Offset,
+    PartFile, QueryId, SystemEnv, TableSpec, Value, Version,
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
@@ -19,6 +19,7 @@ use baton_wire::{
 use bytes::Bytes;
 use std::{
     fs,
+    ops::Bound,
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
@@ -31,6 +32,7 @@ use tempfile::TempDir;
 use tokio::sync::SetOnce;
 
 const ROWS: i64 = 5_000;
+const LARGE_ROWS: i64 = 200_000;
 const PATIENCE: Duration = Duration::from_secs(60);
 const NEVER: Duration = Duration::from_secs(3_600);
 
@@ -140,11 +142,15 @@ impl Rig {
 
     /// `None` if it declines any.
     async fn sum(&self, files: &[FileRef], read_through: bool) -> Option<i64> {
+        self.sum_where(Filter::TRUE, files.iter().map(piece).collect(), read_through).await
+    }
+
+    async fn sum_where(&self, filter: Filter, pieces: Vec<FilePiece>, read_through: bool) -> Option<i64> {
         let function = Function::Sum(Expr::Column(Column { name: "v".into(), kind: ColumnType::Long }));
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
-        let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None });
-        let pieces = files.iter().map(piece).map(Piece::File).collect();
+        let scan = Arc::new(Scan { filter, output, top: None, sieve: None });
+        let (asked, pieces) = (pieces.len(), pieces.into_iter().map(Piece::File).collect());
         let reply = self
             .call(RunScan {
                 query: QueryId(0),
@@ -158,10 +164,10 @@ impl Rig {
             })
             .await
             .unwrap();
-        assert_eq!(reply.covered as usize + reply.declined.len(), files.len());
+        assert_eq!(reply.covered as usize + reply.declined.len(), asked);
         let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
         let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
-        reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().value(0))
+        reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().iter().flatten().sum())
     }
 
     /// Holds a file, has a scan check it, and returns a way to flip one of its bits that changes none of its times.
@@ -374,4 +380,61 @@ async fn a_merge_that_outgrows_its_memory_writes_every_row_in_small_files() {
         let files: Vec<_> = outputs.iter().map(|output| output.file).collect();
         assert_eq!(rig.sum(&files, true).await, Some(total(1) + total(7) + total(2)));
     }
+}
+
+/// It has pages, and is sorted by `text`, which takes 50 values. Each row's time is its number.
+async fn publish_large(rig: &Rig) -> (FileRef, Segment) {
+    let mut rows = Rows::new(&spec());
+    for row in 0..LARGE_ROWS {
+        let event = format!(r#"{{"__time": {row}, "v": {}, "text": "{:02}"}}"#, value(row, 0), row / 4_000);
+        rows.push_json(event.as_bytes(), Offset(0)).unwrap();
+    }
+    let (id, segment) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
+    rig.deep.create(&id.path(), segment.bytes().clone()).await.unwrap();
+    (segment.file_ref(id), segment)
+}
+
+fn text() -> Expr {
+    Expr::Column(Column { name: "text".into(), kind: ColumnType::String })
+}
+
+fn text_in(values: &[&str]) -> Filter {
+    Filter::In(text(), values.iter().map(|it| Value::String(it.to_string())).collect())
+}
+
+#[tokio::test]
+async fn ranges_of_a_file_give_the_same_answers_as_a_copy_of_it() {
+    let (near, far) = (Rig::new(), Rig::new());
+    let ((held, _), (cold, _)) = (publish_large(&near).await, publish_large(&far).await);
+    near.call(Hold { turn: 5, epoch: Epoch(1), files: vec![held] }).await.unwrap();
+    let from = |low: &str| Filter::Range(text(), Bound::Excluded(Value::String(low.into())), Bound::Unbounded);
+    let filters = [
+        text_in(&["00", "07", "49"]),
+        text_in(&["none"]),
+        from("45"),
+        Filter::All(vec![from("05"), text_in(&["02", "20"])]),
+        Filter::Any(vec![from("48"), text_in(&["02"])]),
+        Filter::Any(vec![text_in(&["02"]), Filter::Not(Box::new(from("10")))]),
+    ];
+    let hidden = Hidden { interval: Interval::new(0, 195_000), below: None, filter: text_in(&["02", "48"]) };
+    for filter in filters.into_iter().chain([Filter::TRUE]) {
+        for (interval, hidden) in [(Interval::ALL, vec![]), (Interval::new(8_191, 196_609), vec![hidden.clone()])] {
+            let pieces = |file| vec![FilePiece { intervals: interval.into(), hidden: hidden.clone(), ..piece(file) }];
+            let expected = near.sum_where(filter.clone(), pieces(&held), false).await.unwrap();
+            assert_eq!(far.sum_where(filter.clone(), pieces(&cold), true).await, Some(expected), "{filter:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_page_fails_only_the_scans_that_need_it() {
+    let rig = Rig::new();
+    let (file, segment) = publish_large(&rig).await;
+    let mut bytes = segment.bytes().to_vec();
+    // The column `v` comes last and is most of the file, so this is a page far from the first.
+    bytes[segment.bytes().len() / 2] ^= 1;
+    rig.deep.restore(&file.id.path(), bytes.into()).await.unwrap();
+    let first = (0..4_000).map(|row| value(row, 0)).sum();
+    assert_eq!(rig.sum_where(text_in(&["00"]), vec![piece(&file)], true).await, Some(first));
+    assert_eq!(rig.sum(&[file], true).await, None);
 }

@@ -64,11 +64,15 @@ fn runtime() -> tokio::runtime::Runtime {
     runtime.expect("a runtime without threads or sockets")
 }
 
+/// One seed in so many has cold rows.
+const SEEDS_FOR_ONE_COLD: u64 = 4;
+
 pub fn run(seed: u64) -> Outcome {
     let runtime = runtime();
     let _inside = runtime.enter();
     let dice = Dice::new(seed);
-    let (scenario, origin) = (Scenario::draw(&dice), scenario::start_time(&dice));
+    let scenario = Scenario { cold_rows: seed % SEEDS_FOR_ONE_COLD == 1, ..Scenario::draw(&dice) };
+    let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);
     let (world, watched) = (&cluster.world, cluster.clone());

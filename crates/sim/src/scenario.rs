@@ -66,6 +66,8 @@ pub struct Scenario {
     /// The share of events that are late or from the future.
     pub stray: f64,
     pub garbage_grace: Duration,
+    /// Rows go cold within seconds, until the cluster has settled.
+    pub cold_rows: bool,
 }
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
@@ -122,6 +124,7 @@ impl Scenario {
             chunk: dice.one_of([1, 2, 2, 5, 10, 60]) * SECOND,
             stray: dice.one_of([0.0, 0.05, 0.3]),
             garbage_grace: dice.duration(2_000, 6_000),
+            cold_rows: false,
         }
     }
 

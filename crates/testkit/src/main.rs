@@ -1,9 +1,9 @@
 //! Runs one of the test servers in the foreground, for scripts.
 
-use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, Proxy, S3};
+use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, Proxy, S3, S3Fault};
 use clap::Parser;
 use serde_json::{Map, Value, json};
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Starts a server, prints one line of JSON that says how to reach it, and stops it on Ctrl-C or SIGTERM.
@@ -28,6 +28,9 @@ enum Server {
         /// Let racing conditional puts all succeed, and sync nothing.
         #[arg(long)]
         racy: bool,
+        /// Wait this long before each answer.
+        #[arg(long)]
+        delay_ms: Option<u64>,
     },
     /// Stands in front of a node, which must advertise it, and makes it ill. Each SIGUSR1 moves on to the next illness.
     Proxy {
@@ -52,8 +55,9 @@ fn main() {
             let pids: Vec<_> = (0..etcd.endpoints().len()).map(|member| etcd.pid(member)).collect();
             announce_and_wait(json!({"etcd": etcd.endpoints().join(","), "pids": pids}), || {});
         }
-        Server::S3 { dir, listen, racy } => {
+        Server::S3 { dir, listen, racy, delay_ms } => {
             let s3 = S3::start_at(&dir, listen, if racy { ConditionalPuts::Racy } else { ConditionalPuts::Atomic });
+            s3.set_fault(delay_ms.map(Duration::from_millis).map(S3Fault::Delays));
             let variables: Map<_, _> = s3.variables().into_iter().map(|(name, value)| (name, value.into())).collect();
             announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}), || {});
         }

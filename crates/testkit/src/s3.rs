@@ -16,6 +16,7 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
+    time::Duration,
 };
 use tempfile::TempDir;
 use tokio::{net::TcpListener, runtime::Runtime, sync::RwLock};
@@ -44,6 +45,8 @@ pub enum S3Fault {
     ForbidsDeletions,
     /// Every PUT gets 507.
     IsFull,
+    /// Every request waits this long first, as it would for a store far away.
+    Delays(Duration),
 }
 
 pub struct S3 {
@@ -149,6 +152,10 @@ impl Server {
             // A deletion of several objects is a POST.
             (Some(S3Fault::ForbidsDeletions), Method::DELETE | Method::POST) => (StatusCode::FORBIDDEN, "AccessDenied"),
             (Some(S3Fault::IsFull), Method::PUT) => (StatusCode::INSUFFICIENT_STORAGE, "StorageFull"),
+            (Some(S3Fault::Delays(delay)), _) => {
+                tokio::time::sleep(delay).await;
+                return self.answer(request).await;
+            }
             _ => return self.answer(request).await,
         };
         Ok(Response::builder()

@@ -99,6 +99,11 @@ impl TableSpec {
         self.retention.filter(|kept| earlier.retention.is_none_or(|before| *kept < before))
     }
 
+    /// Whether its rows' age matters, so that the catalog keeps a clock for it.
+    pub fn needs_clock(&self) -> bool {
+        self.retention.is_some() || !self.keep.is_everything()
+    }
+
     pub fn column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
     }
@@ -296,7 +301,10 @@ impl Keep {
     }
 
     fn validate(&self) -> Result<(), SpecError> {
-        require!(self.local.is_none(), "keep.local: is not supported yet; leave it out");
+        require!(
+            self.local.is_none_or(|local| local.0 >= SECOND),
+            "keep.local: must be at least 1s, as in 8d; leave it out to keep all rows on servers"
+        );
 
         require!(self.raw.is_none(), "keep.raw: is not supported yet; leave it out");
         Ok(())

@@ -100,6 +100,8 @@ pub struct Report {
     pub threads: u32,
     /// From servers: the memory that their jobs share.
     pub job_bytes: u64,
+    /// From servers: how much they may be given to hold. Zero is no limit.
+    pub capacity_bytes: u64,
     /// From servers: a new random number each time that one finds that it may have answered from damaged bytes.
     pub rot_mark: u64,
     /// Something that an operator should know, such as a failing disk.

@@ -83,6 +83,9 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "segments": table.timeline.len(),
         "rows": table.stored_rows(),
         "bytes": table.timeline.bytes(),
+        "local_bytes": table.timeline.local_bytes(),
+        "deep_bytes": table.deep_bytes(),
+        "cold_before": horizon(table.expiry.local_from),
         "lag": lag,
         "rejected": table.rejected,
         "too_old": table.too_old,
@@ -97,7 +100,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
     })
 }
 
-/// A time up to which rows have expired, unless none have.
+/// A time up to which rows have expired or are cold, unless none are.
 fn horizon(before: Millis) -> Option<String> {
     (before > Interval::ALL.from).then(|| time::format(before))
 }
@@ -150,7 +153,17 @@ pub async fn gauges(service: Arc<Service>) -> String {
     let per_table = |value: &dyn Fn(&Value) -> u64| {
         tables.iter().map(|table| (format!("table={}", table["name"]), value(table))).collect()
     };
-    for field in ["segments", "rows", "bytes", "rejected", "too_old", "under_replicated", "jobs_due"] {
+    for field in [
+        "segments",
+        "rows",
+        "bytes",
+        "local_bytes",
+        "deep_bytes",
+        "rejected",
+        "too_old",
+        "under_replicated",
+        "jobs_due",
+    ] {
         gauge(&format!("table_{field}"), per_table(&|table| table[field].as_u64().unwrap_or(0)));
     }
     let lag = |table: &Value| Some((format!("table={}", table["name"]), table["lag"].as_u64()?));

@@ -16,6 +16,8 @@ use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
+/// The rest of a server's disk is for spills, and for copies that are on their way out.
+const DISK_CAPACITY_PERCENT: u64 = 80;
 /// The shares of a broker's `--memory` that have no setting of their own. docs/sql.md lists them all.
 const IN_FLIGHT_PERCENT: usize = 20;
 const SQL_WORKERS_PERCENT: usize = 30;
@@ -69,10 +71,13 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             started(ingester, Ingester::is_ready)
         }
         Role::Server => {
-            let config = settings
+            let mut config = settings
                 .server
                 .apply(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) }, memory);
             let disk = Arc::new(DirStore::mapped(disk)?);
+            if config.capacity_bytes == 0 {
+                config.capacity_bytes = disk.disk_bytes().map_or(0, |bytes| bytes / 100 * DISK_CAPACITY_PERCENT);
+            }
             started(
                 Server::start(env, config, transport, admitted.storage().deep.clone(), disk, pool().into()),
                 Server::is_ready,

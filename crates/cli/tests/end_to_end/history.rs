@@ -52,11 +52,6 @@ impl Site {
         rows
     }
 
-    fn update(&mut self, field: &str, value: Value) {
-        self.spec[field] = value;
-        self.succeed(&["table", "update", "--yes", &self.file("t.json", &self.spec.to_string())]);
-    }
-
     fn await_purge(&mut self) {
         eventually("compaction has applied every mask", || {
             self.check(TOTALS);

@@ -4,6 +4,7 @@
 
 mod bench;
 mod bounds;
+mod cold;
 mod files;
 mod history;
 mod illness;

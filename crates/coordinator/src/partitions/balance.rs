@@ -203,6 +203,7 @@ mod tests {
                 incarnation: 0,
                 threads: 1,
                 job_bytes: 0,
+                capacity_bytes: 0,
                 deep_storage: Reach::Fine,
             }
         };

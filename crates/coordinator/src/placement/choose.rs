@@ -33,7 +33,8 @@ impl Placement {
     pub(super) fn choose(&self, file: &PartFile, others: &[NodeId], may: impl Fn(&Server) -> bool) -> Option<NodeId> {
         let apart = self.apart(others);
         let walk = shuffled(self.servers.len(), file.file.id.nonce ^ others.len() as u64).map(|it| &self.servers[it]);
-        let mut sample: Vec<_> = walk.filter(|it| it.is_available() && apart(it) && may(it)).take(SAMPLE).collect();
+        let mut sample: Vec<_> =
+            walk.filter(|it| it.is_available() && !it.is_full() && apart(it) && may(it)).take(SAMPLE).collect();
         sample.sort_by_key(|server| server.load());
         let middling = sample.get(sample.len().checked_sub(1)? / 2)?.load();
         let full = middling + middling / 32 + file.file.bytes;

@@ -14,7 +14,7 @@ pub use pace::Pace;
 use crate::members::{Member, Standing};
 use balance::Balance;
 use baton_catalog::{Catalog, Part, Table, Timeline};
-use baton_types::{FileId, Millis, NodeId, PartFile, TableId};
+use baton_types::{FileId, Interval, Millis, NodeId, PartFile, TableId};
 use pace::Budget;
 use std::{
     cmp::Reverse,
@@ -57,6 +57,8 @@ struct Server {
     /// What the catalog says it holds.
     parts: BTreeSet<Key>,
     bytes: u64,
+    /// See [`Member::capacity_bytes`].
+    capacity_bytes: u64,
     /// The sum of the squares of their sizes.
     squares: u128,
     /// What it has been asked to load, ahead of a commit.
@@ -78,6 +80,11 @@ struct Server {
 impl Server {
     fn load(&self) -> u64 {
         self.bytes.saturating_add_signed(self.expected)
+    }
+
+    /// A full server is given nothing, so it passes its capacity by one file at most.
+    fn is_full(&self) -> bool {
+        self.capacity_bytes > 0 && self.load() >= self.capacity_bytes
     }
 
     fn is_present(&self) -> bool {
@@ -119,8 +126,10 @@ pub struct Placement {
     /// Parts that something has happened to.
     unchecked: VecDeque<Key>,
     needy: BTreeSet<Key>,
-    /// Needy, but no server will do until the membership changes.
+    /// Needy, but no server will do until the membership changes, or one of `awaited_for_room` has room.
     stuck: BTreeSet<Key>,
+    /// The servers that were full when a part got stuck.
+    awaited_for_room: BTreeSet<NodeId>,
     /// Their moves failed; with when to try again.
     resting: VecDeque<(Instant, Key)>,
     /// How many reservations and moves each part has under way.
@@ -147,6 +156,7 @@ impl Placement {
             unchecked: VecDeque::new(),
             needy: BTreeSet::new(),
             stuck: BTreeSet::new(),
+            awaited_for_room: BTreeSet::new(),
             resting: VecDeque::new(),
             reserved: BTreeMap::new(),
             short: BTreeMap::new(),
@@ -195,6 +205,7 @@ impl Placement {
                 incarnation: 0,
                 parts: BTreeSet::new(),
                 bytes: 0,
+                capacity_bytes: 0,
                 squares: 0,
                 incoming: BTreeSet::new(),
                 expected: 0,
@@ -237,6 +248,9 @@ impl Placement {
             }
             if was.is_some_and(|was| was.spec.replicas != table.spec.replicas) {
                 self.recheck(table);
+            }
+            if let Some(was) = was {
+                self.recheck_between(table, was.expiry.local_from, table.expiry.local_from);
             }
         }
     }
@@ -282,6 +296,12 @@ impl Placement {
         self.unchecked.extend(table.timeline.iter().map(|part| Key::of(table.id, &part.file)));
     }
 
+    /// Looks again at the parts that end between two places of the border between cold and local time.
+    fn recheck_between(&mut self, table: &Table, one: Millis, other: Millis) {
+        let parts = table.timeline.descendants(None, Interval::new(one.min(other), one.max(other)));
+        self.unchecked.extend(parts.into_iter().map(|part| Key::of(table.id, &part.file)));
+    }
+
     /// Takes all the registered servers, in the order of their ids.
     pub fn set_servers(&mut self, members: &[Member]) {
         if self.update_servers(members) {
@@ -301,6 +321,7 @@ impl Placement {
             server.audited &= server.incarnation == member.incarnation;
             changed |= server.steady != member.steady;
             (server.steady, server.incarnation) = (member.steady, member.incarnation);
+            server.capacity_bytes = member.capacity_bytes;
             changed |= self.set_server(member.id, member.standing, member.draining, zone);
         }
         let is_member = |id: NodeId| members.binary_search_by_key(&id, |it| it.id).is_ok();
@@ -446,6 +467,10 @@ impl Placement {
         let (parts, bytes, incoming) =
             self.server(server).map_or((0, 0, 0), |it| (it.parts.len(), it.bytes, it.incoming.len()));
         Holding { parts: parts as u64, bytes, is_empty: parts + incoming == 0 }
+    }
+
+    pub fn is_full(&self, server: NodeId) -> bool {
+        self.server(server).is_some_and(Server::is_full)
     }
 
     pub fn under_replicated(&self, table: TableId) -> u64 {

@@ -53,7 +53,7 @@ enum Need {
 
 impl Placement {
     fn need(&self, table: &Table, part: &Part) -> Option<Need> {
-        let wanted = usize::from(table.spec.replicas);
+        let wanted = table.copies_wanted(&part.file);
         let counted = || part.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts());
         let staying = |but: Option<NodeId>| counted().map(|it| it.id).filter(|id| Some(*id) != but).collect();
         let (copies, live) = (counted().count(), counted().filter(|it| it.serves(part.id())).count());
@@ -81,7 +81,7 @@ impl Placement {
     pub(super) fn check(&mut self, key: Key, table: &Table, part: &Part) {
         let live = part.holders.iter().filter(|id| self.server(**id).is_some_and(|it| it.serves(key.id))).count();
         let short = self.short.entry(table.id).or_default();
-        _ = if live < table.spec.replicas.into() { short.insert(key.id) } else { short.remove(&key.id) };
+        _ = if live < table.copies_wanted(&part.file) { short.insert(key.id) } else { short.remove(&key.id) };
         self.stuck.remove(&key);
         _ = if self.need(table, part).is_some() { self.needy.insert(key) } else { self.needy.remove(&key) };
     }
@@ -108,6 +108,10 @@ impl Placement {
         self.now = now;
         while let Some((_, key)) = self.resting.pop_front_if(|(until, _)| *until <= now) {
             self.unchecked.push_back(key);
+        }
+        if self.awaited_for_room.iter().any(|server| !self.is_full(*server)) {
+            self.awaited_for_room.clear();
+            self.needy.append(&mut self.stuck);
         }
         for _ in 0..self.unchecked.len().min(CHECKS_AT_ONCE) {
             let key = self.unchecked.pop_front().expect("counted");
@@ -151,6 +155,7 @@ impl Placement {
                     } else if self.may_do_without(part, &staying, instead_of) {
                         (None, instead_of)
                     } else {
+                        self.awaited_for_room.extend(self.servers.iter().filter(|it| it.is_full()).map(|it| it.id));
                         self.stuck.insert(key);
                         continue;
                     }

@@ -75,3 +75,19 @@ fn a_stream_that_is_compacted_on_servers_with_few_files_moves_next_to_nothing() 
         stream(&mut world);
     }
 }
+
+#[test]
+fn a_full_server_is_given_nothing_until_it_has_room() {
+    const CAPACITY: u64 = 5_000_000_000;
+    const LARGEST_FILE: u64 = 240_000_000;
+    let mut world = World::new(2, 1, GRACE);
+    world.capacities.insert(baton_types::NodeId(1), CAPACITY);
+    world.step();
+    world.append(200);
+    world.settle();
+    assert!((CAPACITY..CAPACITY + LARGEST_FILE).contains(&world.disks()[0]), "{:?}", world.disks());
+    assert!(world.placement.under_replicated(world::TABLE) > 0);
+    world.capacities.clear();
+    world.settle();
+    assert_eq!(world.placement.under_replicated(world::TABLE), 0);
+}

@@ -9,8 +9,12 @@ use baton_coordinator::{
 use baton_types::{
     Content, FileId, FileRef, Interval, LoadId, NodeId, PartFile, TableId, TableSpec, Version, time::MINUTE,
 };
-use baton_wire::Heartbeat;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use baton_wire::{Heartbeat, Report};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::Instant;
 
 pub const TABLE: TableId = TableId(1);
@@ -25,6 +29,8 @@ pub struct World {
     members: Members,
     pub now: Instant,
     pub down: BTreeSet<NodeId>,
+    /// What servers report. The others have no limit.
+    pub capacities: BTreeMap<NodeId, u64>,
     /// Every copy that a move has made, in order.
     pub moved: Vec<Move>,
     parts: u64,
@@ -56,8 +62,8 @@ impl World {
         let (catalog, now) = (Arc::<Catalog>::default(), Instant::now());
         let placement = Placement::new(catalog.clone(), &[], Pace::default(), Duration::ZERO, now);
         let members = Members::new(String::new(), grace, now);
-        let (down, moved, parts, longest_call) = Default::default();
-        let mut world = Self { catalog, placement, members, now, down, moved, parts, longest_call };
+        let (down, capacities, moved, parts, longest_call) = Default::default();
+        let mut world = Self { catalog, placement, members, now, down, capacities, moved, parts, longest_call };
         let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
         world.commit(vec![Op::CreateTable(spec.unwrap().into())]);
         world.add_servers(servers, zones);
@@ -135,9 +141,9 @@ impl World {
 
     pub fn step(&mut self) {
         self.now += STEP;
-        for (_, node) in self.catalog.nodes.iter().filter(|(id, _)| !self.down.contains(id)) {
-            let beat =
-                Heartbeat { node: (**node).clone(), incarnation: 0, unled: false, clock: 0, report: <_>::default() };
+        for (id, node) in self.catalog.nodes.iter().filter(|(id, _)| !self.down.contains(id)) {
+            let report = Report { capacity_bytes: self.capacities.get(id).copied().unwrap_or(0), ..Report::default() };
+            let beat = Heartbeat { node: (**node).clone(), incarnation: 0, unled: false, clock: 0, report };
             self.members.hear(beat, self.now).unwrap();
         }
         let servers = self.members.with_role(&self.catalog, Role::Server);

@@ -108,6 +108,11 @@ impl Column {
         Ok(())
     }
 
+    /// The bytes of its directory and blocks, and a few more.
+    pub(super) fn blocks_extent(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Tells it from every other column that this process has opened, even from the same file.
     #[inline]
     pub fn serial(&self) -> u64 {

@@ -1,7 +1,10 @@
 //! What the catalog is told about a file. It is computed from the rows, so a file cannot lie about them.
 
 use super::{Column, Section, Segment};
-use crate::{BLOCK, Error, Kind, Result, format::Holds};
+use crate::{
+    BLOCK, Error, Kind, Result,
+    format::{Holds, SectionEntry},
+};
 use baton_types::{
     Content, FileId, FileLayout, Interval, Intervals, KeyRange, PartFile, Summary, SummarySection, TIME, TableSpec,
     Value, time::SECOND,
@@ -42,7 +45,13 @@ impl Segment {
 
     /// What describing its open columns takes. In a small file with thousands of columns, that is most of it.
     pub fn metadata_bytes(&self) -> u64 {
-        self.sections().iter().map(|section| section.entry.columns.len() as u64 * COLUMN_METADATA_BYTES).sum()
+        self.sections().iter().map(|section| section.entry.metadata_bytes()).sum()
+    }
+}
+
+impl SectionEntry {
+    pub(super) fn metadata_bytes(&self) -> u64 {
+        self.columns.len() as u64 * COLUMN_METADATA_BYTES
     }
 }
 

@@ -8,11 +8,13 @@ mod column;
 #[cfg(test)]
 mod damage_tests;
 mod describe;
+mod excerpt;
 mod index;
 mod values;
 
 pub use block::Block;
 pub use column::{Column, ZONE};
+pub use excerpt::{Contents, Excerpt, Fetched, Outline};
 pub use index::{Index, Listing};
 
 use crate::{
@@ -52,27 +54,11 @@ impl Segment {
 
     /// Opens a file that the catalog does not know yet.
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
-        check!(bytes.len() >= format::TRAILER_BYTES && bytes.ends_with(&format::MAGIC), "cut off, or not a segment");
-        let end = bytes.len() - format::TRAILER_BYTES;
-        let (length, checksum) = (format::word(&bytes, end) as u32 as usize, format::word(&bytes, end + 4));
-        let version = format::word(&bytes, end + 12) as u32;
-        check!(version == format::VERSION, "its format version is {version}; this build reads {}", format::VERSION);
-        check!(length <= format::MAX_FOOTER_BYTES && length + SLACK <= end, "the footer is too long");
-        // A copy, so that the bytes that are decoded are the bytes that were checked.
-        let footer = &bytes[end - length..end].to_vec();
-        check!(bytes[end - length - SLACK..end - length] == [0; SLACK], "the padding before the footer is damaged");
-        check!(format::checksum(footer) == checksum, "the footer fails its checksum");
-        let Footer { holds, sections } =
-            postcard::from_bytes(footer).map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
-        let raw = matches!(holds, Holds::Rows(_));
-        check!(!raw || sections.len() == 1, "raw rows come in one section");
-        check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");
-        // Else columns could share their bytes, and checking a small file take any amount of work.
-        let extents = sections.iter().flat_map(|section| &section.columns).flat_map(ColumnEntry::extents);
-        let claimed = extents.fold(0, |sum, extent| extent.bytes.saturating_add(sum));
-        check!(claimed <= end as u64, "its columns are larger than the file");
-        let body = Body { bytes: bytes.slice(..end - length), copies: false };
-        let sections = sections.into_iter().map(|entry| Section::new(entry, body.clone())).collect::<Result<_>>()?;
+        let (Footer { holds, sections }, checksum) = read_footer(&bytes, bytes.len() as u64)?;
+        let footer_start = bytes.len().saturating_sub(format::TRAILER_BYTES + footer_bytes(&bytes)?);
+        check!(footer_start >= SLACK, "the footer is too long");
+        let body = Body { bytes: bytes.slice(..footer_start), copies: false };
+        let sections = sections.into_iter().map(|entry| Section::unchecked(Arc::new(entry), body.clone())).collect();
         Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections })))
     }
 
@@ -121,8 +107,9 @@ impl Segment {
     /// Checks all that has not been checked yet.
     pub fn verify(&self) -> Result<()> {
         for section in self.sections() {
-            for (name, _) in section.columns() {
-                let column = section.column(name)?.expect("it is listed");
+            for entry in &section.entry.columns {
+                let column = section.column(&entry.name)?.expect("it is listed");
+                entry.verify_pages(column.blocks_extent(), section.blocks())?;
                 column.dictionary().verify(column.kind())?;
                 column.bloom_filter()?.map(|filter| filter.verify(column)).transpose()?;
                 column.index()?.map(|index| index.verify(column)).transpose()?;
@@ -130,6 +117,44 @@ impl Segment {
         }
         Ok(())
     }
+}
+
+/// The length of the footer, as the trailer has it.
+fn footer_bytes(end_of_file: &[u8]) -> Result<usize> {
+    let is_whole = end_of_file.len() >= format::TRAILER_BYTES && end_of_file.ends_with(&format::MAGIC);
+    check!(is_whole, "cut off, or not a segment");
+    let trailer = end_of_file.len() - format::TRAILER_BYTES;
+    let version = format::word(end_of_file, trailer + 12) as u32;
+    check!(version == format::VERSION, "its format version is {version}; this build reads {}", format::VERSION);
+    let length = format::word(end_of_file, trailer) as u32 as usize;
+    check!(length <= format::MAX_FOOTER_BYTES, "the footer is too long");
+    Ok(length)
+}
+
+/// The checked footer of a file of `file_bytes`, and its checksum.
+fn read_footer(end_of_file: &[u8], file_bytes: u64) -> Result<(Footer, u64)> {
+    let length = footer_bytes(end_of_file)?;
+    let end = end_of_file.len() - format::TRAILER_BYTES;
+    check!(length + SLACK <= end, "the footer is too long");
+    let checksum = format::word(end_of_file, end + 4);
+    // A copy, so that the bytes that are decoded are the bytes that were checked.
+    let encoded = &end_of_file[end - length..end].to_vec();
+    check!(end_of_file[end - length - SLACK..end - length] == [0; SLACK], "the padding before the footer is damaged");
+    check!(format::checksum(encoded) == checksum, "the footer fails its checksum");
+    let footer: Footer =
+        postcard::from_bytes(encoded).map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
+    let (raw, sections) = (matches!(footer.holds, Holds::Rows(_)), &footer.sections);
+    check!(!raw || sections.len() == 1, "raw rows come in one section");
+    check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");
+    // Else columns could share their bytes, and checking a small file take any amount of work.
+    let extents = sections.iter().flat_map(|section| &section.columns).flat_map(ColumnEntry::extents);
+    let claimed = extents.fold(0, |sum, extent| extent.bytes.saturating_add(sum));
+    check!(claimed <= file_bytes.saturating_sub(format::TRAILER_BYTES as u64), "its columns are larger than the file");
+    for SectionEntry { rows, columns, .. } in sections {
+        check!((1..=MAX_SECTION_ROWS).contains(&(*rows as usize)), "a section of {rows} rows");
+        check!(columns.is_sorted_by(|a, b| a.name < b.name), "columns are out of order");
+    }
+    Ok((footer, checksum))
 }
 
 impl fmt::Debug for Segment {
@@ -155,12 +180,6 @@ struct ColumnState {
 }
 
 impl Section {
-    fn new(entry: SectionEntry, body: Body) -> Result<Self> {
-        check!((1..=MAX_SECTION_ROWS).contains(&(entry.rows as usize)), "a section of {} rows", entry.rows);
-        check!(entry.columns.is_sorted_by(|a, b| a.name < b.name), "columns are out of order");
-        Ok(Self::unchecked(Arc::new(entry), body))
-    }
-
     fn unchecked(entry: Arc<SectionEntry>, body: Body) -> Self {
         let heads = entry.columns.iter().map(|it| head(&it.name)).collect();
         Self { body, heads, states: entry.columns.iter().map(|_| ColumnState::default()).collect(), entry }
@@ -277,7 +296,7 @@ impl Body {
         check!(end <= (self.bytes.len() - SLACK) as u64, "it lies outside the file");
         let range = extent.at as usize..end as usize + SLACK;
         let bytes = if self.copies { Bytes::copy_from_slice(&self.bytes[range]) } else { self.bytes.slice(range) };
-        check!(format::checksum(&bytes[..extent.bytes as usize]) == extent.checksum, "it fails its checksum");
+        extent.verify(&bytes[..extent.bytes as usize])?;
         Ok(bytes)
     }
 }

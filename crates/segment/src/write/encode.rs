@@ -3,7 +3,7 @@
 use super::{File, block::BlockWriter, index};
 use crate::{
     Compression, Field, Kind, Mask, bloom, dictionary, double,
-    format::{BLOCK, BlockEntry, ColumnEntry, Extent},
+    format::{self, BLOCK, BlockEntry, ColumnEntry, Extent},
     rows::{Keys, Loaded},
 };
 
@@ -45,10 +45,11 @@ pub fn column(
         }
     };
     let constant = Some(keys[0]).filter(|first| valid.is_none() && keys.iter().all(|key| key == first));
+    let mut head_checksum = None;
     let blocks = file.extent(|to| {
         if constant.is_none() {
             let writer = BlockWriter::new(compression, field.kind == Kind::Double && decimals.is_none());
-            write_blocks(writer, &keys, valid.as_deref(), to);
+            head_checksum = write_blocks(writer, &keys, valid.as_deref(), to);
         }
     });
     let indexed = indexed && constant.is_none() && keys.len() >= index::LEAST_ROWS;
@@ -56,7 +57,18 @@ pub fn column(
     let may_be_ids = field.kind == Kind::Long && compression == Compression::Full;
     let bloom_filter = may_be_ids.then(|| write_bloom_filter(keys, valid.as_deref(), file)).flatten();
     let Field { name, kind } = field.clone();
-    Some(ColumnEntry { name, kind, decimals, constant, blocks, dictionary, index, bloom_filter, expanded_bytes })
+    Some(ColumnEntry {
+        name,
+        kind,
+        decimals,
+        constant,
+        blocks,
+        head_checksum,
+        dictionary,
+        index,
+        bloom_filter,
+        expanded_bytes,
+    })
 }
 
 fn write_bloom_filter(mut keys: Vec<i64>, valid: Option<&[bool]>, file: &mut File) -> Option<Extent> {
@@ -83,13 +95,24 @@ fn renumber(codes: &mut [i64], distinct: usize) -> Vec<u32> {
     used
 }
 
-fn write_blocks(mut writer: BlockWriter, keys: &[i64], valid: Option<&[bool]>, to: &mut Vec<u8>) {
-    let start = to.len();
-    to.resize(start + keys.len().div_ceil(BLOCK) * BlockEntry::BYTES, 0);
+/// Returns the checksum of the head, if the column is long enough to have pages.
+fn write_blocks(mut writer: BlockWriter, keys: &[i64], valid: Option<&[bool]>, to: &mut Vec<u8>) -> Option<u64> {
+    let (start, blocks) = (to.len(), keys.len().div_ceil(BLOCK));
+    let has_pages = blocks >= format::LEAST_PAGED_BLOCKS;
+    let head_bytes = if has_pages { format::head_bytes(blocks) } else { blocks * BlockEntry::BYTES };
+    to.resize(start + head_bytes, 0);
+    let mut page_start = to.len();
     for (i, keys) in keys.chunks(BLOCK).enumerate() {
         let at = (to.len() - start) as u32;
         let valid = valid.map(|valid| Mask::of(&valid[i * BLOCK..][..keys.len()], |valid| valid));
         let entry = writer.write(keys, valid.filter(|valid| *valid != Mask::first(keys.len())).as_ref(), to);
         BlockEntry { at, ..entry }.write(&mut to[start + i * BlockEntry::BYTES..][..BlockEntry::BYTES]);
+        let page = i / format::PAGE_BLOCKS;
+        if has_pages && i + 1 == format::blocks_of_page(page, blocks).end {
+            let checksum = format::checksum(&to[page_start..]).to_le_bytes();
+            to[start + format::page_checksum_at(page, blocks)..][..checksum.len()].copy_from_slice(&checksum);
+            page_start = to.len();
+        }
     }
+    has_pages.then(|| format::checksum(&to[start..start + head_bytes]))
 }

@@ -135,27 +135,31 @@ impl SummaryWriter {
 
 /// A file being written.
 #[derive(Default)]
-struct File {
+pub(crate) struct File {
     bytes: Vec<u8>,
-    sections: Vec<SectionEntry>,
+    pub sections: Vec<SectionEntry>,
     /// The sum of its columns' [`ColumnEntry::expanded_bytes`].
     expanded_bytes: u64,
 }
 
 impl File {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     fn decoded_bytes(&self) -> u64 {
         self.bytes.len() as u64 + self.expanded_bytes
     }
 
     /// Seals what `write` appends.
-    fn extent(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
+    pub fn extent(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Extent {
         let at = self.bytes.len();
         write(&mut self.bytes);
         let written = &self.bytes[at..];
         Extent { at: at as u64, bytes: written.len() as u64, checksum: format::checksum(written) }
     }
 
-    fn finish(self, holds: Holds) -> Result<Segment> {
+    pub fn finish(self, holds: Holds) -> Result<Segment> {
         Segment::from_bytes(seal(self.bytes, &Footer { holds, sections: self.sections }))
     }
 }

@@ -2,7 +2,10 @@
 
 use super::{Violation, ensure, horizons::CLOCKS};
 use crate::{
-    clients::queries::{Shape, ask},
+    clients::{
+        admin::keep_all_local,
+        queries::{Shape, ask},
+    },
     cluster::Cluster,
     faults::is_intact,
     scenario::Fault,
@@ -21,7 +24,16 @@ const PATIENCE: Duration = ms(300_000);
 /// As long as a query waits for a follower.
 const FOLLOWING: Duration = ms(100);
 
+/// With cold rows it settles twice: with them in deep storage alone, and after they have been brought back.
 pub async fn settle(cluster: &Cluster) -> Result<(), Violation> {
+    if cluster.scenario.cold_rows {
+        come_to_rest(cluster).await?;
+        keep_all_local(cluster).await;
+    }
+    come_to_rest(cluster).await
+}
+
+async fn come_to_rest(cluster: &Cluster) -> Result<(), Violation> {
     let give_up = Instant::now() + PATIENCE;
     loop {
         let settled = is_at_rest(cluster).await.and_then(|()| has_exactly_its_files(cluster));
@@ -57,7 +69,7 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
 fn has_exactly_its_files(cluster: &Cluster) -> Result<(), Violation> {
     let (catalog, table) = (cluster.ledger.catalog(), cluster.table());
     for part in table.timeline.iter() {
-        let (copies, wanted) = (BTreeSet::from_iter(&part.holders).len(), usize::from(table.spec.replicas));
+        let (copies, wanted) = (BTreeSet::from_iter(&part.holders).len(), table.copies_wanted(&part.file));
         ensure!(copies == wanted, TWO_COPIES, "{} has {copies} holders, not {wanted}", part.id());
     }
     has_exactly(&cluster.deep, "deep storage", catalog.files().collect())?;

@@ -31,6 +31,7 @@ pub async fn create_table(cluster: &Cluster) {
         "source": if scenario.kafka { json!({"kafka": "kafka"}) } else { json!({"partitions": scenario.partitions}) },
         "chunk": Span(scenario.chunk),
         "retention": dice.one_of([None, None, Some("30d"), Some("1m")]),
+        "keep": {"local": scenario.cold_rows.then_some("3s")},
         "sort_by": dice.chance(0.7).then_some("key").as_slice(),
         "indexes": dice.chance(0.3).then_some("key").as_slice(),
         "summaries": dice.chance(0.8).then(|| summary(&["key", "origin"], "value")).as_slice(),
@@ -39,6 +40,16 @@ pub async fn create_table(cluster: &Cluster) {
     while cluster.ledger.catalog().tables.is_empty() {
         sleep(ms(200)).await;
         cluster.propose(Op::CreateTable(spec.clone())).await;
+    }
+}
+
+/// Removes `keep.local`, so that every file returns to servers.
+pub async fn keep_all_local(cluster: &Cluster) {
+    while cluster.table().spec.keep.local.is_some() {
+        let mut spec = TableSpec::clone(&cluster.table().spec);
+        spec.keep.local = None;
+        cluster.propose(Op::Table(TABLE_ID, TableOp::Update(spec.into()))).await;
+        sleep(ms(200)).await;
     }
 }
 

@@ -54,6 +54,18 @@ impl DirStore {
         Self::open(root.as_ref(), true)
     }
 
+    /// The size of the file system that it is on, if that can be found out.
+    pub fn disk_bytes(&self) -> Option<u64> {
+        let path = std::ffi::CString::new(self.dir.root.as_os_str().as_encoded_bytes()).ok()?;
+        // SAFETY: all zeros is a valid `statvfs`, and the path ends with a zero byte.
+        let (result, disk) = unsafe {
+            let mut disk: libc::statvfs = std::mem::zeroed();
+            (libc::statvfs(path.as_ptr(), &mut disk), disk)
+        };
+        let bytes = u128::from(disk.f_blocks) * u128::from(disk.f_frsize);
+        u64::try_from(bytes).ok().filter(|_| result == 0)
+    }
+
     fn open(root: &Path, own: bool) -> Result<Self, StoreError> {
         let failed = |error| StoreError::Failed(format!("cannot use the directory {}: {error}", root.display()));
         let root = std::path::absolute(root).map_err(failed)?;

@@ -10,7 +10,7 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 pub struct S3Store {
     objects: PrefixStore<AmazonS3>,
@@ -74,6 +74,19 @@ impl Store for S3Store {
             Ok(object) => object.bytes().await.map_err(|error| self.failed("read", path, error)),
             Err(Error::NotFound { .. }) => Err(StoreError::NotFound(path.into())),
             Err(error) => Err(self.failed("read", path, error)),
+        }
+    }
+
+    async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
+        let object = Path::from(path);
+        match self.objects.get_range(&object, range.start as u64..range.end as u64).await {
+            Ok(bytes) => Ok(bytes),
+            Err(Error::NotFound { .. }) => Err(StoreError::NotFound(path.into())),
+            // S3 refuses a range that has none of the object's bytes, and the client has no type for that.
+            Err(error) => match self.objects.head(&object).await {
+                Ok(found) if range.is_empty() || found.size <= range.start as u64 => Ok(Bytes::new()),
+                _ => Err(self.failed("read", path, error)),
+            },
         }
     }
 

@@ -113,6 +113,11 @@ impl Site {
         assert!(!output.status.success() && said.contains(why), "{words:?} should fail for {why:?}, but: {said}");
     }
 
+    pub fn update(&mut self, field: &str, value: Value) {
+        self.spec[field] = value;
+        self.succeed(&["table", "update", "--yes", &self.file("t.json", &self.spec.to_string())]);
+    }
+
     pub fn load(&mut self, rows: &[Value]) {
         self.succeed(&["load", "t", &self.file("load.ndjson", &ndjson(rows))]);
         self.reference.insert(rows.iter().map(|row| (None, row)));

@@ -1,0 +1,29 @@
+//! No server scrubs a file that no server holds. So the listing that looks for garbage also looks for those files.
+
+use baton_catalog::{Catalog, Part, Table};
+use baton_types::TableId;
+use std::sync::Arc;
+
+/// For each table, what operators are told if deep storage lacks files of which it has the only copy.
+///
+/// `paths` is a sorted listing that was made between two versions, so it must have every file that is in both.
+pub(crate) fn find(before: &Catalog, after: &Catalog, paths: &[String]) -> Vec<(TableId, Option<String>)> {
+    let problem = |table: &Table| {
+        let earlier = &before.tables.get(&table.id)?.timeline;
+        let is_lost = |part: &&Arc<Part>| {
+            part.holders.is_empty()
+                && earlier.get(part.id()).is_some()
+                && paths.binary_search(&part.id().path()).is_err()
+        };
+        let mut lost = table.timeline.iter().filter(is_lost);
+        let first = lost.next()?;
+        Some(format!(
+            "deep storage has lost {} cold files, such as {} with rows of {}; queries that need them fail. Restore them \
+             from a backup, or replace their time with `baton load`",
+            1 + lost.count(),
+            first.id().path(),
+            first.file.spans.hull(),
+        ))
+    };
+    after.tables.values().map(|table| (table.id, problem(table))).collect()
+}

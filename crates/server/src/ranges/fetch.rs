@@ -1,0 +1,167 @@
+//! Fetches extents from deep storage in few requests, many at a time. It checks each, and caches those that are good.
+
+use super::damaged;
+use baton_holder::{Deep, FetchError};
+use baton_segment::{Contents, Extent, Fetched};
+use baton_types::{Env, EnvExt, FileRef};
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use futures::future::try_join_all;
+use metrics::counter;
+use quick_cache::{
+    OptionsBuilder, Weighter,
+    sync::{Cache, DefaultLifecycle},
+};
+use std::{hash::Hash, ops::Range, sync::Arc};
+use tokio::sync::Semaphore;
+
+/// For the whole server. At 50 ms each, so many requests of [`REQUEST_BYTES`] fill a link of 20 Gbit/s.
+const REQUESTS_AT_ONCE: usize = 64;
+const REQUEST_BYTES: u64 = 2 << 20;
+/// Extents that are this close share a request: the bytes between them cost less than another request.
+const BRIDGED_GAP_BYTES: u64 = 32 << 10;
+/// The end of a file that is fetched in the hope that it holds the whole footer. It does for about 200 columns.
+const FOOTER_GUESS_BYTES: u64 = 16 << 10;
+/// What a cache's entry takes beside its bytes.
+const ENTRY_BYTES: u64 = 256;
+/// Footers get one part in so many of the cache.
+const FOOTERS_SHARE: u64 = 8;
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<(FileRef, Extent), Bytes> for BySize {
+    fn weight(&self, _: &(FileRef, Extent), bytes: &Bytes) -> u64 {
+        bytes.len() as u64 + ENTRY_BYTES
+    }
+}
+
+impl Weighter<FileRef, Arc<Contents>> for BySize {
+    fn weight(&self, _: &FileRef, contents: &Arc<Contents>) -> u64 {
+        contents.metadata_bytes() + ENTRY_BYTES
+    }
+}
+
+/// It has one shard, since no entry that is larger than its shard is kept.
+pub fn cache_of<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(bytes: u64, by: W) -> Cache<K, V, W, FixedState> {
+    let options = OptionsBuilder::new().shards(1).estimated_items_capacity(1_024).weight_capacity(bytes.max(1)).build();
+    Cache::with_options(
+        options.expect("both capacities are set"),
+        by,
+        FixedState::default(),
+        DefaultLifecycle::default(),
+    )
+}
+
+pub struct Fetcher {
+    env: Arc<dyn Env>,
+    deep: Deep,
+    footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
+    extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
+    requests: Semaphore,
+}
+
+impl Fetcher {
+    pub fn new(env: Arc<dyn Env>, deep: Deep, cache_bytes: u64) -> Self {
+        let footer_bytes = cache_bytes / FOOTERS_SHARE;
+        let (footers, extents) = (cache_of(footer_bytes, BySize), cache_of(cache_bytes - footer_bytes, BySize));
+        Self { env, deep, footers, extents, requests: Semaphore::new(REQUESTS_AT_ONCE) }
+    }
+
+    pub async fn contents(&self, file: FileRef) -> Result<Arc<Contents>, FetchError> {
+        let last = |bytes: u64| self.request(file, file.bytes.saturating_sub(bytes)..file.bytes);
+        let fetch = async {
+            let mut end = last(FOOTER_GUESS_BYTES).await?;
+            let needed = Contents::bytes_needed(&end).map_err(|error| damaged(file, error))?;
+            if needed > end.len() as u64 {
+                end = last(needed).await?;
+            }
+            let contents = self.env.compute(move || Contents::read(&end, &file)).await;
+            contents.map(Arc::new).map_err(|error| damaged(file, error))
+        };
+        self.footers.get_or_insert_async(&file, fetch).await
+    }
+
+    pub async fn extents(&self, file: FileRef, wanted: &[Extent]) -> Result<Fetched, FetchError> {
+        let (mut fetched, mut missing) = (Fetched::new(), Vec::new());
+        for &extent in wanted {
+            match self.extents.get(&(file, extent)) {
+                Some(bytes) => _ = fetched.insert(extent, bytes),
+                None => missing.push(extent),
+            }
+        }
+        let cached_bytes = fetched.keys().map(|extent| extent.bytes).sum();
+        counter!("baton_server_cached_range_bytes_total").increment(cached_bytes);
+        let runs = try_join_all(coalesce(missing).into_iter().map(|run| self.fetch_run(file, run))).await?;
+        for (extent, bytes) in runs.into_iter().flatten() {
+            self.extents.insert((file, extent), bytes.clone());
+            fetched.insert(extent, bytes);
+        }
+        Ok(fetched)
+    }
+
+    async fn fetch_run(&self, file: FileRef, Run { range, extents }: Run) -> Result<Vec<(Extent, Bytes)>, FetchError> {
+        let starts = range.clone().step_by(REQUEST_BYTES as usize);
+        let requests = starts.map(|start| self.request(file, start..range.end.min(start + REQUEST_BYTES)));
+        let replies = try_join_all(requests).await?;
+        let checked = self.env.compute(move || {
+            let run = replies.concat();
+            drop(replies);
+            if let [only] = extents[..] {
+                return only.verify(&run).map(|()| vec![(only, run.into())]);
+            }
+            // Copies, so that a cached extent does not keep its whole run in memory.
+            let check = |extent: Extent| {
+                let bytes = &run[(extent.at - range.start) as usize..][..extent.bytes as usize];
+                extent.verify(bytes).map(|()| (extent, Bytes::copy_from_slice(bytes)))
+            };
+            extents.into_iter().map(check).collect()
+        });
+        checked.await.map_err(|error| damaged(file, error))
+    }
+
+    async fn request(&self, file: FileRef, range: Range<u64>) -> Result<Bytes, FetchError> {
+        let _turn = self.requests.acquire().await;
+        self.deep.fetch_range(file.id, range).await
+    }
+}
+
+/// Extents that are fetched together. Only a run of one extent is longer than [`REQUEST_BYTES`].
+#[derive(Debug)]
+struct Run {
+    range: Range<u64>,
+    extents: Vec<Extent>,
+}
+
+fn coalesce(mut extents: Vec<Extent>) -> Vec<Run> {
+    extents.sort_unstable();
+    let mut runs = Vec::<Run>::new();
+    for extent in extents {
+        let end = extent.at + extent.bytes;
+        match runs.last_mut() {
+            Some(run)
+                if extent.at <= run.range.end + BRIDGED_GAP_BYTES
+                    && end.max(run.range.end) - run.range.start <= REQUEST_BYTES =>
+            {
+                run.range.end = end.max(run.range.end);
+                run.extents.push(extent);
+            }
+            _ => runs.push(Run { range: extent.at..end, extents: vec![extent] }),
+        }
+    }
+    runs
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn near_extents_share_a_request_unless_it_would_be_too_long() {
+        const FAR: u64 = 1 << 20;
+        let places = [(FAR, 10), (0, 100), (200, 50), (FAR + 10, REQUEST_BYTES)];
+        let runs = coalesce(places.map(|(at, bytes)| Extent { at, bytes, checksum: 0 }).into());
+        let ranges: Vec<_> = runs.into_iter().map(|run| run.range).collect();
+        assert_eq!(ranges, [0..250, FAR..FAR + 10, FAR + 10..FAR + 10 + REQUEST_BYTES]);
+    }
+}

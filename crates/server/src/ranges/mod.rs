@@ -1,0 +1,100 @@
+//! Reads, from a file in deep storage, only the byte ranges that a scan needs. See docs/cold-rows.md.
+//!
+//! That takes three round trips: for the footer, for the heads of the scan's columns, and for the pages that `prune` leaves.
+
+mod fetch;
+mod prune;
+
+pub use fetch::cache_of;
+
+use baton_catalog::FilePiece;
+use baton_holder::{Deep, FetchError};
+use baton_segment::{Excerpt, Extent, Segment};
+use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, scan::Expr, scan::Scan};
+use fetch::Fetcher;
+use std::{collections::BTreeSet, sync::Arc};
+
+/// Fetched bytes are in memory twice at most: as they came, and put together.
+const COPIES: u64 = 2;
+
+/// What is to be read of one piece.
+pub struct ReadPlan {
+    file: FileRef,
+    excerpt: Excerpt,
+    extents: Vec<Extent>,
+}
+
+impl ReadPlan {
+    /// What to reserve for reading it, until its result is dropped.
+    pub fn memory_bytes(&self) -> u64 {
+        memory_for(&self.extents)
+    }
+}
+
+fn memory_for(extents: &[Extent]) -> u64 {
+    COPIES * extents.iter().map(|extent| extent.bytes).sum::<u64>()
+}
+
+fn damaged(file: FileRef, error: baton_segment::Error) -> FetchError {
+    FetchError::Damaged(format!("{}: {error}", file.id.path()))
+}
+
+pub struct RangeReader {
+    env: Arc<dyn Env>,
+    fetcher: Fetcher,
+    memory: Budget,
+}
+
+impl RangeReader {
+    /// Planning reserves from `memory`, so its callers must hold none of that.
+    pub fn new(env: Arc<dyn Env>, deep: Deep, cache_bytes: u64, memory: Budget) -> Self {
+        Self { fetcher: Fetcher::new(env.clone(), deep, cache_bytes), env, memory }
+    }
+
+    /// `None` if no row of the piece can pass the scan's filter.
+    pub async fn plan(&self, scan: &Arc<Scan>, piece: &FilePiece) -> Result<Option<ReadPlan>, FetchError> {
+        let file = piece.file;
+        let contents = self.fetcher.contents(file).await?;
+        let mut excerpt = Excerpt::of_section(contents, piece.section.into()).map_err(|error| damaged(file, error))?;
+        // A summary's columns have other names than the scan uses. It is read from here only while its holders are away.
+        let is_pruned = !excerpt.is_of_summary();
+        let mut outlines = Vec::new();
+        if is_pruned {
+            let needed = needed_columns(scan, piece);
+            excerpt.retain_columns(|name| needed.contains(name));
+            outlines.extend(prune::columns(&scan.filter).into_iter().filter_map(|name| excerpt.dictionary(name)));
+        }
+        outlines.extend(excerpt.heads());
+        let memory = self.memory.reserve(memory_for(&outlines)).await;
+        let fetched = self.fetcher.extents(file, &outlines).await?;
+        let (scan, intervals) = (scan.clone(), piece.intervals.clone());
+        let planned = self.env.compute(move || {
+            let _until_done = memory;
+            if is_pruned {
+                let candidates = prune::candidate_blocks(&excerpt, &fetched, &intervals, &scan.filter)?;
+                excerpt.retain_blocks(|block| candidates[block]);
+            }
+            let extents = excerpt.extents(&fetched)?;
+            Ok((!excerpt.is_empty()).then_some(ReadPlan { file, excerpt, extents }))
+        });
+        planned.await.map_err(|error| damaged(file, error))
+    }
+
+    /// A file with one section, which has all the rows of the piece that the scan can select.
+    pub async fn read(&self, ReadPlan { file, excerpt, extents }: ReadPlan) -> Result<Segment, FetchError> {
+        let fetched = self.fetcher.extents(file, &extents).await?;
+        self.env.compute(move || excerpt.assemble(&fetched)).await.map_err(|error| damaged(file, error))
+    }
+}
+
+/// Those that the scan reads, and those that say which rows belong to the piece.
+fn needed_columns<'a>(scan: &'a Scan, piece: &'a FilePiece) -> BTreeSet<&'a str> {
+    let mut names = BTreeSet::from([TIME]);
+    if piece.offsets.is_some() || piece.hidden.iter().any(|hidden| hidden.below.is_some()) {
+        names.insert(OFFSET);
+    }
+    let mut add = |input: &'a Expr| names.extend(input.as_column().map(|column| column.name.as_str()));
+    scan.for_each_input(&mut add);
+    piece.hidden.iter().for_each(|hidden| hidden.filter.for_each_input(&mut add));
+    names
+}
