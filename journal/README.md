@@ -39,7 +39,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
-| [advise](advise.md) | Choosing a sort key and summaries for an unseen schema |
+| [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
 | [top-n](top-n.md), [having](having.md) | Exact answers over very many groups |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |

@@ -1,5 +1,7 @@
 # Choosing a sort key and summaries for an unseen schema
 
+This describes the first advice. [Tuning](tuning.md) has replaced it.
+
 A user should need nothing but a minute of queries and `baton advise`. A broker remembers its last 20,000 scans. Each names the smallest
 summary that would answer it; the groups of each are counted on the time of the table's largest file; and the one that saves most rows
 for its bytes is taken until the budget is spent. The sort key and indexes are chosen for what is still read raw.
