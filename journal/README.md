@@ -25,6 +25,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
+| [erasure](erasure.md) | How a deletion comes to cost only what it touches |
 | [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |
 | [identity](identity.md) | Which cluster a deep storage belongs to, restores, and what a store must do |
 | [last-copy](last-copy.md) | Why a server looks at the original before it deletes a copy |

@@ -12,6 +12,7 @@ mod openings;
 mod overload;
 mod peers;
 mod pinned;
+mod probe;
 mod quarantine;
 mod reuse;
 mod route;

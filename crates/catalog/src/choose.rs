@@ -128,12 +128,17 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         // A summary that is absent here may be below, since a parent keeps only the levels that shrink its children's.
         let has_rival = usable.summaries.iter().any(is_absent);
         let mut offer = Offer { rest: spans.intersect(wanted), has_rival, ..Offer::default() };
+        // The levels mostly come from one file, whose stale time is then worked out once.
+        let (mut stale_file, mut stale) = (None, Intervals::default());
         for &level in &usable.levels {
             let share = time_share(spans, &offer.rest);
             let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
             let cheapest = at_level.min_by_key(|(_, _, section, it)| section_cost(section, it.picked, share) as u64);
             let Some(&(file, position, section, candidate)) = cheapest else { continue };
-            let stale: Intervals = table.masks.iter().filter_map(|mask| Some(mask.over(file)?.interval)).collect();
+            if stale_file.replace(file.id()) != Some(file.id()) {
+                let masks = table.masks.iter().filter(|mask| mask.over(file).is_some());
+                stale = masks.flat_map(|mask| mask.reach.times.iter()).collect();
+            }
             let fresh = offer.rest.subtract(&stale);
             let intervals = match level.map(Level::grain) {
                 // A bucket will do if all that the part has in it is still wanted, and up to date.

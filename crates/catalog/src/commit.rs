@@ -2,7 +2,7 @@
 //!
 //! Ops are stored, so new variants go at the end of their enum.
 
-use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Receipt, RequestKey, Stop, Table, Tick, UserOp};
+use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Probe, Receipt, RequestKey, Stop, Table, Tick, UserOp};
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, SummaryId,
     TableId, TableSpec, Version, scan::Filter,
@@ -114,6 +114,8 @@ pub enum TableOp {
     Delete {
         interval: Interval,
         filter: Filter,
+        /// It changes what the deletion costs, and never which rows it hides.
+        probe: Option<Probe>,
     },
     /// Undoes the replacement that was committed at this version.
     Rollback(Version),

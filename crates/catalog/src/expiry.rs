@@ -9,7 +9,7 @@
 //! come back. All three follow a [`PacedClock`], and move back when it does or when the retention is lengthened.
 
 use crate::{
-    Cause, Mask, PacedClock, Refusal, Table,
+    Cause, Mask, PacedClock, Reach, Refusal, Table,
     commit::{Step, require},
 };
 use baton_types::{Interval, Millis, PartFile, Span, TableSpec, scan::Filter, time};
@@ -186,13 +186,15 @@ impl Table {
             // Some of the deleted time's rows are gone and others are still in files. None may come back, so a mask
             // takes over from the horizon. It spares the rows that arrive from now on.
             self.require_own_version(step)?;
+            let interval = Interval::new(Interval::ALL.from, before.kept_from);
             self.add_mask(Mask {
                 version: step.version,
                 at: step.at,
-                interval: Interval::new(Interval::ALL.from, before.kept_from),
+                interval,
                 filter: Filter::TRUE,
                 fence: self.fence(),
                 cause: Cause::Expired,
+                reach: Reach::whole(interval),
             });
         }
         // Hiding rows is not among the `changes`, since every query leaves out the expired time before it looks at a

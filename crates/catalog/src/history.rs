@@ -1,7 +1,7 @@
 //! Changes to the timeline other than handoff: loads, replacements, deletion and compaction.
 
 use crate::{
-    Cause, Load, Mask, Origin, Part, Refusal, RequestKey, Table,
+    Cause, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, Table,
     commit::{Step, require},
     mask::fence_of,
     receipt::LoadEnd,
@@ -133,6 +133,7 @@ impl Table {
                     filter: Filter::TRUE,
                     fence,
                     cause,
+                    reach: Reach::whole(interval),
                 });
             }
         }
@@ -148,13 +149,23 @@ impl Table {
         Ok(())
     }
 
-    pub(crate) fn delete(&mut self, interval: Interval, filter: Filter, step: &Step) -> Result<(), Refusal> {
+    pub(crate) fn delete(
+        &mut self,
+        interval: Interval,
+        filter: Filter,
+        probe: Option<Probe>,
+        step: &Step,
+    ) -> Result<(), Refusal> {
         self.require_own_version(step)?;
         crate::sound::filter(&filter)?;
         let interval = interval.intersect(Interval::ALL);
         require!(!interval.is_empty(), Invalid, "the interval is empty");
         let (version, at, fence) = (step.version, step.at, self.fence());
-        self.add_mask(Mask { version, at, interval, filter, fence, cause: Cause::Deleted });
+        let probed = probe.filter(|probe| probe.read_at < version && !filter.is_true());
+        let probed = probed.and_then(|probe| self.reach_of(interval, probe));
+        let (reach, changed) = probed.unwrap_or_else(|| (Reach::whole(interval), interval.into()));
+        self.changes.removed(version, changed);
+        self.masks.push(Arc::new(Mask { version, at, interval, filter, fence, cause: Cause::Deleted, reach }));
         Ok(())
     }
 
@@ -213,9 +224,10 @@ impl Table {
     }
 
     fn is_spent(&self, mask: &Mask) -> bool {
+        let window = if mask.reach.is_all_probed(&mask.fence) { mask.reach.times.hull() } else { mask.interval };
         !mask.is_restorable()
             && self.partitions().all(|(partition, tail)| tail.cut >= fence_of(&mask.fence, partition))
-            && self.timeline.descendants(None, mask.interval).iter().all(|part| mask.over(part).is_none())
+            && self.timeline.descendants(None, window).iter().all(|part| mask.over(part).is_none())
     }
 
     /// Whether a raw part must keep its rows apart from those of others, if it was read at `read_at`.

@@ -3,8 +3,8 @@
 //! A replacement, a dropped interval and an erasure are each one mask, added in one commit. A query applies all the
 //! masks of its version, so it cannot see a chunk half replaced (promise 2).
 
-use crate::{Origin, Part};
-use baton_types::{FileId, Hidden, Interval, Millis, Offset, Offsets, Partition, Version, scan::Filter};
+use crate::{Origin, Part, Reach};
+use baton_types::{FileId, Hidden, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub struct Mask {
     /// For each partition, the first offset that the mask spares.
     pub fence: Vec<Offset>,
     pub cause: Cause,
+    pub reach: Reach,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,13 +54,24 @@ impl Mask {
     /// What it hides among these offsets of the stream.
     pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets) -> Option<Hidden> {
         let fence = fence_of(&self.fence, partition);
-        (offsets.start < fence).then(|| self.hidden((fence < offsets.end).then_some(fence)))
+        let is_reached = !self.reach.times.is_empty() || self.reach.has_unprobed(&self.fence, partition, offsets);
+        (offsets.start < fence && is_reached).then(|| self.hidden((fence < offsets.end).then_some(fence)))
     }
 
-    /// What it hides in a part. For a summary that is where the summary is out of date.
+    /// What it hides in a part. A summary for which this is anything is out of date in the [`Reach::times`].
     pub fn over(&self, part: &Part) -> Option<Hidden> {
+        self.over_during(part, &part.file.spans)
+    }
+
+    /// Likewise, for a reader that wants only the part's rows in `wanted`.
+    pub(crate) fn over_during(&self, part: &Part, wanted: &Intervals) -> Option<Hidden> {
+        let Self { reach, fence, .. } = self;
         match &part.origin {
-            _ if !part.file.spans.overlaps(self.interval) => None,
+            _ if !part.file.spans.overlaps(self.interval) || reach.spares(part) => None,
+            Origin::Stream { partition, offsets } if reach.has_unprobed(fence, *partition, offsets) => {
+                self.over_stream(*partition, offsets)
+            }
+            _ if !reach.times.meets(wanted) || !reach.times.meets(&part.file.spans) => None,
             Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets),
             _ => (part.as_of < self.version).then(|| self.hidden(None)),
         }

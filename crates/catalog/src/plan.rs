@@ -1,6 +1,6 @@
 //! From one version of a table to the pieces that hold each of its rows exactly once (promises 1 and 2).
 
-use crate::{Part, Table, choose::Chooser, mask::Mask};
+use crate::{Part, Table, choose::Chooser, erasure::join_lists, mask::Mask};
 use baton_types::{
     FileRef, Hidden, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
 };
@@ -119,7 +119,7 @@ impl Table {
 
     /// The visible rows of a raw part within `wanted`, unless there are surely none.
     pub fn rows_of(&self, part: &Part, wanted: &Intervals) -> Option<FilePiece> {
-        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over(part));
+        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_during(part, wanted));
         let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden };
         part.file.spans.meets(&piece.intervals).then_some(piece)
     }
@@ -134,7 +134,7 @@ impl Table {
                 by_row.push(hidden);
             }
         }
-        (intervals, by_row)
+        (intervals, join_lists(by_row))
     }
 
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {

@@ -174,7 +174,7 @@ impl Table {
             TableOp::StageOnce { load, key, file } => self.stage_once(load, key, file, step),
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
             TableOp::AbortLoad(load) => self.abort_load(load, step),
-            TableOp::Delete { interval, filter } => self.delete(interval, filter, step),
+            TableOp::Delete { interval, filter, probe } => self.delete(interval, filter, probe, step),
             TableOp::Rollback(version) => self.rollback(version, step),
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Tick(tick) => self.tick(tick, step),
@@ -211,17 +211,23 @@ pub(crate) struct Change {
     pub spans: Intervals,
     /// `None` if it did more than append events from the stream.
     pub appended: Option<(Partition, Offsets)>,
+    /// It is a deletion, so it brought no row that a probe of an earlier version could have missed.
+    pub only_removes: bool,
 }
 
 const CHANGES_KEPT: usize = 16_384;
 
 impl Changes {
     pub fn appended(&mut self, version: Version, spans: Intervals, partition: Partition, offsets: Offsets) {
-        self.push(Change { version, spans, appended: Some((partition, offsets)) });
+        self.push(Change { version, spans, appended: Some((partition, offsets)), only_removes: false });
     }
 
     pub fn rewritten(&mut self, version: Version, spans: Intervals) {
-        self.push(Change { version, spans, appended: None });
+        self.push(Change { version, spans, appended: None, only_removes: false });
+    }
+
+    pub fn removed(&mut self, version: Version, spans: Intervals) {
+        self.push(Change { version, spans, appended: None, only_removes: true });
     }
 
     fn push(&mut self, change: Change) {

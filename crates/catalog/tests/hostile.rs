@@ -60,7 +60,7 @@ fn a_map_cannot_claim_memory() {
 
 #[test]
 fn a_filter_cannot_overflow_the_stack() {
-    let delete = |filter| Op::Table(TABLE, TableOp::Delete { interval: Interval::ALL, filter });
+    let delete = |filter| Op::Table(TABLE, TableOp::Delete { interval: Interval::ALL, filter, probe: None });
     let nest = |depth| (1..depth).fold(Filter::TRUE, |inner, _| Filter::Not(Box::new(inner)));
     assert!(draft().add([delete(nest(MAX_DEPTH))]).is_ok());
     assert!(draft().add([delete(nest(MAX_DEPTH + 1))]).is_err());
@@ -90,7 +90,7 @@ fn a_filter_that_can_fail_is_stored_neither_as_a_deletion_nor_as_a_grant() {
         let grant = Grant { rights: vec![Right::Read], rows: Some((String::new(), filter.clone())) };
         let granting = [UserOp::Create([0; 32]), UserOp::Grant(Some(TABLE), Some(grant))];
         assert_eq!(draft().add(granting.map(|op| Op::User("u".into(), op))).is_ok(), is_stored, "{filter:?}");
-        let deleting = Op::Table(TABLE, TableOp::Delete { interval: Interval::ALL, filter });
+        let deleting = Op::Table(TABLE, TableOp::Delete { interval: Interval::ALL, filter, probe: None });
         assert_eq!(draft().add([deleting]).is_ok(), is_stored);
     }
 }

@@ -265,7 +265,7 @@ impl World {
             (24..48, _) if !self.pending.is_empty() => self.finish_something(),
             (48, _) => {
                 let interval = self.chunks();
-                assert!(self.change(TableOp::Delete { interval, filter: Filter::TRUE }));
+                assert!(self.change(TableOp::Delete { interval, filter: Filter::TRUE, probe: None }));
                 self.hide(interval, &table.tails.iter().map(|tail| tail.saved).collect::<Vec<_>>());
             }
             (49..52, Some(version)) if self.change(TableOp::Rollback(version)) => {

@@ -255,9 +255,11 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
             busy.extend(due.iter().flat_map(|task| &task.locks));
             tasks.extend(due);
         }
+        let (deferred, mut tasks): (Vec<_>, Vec<_>) = tasks.into_iter().partition(|task| task.is_deferred);
         tasks.sort_by_key(|task| task.is_paced);
         let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
-        let waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
+        let mut waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
+        waiting.extend(deferred);
         (tasks.into_iter().map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
     });
     let (starting, waiting) = planning.await;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 30] = [
+const MUST_HAPPEN: [&str; 32] = [
     "answers that used a cache",
     "answers that used a computed key",
     "answers that used a second copy",
@@ -25,6 +25,8 @@ const MUST_HAPPEN: [&str; 30] = [
     "logs diverged",
     "ops: compactions",
     "ops: deletes",
+    "ops: deletes that spare files",
+    "ops: deletes with a probe",
     "ops: expiries",
     "ops: handoffs",
     "ops: rollbacks",

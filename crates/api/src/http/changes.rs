@@ -81,7 +81,8 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
         check_stored_filter(&filter).map_err(CallError::from)?;
         return Ok(json!({"rows": count(&named, interval, filter).await?}).into());
     }
-    named.change("a deletion", TableOp::Delete { interval, filter }).await
+    let probe = named.service.broker.probe(named.table.id, interval, &filter).await;
+    named.change("a deletion", TableOp::Delete { interval, filter, probe }).await
 }
 
 pub async fn rollback(

@@ -5,6 +5,7 @@
 mod bench;
 mod bounds;
 mod cold;
+mod erasure;
 mod files;
 mod history;
 mod illness;

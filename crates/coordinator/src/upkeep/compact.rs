@@ -1,6 +1,6 @@
 //! When raw files are rewritten. Only siblings are merged, so no summary is lost to compaction.
 
-use super::{Task, View, Work, home::Home, runs, tier};
+use super::{Task, View, Work, erase, home::Home, runs, tier};
 use baton_catalog::Part;
 use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
@@ -56,7 +56,7 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
     let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
     for part in raw().filter(|part| !taken.contains(&part.id())) {
         if table.masks.iter().any(|mask| mask.over(part).is_some()) {
-            tasks.push(task("purge", &[part]));
+            tasks.push(Task { is_deferred: erase::may_wait(view, part), ..task("purge", &[part]) });
         } else if policy.compaction && needs_sorting(view, part) {
             tasks.push(Task { is_paced: true, ..task("sort", &[part]) });
         } else if policy.compaction && part.rewrites() == 0 && splits(size(part)) {

@@ -5,6 +5,7 @@
 
 mod attach;
 mod compact;
+mod erase;
 mod home;
 mod summarise;
 
@@ -62,6 +63,8 @@ pub struct Task {
     pub locks: Vec<FileId>,
     /// It reworks existing data for a new layout or summary. Such tasks come last, and get only a share of the cores.
     pub is_paced: bool,
+    /// It is not to start yet, since more deletions are likely to come and can share it.
+    pub is_deferred: bool,
     read_at: Version,
     limits: FileLimits,
     work: Work,
@@ -95,7 +98,17 @@ impl View<'_> {
     fn task(&self, kind: &'static str, parts: &[&Part], work: Work) -> Task {
         let interval = parts.iter().map(|part| part.file.spans.hull()).collect::<Intervals>().hull();
         let (rows, locks) = (parts.iter().map(|it| it.rows()).sum(), parts.iter().map(|it| it.id()).collect());
-        Task { kind, interval, rows, locks, is_paced: false, read_at: self.version, limits: self.policy.file, work }
+        Task {
+            kind,
+            interval,
+            rows,
+            locks,
+            is_paced: false,
+            is_deferred: false,
+            read_at: self.version,
+            limits: self.policy.file,
+            work,
+        }
     }
 }
 

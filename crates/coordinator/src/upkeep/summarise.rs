@@ -1,6 +1,6 @@
 //! When summaries are built, merged and brought up to date, and what they are built from.
 
-use super::{Task, View, Work, home::Home, is_seal, runs, tier};
+use super::{Task, View, Work, erase, home::Home, is_seal, runs, tier};
 use baton_catalog::{KeptSummary, Part, PlannedPart, Table};
 use baton_types::{
     FileId, Interval, Intervals, Level, Millis, SummaryId,
@@ -36,7 +36,8 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     // Children first, since a parent is cheap to build from theirs.
     let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
     let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
-    let mut tasks: Vec<_> = ready.map(|part| task("renew summary", &[part], true)).collect();
+    let renew = |part| Task { is_deferred: erase::may_wait(view, part), ..task("renew summary", &[part], true) };
+    let mut tasks: Vec<_> = ready.map(renew).collect();
     if settling && !home.is_open() || matches!(home, Home::Under(_)) || grouped().next().is_none() {
         return tasks;
     }

@@ -4,7 +4,7 @@ use super::{Target, with_checksum, without_checksum};
 use crate::sample::{self, TABLE};
 use anyhow::{Context, Result};
 use baton_catalog::{
-    Catalog, Checkpoint, Commit, Grant, LogIdentity, Node, Op, Right, Role, TableOp, UserOp, decode, encode,
+    Catalog, Checkpoint, Commit, Grant, LogIdentity, Node, Op, Probe, Right, Role, TableOp, UserOp, decode, encode,
 };
 use baton_scan::summary;
 use baton_types::{
@@ -69,7 +69,11 @@ fn ops() -> Result<Vec<Op>> {
         summarise(20, &[10, 11])?,
         summarise(21, &[20])?,
         TableOp::Compact { read_at: Version(18), inputs: vec![id(11)], outputs: vec![raw(12)?], shards: false },
-        TableOp::Delete { interval: hour, filter },
+        TableOp::Delete {
+            interval: hour,
+            filter,
+            probe: Some(Probe { read_at: Version(18), times: hour.into(), spared: vec![id(12)] }),
+        },
     ];
     let ended = [
         TableOp::Rollback(Version(23)),

@@ -135,6 +135,8 @@ fn name(op: &Op) -> &'static str {
             TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. } => "ops: table updates",
             TableOp::FinishLoad { .. } => "ops: loads and replacements",
             TableOp::Rollback(_) => "ops: rollbacks",
+            TableOp::Delete { probe: Some(probe), .. } if !probe.spared.is_empty() => "ops: deletes that spare files",
+            TableOp::Delete { probe: Some(_), .. } => "ops: deletes with a probe",
             TableOp::Delete { .. } => "ops: deletes",
             TableOp::Tick(_) => "ops: ticks",
             TableOp::Compact { shards: true, .. } => "ops: shardings",

@@ -130,7 +130,7 @@ impl Model {
                 let rows = history.loads[load.0 as usize - 1].iter();
                 self.rows.extend(rows.map(|row| life(*row, replacing.map(|_| version))));
             }
-            TableOp::Delete { interval, filter } => {
+            TableOp::Delete { interval, filter, .. } => {
                 self.hide(version, |_, row| {
                     interval.contains(row.time) && (filter.is_true() || *filter == key_is(row.key))
                 });

@@ -116,10 +116,7 @@ impl Cluster {
                 Some(mask) => self.alter(TableOp::Rollback(mask.version)).await,
                 None => None,
             },
-            Change::Delete => {
-                let filter = if dice.chance(0.3) { Filter::TRUE } else { key_is(dice.below(KEYS) as i64) };
-                self.alter(TableOp::Delete { interval: self.busy_interval(1), filter }).await
-            }
+            Change::Delete => self.delete().await,
             Change::Layout | Change::Settings => {
                 let mut spec = TableSpec::clone(&table.spec);
                 if change == Change::Layout {
@@ -143,6 +140,23 @@ impl Cluster {
                 }
             },
         };
+    }
+
+    /// Most deletions are probed first. Some probes then grow old, while rows arrive and files are rewritten.
+    async fn delete(&self) -> Option<()> {
+        let dice = &self.world.dice;
+        let filter = if dice.chance(0.3) { Filter::TRUE } else { key_is(dice.below(KEYS) as i64) };
+        let is_everywhere = !filter.is_true() && dice.chance(0.4);
+        let interval = if is_everywhere { Interval::ALL } else { self.busy_interval(1) };
+        let mut probe = None;
+        if dice.chance(0.8) {
+            let sought = filter.clone();
+            probe = self.on_broker(|broker| async move { broker.probe(TABLE_ID, interval, &sought).await }).await?;
+        }
+        if probe.is_some() && dice.chance(0.5) {
+            sleep(ms(dice.spread(100, 15_000))).await;
+        }
+        self.alter(TableOp::Delete { interval, filter, probe }).await
     }
 
     /// Where there are rows, or soon will be. Its ends are multiples of `step`.

@@ -1,0 +1,124 @@
+//! How far a deletion by a condition reaches, so that it costs only what it touches.
+//!
+//! Before such a deletion is proposed, a broker *probes* one version of the table for the rows that match. The commit
+//! adds whatever has arrived since that version, and the mask keeps the result as its [`Reach`]. A file outside the reach
+//! is not rewritten, and summaries and cached partials stay in use outside it. A deletion without a probe reaches all of
+//! its interval. Either way it hides the same rows.
+
+use crate::{Part, Table, mask::fence_of};
+use baton_types::{FileId, Hidden, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
+use serde::{Deserialize, Serialize};
+
+/// A reach has at most this many intervals, since every query looks at them. Beyond that the narrowest gaps are closed.
+const MOST_INTERVALS: usize = 64;
+
+/// What a search for a deletion's rows has found in one version of the table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    pub read_at: Version,
+    /// From [`Table::times_to_erase`].
+    pub times: Intervals,
+    /// Raw files that touch `times` and have no matching row.
+    pub spared: Vec<FileId>,
+}
+
+/// Where the rows that a mask hides can be.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reach {
+    /// Holds the time of every hidden row, but for streamed rows at or above `probed`.
+    pub times: Intervals,
+    /// Sorted. These raw files have no hidden row.
+    spared: Vec<FileId>,
+    /// For each partition, the first offset that `times` does not speak for. Rows from there up to the mask's fence
+    /// were in the tail at its commit, so they keep their offsets until a job has applied the mask to them.
+    probed: Vec<Offset>,
+}
+
+impl Reach {
+    /// That of a mask which may hide rows anywhere in its interval.
+    pub(crate) fn whole(interval: Interval) -> Self {
+        Self { times: interval.into(), spared: Vec::new(), probed: Vec::new() }
+    }
+
+    /// Whether the part is a raw file without a hidden row, or a second copy of one.
+    pub(crate) fn spares(&self, part: &Part) -> bool {
+        let host = part.parent.filter(|_| part.is_attachment()).unwrap_or(part.id());
+        self.spared.binary_search(&host).is_ok()
+    }
+
+    /// Whether some of these offsets lie below the mask's fence and were not seen by its probe.
+    pub(crate) fn has_unprobed(&self, fence: &[Offset], partition: Partition, offsets: &Offsets) -> bool {
+        offsets.start.max(fence_of(&self.probed, partition)) < offsets.end.min(fence_of(fence, partition))
+    }
+
+    /// Whether `times` speaks for all rows below the mask's fence.
+    pub(crate) fn is_all_probed(&self, fence: &[Offset]) -> bool {
+        self.probed == fence
+    }
+}
+
+impl Table {
+    /// The time in which a deletion can find rows, given the times of the `matches` that a query of this version sees.
+    /// It includes the time of rows that no query sees but that files still hold: replaced rows, which a rollback
+    /// brings back, and expired ones, which a longer retention may.
+    pub fn times_to_erase(&self, interval: Interval, matches: &Intervals) -> Intervals {
+        let replaced = self.masks.iter().filter(|mask| mask.is_restorable()).map(|mask| mask.interval);
+        let expired = Interval::new(Interval::ALL.from, self.expiry.visible_from);
+        let times: Intervals = matches.iter().chain(replaced).chain([expired]).collect();
+        times.intersect(&interval.into()).coarsen(MOST_INTERVALS)
+    }
+
+    /// The reach of a deletion that is being committed, and the time in which it may change an answer.
+    /// `None` if the probe is so old that the table has forgotten what has arrived since.
+    pub(crate) fn reach_of(&self, interval: Interval, probe: Probe) -> Option<(Reach, Intervals)> {
+        let Probe { read_at, times, mut spared } = probe;
+        let mut times: Vec<_> = times.iter().collect();
+        let (mut probed, mut times_in_tails) = (self.fence(), Vec::new());
+        for change in self.changes.after(read_at)?.filter(|change| !change.only_removes) {
+            match &change.appended {
+                Some((partition, offsets)) if offsets.start >= self.tails[partition.0 as usize].cut => {
+                    let first_unseen = &mut probed[partition.0 as usize];
+                    *first_unseen = offsets.start.min(*first_unseen);
+                    times_in_tails.extend(change.spans.iter());
+                }
+                // Rows that are in the timeline already may have lost their offsets, so they count by their time.
+                _ => times.extend(change.spans.iter()),
+            }
+        }
+        let bounded = |times: Intervals| times.intersect(&interval.into()).coarsen(MOST_INTERVALS);
+        let times = bounded(times.into_iter().collect());
+        let changed = bounded(times.iter().chain(times_in_tails).collect());
+        spared.sort_unstable();
+        Some((Reach { times, spared, probed }, changed))
+    }
+}
+
+/// Joins the conditions that list values of the same expression, so that a thousand erasures are one test of a row.
+pub(crate) fn join_lists(hidden: Vec<Hidden>) -> Vec<Hidden> {
+    let (mut lists, mut others) = (Vec::<Hidden>::new(), Vec::new());
+    for next in hidden {
+        let Filter::In(expr, values) = &next.filter else {
+            others.push(next);
+            continue;
+        };
+        // Masks come in the order of their commits, so a list with the same fence is most likely the last.
+        let mut alike =
+            lists.iter_mut().rev().filter(|list| (list.interval, list.below) == (next.interval, next.below));
+        let list = alike.find_map(|list| match &mut list.filter {
+            Filter::In(listed, list) if listed == expr => Some(list),
+            _ => None,
+        });
+        match list {
+            Some(list) => list.extend_from_slice(values),
+            None => lists.push(next),
+        }
+    }
+    for list in &mut lists {
+        if let Filter::In(_, values) = &mut list.filter {
+            values.sort_unstable();
+            values.dedup();
+        }
+    }
+    lists.extend(others);
+    lists
+}

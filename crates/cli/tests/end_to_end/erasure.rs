@@ -1,0 +1,66 @@
+//! A deletion costs only what it touches.
+
+use crate::support::{
+    Mode, Site, eventually,
+    rows::{DAY, NEW_YEAR},
+};
+use serde_json::{Value, json};
+
+const UNCACHED: Mode = Mode::ALL[1];
+const BY_FLAG: &str = "SELECT flag, COUNT(*) FROM t GROUP BY 1 ORDER BY 1 NULLS FIRST";
+const ROWS_A_FILE: usize = 4_000;
+
+fn erase(site: &mut Site, name: &str) {
+    let condition = format!("name = '{name}'");
+    site.succeed(&["table", "delete", "t", "--where", &condition, "--yes"]);
+    site.reference.execute(&format!("DELETE FROM log WHERE {condition}"));
+}
+
+fn files(site: &Site, condition: &str) -> Vec<Vec<Value>> {
+    site.rows(&format!("SELECT segment FROM sys.segments WHERE {condition} ORDER BY 1"))
+}
+
+fn await_purge(site: &mut Site) {
+    eventually("every mask has been applied", || site.number("SELECT COUNT(*) FROM sys.masks") == 0);
+    site.settle();
+    site.agree();
+}
+
+#[test]
+fn a_deletion_rewrites_only_the_files_that_hold_a_match() {
+    let summaries = json!([{"by": ["flag"], "aggregates": ["COUNT(*)"]}]);
+    let spec = json!({"indexes": [], "tuning": "off", "summaries": summaries});
+    let mut site = Site::start(spec, &["--compaction", "false"]);
+    // The files all cover the same time, so time alone does not tell which of them has a match.
+    for file in 0..3 {
+        let mut rows = site.dice.rows_within(ROWS_A_FILE, NEW_YEAR, NEW_YEAR + DAY);
+        if file == 0 {
+            for (row, name) in rows.iter_mut().zip(["first", "second"]) {
+                (row["name"], row["__time"]) = (json!(name), json!(NEW_YEAR + DAY / 2));
+            }
+        }
+        site.load(&rows);
+    }
+    site.settle();
+    let (all_before, raw_before) = (files(&site, "TRUE"), files(&site, "origin = 'load'"));
+    let rows_read = |site: &mut Site| {
+        site.compare(BY_FLAG, UNCACHED).unwrap();
+        site.ask(BY_FLAG, UNCACHED).1["stats"]["rows_read"].as_u64().unwrap()
+    };
+    let from_summaries = rows_read(&mut site);
+
+    erase(&mut site, "nobody");
+    assert_eq!(rows_read(&mut site), from_summaries);
+    await_purge(&mut site);
+    assert_eq!(files(&site, "TRUE"), all_before);
+
+    for name in ["first", "second"] {
+        erase(&mut site, name);
+        site.compare(BY_FLAG, UNCACHED).unwrap();
+        let plan = json!(site.rows(&format!("EXPLAIN {BY_FLAG}"))).to_string();
+        assert!(plan.contains("summary by (flag)"), "the summary should stay in use: {plan}");
+        site.agree();
+    }
+    await_purge(&mut site);
+    assert_eq!(files(&site, "origin = 'load'").len(), raw_before.len() - 1);
+}

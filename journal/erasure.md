@@ -1,0 +1,58 @@
+# A deletion is probed before it is committed
+
+## The problem
+
+A mask was judged by its interval alone. `{"where": "user_id = -1"}` matches no row, yet it rewrote all 499 MB of a table of 20 million rows
+and all 172 MB of its summaries, which were out of use meanwhile. Each further deletion did so again, and each dropped every cached partial.
+
+## The options
+
+Only the third was built. The first two were rejected on paper.
+
+1. **A purge that writes nothing if it finds nothing.** It saves the bytes, but summaries are still distrusted until it has run.
+2. **Jobs that probe after the commit**, and record for each file what they found. A deletion holds from its commit, so until its probe has ended no summary
+   in its interval can be used. With one request after another some deletion is always in that state, and summaries are off for the whole run. The
+   findings would also have to follow files through compactions and summary jobs that are under way.
+3. **The broker probes before the commit.** The mask is born knowing its *reach*: the minutes that hold a match, and the files in those minutes that
+   have none. It never changes, so the existing reasoning about jobs that race with masks stays true, and no new job or message is needed.
+
+The price of the third is that a request takes as long as a count of its rows, and that there is a gap between probe and commit.
+
+## Closing the gap
+
+The catalog already lists its recent changes for the brokers' caches. The commit goes through those since the probe's version:
+
+- Events that are still in the tail are covered by offset, from the first that the probe did not see up to the fence. Covering them by their time would be
+  simpler, but a few late events make a checkpoint's time span months, and all files of those months would be rewritten.
+- Loads, rollbacks and events that have been handed off are covered by their time, since compaction may have merged them already.
+- Other deletions are passed over. Otherwise concurrent deletions would inherit each other's reach.
+
+Rows that the probe cannot see but that files still hold, because they are replaced or expired, count as matches by their time. The first draft left out the
+time that expiry has made final. No answer would have been wrong, but an erased value would have stayed in a file that straddles the horizon.
+
+## Measured
+
+`examples/adx` with 20 million rows over a year, on one machine that was busy with other work, one run each. `scripts/erase-users URL` erases 1,000 users
+(1,227 rows), one request each at 20 a second, while 200 dashboards send 100 queries a second. Nothing was streamed, and the windows did not slide.
+The aim was a billion rows, so this is a fiftieth of that. Between the two versions files also became smaller, and other things faster.
+
+| | Before (465df4a) | With probes |
+|---|---|---|
+| One deletion that matches nothing: raw rows and summaries written | 499 and 172 MB | 0 and 0 |
+| Rows read by each query meanwhile | 110,836 | 0: all stayed cached |
+| 1,000 users: raw files written, of 13 | 418, or 11,727 MB | 13, or 441 MB |
+| Summaries written, of 13 | 172, or 1,477 MB | 65, or 358 MB |
+| Dashboards' median and p99, without deletions | 2.6 and 12 ms | 3.9 and 22 ms |
+| The same, until all was purged | 5,116 and 28,931 ms | 3.6 and 31 ms |
+| Rows read by each query | 734,039 | 546,229 |
+| From the first request until no mask was left | 80 s | 58 s |
+
+A thousand users are in every file, so one pass over the table is the least possible. The rows read are the weak figure. A user's row spoils a whole bucket
+of the finest level that pays, and 200 deletions between two renewals spoil a good part of a year. Long windows then also lose their cached partial at every
+deletion. With fifty times the rows, such a rate of requests may well break the dashboards' limit; a list of users in one request would not be repeated so often.
+
+## Left open
+
+- Sums and counts could be corrected by subtracting the erased rows, which would keep a spoiled bucket in use. Extremes and sketches cannot.
+- A probe that takes over 20 s falls back on the old behaviour. A probe that runs as a long query would suit very large and cold tables.
+- The probe reads as a query does, not through checked copies as jobs do. Bits that rot at that moment could make it miss a row for good.
