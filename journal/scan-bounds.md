@@ -36,3 +36,11 @@ A broker gives a scan up once two nodes in a row have gone while they had the sa
 (`broker/src/quarantine.rs`). We first thought of counting any two failures. That would fail queries whenever both holders of a piece die together,
 where reading from deep storage now saves them. So the second node must have answered a ping after the first had gone.
 The first attempt still reaches all the nodes that a query needs at once, and each broker learns for itself.
+
+## Binding is work too
+
+We took binding a filter to a file to be free, since it only searches dictionaries. The [hostile audit](hostile-audit.md) showed otherwise once strings
+were compressed: each probe of a search decodes a value, and a long `IN` over values of a megabyte kept all of a server's threads for over 20 s, long
+after its query had ended. Now every probe is charged to the thread's work budget. In a lane, binding stops when nobody waits for it. On the caller's thread
+and in the estimate of a scan's cost, work that passes a small budget is dropped and left to the lanes. An `IN` whose searches would take over 20 ms
+is tested row by row instead.

@@ -10,6 +10,7 @@ use baton_segment::{BLOCK, Column, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
     scan::{Expr, Filter, Function, Output, Scan},
+    work_budget,
 };
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ const LANE_WORK: [Duration; 2] = [Duration::from_micros(300), Duration::from_mil
 /// Sections up to this size are checked so quickly, when first read, that any thread may do it.
 const SMALL_SECTION_ROWS: usize = 1 << 16;
 const SAMPLED_INPUTS: usize = 8;
+/// What binding and trying out the filter on one input may take, in the steps of [`work_budget`].
+const STEPS_PER_SAMPLE: u64 = 2 << 20;
 const SAMPLED_ZONES: usize = 64;
 const SAMPLED_BLOCKS: usize = 4;
 /// The share of rows that is taken to be selected where nothing can be sampled.
@@ -169,10 +172,11 @@ impl<'a> Tariff<'a> {
             if weight == 0.0 {
                 continue;
             }
-            let (left, rows) = match self.can_select(input) {
-                true => sample(&mut Selector::new(input, &input.scan(self.scan)?.filter, StepBudget::of(0))?),
-                false => (1.0, BLIND_SHARE * BLOCK as f64),
+            let look = || -> Result<_> {
+                Ok(sample(&mut Selector::new(input, &input.scan(self.scan)?.filter, StepBudget::of(0))?))
             };
+            let sampled = self.can_select(input).then(|| work_budget::within(STEPS_PER_SAMPLE, look).ok()).flatten();
+            let (left, rows) = sampled.transpose()?.unwrap_or((1.0, BLIND_SHARE * BLOCK as f64));
             blocks += weight * left;
             selected += weight * left * rows;
             groups = groups.max(self.most_groups(input.section()?));

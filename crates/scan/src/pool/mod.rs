@@ -31,6 +31,7 @@ use admission::Backlog;
 use baton_types::{
     ThreadUsage,
     scan::{Expr, Function, Grouping, Output, Scan, Sieve, Standing, Trial},
+    work_budget,
 };
 use cost::Tariff;
 use disk::Disk;
@@ -53,6 +54,8 @@ use tokio::sync::oneshot;
 const ON_CALLER: Duration = Duration::from_micros(250);
 /// At worst, that is, with every string as long as the longest, it may run there this many times as long.
 const WORST_ON_CALLER: u32 = 16;
+/// What searches of dictionaries and functions may take there, in the steps of [`work_budget`].
+const STEPS_ON_CALLER: u64 = 8 << 20;
 /// All threads' steps together, before their memory has been counted, take at most this part of the pool's memory.
 /// One step takes at most the second part of its scan's.
 const STEPS_IN_POOL: usize = 4;
@@ -289,7 +292,10 @@ impl Pool {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
                 let (tariff, cpu_before) = (Tariff::new(&scan), ThreadUsage::cpu_time());
-                let (first, mut done) = start(&scan, &inputs, &hashes, tariff, step, limits)?;
+                let start_on = |inputs| start(&scan, inputs, &hashes, tariff, step, limits);
+                // Nothing can stop this thread, so work that turns out to be long is dropped and left to the lanes.
+                let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
+                let (first, mut done) = started.unwrap_or_else(|_| start_on(&[]))?;
                 done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
                 Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default()))
             }
@@ -341,7 +347,7 @@ fn contained<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
 async fn contained_lane<T>(lane: impl Future<Output = Result<T>>, is_wanted: impl Fn() -> bool) -> Result<T> {
     let mut lane = pin!(lane);
     let slice = |context: &mut Context| match baton_types::panics::contain(|| {
-        baton_types::work_budget::watched(&is_wanted, || lane.as_mut().poll(context))
+        work_budget::watched(&is_wanted, || lane.as_mut().poll(context))
     }) {
         Ok(polled) => polled,
         Err(message) => Poll::Ready(Err(ScanError::Panicked(message))),

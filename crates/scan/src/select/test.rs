@@ -15,8 +15,9 @@ use crate::{
 };
 use baton_segment::{BLOCK, Column, Mask, vectorized};
 use baton_types::{
-    Value,
+    QueryError, Value,
     scan::{Expr, Filter},
+    work_budget,
 };
 use smallvec::SmallVec;
 use std::{
@@ -91,6 +92,7 @@ impl Verdicts {
 
 impl<'a> Test<'a> {
     pub fn bind(filter: &'a Filter, columns: Columns<'a>) -> Result<Self> {
+        keep_binding()?;
         let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, columns));
         let (value, check) = match filter {
             Filter::All(parts) => return Self::all(each(parts)),
@@ -161,8 +163,11 @@ impl<'a> Test<'a> {
 
     fn any_of(column: &'a Column, values: &[Value]) -> Result<Self> {
         let mut keys = SmallVec::<[i64; 4]>::new();
-        for key in values.iter().filter_map(|value| column.key_of(value)) {
-            if column.may_contain(key)? {
+        for value in values {
+            keep_binding()?;
+            if let Some(key) = column.key_of(value)
+                && column.may_contain(key)?
+            {
                 keys.push(key);
             }
         }
@@ -356,13 +361,17 @@ impl<'a> Test<'a> {
     }
 }
 
+/// Fails if the searches of dictionaries so far have used up the thread's budget, or if nobody waits for the scan.
+fn keep_binding() -> Result<()> {
+    const STEPS_PER_CONDITION: usize = 100;
+    Ok(work_budget::spend(STEPS_PER_CONDITION).map_err(QueryError::from)?)
+}
+
 /// Whether looking up all `values` in a column's dictionary takes less than a step may. It is done while binding, which
-/// cannot be stopped. Otherwise each row's value is looked up among them.
+/// keeps its thread until it is over. Otherwise each row's value is looked up among them.
 fn are_quickly_found(column: &Column, values: &[Value]) -> bool {
     const MOST_NANOS: usize = 20_000_000;
-    let dictionary = column.dictionary();
-    let probes = values.len() * (dictionary.len().max(1).ilog2() as usize + 2);
-    probes.saturating_mul(dictionary.decoding_nanos()) <= MOST_NANOS
+    values.len().saturating_mul(column.dictionary().search_nanos()) <= MOST_NANOS
 }
 
 /// The bits of `among` that pass.

@@ -12,6 +12,7 @@ mod symbols;
 mod tests;
 
 use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLACK};
+use baton_types::work_budget;
 use bytes::Bytes;
 use ids::Ids;
 use pages::Pages;
@@ -129,6 +130,15 @@ impl Dictionary {
         if matches!(self.encoding, Encoding::Pages(_)) { pages::decoding_nanos(self.longest()) } else { 0 }
     }
 
+    /// Roughly the nanoseconds that finding one value takes.
+    pub fn search_nanos(&self) -> usize {
+        const PROBE_NANOS: usize = 4;
+        const BYTES_PER_NANO: usize = 4;
+        let (probes, usual_bytes) =
+            (self.len().max(1).ilog2() as usize + 2, self.expanded_bytes as usize / self.len().max(1));
+        probes * (PROBE_NANOS + self.decoding_nanos() + usual_bytes / BYTES_PER_NANO)
+    }
+
     /// Appends the value of each of `codes` to `to`, and replaces the code with the length of `to` after that.
     /// The codes may come in any order. Many at once are much faster, since they wait for memory together.
     pub fn gather(&self, codes: &mut [i64], to: &mut Vec<u8>) {
@@ -179,7 +189,8 @@ impl Dictionary {
         value
     }
 
-    /// Lends a plain value, and decodes any other into `buffer`.
+    /// Lends a plain value, and decodes any other into `buffer`. That is charged to the thread's [`work_budget`]. A search
+    /// goes on to its end whatever the budget says, so whoever makes many of them asks it in between.
     #[inline]
     fn read<'a>(&'a self, code: u32, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         if let Encoding::Plain(plain) = &self.encoding {
@@ -187,6 +198,7 @@ impl Dictionary {
         }
         buffer.clear();
         self.gather(&mut [code.into()], buffer);
+        _ = work_budget::spend(self.decoding_nanos() + buffer.len());
         buffer
     }
 
