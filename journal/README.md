@@ -41,7 +41,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
-| [top-n](top-n.md), [having](having.md) | Exact answers over very many groups |
+| [many-groups](many-groups.md) | Exact answers over very many groups, in one pass that is partitioned by hash |
+| [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
 | [wire](wire.md) | Our own frames against gRPC |
@@ -55,7 +56,9 @@ One file for each key decision: the problem, the options with their numbers, and
 | [hostile-audit](hostile-audit.md) | The audit meets hostile clients, and services that misbehave |
 | [bugs](bugs.md) | What they found |
 
-## The six trade-offs that were built both ways
+## The trade-offs that were built both ways
+
+In the first round:
 
 | | Question | Chosen | The loser's commit |
 |---|---|---|---|
@@ -66,5 +69,13 @@ One file for each key decision: the problem, the options with their numbers, and
 | 5 | [Which replica, and when to hedge](scale-out.md) | Affinity, with hedges | 287cfa4 |
 | 6 | [The checkpoint interval](tail.md) | 1 s | A setting |
 
-Also [our own frames, or gRPC](wire.md): ours; baf00cf has both. And [checked budgets, or a process that can be killed](runaway-queries.md):
-the process, with budgets for small work; 116a17d has both.
+Also [our own frames, or gRPC](wire.md): ours; baf00cf has both.
+
+In the second:
+
+| | Question | Chosen | The loser's commit |
+|---|---|---|---|
+| 1 | [Many groups in several passes, or in one that is partitioned](many-groups.md) | One pass, after the sieve | 465df4a |
+| 2 | [Strings as symbols, or in compressed pages](compression.md) | For each column, whichever pays | e74c874 |
+| 3 | [An index, or a second copy in another order](tuning-mechanisms.md) | By the share of rows that a filter picks | Both are kept |
+| 4 | [Checked budgets, or a process that can be killed](runaway-queries.md) | The process, with budgets for small work | 116a17d |

@@ -1,5 +1,7 @@
 # `HAVING` over more groups than fit in memory
 
+*The passes described here have since been replaced by [one partitioned pass](many-groups.md). Their code is in 465df4a.*
+
 **The problem.** Only a top-N or a COUNT(DISTINCT) could be [split](top-n.md). `HAVING` runs at the broker, above a scan of all the groups, so
 `GROUP BY user HAVING COUNT(*) > 100` was refused however few users passed. The [audit](audit.md) failed on four such queries; its form is
 `HAVING COUNT(*) >= 2 ORDER BY ... LIMIT n`, where millions may pass and only the limit makes the result small.

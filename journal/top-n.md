@@ -1,5 +1,8 @@
 # Exact top-N and COUNT(DISTINCT) over very many groups (trade-off 3)
 
+*The passes described here have since been replaced by [one partitioned pass](many-groups.md). Their code, and the example that
+measured them, are in 465df4a.*
+
 A node's partial takes 50 to 130 bytes for each group, so 100 million groups need ten times the 1 GiB that a query may have.
 Keeping each node's or each file's best is wrong when the winners win no file. Until this change such queries were refused.
 
