@@ -70,7 +70,7 @@ paths:
       parameters: [{name: tuned_layout, in: query, schema: {type: boolean, default: false}}]
       responses: &table_reply {"200": {description: A table file, content: *table_file}, default: *error}
     put:
-      summary: Changes a table. A shorter retention needs `confirm`, and a dry run counts the rows that would expire
+      summary: Changes a table. A shorter retention or `keep.raw` needs `confirm`, and a dry run counts the rows that would go
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: confirm, in: query, schema: {type: boolean, default: false}}
@@ -290,7 +290,7 @@ components:
         application/json:
           schema:
             type: object
-            properties: {version: *integer, rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string}
+            properties: {version: *integer, rows: *integer, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string}
     Error:
       description: api.md lists the codes and their statuses
       content:
@@ -341,7 +341,7 @@ components:
         chunk: {type: string, default: 10m}
         replicas: {type: integer, default: 2}
         retention: *string
-        keep: {type: object, properties: {local: *string}}
+        keep: {type: object, properties: {local: *string, raw: *string}}
         sort_by: &strings {type: array, items: *string}
         indexes: *strings
         summaries:
@@ -396,6 +396,8 @@ components:
               too_old: *integer
               expired_before: *optional
               deleted_before: *optional
+              closed_before: *optional
+              rolled_up_before: *optional
               under_replicated: *integer
               jobs_due: *integer
               loads: *integer

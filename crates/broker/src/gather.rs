@@ -10,6 +10,7 @@ use crate::{
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
     route::{Errand, Target, mix, route},
+    rows_gone,
     shapes::ShapeKind,
     trace::Trace,
     way::Way,
@@ -171,6 +172,9 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn read(&self, plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
+        if !plan.gone.is_empty() {
+            return Err(rows_gone::error(self.table, self.scan, &plan.gone));
+        }
         if plan.is_empty() {
             return Ok(Replies::default());
         }
@@ -257,7 +261,7 @@ impl<'a> Round<'_, 'a> {
     }
 
     /// A tail's rows are also in its files, a summary's in its children, and a copy's in its host.
-    /// A raw file's are nowhere else.
+    /// Those of a raw file or of a rolled-up leaf are nowhere else.
     async fn fall_back(&self, stranded: Vec<Errand<'a>>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for errand in stranded {
@@ -266,10 +270,10 @@ impl<'a> Round<'_, 'a> {
                     let files = self.reader.table.tail_files(tail);
                     others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
                 }
-                (Piece::File(piece), Some(part)) if part.is_summary() => {
+                (Piece::File(piece), Some(part)) if part.is_derived() => {
                     let Reader { table, scan, .. } = *self.reader;
                     let parts = table.plan_below(part, scan, &piece.intervals, |it| self.reader.answers(it));
-                    others.extend(self.reader.errands(Plan { parts, tails: Vec::new() }));
+                    others.extend(self.reader.errands(Plan { parts, ..Plan::default() }));
                 }
                 _ => lost.push(errand),
             }

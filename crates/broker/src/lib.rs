@@ -16,6 +16,7 @@ mod probe;
 mod quarantine;
 mod reuse;
 mod route;
+mod rows_gone;
 mod shapes;
 mod system;
 mod trace;
@@ -257,7 +258,9 @@ impl Broker {
                         let (tables, stats) = pinned.outcome();
                         return Ok(Answer { value, missing, as_of: AsOf { now, catalog, tables }, stats: Some(stats) });
                     }
-                    Err(QueryError::Missing(more)) if options.allow_partial && round < PARTIAL_ROUNDS => {
+                    Err(QueryError::Missing(more) | QueryError::RowsGone(more))
+                        if options.allow_partial && round < PARTIAL_ROUNDS =>
+                    {
                         missing.extend(more);
                     }
                     Err(error) => return Err(error),
@@ -292,7 +295,7 @@ impl Broker {
         let reader = Reader::new(self, catalog, table, &scan, QueryOptions::new(QueryId(self.env.random())));
         let parts = parts.iter().filter_map(|id| table.timeline.get(*id));
         let plan =
-            Plan { parts: table.plan_parts(parts, &scan, &table.retained().into(), |_| false), tails: Vec::new() };
+            Plan { parts: table.plan_parts(parts, &scan, &table.retained().into(), |_| false), ..Plan::default() };
         let way = Way::first(&scan);
         let replies =
             timeout(QueryOptions::LONGEST, reader.read(plan, &way)).await.map_err(|_| QueryError::Deadline)??;

@@ -1,6 +1,8 @@
 //! One query's view of the cluster: one catalog version, one `NOW()`.
 
-use crate::{Broker, QueryOptions, Stats, exchange::GroupBy, gather::Reader, system, trace::Trace, tuning::Recording};
+use crate::{
+    Broker, QueryOptions, Stats, exchange::GroupBy, gather::Reader, rows_gone, system, trace::Trace, tuning::Recording,
+};
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
@@ -115,6 +117,11 @@ impl Snapshot for Pinned {
         let rows = match rows {
             Ok(rows) if scan.stages.is_empty() => Ok(rows),
             Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
+            // The cache reads a window in parts, and the error is only of the first that failed.
+            Err(QueryError::RowsGone(missing)) => {
+                let named = missing.iter().map(|missing| missing.interval).collect();
+                Err(rows_gone::error(reader.table, &scan.scan, &reader.plan(&intervals).gone.union(&named)))
+            }
             failed => failed,
         };
         let is_too_large = matches!(rows, Err(QueryError::TooLarge(_)));

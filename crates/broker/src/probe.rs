@@ -64,9 +64,12 @@ impl<'a> Search<'a> {
         let minute = Level::Minute.grain();
         let output = Output::Groups { keys: vec![Expr::TimeFloor(minute.clone())], aggregates: Vec::new() };
         let scan = Arc::new(Scan { filter: filter.clone(), output, top: None, sieve: None });
-        let rows = self.read(&scan, self.table.plan(&scan, &self.interval.into(), |_| false)).await?;
+        let mut plan = self.table.plan(&scan, &self.interval.into(), |_| false);
+        // Rolled-up leaves are not searched, so all their time counts as having a match.
+        let rolled_up = std::mem::take(&mut plan.gone);
+        let rows = self.read(&scan, plan).await?;
         let starts = rows.column(0).as_primitive::<TimestampMillisecondType>().values();
-        Ok(starts.iter().map(|start| minute.bucket(*start)).collect())
+        Ok(starts.iter().map(|start| minute.bucket(*start)).chain(rolled_up.iter()).collect())
     }
 
     /// Among the raw files that touch `times`. A file that cannot be asked counts as having a match.

@@ -2,7 +2,7 @@
 
 use crate::way::Way;
 use baton_catalog::{Plan, Table};
-use baton_types::{ChoiceId, Interval, Level, NodeId, SummaryId};
+use baton_types::{ChoiceId, Interval, Intervals, Level, NodeId, SummaryId};
 use baton_wire::RowsRead;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -48,6 +48,7 @@ pub(crate) struct Trace {
     sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
+    gone: Intervals,
     summaries: BTreeMap<(SummaryId, Option<Level>), u64>,
     read: RowsRead,
     nodes: Vec<NodeId>,
@@ -55,6 +56,7 @@ pub(crate) struct Trace {
 
 impl Trace {
     pub fn planned(&mut self, plan: &Plan) {
+        self.gone = self.gone.union(&plan.gone);
         self.tails += plan.tails.len() as u64;
         for part in &plan.parts {
             match part.summary() {
@@ -121,7 +123,7 @@ impl Trace {
             self.sieve.map(|(open, all)| format!("sieve: groups made in {open} of {all} buckets, the rest bounded")),
         );
         for ((id, level), pieces) in &self.summaries {
-            let summary = table.physical.summary(*id).map(|it| it.definition.to_string()).unwrap_or_default();
+            let summary = table.definition_of(*id).map(ToString::to_string).unwrap_or_default();
             let level = level.map(|level| format!(" per {}", level.name())).unwrap_or_default();
             lines.push(format!("{summary}{level}: {pieces} pieces"));
         }
@@ -129,6 +131,9 @@ impl Trace {
             self.summaries_read().into_iter().filter_map(|id| table.physical.choices.notes.note(&ChoiceId::Summary(id)))
         {
             lines.push(format!("chosen by tuning: {}", note.reason));
+        }
+        if !self.gone.is_empty() {
+            lines.push(format!("rows gone: {}", self.gone));
         }
         lines.push(format!("raw: {} files, {} tails", self.raw_files, self.tails));
         if ran {

@@ -81,6 +81,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         wanted: &Intervals,
         planned: &mut Vec<PlannedPart<'a>>,
     ) -> Option<(&'a Part, Intervals)> {
+        assert!(!part.is_rolled_up(), "a leaf has nothing below it to supply what it cannot");
         if self.is_pruned(part, wanted) {
             return None;
         }
@@ -247,7 +248,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
 
     /// An interval around all summary buckets, up to a day long, that the window touches.
     fn summarised_window(&self) -> Interval {
-        let roots = self.table.timeline.children(None, self.window).filter(|part| part.is_summary());
+        let roots = self.table.timeline.children(None, self.window).filter(|part| part.is_derived());
         let spans: Intervals = roots.map(|part| part.file.spans.hull().intersect(self.window)).collect();
         spans.widen(&Level::Day.grain()).hull()
     }

@@ -55,7 +55,7 @@ pub enum Op {
     },
     /// Goes before the ops of a request that has a client's key, so that they are refused if the key has been used.
     Receipt(Receipt),
-    /// Starts a clock at this wall time for each table that has a retention and no clock. The coordinator puts it after
+    /// Starts a clock at this wall time for each table whose rows age and that has no clock. The coordinator puts it after
     /// every op that declares a table, so no version has a retention that is not yet in force.
     StartClocks(Millis),
 }
@@ -182,6 +182,12 @@ pub enum TableOp {
     UpdateIfUnchanged {
         declared_at: Version,
         spec: Arc<TableSpec>,
+    },
+    /// Swaps raw parts and leaves for at most one leaf, and raw files with the rows that are not rolled up.
+    RollUp {
+        read_at: Version,
+        inputs: Vec<FileId>,
+        outputs: Vec<PartFile>,
     },
 }
 

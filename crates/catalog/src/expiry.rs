@@ -10,10 +10,12 @@
 
 use crate::{
     Cause, Mask, PacedClock, Reach, Refusal, Table,
+    closing::midnight_before,
     commit::{Step, require},
 };
-use baton_types::{Interval, Millis, PartFile, Span, TableSpec, scan::Filter, time};
+use baton_types::{Interval, Millis, PartFile, Span, TableSpec, Version, scan::Filter, time};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// The undo period is timed in this many steps, so rows may be kept longer than it by one of them.
 const UNDO_STEPS: Millis = 32;
@@ -69,16 +71,31 @@ impl Default for Expiry {
     }
 }
 
-/// Where the retained time starts at the time `now`. Whole chunks expire.
-pub fn retained_from(spec: &TableSpec, now: Millis) -> Millis {
-    horizon_of(spec.retention, spec, now)
+/// What says where a table's horizons may stand.
+#[derive(Clone, Copy)]
+struct Rules<'a> {
+    spec: &'a TableSpec,
+    /// The end of the last closed day.
+    closed_end: Millis,
 }
 
-/// The start of the chunk that has the time `age` before `now`.
-fn horizon_of(age: Option<Span>, spec: &TableSpec, now: Millis) -> Millis {
-    let Some(age) = age else { return Interval::ALL.from };
-    let oldest = now.saturating_sub(age.0).clamp(Interval::ALL.from, Interval::ALL.to);
-    (oldest - oldest.rem_euclid(spec.chunk.0)).max(Interval::ALL.from)
+impl Rules<'_> {
+    /// Where the retained time starts at the time `now`. Whole chunks expire.
+    fn retained_from(self, now: Millis) -> Millis {
+        self.sparing_closed_days(self.horizon_of(self.spec.retention, now))
+    }
+
+    /// The start of the chunk that has the time `age` before `now`.
+    fn horizon_of(self, age: Option<Span>, now: Millis) -> Millis {
+        let Some(age) = age else { return Interval::ALL.from };
+        let oldest = now.saturating_sub(age.0).clamp(Interval::ALL.from, Interval::ALL.to);
+        (oldest - oldest.rem_euclid(self.spec.chunk.0)).max(Interval::ALL.from)
+    }
+
+    /// A day that is closed, or that may yet close, expires whole, since its summaries cannot lose a part of it.
+    fn sparing_closed_days(self, horizon: Millis) -> Millis {
+        if self.spec.keep.raw.is_some() || horizon < self.closed_end { midnight_before(horizon) } else { horizon }
+    }
 }
 
 impl Expiry {
@@ -87,12 +104,7 @@ impl Expiry {
         Tick { revision: self.revision, clock, undo }
     }
 
-    /// Whether the tick would do more than record the time.
-    pub fn is_changed_by(&self, tick: Tick, spec: &TableSpec) -> bool {
-        Self { clock: self.clock, revision: self.revision, ..self.after(tick, spec) } != *self
-    }
-
-    fn after(&self, Tick { clock, undo, .. }: Tick, spec: &TableSpec) -> Self {
+    fn after(&self, Tick { clock, undo, .. }: Tick, rules: Rules) -> Self {
         let (mut next, measured) = (self.clone(), clock.measured());
         // What this very tick hides is timed from the next one, since its commit is later than its clock.
         let timed_before = self.hidden.last().map_or(self.kept_from, |last| last.before);
@@ -100,7 +112,7 @@ impl Expiry {
         if is_new_step && timed_before < self.accepted_from {
             next.hidden.push(HiddenSince { before: self.accepted_from, measured });
         }
-        next.follow(Some(clock), spec);
+        next.follow(Some(clock), rules);
         let ripe = next.hidden.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
         if let Some(newest_ripe) = next.hidden.drain(..ripe).next_back() {
             next.kept_from = newest_ripe.before;
@@ -109,12 +121,12 @@ impl Expiry {
     }
 
     /// Puts the horizons where this clock and retention have them.
-    fn follow(&mut self, clock: Option<PacedClock>, spec: &TableSpec) {
+    fn follow(&mut self, clock: Option<PacedClock>, rules: Rules) {
         self.revision = self.revision.wrapping_add(1);
-        self.clock = clock.filter(|_| spec.needs_clock());
-        let local_from = |clock: PacedClock| horizon_of(spec.keep.local, spec, clock.reversible_now());
+        self.clock = clock.filter(|_| rules.spec.needs_clock());
+        let local_from = |clock: PacedClock| rules.horizon_of(rules.spec.keep.local, clock.reversible_now());
         self.local_from = self.clock.map_or(Interval::ALL.from, local_from);
-        let horizon = |now: Option<Millis>| now.map_or(Interval::ALL.from, |now| retained_from(spec, now));
+        let horizon = |now: Option<Millis>| now.map_or(Interval::ALL.from, |now| rules.retained_from(now));
         self.visible_from = horizon(self.clock.map(PacedClock::reversible_now));
         self.accepted_from = horizon(self.clock.map(PacedClock::irreversible_now));
         self.accepted_when_declared = self.accepted_when_declared.min(self.accepted_from);
@@ -123,7 +135,7 @@ impl Expiry {
         }
         // Rows that come back get a whole undo period when they are next hidden.
         for hidden in &mut self.hidden {
-            hidden.before = hidden.before.min(self.accepted_from);
+            hidden.before = rules.sparing_closed_days(hidden.before.min(self.accepted_from));
         }
         self.hidden.dedup_by_key(|it| it.before);
         self.hidden.retain(|it| it.before > self.kept_from);
@@ -146,28 +158,58 @@ impl Table {
         Interval::new(self.expiry.kept_from, Interval::ALL.to)
     }
 
+    fn expiry_rules(&self) -> Rules<'_> {
+        Rules { spec: &self.spec, closed_end: self.closing.end() }
+    }
+
+    /// Where the retained time would start at the time `now`, if the table were declared as `spec`.
+    pub fn retained_from(&self, spec: &TableSpec, now: Millis) -> Millis {
+        Rules { spec, ..self.expiry_rules() }.retained_from(now)
+    }
+
+    /// Whether the tick would do more than record the time.
+    pub fn is_changed_by(&self, tick: Tick) -> bool {
+        let Expiry { clock, revision, .. } = self.expiry;
+        Expiry { clock, revision, ..self.expiry.after(tick, self.expiry_rules()) } != self.expiry
+            || self.is_closing_changed_by(tick)
+    }
+
+    pub fn is_closing_changed_by(&self, tick: Tick) -> bool {
+        self.closing_after_tick(tick.clock, tick.undo, Version::default()) != *self.closing
+    }
+
     pub(crate) fn start_clock(&mut self, wall: Millis, step: &mut Step) -> Result<(), Refusal> {
-        self.apply_retention(Some(PacedClock::starting_at(wall)), step)
+        let clock = Some(PacedClock::starting_at(wall));
+        self.closing = Arc::new(self.closing_at(clock, false, step.version));
+        self.apply_retention(clock, step)
     }
 
     /// After the retention, or the chunk that rounds it, has changed.
     pub(crate) fn apply_retention(&mut self, clock: Option<PacedClock>, step: &mut Step) -> Result<(), Refusal> {
         let mut next = self.expiry.clone();
-        next.follow(clock, &self.spec);
+        next.follow(clock, self.expiry_rules());
         next.accepted_when_declared = next.accepted_from;
         self.set_expiry(next, step)
     }
 
-    /// After the table has been declared anew, in place of `before`.
-    pub(crate) fn apply_ages(&mut self, before: &TableSpec, step: &mut Step) -> Result<(), Refusal> {
-        if before.retention.is_some() != self.spec.retention.is_some() {
-            // A first retention starts from a clock that its sender has confirmed, even if one was running for `keep`.
-            self.apply_retention(None, step)
-        } else if (before.retention, before.chunk) != (self.spec.retention, self.spec.chunk) {
-            self.apply_retention(self.expiry.clock, step)
+    /// After the table has been declared anew, in place of `before`. See [`Self::closing_at`] for `has_new_list`.
+    pub(crate) fn apply_ages(
+        &mut self,
+        before: &TableSpec,
+        has_new_list: bool,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        // A first retention starts from a clock that its sender has confirmed, even if one was running for `keep.local`.
+        // One that has been closing days runs on, since nobody has confirmed what a new one would close.
+        let was_closing = before.keep.raw.is_some() && self.spec.keep.raw.is_some();
+        let restarts_clock = before.retention.is_some() != self.spec.retention.is_some() && !was_closing;
+        let clock = self.expiry.clock.filter(|_| !restarts_clock);
+        self.closing = Arc::new(self.closing_at(clock, has_new_list, step.version));
+        if (before.retention, before.chunk) != (self.spec.retention, self.spec.chunk) {
+            self.apply_retention(clock, step)
         } else if before.keep != self.spec.keep {
             let mut next = self.expiry.clone();
-            next.follow(next.clock, &self.spec);
+            next.follow(clock, self.expiry_rules());
             self.set_expiry(next, step)
         } else {
             Ok(())
@@ -177,7 +219,8 @@ impl Table {
     pub(crate) fn tick(&mut self, tick: Tick, step: &mut Step) -> Result<(), Refusal> {
         let is_current = self.expiry.clock.is_some() && self.expiry.revision == tick.revision;
         require!(is_current, Stale, "the table's retention or clock has changed meanwhile");
-        self.set_expiry(self.expiry.after(tick, &self.spec), step)
+        self.closing = Arc::new(self.closing_after_tick(tick.clock, tick.undo, step.version));
+        self.set_expiry(self.expiry.after(tick, self.expiry_rules()), step)
     }
 
     fn set_expiry(&mut self, next: Expiry, step: &mut Step) -> Result<(), Refusal> {

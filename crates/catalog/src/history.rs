@@ -67,6 +67,7 @@ impl Table {
                 Invalid,
                 "a replacement covers whole chunks; put both ends of {interval} on multiples of {chunk}"
             );
+            self.require_applicable(interval, &Filter::TRUE)?;
         }
         self.loads.insert(
             id,
@@ -121,6 +122,8 @@ impl Table {
         match replace {
             None => self.changes.rewritten(step.version, files.values().flat_map(|file| file.spans.iter()).collect()),
             Some(interval) => {
+                // A day may have closed while the files were arriving.
+                self.require_applicable(interval, &Filter::TRUE)?;
                 // Of overlapping replacements the first to finish wins whole.
                 let overlaps = |load: &Load| load.replace.is_some_and(|other| other.overlaps(interval));
                 let rivals: Vec<_> = self.loads.iter().filter(|(_, load)| overlaps(load)).map(|(id, _)| *id).collect();
@@ -160,6 +163,7 @@ impl Table {
         crate::sound::filter(&filter)?;
         let interval = interval.intersect(Interval::ALL);
         require!(!interval.is_empty(), Invalid, "the interval is empty");
+        self.require_applicable(interval, &filter)?;
         let (version, at, fence) = (step.version, step.at, self.fence());
         let probed = probe.filter(|probe| probe.read_at < version && !filter.is_true());
         let probed = probed.and_then(|probe| self.reach_of(interval, probe));
@@ -185,7 +189,7 @@ impl Table {
         let Cause::Restorable { added } = &mask.cause else { unreachable!("it is restorable") };
         // Summaries made since then have the replacement in them. Older ones are right again.
         let tainted = self.timeline.descendants(None, mask.interval).into_iter();
-        let tainted = tainted.filter(|part| part.is_summary() && part.as_of >= version).map(|part| part.id());
+        let tainted = tainted.filter(|part| part.is_derived() && part.as_of >= version).map(|part| part.id());
         let unexpired = added.iter().copied().filter(|id| self.timeline.get(*id).is_some());
         let gone: Vec<_> = tainted.chain(unexpired).collect();
         gone.into_iter().try_for_each(|id| self.retire(id, step))?;
@@ -211,9 +215,9 @@ impl Table {
         let total: Vec<_> = self.masks.iter().filter(|mask| !mask.is_restorable() && mask.filter.is_true()).collect();
         let is_dead = |part: &Part| {
             // A hidden summary lives on until its children have gone.
-            let masks = total.iter().filter(|_| !part.is_summary()).filter_map(|mask| mask.over(part));
+            let masks = total.iter().filter(|_| !part.is_derived()).filter_map(|mask| mask.over(part));
             let hidden = masks.filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval);
-            let childless = part.is_summary()
+            let childless = part.is_derived()
                 && !part.is_attachment()
                 && self.timeline.children(Some(part.id()), Interval::ALL).next().is_none();
             childless || part.file.spans.subtract(&hidden.chain([expired]).collect()).is_empty()
@@ -230,7 +234,7 @@ impl Table {
             && self.timeline.descendants(None, window).iter().all(|part| mask.over(part).is_none())
     }
 
-    /// Whether a raw part must keep its rows apart from those of others, if it was read at `read_at`.
+    /// Whether a raw part or a leaf must keep its rows apart from those of others, if it was read at `read_at`.
     pub fn is_frozen(&self, part: &Part, read_at: Version) -> bool {
         // Compaction forgets offsets, so it must not take in rows above a fence that it has not applied.
         let crosses = |interval: Interval, fence: &[Offset]| match &part.origin {
@@ -255,6 +259,11 @@ impl Table {
         ids.iter().map(|id| self.timeline.current(*id)).collect()
     }
 
+    /// Whether a job must carry over every one of the part's rows.
+    pub(crate) fn is_wholly_visible(&self, part: &Part) -> bool {
+        self.kept().covers(part.file.spans.hull()) && self.masks.iter().all(|mask| mask.over(part).is_none())
+    }
+
     /// Rule 6: swaps exactly the inputs, and only if all are current. Whatever was appended meanwhile stays.
     pub(crate) fn compact(
         &mut self,
@@ -271,9 +280,7 @@ impl Table {
         require!(files().all(|file| matches!(file.content, Content::Rows { .. })), Invalid, "only rows are compacted");
         let had: u64 = inputs.iter().map(|part| part.file.rows()).sum();
         let has: u64 = outputs.iter().map(PartFile::rows).sum();
-        let whole = |part: &Arc<Part>| {
-            self.kept().covers(part.file.spans.hull()) && self.masks.iter().all(|mask| mask.over(part).is_none())
-        };
+        let whole = |part: &Arc<Part>| self.is_wholly_visible(part);
         require!(has == had || has < had && !inputs.iter().all(whole), Invalid, "{had} rows went in, {has} came out");
 
         // A summary above all inputs still stands for the same rows. One above only some of them cannot.

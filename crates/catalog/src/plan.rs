@@ -44,6 +44,8 @@ impl PlannedPart<'_> {
 pub struct Plan<'a> {
     pub parts: Vec<PlannedPart<'a>>,
     pub tails: Vec<TailPiece>,
+    /// The time whose raw rows are gone, and whose summaries cannot answer. If there is any, the pieces are no answer.
+    pub gone: Intervals,
 }
 
 impl Plan<'_> {
@@ -52,7 +54,7 @@ impl Plan<'_> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.len() == 0 && self.gone.is_empty()
     }
 
     /// Adds what [`Table::plan_appended`] gave for other time, in the same version. Where a partition's new offsets are
@@ -81,16 +83,19 @@ impl Table {
     /// The pieces for a scan over `intervals`. It uses the summaries for which `answers` holds.
     pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Plan<'_> {
         let wanted = intervals.intersect(&self.retained().into());
-        let roots = self.timeline.children(None, wanted.hull());
-        let mut plan = Plan { parts: self.plan_parts(roots, scan, &wanted, answers), tails: Vec::new() };
+        let roots = self.timeline.children(None, wanted.hull()).filter(|part| !part.is_rolled_up());
+        let mut plan = Plan { parts: self.plan_parts(roots, scan, &wanted, &answers), ..Plan::default() };
+        for leaf in self.leaves(wanted.hull()) {
+            self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
+        }
         for (partition, tail) in self.partitions() {
             plan.tails.extend(tail.touching(&wanted).map(|offsets| self.tail_piece(partition, offsets, &wanted)));
         }
         plan
     }
 
-    /// The pieces for the rows in and below `tops`, none of which may be below another. Jobs plan with this too, so it
-    /// does not leave out the expired rows that can be brought back.
+    /// The pieces for the rows in and below `tops`, none of which may be below another or a rolled-up leaf. Jobs plan
+    /// with this too, so it does not leave out the expired rows that can be brought back.
     pub fn plan_parts<'a>(
         &'a self,
         tops: impl Iterator<Item = &'a Arc<Part>>,
@@ -117,7 +122,7 @@ impl Table {
         }
     }
 
-    /// The visible rows of a raw part within `wanted`, unless there are surely none.
+    /// The visible rows of a raw part or a leaf within `wanted`, unless there are surely none.
     pub fn rows_of(&self, part: &Part, wanted: &Intervals) -> Option<FilePiece> {
         let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_during(part, wanted));
         let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden };

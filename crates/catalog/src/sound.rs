@@ -58,6 +58,9 @@ fn table(table: &Table) -> Result<(), Refusal> {
     // A part that no root leads to would be left out of every answer, or be its own ancestor.
     let reached = table.timeline.descendants(None, Interval::ALL).len();
     require!(reached == table.timeline.len(), Invalid, "the parts are not a forest");
+    // Plans look for leaves only among the roots in closed days.
+    let leaves = table.timeline.iter().filter(|part| part.is_rolled_up()).count();
+    require!(table.leaves(Interval::ALL).count() == leaves, Invalid, "a rolled-up leaf is out of place");
     Ok(())
 }
 

@@ -37,6 +37,7 @@ impl Table {
         let children = self.job_inputs(read_at, covers, step)?;
         let parent = children[0].parent;
         require!(children.iter().all(|child| !child.is_attachment()), Invalid, "an attachment cannot be covered");
+        require!(children.iter().all(|child| !child.is_rolled_up()), Invalid, "a rolled-up leaf cannot be covered");
         require!(children.iter().all(|child| child.parent == parent), Stale, "the parts are no longer siblings");
         require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
         let unprofitable = self.unprofitable(tried, require_summaries(&file)?);
@@ -60,6 +61,7 @@ impl Table {
     ) -> Result<(), Refusal> {
         let host = self.job_inputs(read_at, &[host], step)?.remove(0);
         require!(!host.is_attachment(), Invalid, "an attachment cannot have attachments");
+        require!(!host.is_rolled_up(), Invalid, "a rolled-up leaf cannot have attachments");
         let built = file.as_ref().map_or(Ok(&[][..]), require_summaries)?;
         // The planner checks time zones only for the time that summary parts cover.
         let has_buckets = built.iter().any(|section| section.level.is_some());
@@ -78,7 +80,7 @@ impl Table {
         let Some(first) = parts.first() else { return Err(Refusal::Invalid("there is nothing to repack".into())) };
         let is_beside_first = |part: &Part| part.is_attachment() && part.parent == first.parent;
         require!(
-            first.is_summary() && (parts.len() == 1 || parts.iter().all(|part| is_beside_first(part))),
+            first.is_derived() && (parts.len() == 1 || parts.iter().all(|part| is_beside_first(part))),
             Invalid,
             "only one summary, or attachments of one part, can be repacked"
         );
@@ -104,7 +106,7 @@ impl Table {
     }
 
     pub(crate) fn dissolve(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
-        require!(self.timeline.current(id)?.is_summary(), Invalid, "{id} holds rows that nothing else has");
+        require!(self.timeline.current(id)?.is_derived(), Invalid, "{id} holds rows that nothing else has");
         self.retire(id, step)
     }
 }

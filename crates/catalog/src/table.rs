@@ -1,7 +1,7 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Expiry, Mask, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
+    Closing, Expiry, Mask, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
@@ -29,6 +29,7 @@ pub struct Table {
     #[serde(deserialize_with = "crate::codec::map")]
     pub loads: OrdMap<LoadId, Load>,
     pub expiry: Expiry,
+    pub closing: Arc<Closing>,
     /// The events that were not stored because they were older than the retention when they were read.
     pub too_old: u64,
     pub rejected: u64,
@@ -77,6 +78,7 @@ impl Table {
             masks: Vec::new(),
             loads: OrdMap::new(),
             expiry: Expiry::default(),
+            closing: Arc::default(),
             too_old: 0,
             rejected: 0,
             rejects: Vector::new(),
@@ -138,6 +140,7 @@ impl Table {
             TableOp::Update(spec) => {
                 require!(spec.name == self.spec.name, Invalid, "name: a table cannot be renamed");
                 self.spec.validate_change(&spec).map_err(|error| Refusal::Invalid(error.0))?;
+                let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.redeclared(&spec)?);
                 if spec.source != self.spec.source {
                     self.restart_readers();
@@ -145,7 +148,7 @@ impl Table {
                 let before = self.spec.clone();
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
                 (self.spec, self.declared_at) = (spec, step.version);
-                self.apply_ages(&before, step)
+                self.apply_ages(&before, self.summaries_to_keep() != list, step)
             }
             TableOp::UpdateIfUnchanged { declared_at, spec } => {
                 require!(
@@ -191,6 +194,7 @@ impl Table {
             }
             TableOp::Attach { read_at, host, tried, file } => self.attach(read_at, host, &tried, file, step),
             TableOp::Repack { inputs, file } => self.repack(&inputs, file, step),
+            TableOp::RollUp { read_at, inputs, outputs } => self.roll_up(read_at, &inputs, outputs, step),
             TableOp::Dissolve(id) => self.dissolve(id, step),
         }
     }

@@ -1,6 +1,8 @@
 //! A table's parts below `cut`, as a forest: raw files are the leaves, and each summary is the parent of what it covers.
 //!
-//! Any of these parts can be the host of attachments: further files that stand for exactly the same rows as it does.
+//! A summary that has outlived its raw rows is a leaf and a root at once (see `leaves`).
+//!
+//! Any of the other parts can be the host of attachments: further files that stand for exactly the same rows as it does.
 
 use crate::{Refusal, commit::require};
 use baton_types::{
@@ -48,6 +50,10 @@ pub enum Origin {
     Attached {
         rows: u64,
     },
+    /// Summaries that have taken the place of at most this many raw rows. Nothing else has them.
+    RolledUp {
+        rows: u64,
+    },
 }
 
 impl Origin {
@@ -59,6 +65,7 @@ impl Origin {
             Self::Compacted { .. } => "compaction",
             Self::Summarised { .. } => "summary",
             Self::Attached { .. } => "attachment",
+            Self::RolledUp { .. } => "rollup",
         }
     }
 }
@@ -72,9 +79,19 @@ impl Part {
         self.file.file.id
     }
 
-    /// Whether it is derived from raw rows, as second copies are too.
+    /// Whether it holds summaries or a second copy, and not raw rows.
     pub fn is_summary(&self) -> bool {
         matches!(self.file.content, Content::Summaries(_))
+    }
+
+    /// Whether it is a leaf of summaries, whose raw rows have gone.
+    pub fn is_rolled_up(&self) -> bool {
+        matches!(self.origin, Origin::RolledUp { .. })
+    }
+
+    /// Whether other parts have its rows too, so that it can be dropped and built again.
+    pub fn is_derived(&self) -> bool {
+        self.is_summary() && !self.is_rolled_up()
     }
 
     pub fn is_attachment(&self) -> bool {
@@ -92,7 +109,7 @@ impl Part {
     /// The raw rows that it holds or, when it was made, stood for.
     pub fn rows(&self) -> u64 {
         match self.origin {
-            Origin::Summarised { rows } | Origin::Attached { rows } => rows,
+            Origin::Summarised { rows } | Origin::Attached { rows } | Origin::RolledUp { rows } => rows,
             _ => self.file.rows(),
         }
     }

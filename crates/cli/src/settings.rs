@@ -192,7 +192,7 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "How long a server keeps a segment that was taken off it" release_delay: Span = release_delay,
     "How long unused files stay; keep it above the longest query and job" garbage_grace: Span = garbage_grace,
     "How long a replacement can be undone" rollback_window: Span = rollback_window,
-    "How long expired rows can be brought back, by lengthening the retention or mending the clocks" expiry_undo: Span = expiry_undo,
+    "How long expired rows can be brought back, and how long a closed day waits for its roll-up" expiry_undo: Span = expiry_undo,
     "A load that sends nothing for this long is abandoned" load_timeout: Span = load_timeout,
     "Commits between snapshots of the catalog" snapshot_every: Count = snapshot_every,
     "The most jobs at once on a server, which runs one for each four threads but at least two; 0 turns both off" job_slots: usize = job_slots,

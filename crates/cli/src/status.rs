@@ -44,6 +44,11 @@ fn describe(status: &Value) -> String {
         items(&status["tables"]).filter(|it| !it["expired_before"].is_null()),
         "name expired_before deleted_before",
     );
+    text += &section(
+        "Roll-up",
+        items(&status["tables"]).filter(|it| !it["closed_before"].is_null()),
+        "name closed_before rolled_up_before",
+    );
     for table in items(&status["tables"]) {
         let name = terminal::cell(&table["name"]);
         let columns = "partition state leader follower offsets/cut offsets/sealed offsets/saved lag reason";

@@ -203,13 +203,29 @@ async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: boo
     current.validate_change(&next).with_context(|| file.display().to_string())?;
     let expected = format!("\"{}\"", if_revision.unwrap_or(revision));
     let put = || client.request(Method::PUT, &path).header(IF_MATCH, &expected).json(&next);
-    let Some(kept) = next.retention_if_shorter_than(&current) else { return Ok(client.change(put()).await?) };
-    let count = client.send(put().query(&[("dry_run", true)])).await;
-    let rows = count.ok().and_then(|count| count["rows"].as_u64());
-    if rows != Some(0) {
-        let rows = rows.map_or("all rows".into(), |rows| terminal::count(rows, "row"));
+    let (retention, raw) = (next.retention_if_shorter_than(&current), next.keep_raw_if_shorter_than(&current));
+    if retention.is_none() && raw.is_none() {
+        return Ok(client.change(put()).await?);
+    }
+    let counts = client.send(put().query(&[("dry_run", true)])).await.unwrap_or_default();
+    let affected = |field: &str| match counts[field].as_u64() {
+        Some(0) => None,
+        Some(rows) => Some(terminal::count(rows, "row")),
+        None => Some("all rows".into()),
+    };
+    let mut consequences = Vec::new();
+    if let Some((kept, rows)) = retention.zip(affected("rows")) {
         let undo = "A longer retention brings them back until --expiry-undo has passed (a day by default).";
-        terminal::confirm(&format!("This expires {rows} older than {kept}. {undo}"), yes)?;
+        consequences.push(format!("This expires {rows} older than {kept}. {undo}"));
+    }
+    if let Some((kept, rows)) = raw.zip(affected("rolled_up_rows")) {
+        consequences.push(format!(
+            "This rolls up {rows} older than {kept}: once --expiry-undo has passed (a day by default), they are deleted \
+             for good, and only the summaries that the table file declares are left of them."
+        ));
+    }
+    if !consequences.is_empty() {
+        terminal::confirm(&consequences.join(" "), yes)?;
     }
     Ok(client.change(put().query(&[("confirm", true)])).await?)
 }

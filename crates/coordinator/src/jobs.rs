@@ -81,6 +81,7 @@ fn rules_differ(before: &Table, after: &Table) -> bool {
         || before.masks != after.masks
         || !before.loads.keys().eq(after.loads.keys())
         || before.kept() != after.kept()
+        || before.closing != after.closing
 }
 
 /// The months in which work may have become due.

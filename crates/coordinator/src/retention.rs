@@ -64,7 +64,7 @@ impl Timers {
         self.clock = Some(RunningClock { committed, current, read_at: now });
         let tick = table.expiry.tick(current, undo.as_millis() as Millis);
         let is_unrecorded = current.measured() - committed.measured() >= RECORD_CLOCK_EVERY;
-        (is_unrecorded || table.expiry.is_changed_by(tick, &table.spec)).then_some(TableOp::Tick(tick))
+        (is_unrecorded || table.is_changed_by(tick)).then_some(TableOp::Tick(tick))
     }
 
     /// The ops that end the rollback windows which have run out.
@@ -88,12 +88,13 @@ impl Timers {
     }
 }
 
-/// Whether expiry has something to commit about stored rows that needs no more time to pass.
+/// Whether expiry or `keep.raw` has something to commit about stored rows that needs no more time to pass.
 pub(crate) fn is_expiry_due(table: &Table, undo: Duration) -> bool {
-    let tick = table.expiry.clock.map(|clock| table.expiry.tick(clock, undo.as_millis() as Millis));
-    let hidden = Interval::new(table.expiry.kept_from, table.expiry.visible_from);
-    tick.is_some_and(|tick| table.expiry.is_changed_by(tick, &table.spec))
-        && table.timeline.children(None, hidden).next().is_some()
+    let Some(clock) = table.expiry.clock else { return false };
+    let tick = table.expiry.tick(clock, undo.as_millis() as Millis);
+    let has_parts = |from, to| table.timeline.children(None, Interval::new(from, to)).next().is_some();
+    table.is_changed_by(tick) && has_parts(table.expiry.kept_from, table.expiry.visible_from)
+        || table.is_closing_changed_by(tick) && has_parts(table.closing.due_before, table.closing.closed_before)
 }
 
 pub(crate) async fn expire(term: Arc<Term>) {

@@ -114,6 +114,7 @@ impl World {
                             });
                         vec![self.file(spans, Content::Summaries(sections.collect()))]
                     }
+                    Job::RollUp { .. } => unreachable!("these tables keep their raw rows"),
                     Job::Repack { sections, spans } => {
                         let part = |id| table.timeline.get(id).unwrap();
                         let sections = sections.iter().map(|it| part(it.file.id).sections()[it.section as usize]);

@@ -12,7 +12,7 @@ use baton_catalog::FilePiece;
 use baton_scan::Input;
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{EnvExt, FileLimits, FileRef, Intervals, PartFile, Reservation, TableSpec, Version, panics::contain};
-use baton_wire::{CallError, Job, JobDone, RunJob, SectionSource};
+use baton_wire::{CallError, Cut, Job, JobDone, LeafSource, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::{
@@ -27,6 +27,10 @@ const ROWS_A_THREAD: u64 = 8_000_000;
 
 pub fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
+}
+
+fn largest_bytes<'a>(inputs: impl IntoIterator<Item = &'a Input>) -> u64 {
+    inputs.into_iter().map(|input| input.segment.decoded_bytes()).max().unwrap_or(0)
 }
 
 pub struct Opened {
@@ -65,6 +69,7 @@ impl Server {
                 let summarised = self.summarise(&run, sections, spans.clone());
                 summarised.and_then(|segment| self.store(read_at, vec![segment])).await
             }
+            Job::RollUp { summaries, spans, stay_raw } => self.roll_up(&run, summaries, spans, stay_raw).await,
             Job::Repack { sections, spans } => {
                 self.repack(&run, sections, spans.clone()).and_then(|segment| self.store(read_at, vec![segment])).await
             }
@@ -164,38 +169,85 @@ impl Server {
             }
         }
         drop(steps);
-        let join = move || {
-            let mut file = SummaryWriter::default();
-            built.into_values().for_each(|sections| file.append(&sections));
-            file.finish(&spans)
-        };
-        self.step(run, 2 * bytes, join).await?.0.map_err(failed)
+        self.join_summaries(run, built.into_values().collect(), spans).await
     }
 
-    /// Most summaries are small, so each first gets little memory, which lets many be built at once.
     async fn summarise_one(
         &self,
         run: &Run,
         sources: &[SectionSource],
         spans: &Intervals,
     ) -> Result<SummaryWriter, CallError> {
-        let definition = &sources[0].summary;
+        let candidate =
+            |it: &SectionSource| Candidate { level: it.level, rows: it.rows, inputs: run.opened.inputs(&it.inputs) };
+        let candidates: Vec<_> = sources.iter().map(candidate).collect();
+        let largest_input = largest_bytes(candidates.iter().flat_map(|candidate| &candidate.inputs));
+        let (definition, spans) = (sources[0].summary.clone(), spans.clone());
+        let build = move |allowance| summarise::sections(&definition, candidates, &spans, allowance);
+        self.build_summary(run, largest_input, build).await
+    }
+
+    /// Nothing is stored unless every one of the summaries can be built.
+    async fn roll_up(
+        &self,
+        run: &Run,
+        sources: &[LeafSource],
+        spans: &Intervals,
+        stay_raw: &[FilePiece],
+    ) -> Result<Vec<PartFile>, CallError> {
+        let (mut built, mut bytes) = (Vec::new(), 0);
+        for LeafSource { summary, inputs } in sources {
+            let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
+            let largest_input = largest_bytes(&inputs);
+            let build = move |allowance| summarise::leaf_sections(&definition, inputs, &spans, allowance);
+            if let Some(sections) = self.build_summary(run, largest_input, build).await? {
+                bytes += sections.decoded_bytes();
+                built.push(sections);
+            }
+            if 2 * bytes > run.memory {
+                return Err(failed("the summaries that these rows must keep do not fit a job's memory"));
+            }
+        }
+        let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, stay_raw, Cut::Time).await? };
+        if !built.is_empty() {
+            let leaf = self.join_summaries(run, built, spans.clone()).await?;
+            files.extend(self.store(run.read_at, vec![leaf]).await?);
+        }
+        Ok(files)
+    }
+
+    async fn join_summaries(
+        &self,
+        run: &Run,
+        built: Vec<SummaryWriter>,
+        spans: Intervals,
+    ) -> Result<Segment, CallError> {
+        let bytes: u64 = built.iter().map(SummaryWriter::decoded_bytes).sum();
+        let join = move || {
+            let mut file = SummaryWriter::default();
+            built.into_iter().for_each(|sections| file.append(&sections));
+            file.finish(&spans)
+        };
+        self.step(run, 2 * bytes, join).await?.0.map_err(failed)
+    }
+
+    /// Most summaries are small, so each first gets little memory, which lets many be built at once.
+    async fn build_summary<T: Send + 'static>(
+        &self,
+        run: &Run,
+        largest_input_bytes: u64,
+        build: impl FnOnce(Allowance) -> Result<T, Failure> + Clone + Send + 'static,
+    ) -> Result<T, CallError> {
         let mut allowance = Allowance::first(run.memory);
         loop {
-            let candidate = |it: &SectionSource| Candidate {
-                level: it.level,
-                rows: it.rows,
-                inputs: run.opened.inputs(&it.inputs),
-            };
-            let candidates: Vec<_> = sources.iter().map(candidate).collect();
-            let memory = allowance.memory(&candidates);
-            let (definition, spans) = (definition.clone(), spans.clone());
+            let (memory, build) = (allowance.memory(largest_input_bytes), build.clone());
             let turn = self.summarisers.clone().acquire_owned().await;
-            let build = move || (summarise::sections(&definition, candidates, &spans, allowance), turn).0;
+            let build = move || (build(allowance), turn).0;
             match self.step(run, memory, build).await?.0 {
                 Ok(sections) => return Ok(sections),
                 Err(Failure::NeedsMore(more)) => allowance = more,
                 Err(Failure::Scan(error)) => return Err(failed(error)),
+                Err(Failure::CannotKeep(why)) => return Err(failed(why)),
             }
         }
     }

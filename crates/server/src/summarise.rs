@@ -1,9 +1,10 @@
-//! Builds the levels of one summary that pay. Pure.
+//! Builds the levels of one summary that pay, or all those that a rolled-up leaf must have. Pure.
 //!
 //! Only the finest level that pays is built from the job's inputs, and each coarser one from the level before. A level
 //! that will not pay is told by one of its buckets.
 
 use crate::source::private;
+use baton_catalog::Closing;
 use baton_scan::{Input, Limits, Partial, ScanError, Stats, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
@@ -28,6 +29,7 @@ const LARGEST_SAMPLE: f64 = 0.34;
 const SAMPLE_ERROR: f64 = 1.2;
 
 /// What one level can be built from.
+#[derive(Clone)]
 pub(crate) struct Candidate {
     pub level: Level,
     pub inputs: Vec<Input>,
@@ -62,10 +64,8 @@ impl Allowance {
     }
 
     /// What must be reserved for the attempt.
-    pub fn memory(self, candidates: &[Candidate]) -> u64 {
-        let inputs = candidates.iter().flat_map(|candidate| &candidate.inputs);
-        let largest = inputs.map(|input| input.segment.decoded_bytes()).max().unwrap_or(0);
-        GROUP_COPIES * self.group_bytes + self.round_bytes.max(largest)
+    pub fn memory(self, largest_input_bytes: u64) -> u64 {
+        GROUP_COPIES * self.group_bytes + self.round_bytes.max(largest_input_bytes)
     }
 }
 
@@ -73,6 +73,8 @@ pub(crate) enum Failure {
     /// A level that may yet pay has outgrown its allowance. Try again with this one.
     NeedsMore(Allowance),
     Scan(ScanError),
+    /// A summary that a leaf must have cannot be built, so the rows stay as they are.
+    CannotKeep(String),
 }
 
 impl<E: Into<ScanError>> From<E> for Failure {
@@ -121,6 +123,41 @@ pub(crate) fn sections(
         }
     }
     Ok(file)
+}
+
+/// All the levels that a leaf keeps of a summary, or `None` if the summary has no rows.
+pub(crate) fn leaf_sections(
+    definition: &Summary,
+    mut inputs: Vec<Input>,
+    spans: &Intervals,
+    allowance: Allowance,
+) -> Result<Option<SummaryWriter>, Failure> {
+    let cannot_keep = |why: &dyn std::fmt::Display| {
+        Failure::CannotKeep(format!("the rows of {} stay as they are, since the {definition} {why}", spans.hull()))
+    };
+    let mut file = SummaryWriter::default();
+    for level in Closing::LEVELS {
+        let room = Room { allowance, worthwhile_bytes: u64::MAX };
+        let partial = match scan_copies(&summary::scan(definition, level), &inputs, room) {
+            Ok((partial, _)) => partial,
+            Err(ScanError::TooLarge(_)) => {
+                return Err(allowance
+                    .raised()
+                    .map_or_else(|| cannot_keep(&"outgrows a job's memory"), Failure::NeedsMore));
+            }
+            Err(error) => return Err(cannot_keep(&format_args!("fails on them: {error}"))),
+        };
+        if partial.is_empty() {
+            return Ok(None);
+        }
+        let mut section = SummaryWriter::default();
+        if !summary::section(&mut section, definition, level, &partial)? {
+            return Err(cannot_keep(&"has a sum that does not fit 64 bits, or too many rows"));
+        }
+        file.append(&section);
+        inputs = vec![Input::whole(section.finish(spans)?, 0)];
+    }
+    Ok(Some(file))
 }
 
 fn rows_of(input: &Input) -> usize {

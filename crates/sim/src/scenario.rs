@@ -68,7 +68,12 @@ pub struct Scenario {
     pub garbage_grace: Duration,
     /// Rows go cold within seconds, until the cluster has settled.
     pub cold_rows: bool,
+    /// The table has `keep.raw`, and one summary that it never drops.
+    pub rolls_up: bool,
 }
+
+/// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
+pub const FIRST_ROLL_UP_SEED: u64 = 1_000_000;
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
@@ -125,7 +130,13 @@ impl Scenario {
             stray: dice.one_of([0.0, 0.05, 0.3]),
             garbage_grace: dice.duration(2_000, 6_000),
             cold_rows: false,
+            rolls_up: false,
         }
+    }
+
+    /// With many late events, since those are what falls into closed days.
+    pub fn rolling_up(self) -> Self {
+        Self { rolls_up: true, stray: 0.3, ..self }
     }
 
     /// Whether the log can always give a tail's files again, byte for byte.

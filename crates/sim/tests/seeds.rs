@@ -1,5 +1,5 @@
-use baton_sim::{run, run_all};
-use std::collections::BTreeMap;
+use baton_sim::{FIRST_ROLL_UP_SEED, run, run_all};
+use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
 
@@ -39,17 +39,36 @@ const MUST_HAPPEN: [&str; 32] = [
     "zones cut off from deep storage",
 ];
 
+const ROLL_UP_SEEDS: u64 = 200;
+
+const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
+    "closed days reopened",
+    "leaves in answers",
+    "masked leaves in answers",
+    "ops: roll-ups",
+    "queries whose rows were gone",
+];
+
 #[test]
 fn the_promises_hold_for_a_thousand_seeds() {
+    assert_promises_hold(0..SEEDS, &MUST_HAPPEN, 21);
+}
+
+#[test]
+fn the_promises_hold_when_raw_rows_are_rolled_up() {
+    assert_promises_hold(FIRST_ROLL_UP_SEED..FIRST_ROLL_UP_SEED + ROLL_UP_SEEDS, &MUST_HAPPEN_IN_CLOSED_DAYS, 4);
+}
+
+fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
-    run_all(0..SEEDS, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
+    run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
         failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
         outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         failures.is_empty()
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    for what in MUST_HAPPEN {
-        assert!(tally.get(what).is_some_and(|count| *count >= 21), "too few {what}: {tally:#?}");
+    for what in must_happen {
+        assert!(tally.get(what).is_some_and(|count| *count >= times), "too few {what}: {tally:#?}");
     }
 }
 

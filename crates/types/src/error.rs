@@ -34,6 +34,9 @@ pub enum QueryError {
     /// A bug of ours.
     #[error("internal error: {0}")]
     Internal(String),
+    /// It needs raw rows in these intervals, which have been rolled up. Never empty. Asking again will not help.
+    #[error("the query needs raw rows that keep.raw has deleted, in {}", describe(.0))]
+    RowsGone(Vec<Missing>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -99,6 +99,11 @@ impl TableSpec {
         self.retention.filter(|kept| earlier.retention.is_none_or(|before| *kept < before))
     }
 
+    /// Its `keep.raw`, if that would delete raw rows which `earlier` keeps.
+    pub fn keep_raw_if_shorter_than(&self, earlier: &Self) -> Option<Span> {
+        self.keep.raw.filter(|kept| earlier.keep.raw.is_none_or(|before| *kept < before))
+    }
+
     /// Whether its rows' age matters, so that the catalog keeps a clock for it.
     pub fn needs_clock(&self) -> bool {
         self.retention.is_some() || !self.keep.is_everything()
@@ -166,6 +171,10 @@ impl TableSpec {
             self.chunk
         );
         self.keep.validate()?;
+        require!(
+            self.keep.raw.zip(self.retention).is_none_or(|(raw, retention)| raw < retention),
+            "keep.raw: must be shorter than the retention, which ends summaries too"
+        );
         self.source.validate()?;
         let time = self.field_of(TIME);
         require!(
@@ -305,8 +314,6 @@ impl Keep {
             self.local.is_none_or(|local| local.0 >= SECOND),
             "keep.local: must be at least 1s, as in 8d; leave it out to keep all rows on servers"
         );
-
-        require!(self.raw.is_none(), "keep.raw: is not supported yet; leave it out");
         Ok(())
     }
 }

@@ -417,6 +417,9 @@ pub enum Job {
     Summarise { sections: Vec<SectionSource>, spans: Intervals },
     /// Writes one file with these sections of files of summaries, unchanged.
     Repack { sections: Vec<FilePiece>, spans: Intervals },
+    /// Writes a leaf with all these summaries, whether or not they pay, or fails. It writes none if they have no rows.
+    /// The rows of `stay_raw` are rewritten as in a compaction.
+    RollUp { summaries: Vec<LeafSource>, spans: Intervals, stay_raw: Vec<FilePiece> },
 }
 
 impl Job {
@@ -424,6 +427,9 @@ impl Job {
         match self {
             Self::Compact { inputs, .. } | Self::Repack { sections: inputs, .. } => inputs.iter().collect(),
             Self::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
+            Self::RollUp { summaries, stay_raw, .. } => {
+                summaries.iter().flat_map(|summary| &summary.inputs).chain(stay_raw).collect()
+            }
         }
     }
 }
@@ -445,6 +451,13 @@ pub enum Cut {
     Key,
     /// Nowhere, if the rows fit one file. They are sorted by the key across all their time, as a second copy needs.
     Nowhere,
+}
+
+/// Where the rows for one summary of a rolled-up leaf come from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeafSource {
+    pub summary: Arc<Summary>,
+    pub inputs: Vec<FilePiece>,
 }
 
 /// Where the rows for one summary at one level come from.

@@ -77,6 +77,8 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
         Some(text) => named.service.engine.untrusted_filter(text, &named.table.spec).await?,
         None => Filter::TRUE,
     };
+    // The commit decides, but a dry run should say so too, and a refusal need not wait for a probe.
+    named.table.require_applicable(interval, &filter).map_err(CallError::from)?;
     if mode.dry_run {
         check_stored_filter(&filter).map_err(CallError::from)?;
         return Ok(json!({"rows": count(&named, interval, filter).await?}).into());

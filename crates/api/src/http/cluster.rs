@@ -91,6 +91,8 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "too_old": table.too_old,
         "expired_before": horizon(table.expiry.visible_from),
         "deleted_before": horizon(table.expiry.kept_from),
+        "closed_before": horizon(table.closing.end()),
+        "rolled_up_before": horizon(table.closing.due_before),
         "under_replicated": status.map_or(0, |status| status.under_replicated),
         "jobs_due": status.map_or(0, |status| status.jobs_due),
         "loads": table.loads.len(),
@@ -100,7 +102,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
     })
 }
 
-/// A time up to which rows have expired or are cold, unless none are.
+/// A time up to which rows have aged, unless none have.
 fn horizon(before: Millis) -> Option<String> {
     (before > Interval::ALL.from).then(|| time::format(before))
 }

@@ -255,7 +255,7 @@ pub fn failure(error: ApiError) -> Response {
         Code::Deadline => ("Query timeout", "query.QueryTimeoutException", "TIMEOUT"),
         Code::Unauthenticated | Code::Forbidden => ("Unauthorized request", "query.QueryException", "FORBIDDEN"),
         Code::MissingData | Code::Unavailable => ("Data unavailable", "query.QueryException", "RUNTIME_FAILURE"),
-        Code::BadRequest => ("Unknown exception", "query.BadQueryException", "INVALID_INPUT"),
+        Code::BadRequest | Code::RowsGone => ("Unknown exception", "query.BadQueryException", "INVALID_INPUT"),
         _ => ("Unknown exception", "query.QueryException", "UNCATEGORIZED"),
     };
     let (class, unsupported) = (format!("org.apache.druid.{class}"), error.code == Code::Unsupported);

@@ -10,7 +10,7 @@ use axum::{
     http::{HeaderMap, header},
     response::IntoResponse,
 };
-use baton_catalog::{Op, TableOp, Tail, retained_from};
+use baton_catalog::{Op, TableOp, Tail, raw_from};
 use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, Version, scan::Filter};
 use serde_json::{Value, json};
 
@@ -52,10 +52,10 @@ pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateMode {
-    /// Only answers how many rows would expire.
+    /// Only answers how many rows would expire, or be rolled up.
     #[serde(default)]
     dry_run: bool,
-    /// Allows a shorter retention.
+    /// Allows a shorter retention or `keep.raw`.
     #[serde(default)]
     confirm: bool,
 }
@@ -76,8 +76,14 @@ pub async fn update(
     let spec = named.service.engine.compile_summaries(spec).await?;
     if mode.dry_run {
         named.table.spec.validate_change(&spec)?;
-        let expiring = Interval::new(Interval::ALL.from, retained_from(&spec, SystemEnv.now()));
-        return Ok(json!({"rows": changes::count(&named, expiring, Filter::TRUE).await?}).into());
+        let now = SystemEnv.now();
+        let expiring = Interval::new(Interval::ALL.from, named.table.retained_from(&spec, now));
+        let mut reply = json!({"rows": changes::count(&named, expiring, Filter::TRUE).await?});
+        if spec.keep_raw_if_shorter_than(&named.table.spec).is_some() {
+            let closing = Interval::new(expiring.to.max(named.table.closing.due_before), raw_from(&spec, now));
+            reply["rolled_up_rows"] = changes::count(&named, closing, Filter::TRUE).await?.into();
+        }
+        return Ok(reply.into());
     }
     if let Some(retention) = spec.retention_if_shorter_than(&named.table.spec)
         && !mode.confirm
@@ -85,6 +91,14 @@ pub async fn update(
         return Err(Code::Conflict.because(format!(
             "this shortens the retention, which expires all rows older than {retention}; add ?dry_run=true to count \
              them, or ?confirm=true to go ahead"
+        )));
+    }
+    if let Some(raw) = spec.keep_raw_if_shorter_than(&named.table.spec)
+        && !mode.confirm
+    {
+        return Err(Code::Conflict.because(format!(
+            "this shortens keep.raw, which deletes the raw rows older than {raw} and leaves only the table file's \
+             summaries of them; add ?dry_run=true to count them, or ?confirm=true to go ahead"
         )));
     }
     if spec.field_of(TIME) != named.table.spec.field_of(TIME) {

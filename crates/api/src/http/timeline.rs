@@ -46,7 +46,7 @@ impl Bar {
     }
 
     fn of_part(part: &Part) -> Self {
-        Self::of(if part.is_attachment() { "summary" } else { part.origin.name() }, &part.file, part.rows())
+        Self::of(if part.is_summary() { "summary" } else { part.origin.name() }, &part.file, part.rows())
     }
 
     fn add(&mut self, other: &Self) {

@@ -144,6 +144,7 @@ impl Link {
             Code::NotFound => "26000",
             Code::Unsupported => "0A000",
             Code::TooLarge => "54000",
+            Code::RowsGone => "55000",
             Code::Cancelled | Code::Deadline => "57014",
             Code::Unauthenticated => "28P01",
             Code::Forbidden => "42501",

@@ -78,11 +78,16 @@ pub(crate) struct Windows {
     rot: parking_lot::RwLock<Rot>,
 }
 
-/// Also the anchor that the window had before it slid to this one.
-fn anchor(window: Interval, now: Millis, stagger: u64) -> (Millis, Option<Millis>) {
+/// Also the anchor that the window had before it slid to this one. Before `closed_end` only summaries may be left, so
+/// there a window is cut at midnight or not at all.
+fn anchor(window: Interval, now: Millis, stagger: u64, closed_end: Millis) -> (Millis, Option<Millis>) {
     let length = window.to.min(now) - window.from;
     let Some(&(edge, step)) = EDGES.iter().find(|(edge, _)| length >= 4 * edge) else { return (window.from, None) };
-    let phase = (stagger % (edge / step) as u64) as Millis * step;
+    let phase = match (window.from < closed_end, edge) {
+        (false, _) => (stagger % (edge / step) as u64) as Millis * step,
+        (true, DAY) => 0,
+        (true, _) => return (window.from, None),
+    };
     let anchor = window.from + (phase - window.from).rem_euclid(edge);
     (anchor, Some(anchor - edge))
 }
@@ -118,7 +123,8 @@ impl Windows {
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let ((anchor, former), largest) = (anchor(wanted, now, reader.affinity), self.largest);
+        let (anchor, former) = anchor(wanted, now, reader.affinity, reader.table.closing.end());
+        let largest = self.largest;
         let key = Key { table: reader.table.id, scan: reader.scan.clone(), anchor, summaries: reader.uses_summaries() };
         let new = || {
             Ok::<_, Infallible>(Entry {

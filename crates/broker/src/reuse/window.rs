@@ -37,7 +37,7 @@ impl<T> Covered<T> {
             pinned if pinned < *self.versions.start() => return None,
             _ => reader.table.plan_appended(*self.versions.end(), &self.interval.into())?,
         };
-        Some(Plan { parts: Vec::new(), tails })
+        Some(Plan { tails, ..Plan::default() })
     }
 }
 
@@ -68,6 +68,10 @@ impl<'a> Update<Plan<'a>> {
         let appended = interval.covers(cached.interval).then(|| cached.behind(reader))??;
         let gained = Intervals::from(interval).subtract(&cached.interval.into());
         let mut rows = if gained.is_empty() { Plan::default() } else { reader.plan(&gained) };
+        // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
+        if !rows.gone.is_empty() {
+            return None;
+        }
         rows.add_appended(appended.tails);
         Some(Self { rows, adds: true, gained, interval, version: reader.catalog.version })
     }

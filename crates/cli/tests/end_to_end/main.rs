@@ -10,6 +10,7 @@ mod files;
 mod history;
 mod illness;
 mod queries;
+mod roll_up;
 mod stream;
 mod summaries;
 mod support;

@@ -26,7 +26,7 @@ pub(super) fn may_wait(View { table, now, .. }: &View, part: &Part) -> bool {
     if !newest.is_some_and(|mask| is_younger(mask, QUIET)) {
         return false;
     }
-    let longest = if part.is_summary() { LONGEST_RENEWAL_WAIT } else { LONGEST_PURGE_WAIT };
+    let longest = if part.is_derived() { LONGEST_RENEWAL_WAIT } else { LONGEST_PURGE_WAIT };
     let mut applying = table.masks.iter().filter(|mask| mask.over(part).is_some());
     applying.all(|mask| is_erasure(mask) && is_younger(mask, longest))
 }

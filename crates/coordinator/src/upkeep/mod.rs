@@ -7,6 +7,7 @@ mod attach;
 mod compact;
 mod erase;
 mod home;
+mod roll_up;
 mod summarise;
 
 use crate::members::{Member, Standing};
@@ -79,6 +80,10 @@ enum Work {
         summaries: Vec<SummaryId>,
         absorbs: Vec<FileId>,
     },
+    /// The rows within these days become a leaf.
+    RollUp {
+        days: Interval,
+    },
     /// These four are about the files of the one part that is locked.
     Attach(Vec<SummaryId>),
     Copy(SummaryId),
@@ -125,16 +130,20 @@ pub fn due(
     let view = View { table, version, now, policy };
     let mut families = BTreeMap::<Home, Vec<&Part>>::new();
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
-    for part in table.timeline.descendants(None, window).into_iter().filter(|part| !part.is_attachment()) {
+    let mut parts = table.timeline.descendants(None, window);
+    parts.retain(|part| !part.is_attachment());
+    let idle: Vec<&Part> = parts.iter().filter(|part| !busy.contains(&part.id())).map(|part| &***part).collect();
+    let mut tasks = roll_up::due(&view, &idle);
+    let rolling: BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.iter().copied()).collect();
+    for part in parts.into_iter().filter(|part| !part.is_rolled_up()) {
         let home = part.parent.map_or_else(|| Home::of(part.file.spans.hull(), now), Home::Under);
-        if busy.contains(&part.id()) {
+        if busy.contains(&part.id()) || rolling.contains(&part.id()) {
             working.insert(home);
             merging_seals.extend(is_seal(part).then_some(home));
         } else {
             families.entry(home).or_default().push(part);
         }
     }
-    let mut tasks = Vec::new();
     for (home, parts) in families {
         let mut own = compact::due(&view, home, &parts);
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
@@ -193,6 +202,7 @@ impl Task {
                 Job::Compact { inputs, cut: Cut::Nowhere }
             }
             Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
+            &Work::RollUp { days } => roll_up::job(table, &parts, days),
             Work::Dissolve(_) => return None,
         };
         Some(RunJob { limits, memory_bytes: u64::MAX, read_at: self.read_at, spec, job })
@@ -217,6 +227,7 @@ impl Task {
                 TableOp::Attach { read_at, host, tried: vec![id], file: outputs.first().cloned() }
             }
             (Work::Repack(inputs), Some(file)) => TableOp::Repack { inputs, file },
+            (Work::RollUp { .. }, _) => TableOp::RollUp { read_at, inputs, outputs: outputs.clone() },
             (Work::Dissolve(id), _) => TableOp::Dissolve(id),
             // These jobs write one file. The catalog refuses a compaction without inputs.
             (Work::Summarise { .. } | Work::Repack(_), None) => {

@@ -10,11 +10,21 @@ pub const CLOCKS: &str = "no clock destroys rows";
 /// What has become of one table's horizons. All times of the checker's own are true ones.
 #[derive(Default)]
 pub struct Horizons {
-    /// While the table has a retention: when it was set, and what the cluster's clocks said then.
+    /// While the table has a clock: when it started, and what the cluster's clocks said then.
     started: Option<(Millis, Millis)>,
     /// When the start of the visible time moved, and where to.
     visible_from: Vec<(Millis, Millis)>,
     kept_from: Option<Millis>,
+    /// When the end of the closed days moved, and where to.
+    closed_before: Vec<(Millis, Millis)>,
+    due_before: Option<Millis>,
+}
+
+/// Whether a horizon, which moved at these times to these places, has been at least `floor` for the whole undo period.
+fn has_stayed_at_or_above(moves: &[(Millis, Millis)], floor: Millis, now: Millis) -> bool {
+    let undo_began = now - EXPIRY_UNDO.as_millis() as Millis;
+    let in_force_then = moves.partition_point(|(at, _)| *at <= undo_began).saturating_sub(1);
+    moves[in_force_then..].iter().all(|(_, horizon)| floor <= *horizon)
 }
 
 impl Horizons {
@@ -25,25 +35,42 @@ impl Horizons {
             self.visible_from.push((now, expiry.visible_from));
         }
         if self.kept_from.replace(expiry.kept_from).is_some_and(|before| before < expiry.kept_from) {
-            let undo_began = now - EXPIRY_UNDO.as_millis() as Millis;
-            let in_force_then = self.visible_from.partition_point(|(at, _)| *at <= undo_began).saturating_sub(1);
-            let was_hidden = self.visible_from[in_force_then..].iter().all(|(_, from)| expiry.kept_from <= *from);
+            let was_hidden = has_stayed_at_or_above(&self.visible_from, expiry.kept_from, now);
             ensure!(was_hidden, CLOCKS, "rows before {} go, and have not been hidden for long", expiry.kept_from);
         }
 
-        let (Some(retention), Some(clock)) = (table.spec.retention, expiry.clock) else {
+        self.check_closing(table, now)?;
+
+        let Some(clock) = expiry.clock else {
             self.started = None;
-            ensure!(table.spec.retention.is_none(), CLOCKS, "a retention is not in force");
+            ensure!(!table.spec.needs_clock(), CLOCKS, "a retention or keep is not in force");
             return Ok(());
         };
         if clock.measured() == 0 && self.started.is_none_or(|(_, wall)| wall < clock.reversible_now()) {
             self.started = Some((now, clock.reversible_now()));
         }
         let (started_at, wall) = self.started.expect("a clock starts with nothing measured");
+        if let Some(raw) = table.spec.keep.raw {
+            let (closed, elapsed) = (table.closing.closed_before - (wall - raw.0), now - started_at);
+            ensure!(closed <= elapsed + elapsed / 100, CLOCKS, "{closed} ms have been closed in {elapsed} ms");
+        }
+        let Some(retention) = table.spec.retention else { return Ok(()) };
         let (first_horizon, elapsed) = (wall - retention.0, now - started_at);
         let (hidden, refused) = (expiry.visible_from - first_horizon, expiry.accepted_from - first_horizon);
         ensure!(hidden <= 2 * elapsed, CLOCKS, "expiry has hidden {hidden} ms of rows in {elapsed} ms");
         ensure!(refused <= elapsed + elapsed / 100, CLOCKS, "{refused} ms have become too old in {elapsed} ms");
+        Ok(())
+    }
+
+    fn check_closing(&mut self, table: &Table, now: Millis) -> Result<(), Violation> {
+        let (closed_before, due_before) = (table.closing.closed_before, table.closing.due_before);
+        if self.closed_before.last().is_none_or(|(_, before)| *before != closed_before) {
+            self.closed_before.push((now, closed_before));
+        }
+        if self.due_before.replace(due_before).is_some_and(|earlier| earlier < due_before) {
+            let was_closed = has_stayed_at_or_above(&self.closed_before, due_before, now);
+            ensure!(was_closed, CLOCKS, "raw rows before {due_before} go, and have not been closed for long");
+        }
         Ok(())
     }
 }

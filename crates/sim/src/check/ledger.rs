@@ -95,6 +95,7 @@ impl Ledger {
             ("expiries made final", has_parts(old.kept_from, new.kept_from)),
             ("expiries undone", has_parts(new.visible_from.max(old.kept_from), old.visible_from)),
             ("deleted time reopened", new.kept_from < old.kept_from),
+            ("closed days reopened", has_parts(after.closing.closed_before, before.closing.closed_before)),
             ("checkpoints with events too old", before.too_old < after.too_old),
         ] {
             if happened {
@@ -144,6 +145,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Summarise { .. } => "ops: summaries",
             TableOp::Tune { .. } => "ops: choices of tuning",
             TableOp::Attach { file: Some(_), .. } => "ops: attachments",
+            TableOp::RollUp { .. } => "ops: roll-ups",
             TableOp::Repack { .. } => "ops: repacks",
             _ => "ops: others",
         },

@@ -27,6 +27,8 @@ pub struct Model {
     expired_before: BTreeMap<Version, Millis>,
     /// Rows before this are gone for good.
     deleted_before: Millis,
+    /// Raw rows before this may have been rolled up at some time. `None` if none have been due.
+    pub rolled_up_before: Option<Millis>,
     /// No event from this time on is too old, whatever a checkpoint says.
     accepted_from: Millis,
     /// The valid events among those that were saved which were older than their checkpoint accepted.
@@ -68,6 +70,8 @@ impl Model {
                 draft.add([op.clone()]).expect("the ledger has applied it");
                 if let Some(table) = draft.catalog().tables.get(&TABLE_ID) {
                     model.follow_expiry(commit.version, &table.expiry);
+                    let due_before = Some(table.closing.due_before).filter(|before| *before > Interval::ALL.from);
+                    model.rolled_up_before = model.rolled_up_before.max(due_before);
                 }
                 if let Op::Table(TABLE_ID, op) = op {
                     model.apply(history, commit.version, op);

@@ -3,7 +3,7 @@
 use super::{Answered, Asked, History, Violation, ensure, model::Model};
 use crate::{cluster::Cluster, world::ms};
 use baton_catalog::{Commit, Op, TableOp};
-use baton_types::{Intervals, Offset, Partition, QueryError};
+use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError};
 use std::{collections::BTreeMap, time::Duration};
 
 const EXACTLY_ONCE: &str = "promise 1: every saved event counts exactly once";
@@ -12,6 +12,7 @@ const FRESH: &str = "promise 3: events become visible";
 const HONEST: &str = "promise 5: never silently incomplete";
 const FORWARDS: &str = "promise 6: answers never go backwards";
 const ACCOUNTED: &str = "promise 7: every record is stored or counted";
+const OUTLIVES: &str = "summaries outlive the raw rows";
 const AVAILABLE: &str = "answers are complete when there is no excuse";
 const REQUESTS: &str = "a request is carried out at most once, and surely if acknowledged";
 
@@ -31,7 +32,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
             Violation { checker, what: format!("{what}\n  asked at {at:?}: {shape:?} of {window}, {options:?}") }
         };
         let checks = || {
-            is_honest(asked)?;
+            is_honest(&model, asked)?;
             if let Ok(answered) = &asked.outcome {
                 goes_forwards(&history, asked, answered)?;
                 has_the_right_rows(&model, asked, answered)?;
@@ -57,11 +58,29 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     requests_happen_once(&history, &commits)
 }
 
-fn is_honest(asked: &Asked) -> Result<(), Violation> {
+/// The time for which a query may be told that its rows are gone.
+fn may_be_gone(model: &Model, Asked { shape, window, options, .. }: &Asked) -> Intervals {
+    let Some(before) = model.rolled_up_before else { return Intervals::default() };
+    let rolled_up = Intervals::from(window.intersect(Interval::new(Interval::ALL.from, before)));
+    if !(options.summaries && shape.outlives_raw_rows()) {
+        return rolled_up;
+    }
+    let cut_hours = Intervals::all().subtract(&(*window).into()).widen(&Level::Hour.grain());
+    rolled_up.intersect(&cut_hours)
+}
+
+fn is_honest(model: &Model, asked: &Asked) -> Result<(), Violation> {
     use QueryError::*;
     match &asked.outcome {
         Ok(it) => ensure!(it.missing.is_empty() || asked.options.allow_partial, HONEST, "an unwanted partial answer"),
         Err(Missing(missing)) => ensure!(!missing.is_empty(), HONEST, "the error does not say what is missing"),
+        Err(RowsGone(missing)) => {
+            let gone: Intervals = missing.iter().map(|it| it.interval).collect();
+            ensure!(!gone.is_empty(), HONEST, "the error does not say which rows are gone");
+            // A partial answer may leave out a part of an hour for another reason, and so cut that hour.
+            let is_excused = asked.options.allow_partial || gone.subtract(&may_be_gone(model, asked)).is_empty();
+            ensure!(is_excused, OUTLIVES, "the rows of {gone} are said to be gone");
+        }
         Err(error) => ensure!(matches!(error, Unavailable(_) | Deadline | Overloaded(_)), HONEST, "{error:?}"),
     }
     Ok(())
@@ -108,8 +127,12 @@ fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Resu
 }
 
 fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within: Duration) -> Result<(), Violation> {
+    if matches!(asked.outcome, Err(QueryError::RowsGone(_))) && !asked.options.allow_partial {
+        return Ok(());
+    }
     let answered = asked.outcome.as_ref().map_err(|error| Violation { checker: AVAILABLE, what: error.to_string() })?;
-    ensure!(answered.missing.is_empty(), AVAILABLE, "it lacks {}", answered.missing);
+    let lacking = answered.missing.subtract(&may_be_gone(model, asked));
+    ensure!(lacking.is_empty(), AVAILABLE, "it lacks {lacking}");
     for (partition, log) in &history.log {
         let read = answered.offsets.get(partition.0 as usize).copied().unwrap_or_default();
         let read = Offset(read.0.saturating_sub_signed(model.shift(*partition, answered.version)));

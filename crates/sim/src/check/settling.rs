@@ -12,7 +12,7 @@ use crate::{
     world::{Volume, ms},
 };
 use baton_broker::QueryOptions;
-use baton_catalog::Role;
+use baton_catalog::{Part, Role};
 use baton_types::{FileId, FileRef, Interval, QueryId};
 use baton_wire::{Ingestion, NodeState};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -60,6 +60,10 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
         let early = table.retained().from - (cluster.world.now() - retention.0);
         ensure!(early <= 0, CLOCKS, "rows are hidden {early} ms before their time");
     }
+    let due = Interval::new(table.kept().from, table.closing.due_before);
+    let is_overdue = |part: &&Arc<Part>| !part.is_summary() && !table.is_frozen(part, cluster.ledger.catalog().version);
+    let overdue = table.timeline.descendants(None, due).into_iter().find(is_overdue);
+    ensure!(overdue.is_none(), SETTLES, "{overdue:?} has not been rolled up");
     let reading = status.tables.iter().flat_map(|it| &it.partitions).all(|it| it.state == Ingestion::Reading);
     let up = status.nodes.iter().all(|node| node.state == NodeState::Up);
     ensure!(status.settled && status.tables.len() == 1 && reading && up, SETTLES, "{status:?}");
@@ -107,8 +111,9 @@ pub async fn lose_a_node(cluster: &Arc<Cluster>) -> Result<(), Violation> {
         cluster.deep.state.lock().unreadable = Some(FileId::FOLDER);
     }
     let options = QueryOptions { cache: false, ..QueryOptions::new(QueryId(0)) };
-    for shape in [Shape::EveryRow, Shape::ByKey] {
-        ask(cluster.clone(), shape, Interval::ALL, options).await;
+    let raw_time = Interval::new(cluster.table().closing.end(), Interval::ALL.to);
+    for (shape, window) in [(Shape::EveryRow, raw_time), (Shape::ByKey, Interval::ALL)] {
+        ask(cluster.clone(), shape, window, options).await;
         let error = cluster.history.lock().queries.last().and_then(|asked| asked.outcome.as_ref().err().cloned());
         ensure!(error.is_none(), TWO_COPIES, "without {}: {error:?}", victim.name);
     }

@@ -10,7 +10,7 @@ use baton_catalog::{FilePiece, Op, Role, TableOp};
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    Column, ColumnType, DeclaredSummary, EnvExt, Interval, LoadId, Millis, Offset, Span, TableSpec,
+    Column, ColumnType, DeclaredSummary, EnvExt, Interval, Level, LoadId, Millis, Offset, Span, TableSpec,
     scan::Filter,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -25,7 +25,7 @@ const OTHER_TABLE: &str = "other";
 pub async fn create_table(cluster: &Cluster) {
     let (scenario, dice) = (&cluster.scenario, &cluster.world.dice);
     let column = |name, kind| json!({"name": name, "type": kind});
-    let spec = json!({
+    let mut spec = json!({
         "name": TABLE,
         "columns": [column("__time", "timestamp"), column("origin", "long"), column("key", "string"), column("value", "long")],
         "source": if scenario.kafka { json!({"kafka": "kafka"}) } else { json!({"partitions": scenario.partitions}) },
@@ -36,6 +36,11 @@ pub async fn create_table(cluster: &Cluster) {
         "indexes": dice.chance(0.3).then_some("key").as_slice(),
         "summaries": dice.chance(0.8).then(|| summary(&["key", "origin"], "value")).as_slice(),
     });
+    if scenario.rolls_up {
+        spec["keep"]["raw"] = json!(dice.one_of(["1s", "1d"]));
+        spec["retention"] = json!(dice.one_of([None, Some("100d")]));
+        spec["summaries"] = json!([summary(&["key", "origin"], "value")]);
+    }
     let spec = Arc::new(TableSpec::from_json(&spec.to_string()).expect("the table is valid"));
     while cluster.ledger.catalog().tables.is_empty() {
         sleep(ms(200)).await;
@@ -126,6 +131,15 @@ impl Cluster {
                 }
                 self.alter(TableOp::Update(spec.into())).await
             }
+            Change::Retention if self.scenario.rolls_up => {
+                let mut spec = TableSpec::clone(&table.spec);
+                if dice.chance(0.5) {
+                    spec.retention = dice.one_of([None, Some(100 * DAY), Some(45 * DAY), Some(11 * DAY)]).map(Span);
+                } else {
+                    spec.keep.raw = dice.one_of([None, Some(10 * DAY), Some(SECOND), Some(SECOND)]).map(Span);
+                }
+                self.alter(TableOp::Update(spec.into())).await
+            }
             Change::Retention => {
                 let retention = dice.one_of([None, Some(30 * DAY), Some(HOUR), Some(MINUTE)]).map(Span);
                 self.alter(TableOp::Update(TableSpec { retention, ..TableSpec::clone(&table.spec) }.into())).await
@@ -162,6 +176,10 @@ impl Cluster {
     /// Where there are rows, or soon will be. Its ends are multiples of `step`.
     fn busy_interval(&self, step: Millis) -> Interval {
         let (world, dice) = (&self.world, &self.world.dice);
+        // Closed days change only whole.
+        if self.scenario.rolls_up && dice.chance(0.5) {
+            return Level::Day.grain().bucket(world.origin + dice.one_of(HAUNTS) + MINUTE);
+        }
         let from = match dice.chance(0.7) {
             true => world.now() - dice.spread(1, 60 * SECOND as u64) as Millis,
             false => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis - MINUTE,
@@ -238,6 +256,10 @@ impl Cluster {
                 ];
                 let known = all.len() - usize::from(spec.column("extra").is_none());
                 spec.summaries = all.into_iter().take(known).filter(|_| dice.chance(0.7)).collect();
+                let lasting = summary(&["key", "origin"], "value");
+                if self.scenario.rolls_up && !spec.summaries.contains(&lasting) {
+                    spec.summaries.push(lasting);
+                }
             }
             1 => spec.replicas = dice.one_of([2, 3]).min(self.scenario.servers as u8),
             2 => spec.chunk = Span(dice.one_of([1, 2, 10]) * SECOND),

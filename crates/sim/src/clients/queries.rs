@@ -12,7 +12,7 @@ use crate::{
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use baton_broker::QueryOptions;
 use baton_types::{
-    Column, ColumnType, Grain, Interval, Millis, QueryId, Snapshot, TIME, TableScan, Value,
+    Column, ColumnType, Grain, Interval, Intervals, Millis, QueryError, QueryId, Snapshot, TIME, TableScan, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -91,6 +91,11 @@ impl Shape {
         };
         let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
         Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }), sieve: None }
+    }
+
+    /// Whether the summary by key and origin, which closed days keep by the hour, can answer it.
+    pub fn outlives_raw_rows(self) -> bool {
+        matches!(self, Self::Totals | Self::ByKey | Self::Top | Self::Series(DAY))
     }
 
     /// The right answer, worked out row by row.
@@ -234,10 +239,17 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
         }
+        let table = &answer.as_of.catalog.tables[&TABLE_ID];
+        let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();
+        let answered_for = Intervals::from(window.intersect(table.retained())).subtract(&missing);
+        for leaf in table.leaves(window).filter(|leaf| leaf.file.spans.meets(&answered_for)) {
+            let is_masked = table.masks.iter().any(|mask| mask.over(leaf).is_some());
+            world.count(if is_masked { "masked leaves in answers" } else { "leaves in answers" });
+        }
         Answered {
             version: answer.as_of.catalog.version,
             offsets: answer.as_of.catalog.tables[&TABLE_ID].tails.iter().map(|tail| tail.saved).collect(),
-            missing: answer.missing.iter().map(|missing| missing.interval).collect(),
+            missing,
             lines: lines(&rows),
             explained,
         }
@@ -245,6 +257,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
     world.count(match &outcome {
         Ok(answered) if answered.missing.is_empty() => "complete answers",
         Ok(_) => "partial answers",
+        Err(QueryError::RowsGone(_)) => "queries whose rows were gone",
         Err(_) => "errors",
     });
     cluster.history.lock().queries.push(Asked { shape, window, options, at, head, answers_before, outcome });

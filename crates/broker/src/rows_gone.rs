@@ -1,0 +1,41 @@
+//! What to tell a client whose query needs raw rows that `keep.raw` has deleted.
+
+use baton_catalog::{Closing, Table, has_buckets_made_of};
+use baton_scan::summary;
+use baton_types::{Interval, Intervals, Level, Missing, QueryError, Summary, scan::Scan, time};
+
+/// An error names at most so many intervals. Beyond that, the time between close ones is named too.
+const MOST_INTERVALS: usize = 64;
+
+/// The error for a scan whose plan has `gone` time, with advice for each interval.
+pub(crate) fn error(table: &Table, scan: &Scan, gone: &Intervals) -> QueryError {
+    let named = gone.coarsen(MOST_INTERVALS);
+    let missing =
+        |interval| Missing { table: table.spec.name.clone(), interval, reason: advice(table, scan, interval) };
+    QueryError::RowsGone(named.iter().map(missing).collect())
+}
+
+fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
+    let Some(leaf) = table.leaves(gone).next() else { return "its raw rows have been rolled up".into() };
+    let (kept, finest) = (table.kept_in(leaf), Closing::LEVELS[0]);
+    let leaves_end = table.leaves(Interval::ALL).map(|leaf| leaf.file.spans.hull().to).max().unwrap_or(gone.to);
+    let raw_from = time::format(Level::Day.grain().bucket(leaves_end - 1).to);
+    let hours = Intervals::from(gone).widen(&finest.grain()).hull();
+
+    let way_out = if !kept.iter().any(|it| summary::answers(&it.definition, scan)) {
+        let names: Vec<_> = kept.iter().map(|it| described(&it.definition)).collect();
+        format!("ask only what one of these keeps: {}", names.join("; "))
+    } else if !has_buckets_made_of(scan, finest, hours) {
+        "use time buckets that are made of whole hours in UTC".into()
+    } else if hours != gone {
+        format!("move the window's edge to a whole hour in UTC, so that it has all of {hours} or none")
+    } else {
+        "allow summaries".into()
+    };
+    format!("only summaries are left: {way_out}; or start the window at {raw_from}, from which on all rows are raw")
+}
+
+fn described(summary: &Summary) -> String {
+    let aggregates = summary.aggregates().iter().map(|aggregate| format!(", {aggregate}"));
+    format!("{summary} with COUNT(*){}", aggregates.collect::<String>())
+}

@@ -1,0 +1,215 @@
+//! `keep.raw`: which days are closed, what each of them keeps, and when their raw rows may go.
+//!
+//! ```text
+//! ── raw rows are rolled up ── due_before ── closed, and can be reopened ── closed_before ── open ──►
+//! ```
+//!
+//! A day closes when all of it is older than `keep.raw` by the slow hand of the table's [`PacedClock`]. From then on it
+//! has a list of summaries, and takes only the deletions that all of them can apply. Its raw rows go once it has been
+//! closed for the undo period. A day that has a rolled-up leaf stays closed, with the same list, whatever the table
+//! file says later.
+
+use crate::{KeptSummary, PacedClock, Refusal, Table, commit::require};
+use baton_types::{
+    Interval, Intervals, Level, Millis, Summary, TIME, TableSpec, Version,
+    scan::{Expr, Filter},
+    time::{self, DAY},
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Closing {
+    /// Invariant: no day and no list is in two of them.
+    pub closed: Vec<ClosedDays>,
+    /// All days before this midnight are closed. A later day is closed only if it has had a leaf.
+    pub closed_before: Millis,
+    /// Raw rows before this midnight are to be rolled up.
+    pub due_before: Millis,
+    /// Oldest first. Invariant: each `before` is above `due_before`, and at most `closed_before`.
+    waiting: Vec<ClosedSince>,
+    /// A job that read the table before this version may have gone by a list that has since been withdrawn.
+    pub(crate) reopened_at: Version,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClosedDays {
+    pub days: Intervals,
+    /// What these days keep, each at all of [`Closing::LEVELS`]. At least one of them has no filter.
+    pub summaries: Vec<KeptSummary>,
+}
+
+/// All days before `before` have been closed without a break since the table's clock had `measured` this much.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct ClosedSince {
+    before: Millis,
+    measured: Millis,
+}
+
+impl Default for Closing {
+    fn default() -> Self {
+        Self {
+            closed: Vec::new(),
+            closed_before: Interval::ALL.from,
+            due_before: Interval::ALL.from,
+            waiting: Vec::new(),
+            reopened_at: Version::default(),
+        }
+    }
+}
+
+pub(crate) fn midnight_before(time: Millis) -> Millis {
+    time - time.rem_euclid(DAY)
+}
+
+/// Where raw rows start at the time `now`, by the table file alone. Whole UTC days lose their raw rows.
+pub fn raw_from(spec: &TableSpec, now: Millis) -> Millis {
+    let Some(raw) = spec.keep.raw else { return Interval::ALL.from };
+    midnight_before(now.saturating_sub(raw.0).clamp(Interval::ALL.from, Interval::ALL.to))
+}
+
+impl Closing {
+    /// Finest first. Hours serve the days of most time zones.
+    pub const LEVELS: [Level; 2] = [Level::Hour, Level::Day];
+
+    /// The consecutive days around `time` that have one list, and that list.
+    pub fn stretch_at(&self, time: Millis) -> Option<(Interval, &[KeptSummary])> {
+        self.closed.iter().find_map(|closed| {
+            let days = closed.days.iter().find(|days| days.contains(time))?;
+            Some((days, closed.summaries.as_slice()))
+        })
+    }
+
+    /// The end of the last closed day.
+    pub fn end(&self) -> Millis {
+        self.closed.iter().map(|closed| closed.days.hull().to).max().unwrap_or(Interval::ALL.from)
+    }
+
+    /// Also serves for the definitions that the table file no longer has.
+    pub fn summaries(&self) -> impl Iterator<Item = &KeptSummary> {
+        self.closed.iter().flat_map(|closed| &closed.summaries)
+    }
+
+    fn reopen_all_but(&mut self, days: &Intervals, version: Version) {
+        for closed in &mut self.closed {
+            closed.days = closed.days.intersect(days);
+        }
+        self.closed.retain(|closed| !closed.days.is_empty());
+        self.reopened_at = version;
+    }
+
+    /// Closes the days before `horizon` that are open, and lets no later day's rows go.
+    fn close_before(&mut self, horizon: Millis, summaries: Vec<KeptSummary>) {
+        let earlier = Intervals::from(Interval::new(Interval::ALL.from, horizon));
+        let days = self.closed.iter().fold(earlier, |open, closed| open.subtract(&closed.days));
+        match self.closed.iter_mut().find(|closed| closed.summaries == summaries) {
+            Some(alike) => alike.days = alike.days.union(&days),
+            None if days.is_empty() => {}
+            None => self.closed.push(ClosedDays { days, summaries }),
+        }
+        self.closed_before = horizon;
+        self.due_before = self.due_before.min(horizon);
+        // Days that are reopened get a whole undo period when they next close.
+        for waiting in &mut self.waiting {
+            waiting.before = waiting.before.min(horizon);
+        }
+        self.waiting.dedup_by_key(|it| it.before);
+        self.waiting.retain(|it| it.before > self.due_before);
+    }
+
+    /// Days are timed from the first tick after their closing, since a commit is later than the clock that it carries.
+    fn start_timing(&mut self, measured: Millis) {
+        let timed_before = self.waiting.last().map_or(self.due_before, |last| last.before);
+        if timed_before < self.closed_before {
+            self.waiting.push(ClosedSince { before: self.closed_before, measured });
+        }
+    }
+
+    fn release_days_closed_for(&mut self, undo: Millis, measured: Millis) {
+        let ripe = self.waiting.iter().take_while(|it| measured.saturating_sub(it.measured) >= undo).count();
+        if let Some(newest_ripe) = self.waiting.drain(..ripe).next_back() {
+            self.due_before = newest_ripe.before;
+        }
+    }
+}
+
+impl Table {
+    /// What a day that closes now would keep: the declared summaries of groups and, unless one of them covers all
+    /// rows, a count of the rows. What tuning chose is left out, since its keys could make a deletion impossible.
+    pub(crate) fn summaries_to_keep(&self) -> Vec<KeptSummary> {
+        let declared = self.physical.summaries.iter().filter(|it| it.is_declared && !it.definition.is_copy());
+        let mut kept: Vec<_> = declared.cloned().collect();
+        if !kept.iter().any(|it| it.definition.filter.is_true()) {
+            let count = Summary::groups(Filter::TRUE, Vec::new(), []);
+            kept.push(KeptSummary { id: count.id(), definition: Arc::new(count), is_declared: false });
+        }
+        kept.sort_by_key(|it| it.id);
+        kept
+    }
+
+    /// The closing as this clock and the table file have it. If the list has changed, every day without a leaf gets
+    /// the new one.
+    pub(crate) fn closing_at(&self, clock: Option<PacedClock>, has_new_list: bool, version: Version) -> Closing {
+        let horizon = clock.map_or(Interval::ALL.from, |clock| raw_from(&self.spec, clock.irreversible_now()));
+        let mut next = Closing::clone(&self.closing);
+        if horizon == next.closed_before && !has_new_list {
+            return next;
+        }
+        if horizon < next.closed_before || has_new_list {
+            let with_leaves: Intervals = self.leaves(Interval::ALL).map(|leaf| leaf.file.spans.hull()).collect();
+            next.reopen_all_but(&with_leaves.widen(&Level::Day.grain()), version);
+        }
+        next.close_before(horizon, self.summaries_to_keep());
+        next
+    }
+
+    /// The closing after a coordinator has reported this clock.
+    pub(crate) fn closing_after_tick(&self, clock: PacedClock, undo: Millis, version: Version) -> Closing {
+        let mut next = self.closing_at(Some(clock), false, version);
+        if next.closed_before <= self.closing.closed_before {
+            next.start_timing(clock.measured());
+        }
+        next.release_days_closed_for(undo, clock.measured());
+        next
+    }
+
+    /// Refuses a deletion or a replacement unless every summary that a closed day keeps can apply it, by losing whole
+    /// cells. Closed days without parts are no obstacle: a leaf that is made there later will have applied it.
+    pub fn require_applicable(&self, interval: Interval, filter: &Filter) -> Result<(), Refusal> {
+        let touched = Intervals::from(interval).widen(&Level::Day.grain());
+        for ClosedDays { days, summaries } in &self.closing.closed {
+            let has_parts = |days: Interval| self.timeline.children(None, days).next().is_some();
+            if !days.intersect(&touched).iter().any(has_parts) {
+                continue;
+            }
+            let open_from = time::format(self.closing.end());
+            for edge in [interval.from, interval.to] {
+                require!(
+                    edge == midnight_before(edge) || !days.contains(edge),
+                    Invalid,
+                    "{} is in a day that keep.raw has closed, and such days change only whole; move it to a midnight \
+                     in UTC, or to {open_from} or later",
+                    time::format(edge)
+                );
+            }
+            if let Some((summary, input)) = obstacle(summaries, filter) {
+                return Err(Refusal::Invalid(format!(
+                    "keep.raw has closed days before {open_from}, and their {summary} cannot take rows out by {input}; \
+                     start the interval there, delete whole days, or use only columns that all summaries are grouped by"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A summary whose cells the filter would split, with the input of the filter that is not among its keys.
+pub(crate) fn obstacle<'a>(summaries: &'a [KeptSummary], filter: &'a Filter) -> Option<(&'a Summary, &'a Expr)> {
+    let mut inputs = Vec::new();
+    filter.for_each_input(&mut |input| inputs.push(input));
+    summaries.iter().find_map(|KeptSummary { definition, .. }| {
+        let is_stored_column = |input: &Expr| input.as_column().is_some_and(|column| column.name != TIME);
+        let lacking = inputs.iter().find(|input| !is_stored_column(input) || !definition.keys().contains(input))?;
+        Some((&**definition, *lacking))
+    })
+}

@@ -1,0 +1,158 @@
+//! Rolled-up leaves: files of summaries that have taken the place of raw rows, and so are originals themselves.
+//!
+//! A leaf is a root of the timeline, with no children and no attachments. It lies within consecutive closed days that
+//! have one list, and has that list's summaries at all of [`Closing::LEVELS`]. It lacks a summary only if none of its
+//! rows passed that summary's filter.
+
+use crate::{
+    Closing, FilePiece, KeptSummary, Origin, Part, Plan, PlannedPart, Refusal, Table,
+    closing::{midnight_before, obstacle},
+    commit::{Step, require},
+};
+use baton_types::{
+    Content, FileId, Interval, Intervals, Level, PartFile, Summary, SummaryId, Version,
+    scan::{Expr, Scan},
+};
+use std::{collections::BTreeSet, sync::Arc};
+
+impl Table {
+    pub fn leaves(&self, window: Interval) -> impl Iterator<Item = &Arc<Part>> {
+        let closed = window.intersect(Interval::new(Interval::ALL.from, self.closing.end()));
+        self.timeline.children(None, closed).filter(|part| part.is_rolled_up())
+    }
+
+    /// The list of the days that a leaf is in.
+    pub fn kept_in(&self, leaf: &Part) -> &[KeptSummary] {
+        self.closing.stretch_at(leaf.file.spans.hull().from).map_or(&[], |(_, summaries)| summaries)
+    }
+
+    /// Also of a summary that only closed days still keep.
+    pub fn definition_of(&self, id: SummaryId) -> Option<&Summary> {
+        let kept = self.physical.summary(id).or_else(|| self.closing.summaries().find(|it| it.id == id));
+        kept.map(|it| &*it.definition)
+    }
+
+    /// Adds the pieces of a leaf to the plan, and the time that it cannot answer for to the plan's `gone`.
+    pub(crate) fn plan_leaf<'a>(
+        &self,
+        leaf: &'a Part,
+        scan: &Scan,
+        wanted: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+        plan: &mut Plan<'a>,
+    ) {
+        let Some(FilePiece { file, intervals, hidden, .. }) = self.rows_of(leaf, wanted) else { return };
+        let spans = &leaf.file.spans;
+        let answering: Vec<_> = self.kept_in(leaf).iter().filter(|it| answers(&it.definition)).collect();
+        let has_no_rows = |it: &KeptSummary| !it.definition.filter.is_true() && !self.timeline.has_section(leaf, it.id);
+        if answering.iter().any(|it| has_no_rows(it)) {
+            return;
+        }
+        let mut rest = spans.intersect(&intervals);
+        let days = rest.widen(&Level::Day.grain()).hull();
+        let mut gap_level = Level::Day;
+        for level in Closing::LEVELS.into_iter().rev().filter(|level| has_buckets_made_of(scan, *level, days)) {
+            let usable = (0..).zip(leaf.sections()).filter(|(_, section)| {
+                section.level == Some(level) && answering.iter().any(|it| it.id == section.summary)
+            });
+            let Some((section, _)) = usable.min_by_key(|(_, section)| section.rows) else { continue };
+            // A bucket will do if all that the leaf has in it is still wanted.
+            let grain = level.grain();
+            let buckets = rest.widen(&grain).subtract(&spans.subtract(&rest).widen(&grain));
+            rest = rest.subtract(&buckets);
+            gap_level = level;
+            if !buckets.is_empty() {
+                let piece = FilePiece { file, section, intervals: buckets, offsets: None, hidden: hidden.clone() };
+                plan.parts.push(PlannedPart { part: leaf, piece });
+            }
+        }
+        // Whole buckets are named, so that a partial answer which leaves them out cuts no bucket of another leaf.
+        if !rest.is_empty() {
+            plan.gone = plan.gone.union(&rest.widen(&gap_level.grain()).intersect(wanted));
+        }
+    }
+
+    /// Swaps raw parts and leaves for a leaf with their rows in some closed days, and raw files with their other rows.
+    /// Both are as they were visible at `read_at`. So no raw row goes before all that outlives it is in the catalog.
+    pub(crate) fn roll_up(
+        &mut self,
+        read_at: Version,
+        inputs: &[FileId],
+        outputs: Vec<PartFile>,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let inputs = self.job_inputs(read_at, inputs, step)?;
+        step.admit(&outputs)?;
+        require!(inputs.iter().all(|part| !part.is_derived()), Invalid, "only originals are rolled up");
+        require!(inputs.iter().all(|part| !self.is_frozen(part, read_at)), Stale, "a replacement is in the way");
+        require!(self.closing.reopened_at <= read_at, Stale, "closed days have been reopened meanwhile");
+        let (raw, mut leaves): (Vec<_>, Vec<_>) =
+            outputs.into_iter().partition(|file| matches!(file.content, Content::Rows { .. }));
+        let leaf = leaves.pop();
+        require!(leaves.is_empty(), Invalid, "a roll-up makes one leaf");
+
+        let had = inputs.iter().map(|part| part.rows()).fold(0, u64::saturating_add);
+        let stay_raw: u64 = raw.iter().map(PartFile::rows).sum();
+        let is_whole = inputs.iter().all(|part| self.is_wholly_visible(part));
+        require!(stay_raw <= had, Invalid, "{had} rows went in, {stay_raw} came out");
+        require!(leaf.is_some() || stay_raw == had || !is_whole, Invalid, "rows would go without their summaries");
+        let deletes_raw_rows = inputs.iter().any(|part| !part.is_rolled_up());
+        if let Some(leaf) = &leaf {
+            self.require_sound_leaf(leaf, read_at)?;
+            let is_due = leaf.spans.hull().to <= self.closing.due_before;
+            require!(is_due || !deletes_raw_rows, Stale, "the raw rows of these days are to be kept");
+        }
+
+        // A summary above an input would descend to it for whatever it cannot answer itself.
+        let above: BTreeSet<_> =
+            inputs.iter().flat_map(|part| self.timeline.ancestors(part)).map(|it| it.id()).collect();
+        inputs.iter().map(|part| part.id()).chain(above).try_for_each(|id| self.retire(id, step))?;
+        let rewrites = inputs.iter().map(|part| part.rewrites()).max().unwrap_or(0).max(1);
+        for file in raw {
+            self.timeline.insert(Part::new(file, Origin::Compacted { rewrites, shard: false }, read_at))?;
+        }
+        let Some(leaf) = leaf else { return Ok(()) };
+        if deletes_raw_rows {
+            // What brokers have cached is still right, but whether a query is answered must not depend on a cache.
+            self.changes.rewritten(step.version, leaf.spans.clone());
+        }
+        self.timeline.insert(Part::new(leaf, Origin::RolledUp { rows: had - stay_raw }, read_at))
+    }
+
+    /// The leaf must have exactly what its days keep, and be able to apply the masks that came after its job read.
+    fn require_sound_leaf(&self, leaf: &PartFile, read_at: Version) -> Result<(), Refusal> {
+        let hull = leaf.spans.hull();
+        let stretch = self.closing.stretch_at(hull.from).filter(|(days, _)| days.covers(hull));
+        let (_, summaries) = stretch.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
+        let Content::Summaries(sections) = &leaf.content else { unreachable!("the caller set raw files apart") };
+        let mut listed_sections = 0;
+        for KeptSummary { id, definition, .. } in summaries {
+            let levels: Vec<_> = sections.iter().filter(|it| it.summary == *id).map(|it| it.level).collect();
+            let has_no_rows = levels.is_empty() && !definition.filter.is_true();
+            require!(levels == Closing::LEVELS.map(Some) || has_no_rows, Invalid, "the leaf lacks the {definition}");
+            listed_sections += levels.len();
+        }
+        require!(listed_sections == sections.len(), Invalid, "the leaf has a summary that its days do not keep");
+
+        for mask in self.masks.iter().filter(|mask| mask.version > read_at && leaf.spans.overlaps(mask.interval)) {
+            let days = leaf.spans.widen(&Level::Day.grain());
+            let cuts_a_day = |edge| edge != midnight_before(edge) && days.contains(edge);
+            let is_applicable = !cuts_a_day(mask.interval.from)
+                && !cuts_a_day(mask.interval.to)
+                && obstacle(summaries, &mask.filter).is_none();
+            require!(is_applicable, Stale, "rows have been deleted meanwhile that the leaf could not take out");
+        }
+        Ok(())
+    }
+}
+
+/// Whether each time bucket that the scan uses is made of whole buckets of `level`, within `window`.
+pub fn has_buckets_made_of(scan: &Scan, level: Level, window: Interval) -> bool {
+    let mut fits = true;
+    scan.for_each_input(&mut |input| {
+        if let Expr::TimeFloor(grain) = input {
+            fits &= grain.is_made_of(level, window);
+        }
+    });
+    fits
+}

@@ -1,0 +1,116 @@
+//! `keep.raw`: raw rows go, their summaries answer exactly, and every other query is told so.
+
+use crate::support::{
+    Mode, Site, eventually, ndjson, rfc3339,
+    rows::{DAY, NEW_YEAR},
+};
+use serde_json::{Value, json};
+
+const HOUR: i64 = DAY / 24;
+const START: i64 = NEW_YEAR;
+const BY_TENANT: &str = "SELECT tenant, COUNT(*), SUM(small), MAX(price) FROM t";
+const IN_ORDER: &str = "GROUP BY 1 ORDER BY 1 NULLS FIRST";
+
+fn update(site: &Site, flags: &[&str]) {
+    site.succeed(&[&["table", "update", &site.file("t.json", &site.spec.to_string())], flags].concat());
+}
+
+fn within(from: i64, to: i64) -> String {
+    format!("{BY_TENANT} WHERE __time >= @{from}@ AND __time < @{to}@ {IN_ORDER}")
+}
+
+/// With and without the cache, over all time and over whole hours.
+#[track_caller]
+fn assert_summaries_agree(site: &mut Site) {
+    site.catch_up();
+    let by_hour = format!("SELECT DATE_TRUNC('hour', __time), COUNT(*), SUM(small) FROM t WHERE flag {IN_ORDER}");
+    let windows = [(HOUR, 5 * DAY), (HOUR, 5 * DAY + 7 * HOUR), (2 * HOUR, 9 * HOUR)];
+    let windows = windows.map(|(from, to)| within(START + from, START + to));
+    for sql in [format!("{BY_TENANT} {IN_ORDER}"), by_hour].iter().chain(&windows) {
+        for cache in [true, false] {
+            site.compare(sql, Mode { cache, summaries: true }).unwrap();
+        }
+    }
+}
+
+fn await_roll_up(site: &mut Site) {
+    eventually("no old raw row is left", || {
+        assert_summaries_agree(site);
+        let offsets = site.cluster.get("/v1/tables/t/offsets").1;
+        let handed_off = offsets.as_object().unwrap().values().all(|tail| tail["cut"] == tail["saved"]);
+        handed_off && site.segments("origin <> 'rollup' OR overshadowed_by IS NOT NULL") == 0
+    });
+    assert_summaries_agree(site);
+}
+
+#[track_caller]
+fn assert_gone(site: &Site, sql: &str, mode: Mode, advice: &str) -> Value {
+    let (status, reply) = site.ask(sql, mode);
+    assert_eq!((status, reply["code"].as_str()), (400, Some("rows_gone")), "{sql}: {reply}");
+    assert!(reply["missing"][0]["reason"].as_str().unwrap().contains(advice), "{sql}: {reply}");
+    reply["missing"].clone()
+}
+
+#[test]
+fn summaries_outlive_raw_rows() {
+    let summary = json!({"by": ["tenant", "flag"], "aggregates": ["SUM(small)", "MAX(price)"]});
+    let of_nobody = json!({"by": ["tenant"], "aggregates": ["SUM(id)"], "where": "tenant = 'nobody'"});
+    let settings = json!({"tuning": "off", "summaries": [summary, of_nobody]});
+    let mut site = Site::start(settings, &["--expiry-undo", "1s"]);
+    let rows = site.dice.rows_within(12_000, START, START + 6 * DAY);
+    site.load(&rows);
+    site.settle();
+    let days_in = |zone| format!("SELECT TIME_FLOOR(__time, 'P1D', NULL, '{zone}'), COUNT(*) FROM t {IN_ORDER}");
+    let in_berlin = site.rows(&days_in("Europe/Berlin"));
+    let names = "SELECT name, COUNT(*) FROM t GROUP BY 1";
+    site.rows(names);
+
+    site.spec["keep"] = json!({"raw": "30d"});
+    site.refuse(&["table", "update", &site.file("t.json", &site.spec.to_string())], "rolls up 12");
+    update(&site, &["--yes"]);
+    await_roll_up(&mut site);
+    assert_eq!(site.rows(&days_in("Europe/Berlin")), in_berlin);
+    assert_eq!(site.number("SELECT COUNT(id) FROM t WHERE tenant = 'nobody'"), 0);
+
+    let cached = Mode::ALL[0];
+    assert_gone(&site, names, cached, "summary by (tenant, flag) with COUNT(*)");
+    assert_gone(&site, "SELECT * FROM t LIMIT 1", cached, "start the window at");
+    assert_gone(&site, &days_in("Asia/Kolkata"), cached, "whole hours");
+    assert_gone(&site, "SELECT COUNT(*) FROM t", Mode { cache: true, summaries: false }, "allow summaries");
+    let (from, next_hour) = (START + HOUR / 2, START + HOUR);
+    let missing = assert_gone(&site, &within(from, START + 5 * DAY), cached, "to a whole hour");
+    assert_eq!((&missing[0]["from"], &missing[0]["to"]), (&json!(rfc3339(from)), &json!(rfc3339(next_hour))));
+    let ragged = format!("SELECT COUNT(*) FROM t WHERE __time >= MILLIS_TO_TIMESTAMP({from})");
+    let (_, partial) = site.cluster.post("/v1/sql", &json!({"query": ragged, "allow_partial": true}).to_string());
+    let rest = site.number(&format!("SELECT COUNT(*) FROM t WHERE __time >= @{next_hour}@"));
+    assert_eq!((&partial["complete"], &partial["rows"]), (&json!(false), &json!([[rest]])), "{partial}");
+
+    // Late rows get the list of their days, although the table file has dropped it.
+    site.spec["summaries"] = json!([]);
+    update(&site, &[]);
+    let late = site.dice.rows_within(300, START, START + 6 * DAY);
+    site.append(0, &late);
+    await_roll_up(&mut site);
+
+    let delete = |site: &Site, what: Value| site.cluster.post("/v1/tables/t/delete", &what.to_string());
+    let interval = |from, to| format!("{}/{}", rfc3339(from), rfc3339(to));
+    for (what, why) in [
+        (json!({"where": "name = 'n7'"}), "cannot take rows out by name"),
+        (json!({"interval": interval(START, START + HOUR)}), "change only whole"),
+    ] {
+        let (status, reply) = delete(&site, what);
+        assert!(status == 400 && reply["message"].as_str().unwrap().contains(why), "{reply}");
+    }
+    assert_eq!(delete(&site, json!({"where": "tenant = 'bolt'"})).0, 200);
+    site.reference.execute("DELETE FROM log WHERE tenant = 'bolt'");
+    await_roll_up(&mut site);
+
+    // A replacement of a whole day hides its cells until it is undone.
+    let others = ndjson(&site.dice.rows_within(7, START, START + DAY));
+    let others = site.file("others.ndjson", &others);
+    site.succeed(&["load", "t", &others, "--replace", &interval(START, START + DAY)]);
+    assert_eq!(site.number(&format!("SELECT COUNT(*) FROM t WHERE __time < @{}@", START + DAY)), 7);
+    let version = site.number("SELECT MAX(version) FROM sys.masks").to_string();
+    site.succeed(&["table", "rollback", "t", &version, "--yes"]);
+    assert_summaries_agree(&mut site);
+}

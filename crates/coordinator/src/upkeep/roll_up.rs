@@ -1,0 +1,85 @@
+//! When raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
+
+use super::{Task, View, Work, erase, runs, tier};
+use baton_catalog::{Closing, FilePiece, Part, Table};
+use baton_types::{Interval, Intervals, Level, Millis, PartFile};
+use baton_wire::{Job, LeafSource};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Leaves are merged up to this share of a file's bytes. A job holds all the cells of one summary in memory, where they
+/// take several times their decoded size.
+const LEAF_SHARE_OF_A_FILE: u64 = 8;
+
+/// `parts` are those that no job has locked.
+pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
+    let View { table, version, policy, .. } = *view;
+    let is_masked = |part: &Part| table.masks.iter().any(|mask| mask.over(part).is_some());
+    // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
+    let mut families = BTreeMap::<(Interval, Millis), Vec<&Part>>::new();
+    for &part in parts.iter().filter(|part| !part.is_derived()) {
+        if let Some((start, days)) = first_days(table, part)
+            && !table.is_frozen(part, version)
+        {
+            families.entry((days, Level::Month.grain().floor(start))).or_default().push(part);
+        }
+    }
+
+    let mut tasks = Vec::new();
+    for ((days, _), family) in families {
+        let task = |kind, parts: &[&Part], days| view.task(kind, parts, Work::RollUp { days });
+        let (leaves, mut raw): (Vec<&Part>, Vec<&Part>) = family.into_iter().partition(|part| part.is_rolled_up());
+        // Deleted rows are purged first, so that a roll-up which keeps failing does not keep them in their files.
+        raw.retain(|part| !is_masked(part));
+        raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
+        let due_days = Interval::new(days.from, days.to.min(table.closing.due_before));
+        let raw_runs = runs(&raw, |part| policy.fill(part), policy.file.rows);
+        tasks.extend(raw_runs.map(|run| task("roll up", run, due_days)));
+
+        let (masked, clean): (Vec<&Part>, Vec<&Part>) = leaves.into_iter().partition(|leaf| is_masked(leaf));
+        let purge = |leaf| Task { is_deferred: erase::may_wait(view, leaf), ..task("purge leaf", &[leaf], days) };
+        tasks.extend(masked.into_iter().map(purge));
+        let (bytes, most_bytes) = (|leaf: &Part| leaf.file.decoded_bytes, policy.file.bytes / LEAF_SHARE_OF_A_FILE);
+        let small = clean.into_iter().filter(|leaf| policy.compaction && bytes(leaf) < most_bytes / 2).collect();
+        let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
+        let merges = runs(&merged, bytes, most_bytes).filter(|run| run.len() > 1);
+        tasks.extend(merges.map(|run| task("merge leaves", run, days)));
+    }
+    tasks
+}
+
+/// Where a part's unexpired rows start, and the closed days with one list around that. `None` if they are to stay raw.
+fn first_days(table: &Table, part: &Part) -> Option<(Millis, Interval)> {
+    let start = part.file.spans.iter().map(|span| span.intersect(table.kept())).find(|span| !span.is_empty())?.from;
+    let is_due = part.is_rolled_up() || start < table.closing.due_before;
+    let (days, _) = table.closing.stretch_at(start).filter(|_| is_due)?;
+    Some((start, days))
+}
+
+/// Rolls up what the parts have within `days`, which have one list. Their other rows stay raw.
+pub(super) fn job(table: &Table, parts: &[&Arc<Part>], days: Interval) -> Job {
+    let (_, summaries) = table.closing.stretch_at(days.from).expect("planned");
+    let kept = Intervals::from(table.kept());
+    let (within, outside) = (kept.intersect(&days.into()), kept.subtract(&days.into()));
+    let rolled: Vec<_> = parts.iter().filter_map(|part| Some((*part, table.rows_of(part, &within)?))).collect();
+    let spans = rolled
+        .iter()
+        .fold(Intervals::default(), |spans, (part, piece)| spans.union(&part.file.spans.intersect(&piece.intervals)));
+
+    let finest = Closing::LEVELS[0];
+    let sources = summaries.iter().map(|summary| {
+        let input = |(part, piece): &(&Arc<Part>, FilePiece)| {
+            if !part.is_rolled_up() {
+                return Some(piece.clone());
+            }
+            let section = part.sections().iter().position(|it| it.summary == summary.id && it.level == Some(finest))?;
+            let intervals = part.file.spans.intersect(&piece.intervals).widen(&finest.grain());
+            Some(FilePiece { section: section as u16, intervals, ..piece.clone() })
+        };
+        LeafSource { summary: summary.definition.clone(), inputs: rolled.iter().filter_map(input).collect() }
+    });
+    Job::RollUp {
+        summaries: sources.collect(),
+        spans: spans.coarsen(PartFile::MAX_SPANS),
+        stay_raw: parts.iter().filter_map(|part| table.rows_of(part, &outside)).collect(),
+    }
+}

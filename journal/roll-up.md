@@ -1,0 +1,30 @@
+# Raw rows that go before their summaries
+
+**The problem.** Eighteen months of raw rows do not fit the disks that we aim at, and old time is mostly asked about through
+summaries. But the code relied on a summary never being needed. It removed one without children, dissolved one that a compaction
+split or a rollback tainted, and descended to the children for whatever a summary could not answer. Deleting raw files from under their
+summaries would have made each of those lose rows silently.
+
+**The choice.** Leaves are originals, and parents stay disposable. Rolling up is a compaction whose output has summaries in place of
+rows (`catalog/src/leaves.rs`), in days that a commit has closed with a list of what they keep (`catalog/src/closing.rs`).
+[docs/roll-up.md](../docs/roll-up.md) says what users see. The options below were weighed by reasoning; only the chosen ones were built, and
+none was timed.
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Do leaves get parents? | No: a leaf is always a root, and small ones are merged | A parent would have to record which time each of its summaries covers, and every descent would have to report gaps. Without parents, one function plans leaves and one field of the plan, `gone`, carries the gap to the one place that reads plans. The price is that there is no level of months. |
+| Which summaries are kept? | The declared ones | Tuning's too. Each further summary is one more that a deletion must suit, so the owner could not know which deletions will be possible, and tuning could keep a person's id for good. The price is that a self-tuned table must declare its summaries first. |
+| Which levels? | Hours and days | Days alone are smaller, but answer no other time zone. Lists cannot be shortened later yet, so the hours stay until the retention. |
+| A day that has partly expired | Cannot exist: with `keep.raw`, expiry goes by whole days | Not closing such a day would make the closed days a set with holes that moves when a retention is lengthened. |
+| A summary that cannot be built | The job fails, and the raw rows stay | Leaving it out would take a day's answers away because of one late row. Sums are still stored in 64 bits, so an overflow blocks its rows' roll-up. |
+| Cached answers from before a roll-up | Dropped, although they are right | Otherwise the same query would be answered by one broker and refused by another, for up to a day. |
+
+A roll-up dissolves the summaries above its raw inputs, and those parts of them that cover open days are built again. Where one
+summary covers a whole month, that is a rebuild of the month's remaining rows each day. Dense tables have deep forests and lose only their
+coarse parents. This has not been measured.
+
+A summary with a filter may have no rows in a leaf, and files cannot hold an empty section. Since a job builds the whole list or fails,
+a missing section means "no rows" for such a summary. The catalog refuses a leaf that lacks one without a filter.
+
+**How it is checked.** Seeds from 1,000,000 on run the simulation with `keep.raw`. The model knows nothing of leaves: every answer must
+equal the one from all rows, and `rows_gone` is accepted only for time that was due, and for a query that the lasting summary could answer only in the hours that its window cuts.
