@@ -51,6 +51,8 @@ const LAST_HOLDER_PATIENCE: u32 = 3;
 /// A read-through that is slower than this, plus the time for its rows and bytes, may be from a server that is cut off.
 const READ_THROUGH_PATIENCE: Duration = Duration::from_millis(400);
 const SLOWEST_BYTES_PER_MS: u64 = 20_000;
+/// A read-through is not hedged before its files could have been fetched at this pace. The hedge would fetch them again.
+const USUAL_BYTES_PER_MS: u64 = 50_000;
 /// Requests of over [`LIGHT_ROWS`] are hedged only once no other node works on the scan, and like read-throughs are repeated
 /// only after a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
 const LONG_SILENCE: Duration = Duration::from_millis(400);
@@ -412,15 +414,16 @@ impl<'a> Round<'_, 'a> {
         let (peers, rows) = (&self.reader.broker.peers, rows(errands));
         let patience = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_PATIENCE };
         let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
+        let bytes: u64 = if target.read_through { errands.iter().map(Errand::file_bytes).sum() } else { 0 };
         let slow = async {
-            sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * patience).await;
+            let fetching = Duration::from_millis(bytes / USUAL_BYTES_PER_MS);
+            sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * patience + fetching).await;
             while !(is_due() && peers.spend_hedge(rows)) {
                 sleep(HEDGE_AFTER).await;
             }
         };
         // It needs no budget. If deep storage is slow for all, there is soon no better reader left, and that ends it.
         let cut_off = async {
-            let bytes: u64 = errands.iter().map(Errand::file_bytes).sum();
             let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
             sleep(READ_THROUGH_PATIENCE + work).await;
             peer.read_poorly();

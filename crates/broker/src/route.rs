@@ -98,7 +98,7 @@ impl<'a> Errand<'a> {
         }
     }
 
-    /// What a read-through of it fetches.
+    /// The most that a read-through of it fetches.
     pub fn file_bytes(&self) -> u64 {
         match &self.piece {
             Piece::File(piece) => piece.file.bytes,

@@ -26,7 +26,7 @@ use baton_wire::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use ranges::RangeReader;
+use ranges::{CacheSizes, RangeReader};
 use recheck::Recheck;
 use shelf::Shelf;
 use source::Borrowed;
@@ -60,6 +60,8 @@ pub struct Config {
     pub capacity_bytes: u64,
     /// The cache of files and ranges that were read through from deep storage. Scans may have as much again in use.
     pub read_through_bytes: u64,
+    /// The cache of those ranges on its disk.
+    pub read_through_disk_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
     pub scrub_bytes_per_second: u64,
     /// The least time that the scrub takes for a file.
@@ -80,6 +82,7 @@ impl Config {
             job_bytes: 16 << 30,
             capacity_bytes: 0,
             read_through_bytes: 512 << 20,
+            read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
             scrub_pause: Duration::from_millis(500),
             recheck_interval: Duration::from_secs(2),
@@ -114,7 +117,7 @@ impl Server {
         pool: Arc<Pool>,
     ) -> Arc<Self> {
         let deep = Deep::new(env.clone(), deep);
-        let shelf = Shelf::start(env.clone(), disk, deep.clone(), &config);
+        let shelf = Shelf::start(env.clone(), disk.clone(), deep.clone(), &config);
         env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
         let recheck = Arc::new(Recheck::default());
         env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
@@ -128,8 +131,10 @@ impl Server {
             ..Report::default()
         };
         let borrowed = Borrowed::new(config.read_through_bytes);
+        let cache =
+            CacheSizes { memory_bytes: borrowed.range_cache_bytes(), disk_bytes: config.read_through_disk_bytes };
         Arc::new(Self {
-            ranges: RangeReader::new(env.clone(), deep.clone(), borrowed.range_cache_bytes(), borrowed.room()),
+            ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, borrowed.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
             borrowed,

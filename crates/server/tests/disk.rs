@@ -105,8 +105,12 @@ impl Rig {
     }
 
     fn restart(&mut self, scrub_pause: Duration) {
+        self.restart_with(scrub_pause, 64 << 10);
+    }
+
+    fn restart_with(&mut self, scrub_pause: Duration, read_through_bytes: u64) {
         let node = Node { name: "s".into(), role: Role::Server, address: "s".into(), zone: String::new() };
-        let config = Config { scrub_pause, read_through_bytes: 64 << 10, ..Config::new(node, vec!["c".into()]) };
+        let config = Config { scrub_pause, read_through_bytes, ..Config::new(node, vec!["c".into()]) };
         let (disk, pool) = (Arc::new(DirStore::mapped(self.dir.path()).unwrap()), Arc::new(Pool::inline()));
         self.coordinator = Arc::default();
         let transport = Arc::new(Direct(Some(self.coordinator.clone())));
@@ -437,4 +441,35 @@ async fn a_damaged_page_fails_only_the_scans_that_need_it() {
     let first = (0..4_000).map(|row| value(row, 0)).sum();
     assert_eq!(rig.sum_where(text_in(&["00"]), vec![piece(&file)], true).await, Some(first));
     assert_eq!(rig.sum(&[file], true).await, None);
+}
+
+#[tokio::test]
+async fn ranges_are_cached_on_disk_and_checked_when_they_are_read_again() {
+    let mut rig = Rig { dir: TempDir::new().unwrap(), ..Rig::new() };
+    // Its cache in memory then holds less than half of the file's pages.
+    rig.restart_with(NEVER, 512 << 10);
+    let (file, _) = publish_large(&rig).await;
+    let folder = rig.dir.path().join("cached");
+    let bundles = || fs::read_dir(&folder).into_iter().flatten().map(|it| it.unwrap().path()).collect::<Vec<_>>();
+    let (store, deep) = (rig.deep.clone(), rig.deep.get(&file.id.path()).await.unwrap());
+    let first = Some((0..4_000).map(|row| value(row, 0)).sum());
+    let ask = async |text: &str| rig.sum_where(text_in(&[text]), vec![piece(&file)], true).await;
+
+    // The other scans push the first one's pages out of memory, and the last one needs no deep storage.
+    until(async || {
+        store.restore(&file.id.path(), deep.clone()).await.unwrap();
+        assert_eq!(ask("00").await, first);
+        for text in 10..50 {
+            ask(&text.to_string()).await.unwrap();
+        }
+        store.delete(&file.id.path()).await.unwrap();
+        !bundles().is_empty() && ask("00").await == first && ask("25").await.is_some() && ask("45").await.is_some()
+    })
+    .await;
+
+    for bundle in bundles() {
+        fs::write(&bundle, vec![1; fs::metadata(&bundle).unwrap().len() as usize]).unwrap();
+    }
+    store.restore(&file.id.path(), deep).await.unwrap();
+    assert_eq!(rig.sum(&[file], true).await, Some((0..LARGE_ROWS).map(|row| value(row, 0)).sum()));
 }

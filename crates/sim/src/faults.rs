@@ -123,8 +123,11 @@ impl Cluster {
                 set(false);
             }
             Fault::DamagedCopy if self.may_lose_copies() => {
-                let path = dice.any(server.disk.state.lock().files.keys()).cloned();
-                path.inspect(|path| self.damage(&server.disk, path, true, "copies damaged"));
+                for (is_cached, tally) in [(false, "copies damaged"), (true, "cached ranges damaged")] {
+                    let is_wanted = |path: &&String| path.starts_with("cached/") == is_cached;
+                    let path = dice.any(server.disk.state.lock().files.keys().filter(is_wanted)).cloned();
+                    path.inspect(|path| self.damage(&server.disk, path, true, tally));
+                }
             }
             Fault::DamagedCopy => {}
             Fault::DamagedOriginal => {

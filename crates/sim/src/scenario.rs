@@ -166,6 +166,7 @@ impl Scenario {
         baton_server::Config {
             open_files: dice.one_of([4, 1_000]),
             read_through_bytes: dice.one_of([16 << 10, 1 << 20]),
+            read_through_disk_bytes: 8 << 20,
             scrub_pause: ms(300),
             ..baton_server::Config::new(node, coordinators)
         }

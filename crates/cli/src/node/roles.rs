@@ -16,8 +16,10 @@ use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
-/// The rest of a server's disk is for spills, and for copies that are on their way out.
+/// The rest of a server's disk is for its cache, for spills, and for copies that are on their way out.
 const DISK_CAPACITY_PERCENT: u64 = 80;
+/// The most of its disk that the cache of cold ranges may take.
+const DISK_CACHE_PERCENT: u64 = 10;
 /// The shares of a broker's `--memory` that have no setting of their own. docs/sql.md lists them all.
 const IN_FLIGHT_PERCENT: usize = 20;
 const SQL_WORKERS_PERCENT: usize = 30;
@@ -75,8 +77,12 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
                 .server
                 .apply(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) }, memory);
             let disk = Arc::new(DirStore::mapped(disk)?);
-            if config.capacity_bytes == 0 {
-                config.capacity_bytes = disk.disk_bytes().map_or(0, |bytes| bytes / 100 * DISK_CAPACITY_PERCENT);
+            if let Some(disk_bytes) = disk.disk_bytes() {
+                if config.capacity_bytes == 0 {
+                    config.capacity_bytes = disk_bytes / 100 * DISK_CAPACITY_PERCENT;
+                }
+                config.read_through_disk_bytes =
+                    config.read_through_disk_bytes.min(disk_bytes / 100 * DISK_CACHE_PERCENT);
             }
             started(
                 Server::start(env, config, transport, admitted.storage().deep.clone(), disk, pool().into()),

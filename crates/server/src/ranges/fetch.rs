@@ -1,8 +1,9 @@
 //! Fetches extents from deep storage in few requests, many at a time. It checks each, and caches those that are good.
 
-use super::damaged;
+use super::{damaged, disk_cache::DiskCache};
 use baton_holder::{Deep, FetchError};
 use baton_segment::{Contents, Extent, Fetched};
+use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileRef};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -24,8 +25,10 @@ const BRIDGED_GAP_BYTES: u64 = 32 << 10;
 const FOOTER_GUESS_BYTES: u64 = 16 << 10;
 /// What a cache's entry takes beside its bytes.
 const ENTRY_BYTES: u64 = 256;
-/// Footers get one part in so many of the cache.
+/// Footers get one part in so many of the cache's memory.
 const FOOTERS_SHARE: u64 = 8;
+/// Likewise for the extents that are on their way to the disk.
+const DISK_WRITES_SHARE: u64 = 3;
 
 #[derive(Clone)]
 struct BySize;
@@ -53,19 +56,32 @@ pub fn cache_of<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(bytes: u64, b
     )
 }
 
+#[derive(Clone, Copy)]
+pub struct CacheSizes {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
 pub struct Fetcher {
     env: Arc<dyn Env>,
     deep: Deep,
     footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
     extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
+    disk: Arc<DiskCache>,
     requests: Semaphore,
 }
 
 impl Fetcher {
-    pub fn new(env: Arc<dyn Env>, deep: Deep, cache_bytes: u64) -> Self {
-        let footer_bytes = cache_bytes / FOOTERS_SHARE;
-        let (footers, extents) = (cache_of(footer_bytes, BySize), cache_of(cache_bytes - footer_bytes, BySize));
-        Self { env, deep, footers, extents, requests: Semaphore::new(REQUESTS_AT_ONCE) }
+    pub fn new(env: Arc<dyn Env>, deep: Deep, disk: Arc<dyn Store>, cache: CacheSizes) -> Self {
+        let (footer_bytes, write_bytes) = (cache.memory_bytes / FOOTERS_SHARE, cache.memory_bytes / DISK_WRITES_SHARE);
+        Self {
+            footers: cache_of(footer_bytes, BySize),
+            extents: cache_of(cache.memory_bytes - footer_bytes - write_bytes, BySize),
+            disk: DiskCache::start(env.clone(), disk, cache.disk_bytes, write_bytes),
+            requests: Semaphore::new(REQUESTS_AT_ONCE),
+            env,
+            deep,
+        }
     }
 
     pub async fn contents(&self, file: FileRef) -> Result<Arc<Contents>, FetchError> {
@@ -90,32 +106,29 @@ impl Fetcher {
                 None => missing.push(extent),
             }
         }
-        let cached_bytes = fetched.keys().map(|extent| extent.bytes).sum();
+        let from_disk = self.disk.get(file, &missing).await;
+        missing.retain(|extent| !from_disk.contains_key(extent));
+        let cached_bytes = fetched.keys().chain(from_disk.keys()).map(|extent| extent.bytes).sum();
         counter!("baton_server_cached_range_bytes_total").increment(cached_bytes);
         let runs = try_join_all(coalesce(missing).into_iter().map(|run| self.fetch_run(file, run))).await?;
-        for (extent, bytes) in runs.into_iter().flatten() {
+        let from_deep: Fetched = runs.into_iter().flatten().collect();
+        self.disk.insert(file, from_deep.clone());
+        for (extent, bytes) in from_disk.into_iter().chain(from_deep) {
             self.extents.insert((file, extent), bytes.clone());
             fetched.insert(extent, bytes);
         }
         Ok(fetched)
     }
 
-    async fn fetch_run(&self, file: FileRef, Run { range, extents }: Run) -> Result<Vec<(Extent, Bytes)>, FetchError> {
-        let starts = range.clone().step_by(REQUEST_BYTES as usize);
-        let requests = starts.map(|start| self.request(file, start..range.end.min(start + REQUEST_BYTES)));
-        let replies = try_join_all(requests).await?;
+    async fn fetch_run(&self, file: FileRef, run: Run) -> Result<Vec<(Extent, Bytes)>, FetchError> {
+        let (starts, end) = (run.range.clone().step_by(REQUEST_BYTES as usize), run.range.end);
+        let replies =
+            try_join_all(starts.map(|start| self.request(file, start..end.min(start + REQUEST_BYTES)))).await?;
         let checked = self.env.compute(move || {
-            let run = replies.concat();
+            let joined = replies.concat();
             drop(replies);
-            if let [only] = extents[..] {
-                return only.verify(&run).map(|()| vec![(only, run.into())]);
-            }
-            // Copies, so that a cached extent does not keep its whole run in memory.
-            let check = |extent: Extent| {
-                let bytes = &run[(extent.at - range.start) as usize..][..extent.bytes as usize];
-                extent.verify(bytes).map(|()| (extent, Bytes::copy_from_slice(bytes)))
-            };
-            extents.into_iter().map(check).collect()
+            let pieces = run.split(joined.into())?;
+            Ok(run.extents.into_iter().zip(pieces).collect())
         });
         checked.await.map_err(|error| damaged(file, error))
     }
@@ -128,12 +141,28 @@ impl Fetcher {
 
 /// Extents that are fetched together. Only a run of one extent is longer than [`REQUEST_BYTES`].
 #[derive(Debug)]
-struct Run {
-    range: Range<u64>,
-    extents: Vec<Extent>,
+pub struct Run {
+    pub range: Range<u64>,
+    pub extents: Vec<Extent>,
 }
 
-fn coalesce(mut extents: Vec<Extent>) -> Vec<Run> {
+impl Run {
+    /// The checked bytes of each extent, given those of the range.
+    pub fn split(&self, bytes: Bytes) -> baton_segment::Result<Vec<Bytes>> {
+        if let [only] = self.extents[..] {
+            return only.verify(&bytes).map(|()| vec![bytes]);
+        }
+        // Copies, so that a cached extent does not keep its whole run in memory.
+        let copy = |extent: &Extent| {
+            let start = (extent.at - self.range.start) as usize;
+            let piece = bytes.get(start..start + extent.bytes as usize).unwrap_or_default();
+            extent.verify(piece).map(|()| Bytes::copy_from_slice(piece))
+        };
+        self.extents.iter().map(copy).collect()
+    }
+}
+
+pub fn coalesce(mut extents: Vec<Extent>) -> Vec<Run> {
     extents.sort_unstable();
     let mut runs = Vec::<Run>::new();
     for extent in extents {

@@ -2,14 +2,16 @@
 //!
 //! That takes three round trips: for the footer, for the heads of the scan's columns, and for the pages that `prune` leaves.
 
+mod disk_cache;
 mod fetch;
 mod prune;
 
-pub use fetch::cache_of;
+pub use fetch::{CacheSizes, cache_of};
 
 use baton_catalog::FilePiece;
 use baton_holder::{Deep, FetchError};
 use baton_segment::{Excerpt, Extent, Segment};
+use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, scan::Expr, scan::Scan};
 use fetch::Fetcher;
 use std::{collections::BTreeSet, sync::Arc};
@@ -47,8 +49,8 @@ pub struct RangeReader {
 
 impl RangeReader {
     /// Planning reserves from `memory`, so its callers must hold none of that.
-    pub fn new(env: Arc<dyn Env>, deep: Deep, cache_bytes: u64, memory: Budget) -> Self {
-        Self { fetcher: Fetcher::new(env.clone(), deep, cache_bytes), env, memory }
+    pub fn new(env: Arc<dyn Env>, deep: Deep, disk: Arc<dyn Store>, cache: CacheSizes, memory: Budget) -> Self {
+        Self { fetcher: Fetcher::new(env.clone(), deep, disk, cache), env, memory }
     }
 
     /// `None` if no row of the piece can pass the scan's filter.

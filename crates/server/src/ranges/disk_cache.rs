@@ -1,0 +1,182 @@
+//! Keeps fetched extents on the server's disk, behind the cache in memory.
+//!
+//! The extents of one fetch are written as one *bundle*, and the oldest bundles make room for new ones. Only memory says
+//! what a bundle holds, so a restart empties the cache. What is read back is checked like any other extent, and whatever
+//! goes wrong here only means that deep storage is asked.
+
+use super::fetch::{Run, coalesce};
+use baton_segment::{Extent, Fetched};
+use baton_storage::Store;
+use baton_types::{Budget, Env, EnvExt, FileRef};
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+const FOLDER: &str = "cached";
+/// A bundle is deleted at this age, so that rows which have been erased do not live on here.
+const LONGEST_KEPT: Duration = Duration::from_secs(3_600);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(1);
+/// A disk that is slower than this is no better than deep storage.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+/// An extent counts as at least this large, which keeps the index in memory to a few thousandths of the cache's size.
+const LEAST_EXTENT_BYTES: u64 = 16 << 10;
+/// Likewise for a bundle, which bounds the number of files.
+const LEAST_BUNDLE_BYTES: u64 = 256 << 10;
+/// A lookup searches only so many of a file's bundles, the newest.
+const BUNDLES_SEARCHED: usize = 64;
+
+struct Bundle {
+    path: String,
+    written: Instant,
+    /// Each extent, and where in the bundle it starts. Both ascend.
+    extents: Vec<(Extent, u64)>,
+    /// What it counts for against the capacity.
+    weight: u64,
+}
+
+#[derive(Default)]
+struct Index {
+    /// Oldest first, in both.
+    by_file: BTreeMap<FileRef, VecDeque<Arc<Bundle>>>,
+    by_age: VecDeque<(FileRef, Arc<Bundle>)>,
+    /// Of all bundles that may be on the disk, with those that are being written or deleted.
+    weight: u64,
+}
+
+impl Index {
+    /// Takes out the oldest bundle, if it is too old or the weight is above `most_weight`.
+    fn evict(&mut self, most_weight: u64) -> Option<Arc<Bundle>> {
+        let is_heavy = self.weight > most_weight;
+        let (file, bundle) = self.by_age.pop_front_if(|(_, it)| is_heavy || it.written.elapsed() >= LONGEST_KEPT)?;
+        let of_file = self.by_file.get_mut(&file).expect("both list every bundle");
+        of_file.pop_front();
+        if of_file.is_empty() {
+            self.by_file.remove(&file);
+        }
+        Some(bundle)
+    }
+}
+
+pub struct DiskCache {
+    env: Arc<dyn Env>,
+    disk: Arc<dyn Store>,
+    capacity_bytes: u64,
+    /// For the bundles that are being written. When it is used up, fetched extents are not cached here.
+    write_memory: Budget,
+    /// `None` until the bundles of an earlier process have been deleted.
+    index: Mutex<Option<Index>>,
+}
+
+impl DiskCache {
+    pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, capacity_bytes: u64, memory_bytes: u64) -> Arc<Self> {
+        let write_memory = Budget::new(memory_bytes);
+        let cache = Arc::new(Self { env, disk, capacity_bytes, write_memory, index: Mutex::default() });
+        cache.env.start(cache.clone().keep_evicting());
+        cache
+    }
+
+    async fn keep_evicting(self: Arc<Self>) {
+        let left_over = loop {
+            match self.disk.list(FOLDER).await {
+                Ok(paths) => break paths,
+                Err(_) => sleep(EVICTION_INTERVAL).await,
+            }
+        };
+        for path in left_over {
+            self.delete(&path).await;
+        }
+        *self.index.lock() = Some(Index::default());
+        // A tenth is kept free for the bundles that arrive before the next look.
+        let most_weight = self.capacity_bytes - self.capacity_bytes / 10;
+        loop {
+            let evicted = self.index.lock().as_mut().and_then(|index| index.evict(most_weight));
+            match evicted {
+                Some(bundle) => self.discard(&bundle).await,
+                None => sleep(EVICTION_INTERVAL).await,
+            }
+        }
+    }
+
+    async fn delete(&self, path: &str) {
+        while self.disk.delete(path).await.is_err() {
+            sleep(EVICTION_INTERVAL).await;
+        }
+    }
+
+    async fn discard(&self, bundle: &Bundle) {
+        self.delete(&bundle.path).await;
+        self.index.lock().iter_mut().for_each(|index| index.weight -= bundle.weight);
+    }
+
+    /// Writes the extents in the background, if there is room and the disk keeps up.
+    pub fn insert(self: &Arc<Self>, file: FileRef, fetched: Fetched) {
+        let (mut extents, mut bytes) = (Vec::with_capacity(fetched.len()), 0);
+        for extent in fetched.keys() {
+            extents.push((*extent, bytes));
+            bytes += extent.bytes;
+        }
+        let weight = bytes.max(fetched.len() as u64 * LEAST_EXTENT_BYTES).max(LEAST_BUNDLE_BYTES);
+        // They are in memory twice while they are joined.
+        if fetched.is_empty() || 2 * bytes > self.write_memory.total() {
+            return;
+        }
+        let Some(memory) = self.write_memory.try_reserve(2 * bytes) else { return };
+        match self.index.lock().as_mut() {
+            Some(index) if index.weight + weight <= self.capacity_bytes => index.weight += weight,
+            _ => return,
+        }
+        let path = format!("{FOLDER}/{:016x}", self.env.random());
+        let (this, bundle) = (self.clone(), Arc::new(Bundle { path, written: Instant::now(), extents, weight }));
+        self.env.start(async move {
+            let joined = this.env.compute(move || fetched.into_values().collect::<Vec<_>>().concat()).await;
+            let written = this.disk.create(&bundle.path, joined.into()).await;
+            drop(memory);
+            if written.is_err() {
+                return this.discard(&bundle).await;
+            }
+            if let Some(index) = this.index.lock().as_mut() {
+                index.by_file.entry(file).or_default().push_back(bundle.clone());
+                index.by_age.push_back((file, bundle));
+            }
+        });
+    }
+
+    /// Those of the `wanted` extents that it has good copies of.
+    pub async fn get(&self, file: FileRef, wanted: &[Extent]) -> Fetched {
+        let newest = |index: &Index| {
+            Some(index.by_file.get(&file)?.iter().rev().take(BUNDLES_SEARCHED).cloned().collect::<Vec<_>>())
+        };
+        let bundles = self.index.lock().as_ref().and_then(newest).unwrap_or_default();
+        let (mut left, mut reads) = (wanted.to_vec(), Vec::new());
+        for bundle in &bundles {
+            // By where they are in the bundle.
+            let mut found = BTreeMap::new();
+            left.retain(|&extent| match bundle.extents.binary_search_by_key(&extent, |(extent, _)| *extent) {
+                Ok(position) => {
+                    found.insert(Extent { at: bundle.extents[position].1, ..extent }, extent);
+                    false
+                }
+                Err(_) => true,
+            });
+            for run in coalesce(found.keys().copied().collect()) {
+                let originals = run.extents.iter().map(|moved| found[moved]).collect();
+                reads.push(self.read(&bundle.path, run, originals));
+            }
+        }
+        join_all(reads).await.into_iter().flatten().flatten().collect()
+    }
+
+    /// `originals` are the run's extents as their own file has them.
+    async fn read(&self, path: &str, run: Run, originals: Vec<Extent>) -> Option<Vec<(Extent, Bytes)>> {
+        let reading = self.disk.get_range(path, run.range.start as usize..run.range.end as usize);
+        let bytes = timeout(READ_TIMEOUT, reading).await.ok()?.ok()?;
+        let pieces = self.env.compute(move || run.split(bytes)).await.ok()?;
+        Some(originals.into_iter().zip(pieces).collect())
+    }
+}
