@@ -55,7 +55,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     ensure!(too_old == model.too_old, ACCOUNTED, "{too_old} events count as too old, not {}", model.too_old);
     skips_only_what_was_lost(cluster, &history, &commits)?;
     misses_nothing_after_a_divergence(cluster, &history, &model)?;
-    requests_happen_once(&history, &commits)
+    requests_happen_once(cluster, &history, &commits)
 }
 
 /// The time for which a query may be told that its rows are gone.
@@ -183,7 +183,7 @@ fn misses_nothing_after_a_divergence(cluster: &Cluster, history: &History, model
     Ok(())
 }
 
-fn requests_happen_once(history: &History, commits: &[Commit]) -> Result<(), Violation> {
+fn requests_happen_once(cluster: &Cluster, history: &History, commits: &[Commit]) -> Result<(), Violation> {
     // Others also commit aborts and skips.
     let is_ours = |op: &Op| !matches!(op, Op::Table(_, TableOp::AbortLoad(_) | TableOp::Skip { .. }));
     let refused = history.refused.iter().map(|op| (op, None));
@@ -191,8 +191,11 @@ fn requests_happen_once(history: &History, commits: &[Commit]) -> Result<(), Vio
     for (op, acknowledged) in all.filter(|(op, _)| is_ours(op)) {
         let copies = commits.iter().flat_map(|commit| commit.ops.iter().filter(|it| *it == op).map(|_| commit.version));
         let (versions, sent) = (copies.collect::<Vec<_>>(), history.proposals.iter().filter(|it| it.0 == *op).count());
+        // A broker's own tuning can ask for exactly what a client asks for, and then only one of them is refused.
+        let by_clients = sent + history.refused.iter().filter(|refused| *refused == op).count();
+        let by_brokers = cluster.network.tuning_requests(op).saturating_sub(by_clients);
         ensure!(
-            versions.len() <= sent,
+            versions.len() <= sent + by_brokers,
             REQUESTS,
             "{op:?} was sent {sent} times unrefused, and committed at {versions:?}"
         );

@@ -2,6 +2,7 @@
 
 use super::{Process, World, ms};
 use async_trait::async_trait;
+use baton_catalog::{Op, TableOp};
 use baton_wire::{CallError, Handler, Request, Transport, decode_request};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,12 +28,19 @@ type Listener = (Arc<Process>, Arc<dyn Handler>);
 pub struct Network {
     listeners: Mutex<BTreeMap<&'static str, Listener>>,
     scans_are_deadly: AtomicBool,
+    /// Every request to change tuning's choices that has been sent, by its id. Brokers make some by themselves.
+    tunings: Mutex<BTreeMap<u64, Op>>,
 }
 
 impl Network {
     pub fn listen(&self, process: Arc<Process>, handler: Arc<dyn Handler>) {
         let former = self.listeners.lock().insert(process.name, (process, handler));
         drop(former);
+    }
+
+    /// How many different requests have been sent for this op, if it changes tuning's choices.
+    pub fn tuning_requests(&self, op: &Op) -> usize {
+        self.tunings.lock().values().filter(|sent| *sent == op).count()
     }
 
     /// From now on, a node dies as soon as it is asked for a scan.
@@ -116,6 +124,11 @@ impl Transport for Socket {
         let (world, left) = (&self.process.world, CancellationToken::new());
         if !self.process.is_alive() {
             return Err(broken());
+        }
+        if let Ok(Request::Propose(proposal)) = decode_request(&request)
+            && matches!(proposal.op, Op::Table(_, TableOp::Tune { .. }))
+        {
+            self.network.tunings.lock().insert(proposal.id, proposal.op.clone());
         }
         if world.happens("repeated messages", |weather| weather.repeated) {
             let again = self.clone().deliver(address.into(), request.clone(), CancellationToken::new());
