@@ -30,6 +30,9 @@ The catalog already lists its recent changes for the brokers' caches. The commit
 Rows that the probe cannot see but that files still hold, because they are replaced or expired, count as matches by their time. The first draft left out the
 time that expiry has made final. No answer would have been wrong, but an erased value would have stayed in a file that straddles the horizon.
 
+The first version read as any query does, and a query can be wrong for a few seconds after bits have [rotted](rot.md). A probe's mistake would have
+lasted. Servers now check the probe's columns again before they reply. That reads the columns whole, even where a Bloom filter had ruled a file out.
+
 ## Measured
 
 `examples/adx` with 20 million rows over a year, on one machine that was busy with other work, one run each. `scripts/erase-users URL` erases 1,000 users
@@ -55,4 +58,3 @@ deletion. With fifty times the rows, such a rate of requests may well break the 
 
 - Sums and counts could be corrected by subtracting the erased rows, which would keep a spoiled bucket in use. Extremes and sketches cannot.
 - A probe that takes over 20 s falls back on the old behaviour. A probe that runs as a long query would suit very large and cold tables.
-- The probe reads as a query does, not through checked copies as jobs do. Bits that rot at that moment could make it miss a row for good.

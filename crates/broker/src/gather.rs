@@ -388,6 +388,7 @@ impl<'a> Round<'_, 'a> {
             grouping: self.grouping(),
             trial: self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share),
             standing: self.standing,
+            verify: self.reader.options.verify,
         };
         peers.earn_hedge(rows(errands));
         let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));

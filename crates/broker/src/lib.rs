@@ -93,6 +93,8 @@ pub struct QueryOptions {
     pub allow_partial: bool,
     pub cache: bool,
     pub summaries: bool,
+    /// See [`baton_wire::RunScan::verify`].
+    pub verify: bool,
     /// Whether its scans go into the query log, and the [`user_tag`] that they have there.
     pub is_logged: bool,
     pub user: u64,
@@ -109,6 +111,7 @@ impl QueryOptions {
             allow_partial: false,
             cache: true,
             summaries: true,
+            verify: false,
             is_logged: true,
             user: 0,
         }

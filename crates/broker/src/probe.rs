@@ -95,7 +95,8 @@ impl<'a> Search<'a> {
     async fn read(&self, scan: &Arc<Scan>, plan: Plan<'a>) -> Result<RecordBatch, QueryError> {
         while Instant::now() < self.deadline {
             let id = QueryId(self.broker.env.random());
-            let options = QueryOptions { timeout: PROBE_TIMEOUT, summaries: false, ..QueryOptions::new(id) };
+            let options =
+                QueryOptions { timeout: PROBE_TIMEOUT, summaries: false, verify: true, ..QueryOptions::new(id) };
             let (reader, way) = (Reader::new(self.broker, self.catalog, self.table, scan, options), Way::first(scan));
             *reader.standing.lock() = Standing::Foreseen;
             match timeout_at(self.deadline, reader.read(plan.clone(), &way)).await {

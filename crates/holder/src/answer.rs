@@ -14,6 +14,7 @@ pub struct Answer {
     scan: Arc<Scan>,
     asked: usize,
     limits: Limits,
+    verify: bool,
     partial: Option<Partial>,
     stats: Stats,
     declined: Vec<(u32, String)>,
@@ -25,7 +26,21 @@ impl Answer {
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
         let limits =
             Limits { memory_bytes, trial: request.trial, standing: request.standing, grouping: request.grouping };
-        Self { query, scan, asked, limits, partial: None, stats: Stats::default(), declined: Vec::new() }
+        Self {
+            query,
+            scan,
+            asked,
+            limits,
+            verify: request.verify,
+            partial: None,
+            stats: Stats::default(),
+            declined: Vec::new(),
+        }
+    }
+
+    /// The scan, if what it has read must be checked again before it counts.
+    pub fn scan_to_verify(&self) -> Option<&Scan> {
+        self.verify.then_some(&self.scan)
     }
 
     pub fn decline(&mut self, position: usize, why: String) {
@@ -56,7 +71,7 @@ impl Answer {
 
     /// The encoded reply.
     pub async fn finish(self, exchange: &Arc<Exchange>) -> Result<Bytes, CallError> {
-        let Self { query, scan, asked, limits, partial, stats, mut declined } = self;
+        let Self { query, scan, asked, limits, partial, stats, mut declined, .. } = self;
         let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);

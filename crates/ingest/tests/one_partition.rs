@@ -195,6 +195,7 @@ impl Rig {
             trial: None,
             grouping: Grouping::Whole { most_groups: u64::MAX },
             standing: Default::default(),
+            verify: false,
         };
         let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
         let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };

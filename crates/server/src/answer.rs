@@ -4,9 +4,11 @@ use crate::{Server, source::Source};
 use baton_catalog::FilePiece;
 use baton_holder::{Answer, refusal};
 use baton_scan::ScanError;
+use baton_types::{EnvExt, OFFSET, TIME, scan::Scan};
 use baton_wire::{CallError, Piece, RunScan};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
 
 const OPENS_AT_ONCE: usize = 32;
 
@@ -29,6 +31,16 @@ fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdic
         Err(ScanError::Corrupt { input, .. }) => Ok(Verdict::Spoilt(vec![input])),
         scanned => scanned.map(Verdict::Sound).map_err(refusal),
     }
+}
+
+/// The names of the columns that a scan of a piece of raw rows depends on.
+fn columns_read(scan: &Scan, piece: &FilePiece) -> Vec<String> {
+    let mut names = BTreeSet::from([TIME, OFFSET]);
+    scan.for_each_input(&mut |input| names.extend(input.as_column().map(|column| column.name.as_str())));
+    for hidden in &piece.hidden {
+        hidden.filter.for_each_input(&mut |input| names.extend(input.as_column().map(|column| column.name.as_str())));
+    }
+    names.into_iter().map(String::from).collect()
 }
 
 impl Server {
@@ -75,7 +87,16 @@ impl Server {
                     self.recheck.note(mapped);
                 }
             }
-            let changed = (0..open.len()).filter(|&input| !self.is_intact(&open[input].1)).collect();
+            let mut changed = Vec::new();
+            for (input, ((_, piece), source)) in open.iter().enumerate() {
+                let is_rotten = match answer.scan_to_verify() {
+                    Some(scan) => self.has_rotted(source, columns_read(scan, piece)).await,
+                    None => false,
+                };
+                if is_rotten || !self.is_intact(source) {
+                    changed.push(input);
+                }
+            }
             let spoilt = match judge(scanned, changed)? {
                 Verdict::Sound(scanned) => {
                     answer.add(&*self.env, scanned).await;
@@ -89,6 +110,13 @@ impl Server {
             }
         }
         Ok(left)
+    }
+
+    /// Whether bits of these columns have flipped on this server's disk without a trace.
+    async fn has_rotted(&self, source: &Source, columns: Vec<String>) -> bool {
+        let Source::Disk(mapped) = source else { return false };
+        let segment = mapped.segment.clone();
+        self.env.compute(move || segment.verify_columns_afresh(&columns).is_err()).await
     }
 
     async fn open_all<'a>(

@@ -150,6 +150,10 @@ impl Rig {
     }
 
     async fn sum_where(&self, filter: Filter, pieces: Vec<FilePiece>, read_through: bool) -> Option<i64> {
+        self.run_sum(filter, pieces, read_through, false).await
+    }
+
+    async fn run_sum(&self, filter: Filter, pieces: Vec<FilePiece>, read_through: bool, verify: bool) -> Option<i64> {
         let function = Function::Sum(Expr::Column(Column { name: "v".into(), kind: ColumnType::Long }));
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
@@ -165,6 +169,7 @@ impl Rig {
                 trial: None,
                 grouping: Grouping::Whole { most_groups: u64::MAX },
                 standing: Default::default(),
+                verify,
             })
             .await
             .unwrap();
@@ -353,6 +358,18 @@ async fn no_job_copies_rot() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn a_scan_that_is_verified_is_never_misled_by_rot() {
+    let rig = Rig::new();
+    let (file, rot) = rig.held_and_rotting(1).await;
+    rot();
+    until(async || {
+        let sum = rig.run_sum(Filter::TRUE, vec![piece(&file)], false, true).await;
+        sum.inspect(|sum| assert_eq!(*sum, total(1))).is_some()
+    })
+    .await;
 }
 
 #[tokio::test]

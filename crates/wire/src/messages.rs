@@ -330,6 +330,8 @@ pub struct RunScan {
     pub trial: Option<Trial>,
     pub grouping: Grouping,
     pub standing: Standing,
+    /// The result will be committed, so a server checks the columns that it read again before it replies.
+    pub verify: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

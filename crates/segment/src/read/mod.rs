@@ -99,6 +99,18 @@ impl Segment {
         Ok(bytes)
     }
 
+    /// Compares the columns of these names with their checksums, trusting no earlier check.
+    pub fn verify_columns_afresh(&self, names: &[String]) -> Result<()> {
+        for section in self.sections() {
+            for entry in section.entry.columns.iter().filter(|entry| names.contains(&entry.name)) {
+                for extent in entry.extents() {
+                    section.body.fetch(extent)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Checks the whole file, trusting no earlier check.
     pub fn verify_afresh(&self) -> Result<()> {
         Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default()))?.verify()
