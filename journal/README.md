@@ -23,6 +23,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
 | [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
+| [cold-reads](cold-reads.md) | Old rows in deep storage alone: fetching whole columns, against pages |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
 | [erasure](erasure.md) | How a deletion comes to cost only what it touches |

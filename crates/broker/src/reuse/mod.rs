@@ -79,11 +79,19 @@ pub(crate) struct Windows {
 }
 
 /// Also the anchor that the window had before it slid to this one. Before `closed_end` only summaries may be left, so
-/// there a window is cut at midnight or not at all.
-fn anchor(window: Interval, now: Millis, stagger: u64, closed_end: Millis) -> (Millis, Option<Millis>) {
+/// there a window is cut at midnight or not at all. Before `local_from` raw rows are in deep storage, so a window that
+/// starts at midnight there is not cut within a day, which daily summaries could not answer.
+fn anchor(
+    window: Interval,
+    now: Millis,
+    stagger: u64,
+    closed_end: Millis,
+    local_from: Millis,
+) -> (Millis, Option<Millis>) {
     let length = window.to.min(now) - window.from;
     let Some(&(edge, step)) = EDGES.iter().find(|(edge, _)| length >= 4 * edge) else { return (window.from, None) };
     let phase = match (window.from < closed_end, edge) {
+        (false, DAY) if window.from < local_from && window.from.rem_euclid(DAY) == 0 => 0,
         (false, _) => (stagger % (edge / step) as u64) as Millis * step,
         (true, DAY) => 0,
         (true, _) => return (window.from, None),
@@ -123,7 +131,8 @@ impl Windows {
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let (anchor, former) = anchor(wanted, now, reader.affinity, reader.table.closing.end());
+        let (closed_end, local_from) = (reader.table.closing.end(), reader.table.expiry.local_from);
+        let (anchor, former) = anchor(wanted, now, reader.affinity, closed_end, local_from);
         let largest = self.largest;
         let key = Key { table: reader.table.id, scan: reader.scan.clone(), anchor, summaries: reader.uses_summaries() };
         let new = || {
@@ -187,5 +196,17 @@ impl Windows {
             _ = self.cache.replace(key, Entry { bytes: bytes + bytes / 8, ..entry }, true);
         }
         Ok(rows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_of_whole_cold_days_is_not_cut_within_a_day() {
+        let (year, never) = (Interval::new(100 * DAY, 465 * DAY), Interval::ALL.from);
+        assert_eq!(anchor(year, year.to, 5, never, year.to - 8 * DAY).0, year.from);
+        assert_eq!(anchor(year, year.to, 5, never, never).0, year.from + 5 * HOUR);
     }
 }

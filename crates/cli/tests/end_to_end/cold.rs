@@ -49,6 +49,11 @@ fn old_rows_leave_the_servers_and_come_back_and_answers_stay_the_same() {
         site.check(&sql);
     }
 
+    // While a server is paused, the other one reads its share of the cold files.
+    site.cluster.signal("server-0", libc::SIGSTOP);
+    site.agree();
+    site.cluster.signal("server-0", libc::SIGCONT);
+
     site.update("keep", json!({}));
     site.settle();
     assert_eq!(site.segments("servers = ''"), 0);
