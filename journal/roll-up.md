@@ -7,8 +7,7 @@ summaries would have made each of those lose rows silently.
 
 **The choice.** Leaves are originals, and parents stay disposable. Rolling up is a compaction whose output has summaries in place of
 rows (`catalog/src/leaves.rs`), in days that a commit has closed with a list of what they keep (`catalog/src/closing.rs`).
-[docs/roll-up.md](../docs/roll-up.md) says what users see. The options below were weighed by reasoning; only the chosen ones were built, and
-none was timed.
+[docs/roll-up.md](../docs/roll-up.md) says what users see. The options below were weighed by reasoning; only the chosen ones were built.
 
 | Question | Chosen | The other way, and why not |
 |---|---|---|
@@ -28,3 +27,18 @@ a missing section means "no rows" for such a summary. The catalog refuses a leaf
 
 **How it is checked.** Seeds from 1,000,000 on run the simulation with `keep.raw`. The model knows nothing of leaves: every answer must
 equal the one from all rows, and `rows_gone` is accepted only for time that was due, and for a query that the lasting summary could answer only in the hours that its window cuts.
+`cargo run --release -p baton-sim -- --first 1000200 --seeds 2000` passed, with 104,714 roll-ups, 668 reopenings of closed days, 40,090 refused queries, and
+117,524 leaves in answers, besides 29,690 under a mask. `scripts/plant-bugs raw-rows-go-before-their-summary leaf-dissolved` plants a job that builds only
+some of its list and a tidying that takes a leaf for a childless summary. The first nine seeds catch both. The audit does not use `keep.raw` yet.
+
+**What it saves, and where it does not.** One trial on real processes loaded a year of the adx workload, 20 million rows, with a summary of sums by advertiser
+and event type, and one with two sketches by country and device. `keep.raw` was then set to 30 days, with `--expiry-undo 1s`. Rolling up 18.3 million rows
+took 6 s of wall time on a busy machine, and the 144 answers that were asked for meanwhile all equalled those from raw rows.
+
+| Sizes from `sys.segments` | Raw | Disposable summaries | Leaves | All |
+|---|---|---|---|---|
+| Before | 365 MB | 189 MB | | 554 MB |
+| After | 30 MB | 16 MB | 304 MB | 350 MB |
+
+That is a poor saving. This table has about 2,300 rows an hour, so its hourly cells probably have only a few rows each, and they are kept whether or not they pay.
+A table of millions of rows an hour should not have that problem, but was not measured. Thin tables need a way to keep days alone, or to drop the hours of old leaves.
