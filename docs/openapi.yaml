@@ -13,7 +13,7 @@ paths:
   /v1/sql:
     post:
       summary: Runs a query
-      requestBody:
+      requestBody: &query
         content:
           application/json:
             schema:
@@ -31,11 +31,46 @@ paths:
       responses:
         "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
         default: &error {$ref: "#/components/responses/Error"}
+  /v1/export:
+    post:
+      summary: Streams a result of any size
+      requestBody: *query
+      responses:
+        "200": {description: "Frames, as api.md describes. Only the last says whether the export is whole", content: {application/octet-stream: {}}}
+        default: *error
+  /v1/queries:
+    post:
+      summary: Starts a query that runs on without its client
+      requestBody: *query
+      responses:
+        "202":
+          description: It has started
+          content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}, version: {type: integer}}}}}
+        default: *error
   /v1/queries/{id}:
-    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    parameters: &queryId [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: How far an asynchronous query has come
+      responses:
+        "200":
+          description: Its state. One that has failed has the code and the message of its error
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state]
+                properties: {state: {enum: [running, done, failed]}, progress: {type: number}, code: {type: string}, message: {type: string}}
+        default: *error
     delete:
-      summary: Cancels a query on this broker, by its id or label
+      summary: Cancels an asynchronous query or removes its result; or cancels a query on this broker, by its id or label
       responses: {"202": {description: It is being cancelled}, default: *error}
+  /v1/queries/{id}/result:
+    parameters: *queryId
+    get:
+      summary: The answer of an asynchronous query, or its error
+      responses:
+        "200": {description: The answer, content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}}
+        default: *error
   /v1/status:
     get:
       summary: Nodes, tables and jobs

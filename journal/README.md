@@ -51,6 +51,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
 | [idempotency](idempotency.md) | Repeating a change after a lost reply |
+| [long-queries](long-queries.md) | Asynchronous queries, exports, and the lease on their version |
 | [console](console.md) | The console |
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |

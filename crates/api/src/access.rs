@@ -34,8 +34,8 @@ impl Credential {
     }
 }
 
-pub fn hash(token: &str) -> [u8; 32] {
-    digest::digest(&digest::SHA256, token.as_bytes()).as_ref().try_into().expect("32 bytes")
+pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {
+    digest::digest(&digest::SHA256, bytes.as_ref()).as_ref().try_into().expect("32 bytes")
 }
 
 pub fn new_token(name: &str) -> String {
@@ -101,6 +101,17 @@ impl Caller {
     pub fn oversees(&self, credential: &Credential) -> bool {
         let Some((_, user)) = &self.user else { return true };
         credential.0.as_ref().is_some_and(|(_, token_hash)| *token_hash == user.token_hash)
+    }
+
+    /// Changes whenever its rights do.
+    pub fn rights_tag(&self) -> u64 {
+        let Some((_, user)) = &self.user else { return 0 };
+        u64::from_le_bytes(*hash(baton_catalog::encode(user)).first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    pub fn has_row_filter(&self) -> bool {
+        let Some((_, user)) = &self.user else { return false };
+        user.wildcard.iter().chain(user.tables.values()).any(|grant| grant.rows.is_some())
     }
 
     /// Whether it may read every row of `table`, and so may know how they are stored and how many a query read.

@@ -27,6 +27,10 @@ macro_rules! codes {
                 }
             }
 
+            pub fn named(name: &str) -> Option<Self> {
+                [$(Self::$variant,)*].into_iter().find(|code| code.name() == name)
+            }
+
             pub fn http_status(self) -> u16 {
                 match self {
                     $(Self::$variant => $status,)*

@@ -9,6 +9,7 @@ mod buffer;
 mod connections;
 mod encode;
 mod error;
+pub mod export;
 pub mod http;
 mod native;
 pub mod postgres;

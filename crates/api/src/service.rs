@@ -5,7 +5,8 @@ use crate::{
     running::{Record, Registry},
     view::View,
 };
-use baton_broker::{Answer, Broker, QueryOptions};
+use arrow_array::RecordBatch;
+use baton_broker::{Answer, Broker, Lease, QueryOptions};
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
 use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
@@ -18,11 +19,14 @@ use std::{
     },
     time::{Duration, Instant},
 };
+use tokio::sync::mpsc::Sender;
 
 /// A query that takes longer is logged.
 const SLOW: Duration = Duration::from_secs(2);
 /// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
 const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
+const ASYNC_ADVICE: &str = ". It may take hours as an asynchronous query: POST /v1/queries, or `baton sql --async`";
+const EXPORT_ADVICE: &str = ". For a result of very many rows, without ORDER BY, use `baton export`";
 
 pub struct Service {
     pub broker: Arc<Broker>,
@@ -43,11 +47,24 @@ pub struct Query<'a> {
     pub label: Option<&'a str>,
     pub time_zone: Option<Tz>,
     pub options: QueryOptions,
+    /// Set for an asynchronous query or an export.
+    pub lease: Option<Arc<Lease>>,
 }
 
 impl<'a> Query<'a> {
     pub fn new(by: &'a Credential, text: &'a str) -> Self {
-        Self { by, text, label: None, time_zone: None, options: QueryOptions::new(QueryId(SystemEnv.random())) }
+        Self {
+            by,
+            text,
+            label: None,
+            time_zone: None,
+            lease: None,
+            options: QueryOptions::new(QueryId(SystemEnv.random())),
+        }
+    }
+
+    fn sql_options(&self) -> baton_sql::Options {
+        baton_sql::Options { time_zone: self.time_zone, plan_cache: self.options.cache }
     }
 }
 
@@ -85,8 +102,18 @@ impl Service {
     }
 
     pub async fn sql(&self, query: &Query<'_>, parameters: &[Parameter]) -> Result<Answer<Rows>, ApiError> {
-        let options = baton_sql::Options { time_zone: query.time_zone, plan_cache: query.options.cache };
-        self.run(query, |snapshot| self.engine.run(query.text, parameters, options, snapshot)).await
+        self.run(query, |snapshot| self.engine.run(query.text, parameters, query.sql_options(), snapshot)).await
+    }
+
+    /// Sends the result of a query that has a lease. After an error, what was sent is no answer.
+    pub async fn stream_sql(
+        &self,
+        query: &Query<'_>,
+        parameters: &[Parameter],
+        to: Sender<RecordBatch>,
+    ) -> Result<(), ApiError> {
+        let stream = |snapshot| self.engine.stream(query.text, parameters, query.sql_options(), snapshot, &to);
+        self.run(query, stream).await.map(drop)
     }
 
     /// `work` may be called again, for a partial answer. Dropping the future cancels the query on every node.
@@ -112,9 +139,14 @@ impl Service {
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
         let options = QueryOptions { user: query.by.log_tag(), ..query.options };
-        let answer = Abortable::new(self.broker.query_with_catalog(options, work), cancelled).await;
+        let answer =
+            Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), work), cancelled).await;
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
             QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
+            QueryError::Deadline if query.lease.is_none() => Code::Deadline.because(format!("{error}{ASYNC_ADVICE}")),
+            QueryError::TooLarge(_) if query.lease.is_none() => {
+                Code::TooLarge.because(format!("{error}{EXPORT_ADVICE}"))
+            }
             other => other.into(),
         });
         let rows_read = answer.as_ref().ok().and_then(|answer| answer.stats).map(|stats| stats.rows_read);
@@ -127,7 +159,9 @@ impl Service {
             answer.as_ref().map(|answer| answer.stats.map(|stats| stats.rows_read)).map_err(|error| error.code);
 
         let took = started.elapsed();
-        self.seconds.record(took);
+        if query.lease.is_none() {
+            self.seconds.record(took);
+        }
         let count = |outcome| metrics::counter!("baton_queries_total", "outcome" => outcome).increment(1);
         match &answer {
             Ok(answer) if answer.missing.is_empty() => self.complete.increment(1),

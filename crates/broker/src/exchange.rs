@@ -144,7 +144,8 @@ impl GroupBy<'_> {
     async fn send(&self, to: &Sender<RecordBatch>, unsent: &mut Range<usize>) -> Result<(), Failure> {
         let runs = self.make_groups().await?;
         let bytes: u64 = runs.iter().map(|kept| kept.bytes).sum();
-        let share_bytes = SHARE_BYTES.min(self.reader.broker.node_bytes as u64 / 16);
+        let broker = self.reader.broker;
+        let share_bytes = SHARE_BYTES.min(broker.node_bytes as u64 / 16).min(broker.merging.limit() / 32);
         let width = (PARTITIONS as u64 * share_bytes / bytes.max(1)).clamp(1, PARTITIONS as u64) as usize;
         while unsent.start < unsent.end {
             let share = unsent.start..unsent.end.min(unsent.start + width);

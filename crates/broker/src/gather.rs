@@ -130,6 +130,10 @@ impl<'a> Reader<'a> {
         self.reserved.0.clone()
     }
 
+    pub fn into_reservation(self) -> OwnedReservation {
+        self.reserved
+    }
+
     pub fn uses_summaries(&self) -> bool {
         self.options.summaries
     }
@@ -185,6 +189,7 @@ impl<'a> Reader<'a> {
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
         let standing = match *self.standing.lock() {
+            Standing::New if self.options.is_long => Standing::New,
             Standing::New if self.shape == ShapeKind::Dashboard => Standing::Dashboard,
             Standing::New if self.is_foreseen() => Standing::Foreseen,
             standing => standing,

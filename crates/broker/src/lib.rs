@@ -7,6 +7,7 @@
 
 mod exchange;
 mod gather;
+mod lease;
 mod memory;
 mod openings;
 mod overload;
@@ -15,6 +16,7 @@ mod pinned;
 mod probe;
 mod quarantine;
 mod reuse;
+mod rounds;
 mod route;
 mod rows_gone;
 mod shapes;
@@ -43,6 +45,7 @@ use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, way::Way};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use exchange::Partitioning;
+pub use lease::Lease;
 pub use reuse::Tending;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
@@ -61,6 +64,8 @@ pub struct Config {
     pub upload_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
+    /// About the most rows that a long query reads at a time.
+    pub round_rows: u64,
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
     pub tending: Tending,
@@ -77,6 +82,7 @@ impl Config {
             node_bytes: 512 << 20,
             upload_bytes: 4 << 30,
             max_queries: 4_096,
+            round_rows: 30_000_000,
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
             tending: Tending::default(),
@@ -88,7 +94,7 @@ impl Config {
 #[derive(Clone, Copy, Debug)]
 pub struct QueryOptions {
     pub id: QueryId,
-    /// At most [`Self::LONGEST`].
+    /// At most [`Self::LONGEST`], or with a lease [`Self::LONGEST_LEASED`].
     pub timeout: Duration,
     pub allow_partial: bool,
     pub cache: bool,
@@ -98,11 +104,15 @@ pub struct QueryOptions {
     /// Whether its scans go into the query log, and the [`user_tag`] that they have there.
     pub is_logged: bool,
     pub user: u64,
+    /// Whether it has a [`Lease`]. The broker sets this.
+    pub is_long: bool,
 }
 
 impl QueryOptions {
     /// Files outlive the last version that has them by more than this (rule 7).
     pub const LONGEST: Duration = Duration::from_secs(300);
+    /// A lease keeps deleted rows in deep storage, so it must end some time.
+    pub const LONGEST_LEASED: Duration = Duration::from_secs(24 * 3_600);
 
     pub fn new(id: QueryId) -> Self {
         Self {
@@ -114,6 +124,7 @@ impl QueryOptions {
             verify: false,
             is_logged: true,
             user: 0,
+            is_long: false,
         }
     }
 }
@@ -160,6 +171,7 @@ pub struct Broker {
     /// See [`Config::upload_bytes`].
     pub uploads: Budget,
     node_bytes: usize,
+    round_rows: u64,
     sieves: SieveSizes,
     running: Semaphore,
     gate: overload::Gate,
@@ -186,6 +198,7 @@ impl Broker {
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
             node_bytes: config.node_bytes as usize,
+            round_rows: config.round_rows,
             sieves: config.sieves,
             running: Semaphore::new(config.max_queries),
             partitioning: config.partitioning,
@@ -201,6 +214,10 @@ impl Broker {
         broker.env.start(tuning::keep_saving_log(broker.clone()));
         broker.env.start(tuning::keep_tuning(broker.clone(), name));
         broker
+    }
+
+    pub fn deep(&self) -> &dyn Store {
+        &*self.deep
     }
 
     pub fn is_ready(&self) -> bool {
@@ -234,13 +251,15 @@ impl Broker {
     where
         F: Future<Output = Result<T, QueryError>>,
     {
-        self.query_with_catalog(options, move |snapshot, _| query(snapshot)).await
+        self.query_with_catalog(options, None, move |snapshot, _| query(snapshot)).await
     }
 
     /// As [`Self::query`], but `query` also gets the version of the catalog that the snapshot pins.
+    /// With a lease it reads the lease's version, in rounds and never partially, and fails once the lease has ended.
     pub async fn query_with_catalog<T, F>(
         self: &Arc<Self>,
         options: QueryOptions,
+        lease: Option<&Arc<Lease>>,
         query: impl Fn(Arc<dyn Snapshot>, Arc<Catalog>) -> F,
     ) -> Result<Answer<T>, QueryError>
     where
@@ -248,13 +267,21 @@ impl Broker {
     {
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
-        let deadline = Instant::now() + options.timeout.min(QueryOptions::LONGEST);
+        let is_long = lease.is_some();
+        let options = QueryOptions { is_long, allow_partial: options.allow_partial && !is_long, ..options };
+        let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
+        let deadline = Instant::now() + options.timeout.min(longest);
         let run = async {
-            let (catalog, now) = (self.head().await?, self.env.now());
+            let catalog = match lease {
+                Some(lease) => lease.catalog.clone(),
+                None => self.head().await?,
+            };
+            let now = self.env.now();
             let mut missing: Vec<Missing> = Vec::new();
             for round in 1.. {
                 let without = missing.iter().map(|missing| missing.interval).collect();
-                let pinned = Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without));
+                let pinned =
+                    Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without, lease.cloned()));
                 match query(pinned.clone(), catalog.clone()).await {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
@@ -271,7 +298,17 @@ impl Broker {
             }
             unreachable!("the last round returns")
         };
-        timeout_at(deadline, run).await.unwrap_or(Err(QueryError::Deadline))
+        let lease_ends = async {
+            match lease {
+                Some(lease) => Box::pin(lease.keep_renewing(self)).await,
+                None => std::future::pending().await,
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = timeout_at(deadline, run) => outcome.unwrap_or(Err(QueryError::Deadline)),
+            error = lease_ends => Err(error),
+        }
     }
 
     /// Has the leader commit a client's change, at most once. After `Unreachable` the outcome is unknown.

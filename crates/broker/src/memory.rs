@@ -19,6 +19,10 @@ impl MergeMemory {
     pub fn new(limit: u64) -> Arc<Self> {
         Arc::new(Self { limit, used: AtomicU64::new(0) })
     }
+
+    pub fn limit(&self) -> u64 {
+        self.limit
+    }
 }
 
 /// What one scan holds. Merging on another thread shares it, so it is released only once that has ended too.

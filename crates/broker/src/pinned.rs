@@ -1,7 +1,13 @@
 //! One query's view of the cluster: one catalog version, one `NOW()`.
 
 use crate::{
-    Broker, QueryOptions, Stats, exchange::GroupBy, gather::Reader, rows_gone, system, trace::Trace, tuning::Recording,
+    Broker, Lease, QueryOptions, Stats,
+    exchange::GroupBy,
+    gather::Reader,
+    rounds::{Rounds, with_retries},
+    rows_gone, system,
+    trace::Trace,
+    tuning::Recording,
 };
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
@@ -26,6 +32,7 @@ pub(crate) struct Pinned {
     options: QueryOptions,
     /// The time that a partial answer leaves out, of every table.
     without: Intervals,
+    lease: Option<Arc<Lease>>,
     named: Mutex<Vec<TableId>>,
     finished: Mutex<Vec<(TableScan, Trace)>>,
     /// Of the system tables that were read, until the query ends.
@@ -39,6 +46,7 @@ impl Pinned {
         now: Millis,
         options: QueryOptions,
         without: Intervals,
+        lease: Option<Arc<Lease>>,
     ) -> Self {
         Self {
             broker,
@@ -46,6 +54,7 @@ impl Pinned {
             now,
             options,
             without,
+            lease,
             named: Mutex::default(),
             finished: Mutex::default(),
             system_memory: Mutex::default(),
@@ -71,6 +80,27 @@ impl Pinned {
         let table = self.find(&scan.table).ok_or_else(unknown)?;
         let intervals = scan.intervals.intersect(&table.retained().into()).subtract(&self.without);
         Ok((Reader::new(&self.broker, &self.catalog, table, &scan.scan, self.options), intervals))
+    }
+
+    /// For a long query, which uses no cache and tells nothing of what dashboards ask.
+    async fn scan_in_rounds(&self, scan: &TableScan, lease: &Lease) -> Result<RecordBatch, QueryError> {
+        let (reader, intervals) = self.reader(scan)?;
+        let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);
+        let rows = match rounds.answer().await {
+            Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
+            failed => failed,
+        };
+        let (rows, trace) = match rows {
+            Err(error @ QueryError::TooLarge(_)) => {
+                drop(reader);
+                let (reader, plan) = (self.reader(scan)?.0, Plan::new(&scan.scan, &scan.stages).ok_or(error)?);
+                let group_by = GroupBy { reader: &reader, intervals: &intervals, plan };
+                (with_retries(|| group_by.answer()).await?, reader.trace.into_inner())
+            }
+            rows => (rows?, rounds.trace.into_inner()),
+        };
+        self.finished.lock().push((scan.clone(), trace));
+        Ok(rows)
     }
 }
 
@@ -106,6 +136,9 @@ impl Snapshot for Pinned {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        if let Some(lease) = &self.lease {
+            return Box::pin(self.scan_in_rounds(scan, lease)).await;
+        }
         let (mut reader, intervals) = self.reader(scan)?;
         let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
         let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
@@ -143,6 +176,12 @@ impl Snapshot for Pinned {
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
         let (reader, intervals) = self.reader(scan)?;
+        if let Some(lease) = self.lease.as_ref().filter(|_| scan.is_plain_rows()) {
+            let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);
+            rounds.stream(&to).await?;
+            self.finished.lock().push((scan.clone(), rounds.trace.into_inner()));
+            return Ok(());
+        }
         let plan = Plan::new(&scan.scan, &scan.stages).filter(|_| scan.is_divisible());
         let plan = plan.ok_or_else(|| QueryError::Internal("the scan cannot be read in shares".into()))?;
         let has_later_groups = scan.stages.iter().any(|stage| matches!(stage.output, Output::Groups { .. }));

@@ -23,8 +23,13 @@ impl Way {
         Self { scan: scan.clone(), on_trial: true, partitioned: None, failures: 0 }
     }
 
+    /// All groups are made, so the partials of several reads can be merged.
+    pub fn whole(scan: &Arc<Scan>) -> Self {
+        Self { on_trial: false, ..Self::first(scan) }
+    }
+
     pub fn partitioned(scan: &Arc<Scan>, grouping: Grouping) -> Self {
-        Self { on_trial: false, partitioned: Some(grouping), ..Self::first(scan) }
+        Self { partitioned: Some(grouping), ..Self::whole(scan) }
     }
 
     /// After this one has failed, and its ceilings suggest `sieve`.

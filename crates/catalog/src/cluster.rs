@@ -1,10 +1,10 @@
 //! The catalog as a whole: who leads, which nodes and tables there are, and which files are in use.
 
 use crate::{
-    RequestKey, Table, User,
+    LongQuery, RequestKey, Table, User,
     receipt::{RECEIPTS_KEPT, RecentMap},
 };
-use baton_types::{Epoch, FileId, FileRef, Millis, NodeId, TableId, Version};
+use baton_types::{Epoch, FileId, FileRef, Millis, NodeId, QueryId, TableId, Version};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, sync::Arc};
@@ -31,6 +31,9 @@ pub struct Catalog {
     /// The last few dropped tables that used the built-in log, which may still have their events, with their partitions.
     #[serde(deserialize_with = "crate::codec::map")]
     pub dropped_logs: OrdMap<TableId, u32>,
+    /// Asynchronous queries and exports, while they run and while their results are kept.
+    #[serde(deserialize_with = "crate::codec::map")]
+    pub long_queries: OrdMap<QueryId, Arc<LongQuery>>,
     /// The requests at or above the floor by stamp and id, and the version that carried each out: 0 if it was refused.
     #[serde(deserialize_with = "crate::codec::map")]
     pub(crate) requests: OrdMap<(Version, u64), Version>,

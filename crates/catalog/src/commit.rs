@@ -2,10 +2,12 @@
 //!
 //! Ops are stored, so new variants go at the end of their enum.
 
-use crate::{Catalog, Checkpoint, Holders, LogIdentity, Node, Probe, Receipt, RequestKey, Stop, Table, Tick, UserOp};
+use crate::{
+    Catalog, Checkpoint, Holders, LogIdentity, Node, Probe, QueryOp, Receipt, RequestKey, Stop, Table, Tick, UserOp,
+};
 use baton_types::{
-    Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, SummaryId,
-    TableId, TableSpec, Version, scan::Filter,
+    Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
+    SummaryId, TableId, TableSpec, Version, scan::Filter,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -58,6 +60,7 @@ pub enum Op {
     /// Starts a clock at this wall time for each table whose rows age and that has no clock. The coordinator puts it after
     /// every op that declares a table, so no version has a retention that is not yet in force.
     StartClocks(Millis),
+    Query(QueryId, QueryOp),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -329,6 +332,7 @@ impl Catalog {
                     }
                 }
             }
+            Op::Query(id, op) => self.change_long_query(id, op)?,
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };

@@ -2,7 +2,7 @@
 
 use crate::security;
 use anyhow::Context;
-use reqwest::{Method, RequestBuilder, Url, header::ETAG};
+use reqwest::{Method, RequestBuilder, Response, Url, header::ETAG};
 use serde_json::Value;
 use std::{path::PathBuf, time::Duration};
 
@@ -113,34 +113,46 @@ impl Client {
 
     /// Also gives the reply's `ETag`, without its quotes.
     pub async fn send_for_etag(&self, request: RequestBuilder) -> Result<(Value, Option<String>), Failure> {
-        let broker = self.url.origin().ascii_serialization();
-        let broken = |error: reqwest::Error| {
-            let (unsent, error) = (error.is_connect(), anyhow::Error::from(error));
-            let cause = error.root_cause();
-            match unsent {
-                true if cause.to_string().contains("certificate") => {
-                    Failure::Refused(format!("cannot trust {broker} ({cause}); name the cluster's ca.pem with --ca"))
-                }
-                true => Failure::Busy(format!(
-                    "cannot reach a broker at {broker} ({cause}); start one with `baton up`, or name another with --url"
-                )),
-                false => Failure::Unknown(format!("the connection to {broker} broke before it answered ({cause})")),
-            }
-        };
-        let response = request.send().await.map_err(broken)?;
-        let status = response.status();
+        let response = self.open(request).await?;
         let etag = response.headers().get(ETAG).and_then(|tag| Some(tag.to_str().ok()?.trim_matches('"').to_owned()));
-        let body: Value = serde_json::from_slice(&response.bytes().await.map_err(broken)?)
-            .map_err(|_| Failure::Unknown(format!("{broker} answered {status}, but not as a broker; check --url")))?;
-        let field = |name: &str| body[name].as_str().unwrap_or(status.as_str()).to_owned();
-        match body["code"].as_str() {
-            _ if status.is_success() => Ok((body, etag)),
-            Some("overloaded" | "unavailable") => Err(Failure::Busy(field("message"))),
-            Some("outcome_unknown" | "internal") | None => Err(Failure::Unknown(field("message"))),
-            Some("unauthenticated") => {
-                Err(Failure::Refused("give a valid token, by --token-file or BATON_TOKEN".into()))
+        Ok((self.json(response).await?, etag))
+    }
+
+    /// Gives a successful reply with its body unread.
+    pub async fn open(&self, request: RequestBuilder) -> Result<Response, Failure> {
+        let response = request.send().await.map_err(|error| self.broken(error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = self.json(response).await?;
+        let message = body["message"].as_str().unwrap_or(status.as_str()).to_owned();
+        Err(match body["code"].as_str() {
+            Some("overloaded" | "unavailable") => Failure::Busy(message),
+            Some("outcome_unknown" | "internal") | None => Failure::Unknown(message),
+            Some("unauthenticated") => Failure::Refused("give a valid token, by --token-file or BATON_TOKEN".into()),
+            Some(_) => Failure::Refused(message),
+        })
+    }
+
+    async fn json(&self, response: Response) -> Result<Value, Failure> {
+        let (broker, status) = (self.url.origin().ascii_serialization(), response.status());
+        serde_json::from_slice(&response.bytes().await.map_err(|error| self.broken(error))?)
+            .map_err(|_| Failure::Unknown(format!("{broker} answered {status}, but not as a broker; check --url")))
+    }
+
+    fn broken(&self, error: reqwest::Error) -> Failure {
+        let broker = self.url.origin().ascii_serialization();
+        let (unsent, error) = (error.is_connect(), anyhow::Error::from(error));
+        let cause = error.root_cause();
+        match unsent {
+            true if cause.to_string().contains("certificate") => {
+                Failure::Refused(format!("cannot trust {broker} ({cause}); name the cluster's ca.pem with --ca"))
             }
-            Some(_) => Err(Failure::Refused(field("message"))),
+            true => Failure::Busy(format!(
+                "cannot reach a broker at {broker} ({cause}); start one with `baton up`, or name another with --url"
+            )),
+            false => Failure::Unknown(format!("the connection to {broker} broke before it answered ({cause})")),
         }
     }
 

@@ -5,6 +5,7 @@ mod allocator;
 mod catalog;
 mod client;
 mod demo;
+mod export;
 mod load;
 mod machine;
 mod node;
@@ -57,6 +58,8 @@ enum Command {
     Produce(produce::Args),
     /// Runs a query, or a shell
     Sql(sql::Args),
+    /// Writes any number of rows to a Parquet, CSV or NDJSON file, all from one version
+    Export(export::Args),
     /// Shows nodes, tables, partitions and the work that is due
     Status(status::Args),
     /// Prints a table file with what tuning would choose for recent queries, and changes nothing
@@ -119,6 +122,7 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
             Command::Load(args) => load::run(args).await,
             Command::Produce(args) => produce::run(args).await,
             Command::Sql(args) => sql::run(args).await,
+            Command::Export(args) => export::run(args).await,
             Command::Status(args) => status::run(args).await,
             Command::Advise { table, budget, connection } => table::advise(&connection, &table, budget).await,
             Command::User(args) => user::run(args).await,

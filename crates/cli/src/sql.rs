@@ -6,6 +6,7 @@ use crate::{
 };
 use anyhow::Context;
 use baton_types::Span;
+use reqwest::Method;
 use rustyline::{DefaultEditor, error::ReadlineError};
 use serde_json::{Value, json};
 use std::{
@@ -13,6 +14,12 @@ use std::{
     path::Path,
     time::{Duration, Instant},
 };
+
+/// That of a broker, for a request that names none.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the broker may be out of reach while an asynchronous query runs.
+const POLL_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,8 +30,12 @@ pub struct Args {
     /// Answer without the intervals that are unavailable, and name them, instead of failing
     #[arg(long)]
     allow_partial: bool,
-    #[arg(long, value_name = "DURATION", default_value = "30s")]
-    timeout: Span,
+    /// [default: 30s, or 24h with --async]
+    #[arg(long, value_name = "DURATION")]
+    timeout: Option<Span>,
+    /// Run it as an asynchronous query, which may take hours and gives way to others, and show its progress
+    #[arg(long = "async", conflicts_with = "allow_partial")]
+    is_async: bool,
     /// Use no cache
     #[arg(long)]
     no_cache: bool,
@@ -80,7 +91,7 @@ async fn shell(client: &Client, args: &Args) -> anyhow::Result<()> {
         for statement in statements {
             tokio::select! {
                 answered = ask(client, args, statement) => answered.unwrap_or_else(|error| eprintln!("error: {error:#}")),
-                () = machine::stop_requested()? => eprintln!("\ncancelled"),
+                () = machine::stop_requested()?, if !args.is_async => eprintln!("\ncancelled"),
             }
         }
         text.clear();
@@ -117,14 +128,18 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     let body = json!({
         "query": query,
         "allow_partial": args.allow_partial,
-        "timeout_ms": args.timeout.0,
+        "timeout_ms": args.timeout.map(|timeout| timeout.0),
         "cache": !args.no_cache,
         "summaries": !args.no_summaries,
     });
-    let request = client.request(reqwest::Method::POST, &["sql"]).json(&body);
     let started = Instant::now();
     // A query changes nothing, so its outcome is never in doubt.
-    let answer = client.send(request.timeout(args.timeout.duration() + Duration::from_secs(30))).await;
+    let answer = if args.is_async {
+        ask_asynchronously(client, &body).await
+    } else {
+        let timeout = args.timeout.map_or(DEFAULT_TIMEOUT, Span::duration) + Duration::from_secs(30);
+        client.send(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)).await.map_err(Into::into)
+    };
     let (answer, elapsed) = (answer.map_err(|failure| anyhow::anyhow!("{failure}"))?, started.elapsed());
     let names: Vec<_> = items(&answer["columns"]).map(|column| column["name"].as_str().unwrap_or("")).collect();
     let rows = |cell: fn(&Value) -> String| items(&answer["rows"]).map(move |row| items(row).map(cell).collect());
@@ -149,6 +164,32 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
         eprintln!("PARTIAL: {from}/{to} is left out: {reason}");
     }
     Ok(())
+}
+
+/// Follows the query until it ends. Ctrl-C cancels it, and a result is removed once it has been fetched.
+async fn ask_asynchronously(client: &Client, body: &Value) -> anyhow::Result<Value> {
+    let interrupted = machine::stop_requested()?;
+    let id = terminal::cell(&client.post_change(&["queries"], body).await?["id"]);
+    let (path, bar) = (["queries", &id], terminal::progress_bar().with_message(format!("query {id}")));
+    let follow = async {
+        loop {
+            let status = client.insist(POLL_RETRY_TIMEOUT, || client.request(Method::GET, &path)).await?;
+            match status["state"].as_str() {
+                Some("running") => terminal::show_progress(&bar, &status),
+                Some("done") => break,
+                _ => anyhow::bail!("{}", status["message"].as_str().unwrap_or("the query failed")),
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(client.insist(POLL_RETRY_TIMEOUT, || client.request(Method::GET, &["queries", &id, "result"])).await?)
+    };
+    let answer = tokio::select! {
+        answer = follow => Ok(answer?),
+        () = interrupted => Err(anyhow::anyhow!("cancelled")),
+    };
+    bar.finish_and_clear();
+    _ = client.send(client.request(Method::DELETE, &path)).await;
+    answer
 }
 
 /// The items of a JSON list; none for anything else.

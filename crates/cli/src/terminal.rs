@@ -1,6 +1,7 @@
 //! Text for people: aligned tables, round numbers, and questions.
 
 use anyhow::{bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::Value;
 use std::io::{self, IsTerminal, Write};
 use unicode_width::UnicodeWidthStr;
@@ -46,6 +47,20 @@ pub fn table(header: &[&str], rows: &[Vec<String>]) -> String {
 /// As `1,234 rows`.
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", indicatif::HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
+/// The steps of a [`progress_bar`].
+const BAR_STEPS: f64 = 1e3;
+
+/// For a long query. It is drawn only on a terminal, and cleared when it is dropped.
+pub fn progress_bar() -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}").expect("a valid template");
+    ProgressBar::new(BAR_STEPS as u64).with_style(style)
+}
+
+/// `report` has a `progress` between 0 and 1.
+pub fn show_progress(bar: &ProgressBar, report: &Value) {
+    bar.set_position((report["progress"].as_f64().unwrap_or(0.0) * BAR_STEPS) as u64);
 }
 
 /// Succeeds only if the user agrees, here or with `--yes`.

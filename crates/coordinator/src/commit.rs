@@ -128,7 +128,7 @@ async fn append(term: &Term, draft: Draft) -> Result<Arc<Catalog>, CatalogError>
     let (ops, weight) = (draft.ops().len(), draft.ops().iter().map(weight).sum());
     let catalog = term.replica.commit(draft).await?;
     term.publish(catalog.clone(), weight);
-    term.garbage.lock().condemn(retired.iter().map(|file| file.id), Instant::now());
+    term.garbage.lock().condemn(retired.iter().map(|file| file.id), catalog.version, Instant::now());
     metrics::counter!("baton_commits_total").increment(1);
     metrics::counter!("baton_commit_ops_total").increment(ops as u64);
     metrics::histogram!("baton_commit_seconds").record(started.elapsed());

@@ -2,7 +2,8 @@
 //!
 //! A file is condemned only on the evidence of a *committed* version: either that commit let go of it, or the version
 //! does not refer to it and has a floor above its stamp. Both stay true for ever, so a leader that is deposed or paused
-//! at any point can do no harm. The grace period only lets queries on earlier versions finish.
+//! at any point can do no harm. The grace period only lets queries on earlier versions finish. A long query
+//! holds a lease instead, and the files of its version wait until that has ended.
 
 use crate::{Context, lost_files, term::Term};
 use baton_catalog::{Catalog, Op};
@@ -28,8 +29,10 @@ const FLOOR_LAG: u64 = 1_000;
 
 pub(crate) struct Garbage {
     grace: Duration,
-    /// With when they were condemned, oldest first. Invariant: the same files as in `known`.
-    condemned: VecDeque<(Instant, FileId)>,
+    /// With when they were condemned and by which version, oldest first. Invariant: these and `leased` are `known`.
+    condemned: VecDeque<(Instant, FileId, Version)>,
+    /// Those whose grace is over, but which a long query may still read.
+    leased: Vec<(FileId, Version)>,
     known: BTreeSet<FileId>,
     /// Versions and when they were the head, from the last that is a grace period old.
     heads: VecDeque<(Instant, Version)>,
@@ -38,25 +41,29 @@ pub(crate) struct Garbage {
 
 impl Garbage {
     pub fn new(grace: Duration, now: Instant) -> Self {
-        let (condemned, known, heads) = Default::default();
-        Self { grace, condemned, known, heads, next_sweep: now + grace / 2 }
+        let (condemned, leased, known, heads) = Default::default();
+        Self { grace, condemned, leased, known, heads, next_sweep: now + grace / 2 }
     }
 
     fn note_sweep(&mut self, files: usize, now: Instant) {
         self.next_sweep = now + (self.grace / 2).max(PAUSE) * (1 + (files / FILES_A_STEP) as u32);
     }
 
-    pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, now: Instant) {
+    pub fn condemn(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version, now: Instant) {
         for file in files {
             if self.known.len() < MOST_CONDEMNED && self.known.insert(file) {
-                self.condemned.push_back((now, file));
+                self.condemned.push_back((now, file, unused_since));
             }
         }
     }
 
-    fn take_due(&mut self, now: Instant) -> Vec<FileId> {
-        let due = self.condemned.partition_point(|(since, _)| now - *since >= self.grace);
-        self.condemned.drain(..due).map(|(_, file)| file).inspect(|file| _ = self.known.remove(file)).collect()
+    fn take_due(&mut self, catalog: &Catalog, now: Instant) -> Vec<FileId> {
+        let due = self.condemned.partition_point(|(since, ..)| now - *since >= self.grace);
+        self.leased.extend(self.condemned.drain(..due).map(|(_, file, unused_since)| (file, unused_since)));
+        let leases: Vec<_> = catalog.long_queries.values().filter(|query| query.is_running()).collect();
+        let is_free = |(file, since): &mut (FileId, Version)| !leases.iter().any(|query| query.may_read(*file, *since));
+        let free = self.leased.extract_if(.., is_free).map(|(file, _)| file);
+        free.inspect(|file| _ = self.known.remove(file)).collect()
     }
 
     fn note_head(&mut self, version: Version, now: Instant) {
@@ -83,9 +90,10 @@ pub(crate) async fn delete(context: Arc<Context>) {
     loop {
         let due = {
             let mut garbage = context.garbage.lock();
-            garbage.note_head(context.replica.newest().version, Instant::now());
-            metrics::gauge!("baton_garbage_files").set(garbage.condemned.len() as f64);
-            garbage.take_due(Instant::now())
+            let catalog = context.replica.newest();
+            garbage.note_head(catalog.version, Instant::now());
+            metrics::gauge!("baton_garbage_files").set(garbage.known.len() as f64);
+            garbage.take_due(&catalog, Instant::now())
         };
         let delete = async |file: FileId| match timeout(DELETE_PATIENCE, context.deep.delete(&file.path())).await {
             Ok(Ok(())) => metrics::counter!("baton_deleted_files_total").increment(1),
@@ -115,7 +123,7 @@ pub(crate) async fn sweep(term: Arc<Term>) {
         lost.into_iter().for_each(|(table, problem)| term.report(table, "lost files", problem));
         let (waiting, safe) = {
             let mut garbage = term.garbage.lock();
-            garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), Instant::now());
+            garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), version, Instant::now());
             let waits = |file: &FileId| file.stamp <= version && !garbage.known.contains(file);
             (strays.iter().any(waits), garbage.safe_floor(Instant::now()))
         };

@@ -24,6 +24,7 @@ mod garbage;
 mod handoff;
 mod jobs;
 mod loads;
+mod long_queries;
 mod lost_files;
 pub mod members;
 mod mend;

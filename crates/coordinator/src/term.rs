@@ -6,6 +6,7 @@ use crate::{
     garbage, handoff,
     jobs::{self, Jobs},
     loads::{self, Loads},
+    long_queries,
     members::{Member, Standing},
     mend::{self, Suspects},
     partitions::{self, Watchers},
@@ -107,6 +108,8 @@ impl Term {
         term.spawn(retention::expire(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
         term.spawn(garbage::sweep(term.clone()));
+        term.spawn(long_queries::end_lapsed(term.clone()));
+        term.spawn(long_queries::delete_forgotten_results(term.clone()));
         term.spawn(term.clone().place());
         term
     }

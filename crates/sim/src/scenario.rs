@@ -206,6 +206,7 @@ impl Scenario {
         };
         baton_broker::Config {
             tuning,
+            round_rows: 200,
             cache_bytes,
             sieves,
             partitioning,

@@ -164,6 +164,19 @@ impl Engine {
         }
     }
 
+    /// See [`Bound::row_wise_scan`].
+    pub(crate) async fn row_wise_scan(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Option<TableScan>, QueryError> {
+        if let Some(processes) = &self.processes {
+            return processes.row_wise_scan(statement, snapshot).await;
+        }
+        let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
+        self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.row_wise_scan())).await
+    }
+
     /// Plans a statement that the cache could not serve.
     async fn prepare(&self, statement: &Statement<'_>, snapshot: &Arc<dyn Snapshot>) -> Result<Prepared, QueryError> {
         let plan_here = |steps| {

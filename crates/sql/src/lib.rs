@@ -31,6 +31,7 @@ mod rehearsed;
 mod rewrite;
 mod shape;
 mod shares;
+mod stream;
 mod subqueries;
 mod summary;
 mod template;

@@ -27,6 +27,11 @@ impl TableScan {
         self.stages.last().unwrap_or(&self.scan)
     }
 
+    /// Whether its result is the matching rows, all of them and in any order.
+    pub fn is_plain_rows(&self) -> bool {
+        self.stages.is_empty() && self.scan.top.is_none() && matches!(self.scan.output, Output::Rows(_))
+    }
+
     /// Whether its result is that of some of its groups followed by that of the others.
     pub fn is_divisible(&self) -> bool {
         self.last().top.is_none() && matches!(&self.scan.output, Output::Groups { keys, .. } if !keys.is_empty())
@@ -49,7 +54,7 @@ pub trait Snapshot: Send + Sync {
 
     /// The result of a scan that [`TableScan::is_divisible`], and is too large for [`Self::scan`], a share of its groups at a time.
     /// `Ok` means that every group was sent once and whole, unless the receiver went first. After an error, what was
-    /// sent is no answer.
+    /// sent is no answer. A long query can read a scan that [`TableScan::is_plain_rows`] in this way too.
     async fn scan_in_shares(&self, _: &TableScan, _: Sender<RecordBatch>) -> Result<(), QueryError> {
         Err(QueryError::TooLarge("the query has too many groups".into()))
     }

@@ -6,10 +6,12 @@ mod cluster;
 mod console;
 mod druid;
 mod events;
+mod export;
 mod guard;
 mod idempotency;
 mod listen;
 mod loads;
+mod long_queries;
 mod message;
 mod sample;
 mod sql;
@@ -25,10 +27,12 @@ use crate::{ApiError, Code, Service};
 use axum::{
     Router,
     http::{HeaderMap, Method, Uri},
-    middleware::from_fn_with_state,
+    middleware::{from_fn_with_state, map_response},
     routing::{MethodRouter, delete, get, post},
 };
 use std::sync::Arc;
+
+const START_QUERY: &str = "/v1/queries";
 
 /// `/health`, `/ready` and `/metrics`, and an error for all else. A broker gives its `service`, which guards its metrics.
 pub fn probes<F: Future<Output = String> + Send + 'static>(
@@ -60,7 +64,10 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
 fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     let mut routes = vec![
         ("/v1/sql", post(sql::query)),
-        ("/v1/queries/{id}", delete(sql::cancel)),
+        ("/v1/export", post(export::export)),
+        (START_QUERY, post(long_queries::start)),
+        ("/v1/queries/{id}", get(long_queries::show).delete(long_queries::cancel)),
+        ("/v1/queries/{id}/result", get(long_queries::result)),
         ("/v1/status", get(cluster::status)),
         ("/v1/nodes/{node}", delete(cluster::forget)),
         ("/v1/nodes/{node}/drain", post(cluster::drain).delete(cluster::drain)),
@@ -96,10 +103,11 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     routes
 }
 
-/// Whether [`idempotency::replay`] stands before a route, as it does before any new one under `/v1`. Queries and
+/// Whether [`idempotency::replay`] stands before a route, as it does before any new one under `/v1`. Queries, exports and
 /// samples change nothing. Appends and uploads have large bodies, and their handlers look at the key themselves.
 fn is_replayed(path: &str) -> bool {
-    path.starts_with("/v1/") && !["/sql", "/sample", "/events", "/files"].iter().any(|end| path.ends_with(end))
+    path.starts_with("/v1/")
+        && !["/sql", "/export", "/sample", "/events", "/files"].iter().any(|end| path.ends_with(end))
 }
 
 pub fn broker(service: Arc<Service>) -> Router {
@@ -107,6 +115,9 @@ pub fn broker(service: Arc<Service>) -> Router {
     for (path, mut route) in routes() {
         if is_replayed(path) {
             route = route.route_layer(from_fn_with_state(service.clone(), idempotency::replay));
+        }
+        if path == START_QUERY {
+            route = route.route_layer(map_response(long_queries::mark_accepted));
         }
         router = router.route(path, route);
     }

@@ -5,16 +5,17 @@ use super::{
     message::{self, MAX_JSON_BYTES, Name},
 };
 use crate::{
-    ApiError, Code, Query,
+    ApiError, Code, Credential, Query,
     encode::{self, Layout, Shape},
 };
 use axum::{body::Body, http::StatusCode, response::Response};
-use baton_broker::{Answer, AsOf, Stats};
-use baton_sql::Parameter;
-use baton_types::Value;
+use baton_broker::{Answer, AsOf, Lease, QueryOptions, Stats};
+use baton_sql::{Parameter, Rows};
+use baton_types::{QueryId, Value};
+use bytes::Bytes;
 use chrono_tz::Tz;
 use serde::Deserialize;
-use std::{borrow::Cow, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 
 /// A query's text and parameters are copied for the engine, and again on the way to a worker process.
 pub const QUERY_COPIES: usize = 3;
@@ -22,7 +23,7 @@ pub const QUERY_COPIES: usize = 3;
 /// An unknown field is refused: a misspelt `allow_partial` or `cache` must not pass unnoticed.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Request<'a> {
+pub struct Request<'a> {
     #[serde(borrow)]
     query: Cow<'a, str>,
     #[serde(default)]
@@ -36,19 +37,39 @@ struct Request<'a> {
     label: Option<String>,
 }
 
+impl Request<'_> {
+    fn query<'a>(&'a self, by: &'a Credential) -> Query<'a> {
+        let mut query = Query::new(by, &self.query);
+        (query.label, query.time_zone) = (self.label.as_deref(), self.time_zone);
+        query.options.allow_partial = self.allow_partial;
+        query.options.timeout = self.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
+        query.options.cache = self.cache.unwrap_or(true);
+        query.options.summaries = self.summaries.unwrap_or(true);
+        query
+    }
+
+    pub fn long_query<'a>(&'a self, by: &'a Credential, lease: Arc<Lease>) -> Query<'a> {
+        let mut query = self.query(by);
+        query.options.id = lease.id;
+        query.options.timeout = self.timeout_ms.map_or(QueryOptions::LONGEST_LEASED, Duration::from_millis);
+        Query { lease: Some(lease), ..query }
+    }
+
+    pub fn parameters(&self) -> Result<Vec<Parameter>, ApiError> {
+        self.parameters.iter().map(parameter).collect()
+    }
+}
+
 pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<Response, ApiError> {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (request, _held) = message::parse::<Request>(&body, QUERY_COPIES)?;
-    let mut query = Query::new(&credential, &request.query);
-    (query.label, query.time_zone) = (request.label.as_deref(), request.time_zone);
-    query.options.allow_partial = request.allow_partial;
-    query.options.timeout = request.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
-    query.options.cache = request.cache.unwrap_or(true);
-    query.options.summaries = request.summaries.unwrap_or(true);
-    let parameters = request.parameters.iter().map(parameter).collect::<Result<Vec<_>, _>>()?;
+    let query = request.query(&credential);
+    let answer = service.sql(&query, &request.parameters()?).await?;
+    Ok(message::respond("application/json", write_answer(answer, query.options.id).await?))
+}
 
-    let Answer { value, missing, as_of, stats } = service.sql(&query, &parameters).await?;
-    let id = query.options.id;
+pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, ApiError> {
+    let Answer { value, missing, as_of, stats } = answer;
     let body = encode::reply(value, move |rows, out| {
         out.extend_from_slice(br#"{"columns":["#);
         for field in rows.schema.fields() {
@@ -67,7 +88,7 @@ pub async fn query(Asker { service, credential }: Asker, body: Body) -> Result<R
         encode::formatted(format_args!(r#","query_id":"{id}"}}"#), out);
         Ok(())
     });
-    Ok(message::respond("application/json", body.await?))
+    body.await
 }
 
 fn write_stats(stats: Option<Stats>, out: &mut Vec<u8>) {

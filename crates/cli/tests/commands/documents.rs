@@ -81,7 +81,13 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
         described.remove(route);
         let (method, path) = route.split_once(' ').unwrap();
         let (load, query) = if rest.starts_with('?') { ("", rest) } else { (rest, "") };
-        let names = [("{table}", "t"), ("{user}", "u"), ("{node}", "server-0"), ("{id}", "1"), ("{load}", load)];
+        let names = [
+            ("{table}", "t"),
+            ("{user}", "u"),
+            ("{node}", "server-0"),
+            ("{id}", if load.is_empty() { "1" } else { load }),
+            ("{load}", load),
+        ];
         let target = names.iter().fold(path.to_owned(), |path, (name, value)| path.replace(name, value)) + query;
         let sent =
             body.as_str().map_or_else(|| if body.is_null() { String::new() } else { body.to_string() }, Into::into);
@@ -93,7 +99,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
         );
         assert_eq!(reply.0, status, "{route}: {reply:?}");
         let (operation, reply) = (&api["paths"][path][method], serde_json::from_str(&reply.1).unwrap());
-        let response = &operation["responses"][if status == 200 { "200" } else { "default" }];
+        let response = &operation["responses"][if status < 300 { status.to_string() } else { "default".into() }];
         for (mut about, value) in [(&operation["requestBody"], &body), (response, &reply)] {
             about = about["$ref"].as_str().map_or(about, |reference| api.pointer(&reference[1..]).unwrap());
             let schema = &about["content"]["application/json"]["schema"];
@@ -116,6 +122,11 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
         200,
     );
     call("delete /v1/queries/{id}", "", none(), 404);
+    call("post /v1/export", "", json!({"query": "SELECT 1", "time_zone": "nowhere"}), 400);
+    let started = call("post /v1/queries", "", json!({"query": "SELECT COUNT(*) FROM t"}), 202);
+    let id = started["id"].as_str().unwrap();
+    wait_for("the query", || (call("get /v1/queries/{id}", id, none(), 200)["state"] == "done").then_some(()));
+    call("get /v1/queries/{id}/result", id, none(), 200);
     let loads = [json!({}), replace].map(|body| call("post /v1/tables/{table}/loads", "", body, 200)["load"].take());
     let [plain, replacing] = loads.each_ref().map(|load| load.as_str().unwrap());
     call("post /v1/tables/{table}/loads/{load}/files", plain, "no segment".into(), 400);

@@ -5,6 +5,7 @@ mod documents;
 mod files;
 mod identity;
 mod kafka;
+mod long_queries;
 mod problems;
 mod repeats;
 mod routes;

@@ -9,8 +9,12 @@ const METHODS: [&str; 5] = ["GET", "POST", "PUT", "PATCH", "DELETE"];
 /// The routes that tell nothing of the data, and so ask for no token.
 const OPEN: [&str; 6] = ["/status/health", "/", "/console.js", "/vendor.js", "/console.css", "/icon.svg"];
 /// Those that any user may call, because they show only what that user has rights on.
-const FOR_ANY_USER: [&str; 10] = [
+const FOR_ANY_USER: [&str; 14] = [
     "POST /v1/sql",
+    "POST /v1/export",
+    "POST /v1/queries",
+    "GET /v1/queries/{id}",
+    "GET /v1/queries/{id}/result",
     "POST /druid/v2",
     "POST /druid/v2/",
     "DELETE /druid/v2/{id}",
@@ -68,6 +72,35 @@ impl Guarded {
         self.rule(&[&["user", "grant", name], grant].concat());
         token
     }
+}
+
+#[test]
+fn long_queries_and_their_results_follow_rights_and_row_filters() {
+    let it = Guarded::start(certs(), &[]);
+    it.rule(&["load", "t", &file(&it.cluster, "a.ndjson", events(0..9))]);
+    let (tenant, other) = (it.user("tenant", &["t", "read", "--where", "s = 'k1'"]), it.user("other", &["u", "read"]));
+    let out = within(&it.certs, "out.csv");
+    run(it.by(&tenant), &["export", "SELECT n FROM t WHERE n < 3", &out], "").unwrap();
+    assert_eq!(fs::read_to_string(&out).unwrap(), "n\n1\n");
+    refused(it.by(&other), &["export", "SELECT n FROM t", &out], &["was not written"]);
+
+    let call = |token: &str, method: &str, path: &str, body: &str| {
+        let (status, reply) =
+            it.cluster.request(method, path, &[("Authorization", &format!("Bearer {token}"))], body.as_bytes());
+        (status, serde_json::from_str::<Value>(&reply).unwrap())
+    };
+    let started = call(&tenant, "POST", "/v1/queries", r#"{"query": "SELECT COUNT(*) FROM t"}"#).1;
+    let query = format!("/v1/queries/{}", started["id"].as_str().unwrap());
+    let result = format!("{query}/result");
+    wait_for("the query", || (call(&tenant, "GET", &query, "").1["state"] == "done").then_some(()));
+    for (method, path) in [("GET", &query), ("GET", &result), ("DELETE", &query)] {
+        assert_eq!(call(&other, method, path, "").0, 404);
+    }
+    for token in [&tenant, &it.admin] {
+        assert_eq!(call(token, "GET", &result, "").1["rows"], json!([[3]]));
+    }
+    it.rule(&["user", "grant", "tenant", "t", "read", "--where", "s = 'k2'"]);
+    assert_eq!(call(&tenant, "GET", &result, "").0, 403);
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 mod rig;
 
-use baton_catalog::{Op, Refusal, TableOp};
-use baton_types::{Interval, LoadId, NodeId, Span, TableSpec, time::DAY};
+use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Refusal, TableOp};
+use baton_types::{Interval, LoadId, NodeId, QueryId, Span, TableSpec, time::DAY};
 use baton_wire::{CallError, NodeState, Propose, TransportExt};
 use rig::{Rig, START, TABLE, seconds};
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
@@ -372,6 +372,29 @@ async fn wrong_clocks_expire_nothing_however_many_they_are() {
     let table = rig.table().await;
     assert_eq!((table.timeline.len(), table.retained()), (4, before.retained()));
     assert!(table.masks[0].is_restorable());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_keeps_its_files_under_a_new_leader_until_it_is_no_longer_renewed() {
+    let rig = Rig::new(|config| config.garbage_grace = seconds(5)).await;
+    rig.load(3).await;
+    let (id, pinned) = (QueryId(1), rig.catalog().await.version);
+    let renew = async || rig.propose(Op::Query(id, QueryOp::Report(QueryState::Running(0)))).await;
+    rig.propose(Op::Query(id, QueryOp::Begin { owner: QueryOwner::default(), pinned })).await.unwrap();
+    rig.propose(Op::DropTable(TABLE)).await.unwrap();
+    for renewal in 0..20 {
+        if renewal == 10 {
+            rig.process(&rig.leading().await).kill();
+        }
+        sleep(seconds(10)).await;
+        renew().await.unwrap();
+    }
+    assert_eq!(rig.in_deep_storage().await, 3);
+
+    sleep(seconds(70)).await;
+    assert!(matches!(rig.catalog().await.long_queries[&id].state, QueryState::Failed { .. }));
+    assert!(matches!(renew().await, Err(CallError::Refused(Refusal::NotFound(_)))));
+    assert_eq!(rig.in_deep_storage().await, 0);
 }
 
 #[tokio::test(start_paused = true)]

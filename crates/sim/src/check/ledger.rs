@@ -5,7 +5,7 @@ use crate::{clients::TABLE_ID, world::World};
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Commit, Op, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
-use baton_types::{FileId, Interval, Version};
+use baton_types::{FileId, Interval, QueryId, Version};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -34,6 +34,8 @@ struct State {
     /// When each file that was once in use ceased to be.
     retired: BTreeMap<FileId, Duration>,
     deleted: BTreeSet<FileId>,
+    /// For each running long query, the files that were in use when its lease began and may be in its version.
+    leased: BTreeMap<QueryId, BTreeSet<FileId>>,
     horizons: Horizons,
 }
 
@@ -81,7 +83,11 @@ impl Ledger {
         let in_use: BTreeSet<_> = state.catalog.files().map(|file| file.id).collect();
         let gone = in_use.intersection(&state.deleted).next();
         ensure!(gone.is_none(), NEEDED_FILE, "commit {position} refers to {gone:?}, which has been deleted");
-        let State { in_use: before, retired, .. } = &mut *state;
+        let State { in_use: before, retired, leased, catalog, .. } = &mut *state;
+        leased.retain(|id, _| catalog.long_queries.get(id).is_some_and(|query| query.is_running()));
+        for (id, query) in catalog.long_queries.iter().filter(|(_, query)| query.began == position) {
+            leased.insert(*id, in_use.iter().copied().filter(|file| file.stamp <= query.pinned).collect());
+        }
         retired.extend(before.difference(&in_use).map(|id| (*id, self.world.elapsed())));
         *before = in_use;
         Ok(())
@@ -115,6 +121,11 @@ impl Ledger {
         let mut state = self.state.lock();
         state.deleted.insert(id);
         ensure!(!state.in_use.contains(&id), NEEDED_FILE, "{id} is in version {}", state.catalog.version);
+        ensure!(
+            !state.leased.values().any(|files| files.contains(&id)),
+            NEEDED_FILE,
+            "a long query has a lease on {id}"
+        );
         let unused_for = state.retired.get(&id).map_or(Duration::MAX, |since| self.world.elapsed() - *since);
         ensure!(unused_for >= self.grace, NEEDED_FILE, "a query could pin {id} only {unused_for:?} ago");
         Ok(())

@@ -10,14 +10,15 @@ use crate::{
     world::{World, ms},
 };
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
-use baton_broker::QueryOptions;
+use baton_broker::{Answer, Broker, Lease, QueryOptions};
+use baton_catalog::{Op, QueryOp, QueryOwner};
 use baton_types::{
     Column, ColumnType, Grain, Interval, Intervals, Millis, QueryError, QueryId, Snapshot, TIME, TableScan, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use std::{collections::BTreeMap, sync::Arc};
-use tokio::time::sleep;
+use tokio::{sync::mpsc, time::sleep};
 
 /// Sorted. The first cell of each is the origin.
 pub type Lines = Vec<Vec<Option<i64>>>;
@@ -39,6 +40,9 @@ pub enum Shape {
     Singles,
 }
 
+/// One query in so many is also asked as a long query. That waits for up to twice the longest grace period before it reads.
+const LONG_QUERY_EVERY: u64 = 24;
+const LONG_QUERY_MAX_WAIT_MS: u64 = 12_000;
 pub const SERIES_KEY: i64 = 1;
 const TOP: usize = 2;
 /// Of `ByKey`.
@@ -207,8 +211,50 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
             let options =
                 QueryOptions { timeout, allow_partial, cache, summaries, ..QueryOptions::new(QueryId(dice.word())) };
             world.start(ask(cluster.clone(), shape, window.at(world.now()), options));
+            if options.id.0.is_multiple_of(LONG_QUERY_EVERY) {
+                let (id, timeout) = (QueryId(!options.id.0), timeout + ms(LONG_QUERY_MAX_WAIT_MS));
+                let options = QueryOptions { id, timeout, is_long: true, allow_partial: false, ..options };
+                let shape = if id.0 % 5 == 0 { Shape::EveryRow } else { shape };
+                world.start(ask(cluster.clone(), shape, window.at(world.now()), options));
+            }
         }
     }
+}
+
+/// The rows, and how they were read.
+type Read = (Lines, Vec<String>);
+
+async fn read(snapshot: Arc<dyn Snapshot>, scan: TableScan, options: QueryOptions) -> Result<Read, QueryError> {
+    if options.is_long {
+        sleep(ms(options.id.0 % LONG_QUERY_MAX_WAIT_MS)).await;
+    }
+    if !(options.is_long && scan.is_plain_rows()) {
+        return Ok((lines(&snapshot.scan(&scan).await?), snapshot.explain(&scan)));
+    }
+    let ((to, mut arriving), mut all) = (mpsc::channel(1), Lines::new());
+    let collect = async {
+        while let Some(share) = arriving.recv().await {
+            all.extend(lines(&share));
+        }
+    };
+    tokio::join!(biased; snapshot.scan_in_shares(&scan, to), collect).0?;
+    all.sort();
+    Ok((all, snapshot.explain(&scan)))
+}
+
+/// As the API does, it takes a lease for a long query, and gives that back at the end.
+async fn run(broker: Arc<Broker>, scan: TableScan, options: QueryOptions) -> Result<Answer<Read>, QueryError> {
+    let query = |snapshot| read(snapshot, scan.clone(), options);
+    if !options.is_long {
+        return broker.query(options, query).await;
+    }
+    let catalog = broker.head().await?;
+    let begin = Op::Query(options.id, QueryOp::Begin { owner: QueryOwner::default(), pinned: catalog.version });
+    broker.propose(begin).await.map_err(|error| QueryError::Unavailable(error.to_string()))?;
+    let lease = Lease::new(options.id, catalog, true);
+    let answer = broker.query_with_catalog(options, Some(&lease), |snapshot, _| query(snapshot)).await;
+    _ = broker.propose(Op::Query(options.id, QueryOp::Forget)).await;
+    answer
 }
 
 pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options: QueryOptions) {
@@ -220,15 +266,14 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
         scan: Arc::new(shape.scan()),
         stages: shape.stages(),
     };
-    let query = move |snapshot: Arc<dyn Snapshot>| {
-        let scan = scan.clone();
-        async move { Ok((snapshot.scan(&scan).await?, snapshot.explain(&scan))) }
-    };
-    let Some(answer) = cluster.on_broker(|broker| async move { broker.query(options, query).await }).await else {
+    let Some(answer) = cluster.on_broker(|broker| run(broker, scan, options)).await else {
         return;
     };
     let outcome = answer.map(|answer| {
-        let (rows, explained) = answer.value;
+        let (lines, explained) = answer.value;
+        if options.is_long {
+            world.count("answers of long queries");
+        }
         for (word, what) in [
             ("cache:", "answers that used a cache"),
             ("summary by", "answers that used a summary"),
@@ -250,7 +295,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
             version: answer.as_of.catalog.version,
             offsets: answer.as_of.catalog.tables[&TABLE_ID].tails.iter().map(|tail| tail.saved).collect(),
             missing,
-            lines: lines(&rows),
+            lines,
             explained,
         }
     });

@@ -112,6 +112,17 @@ impl Pool {
         }
     }
 
+    pub async fn row_wise_scan(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Option<TableScan>, QueryError> {
+        match self.perform(Task::FindRowWiseScan(statement.borrowed()), &[], Some(snapshot)).await? {
+            (Outcome::FoundRowWiseScan(scan), _) => Ok(scan),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// The worker plans the statement for itself. Should it ask for a scan that is not `prefetched`, that is read then.
     pub async fn run(
         &self,

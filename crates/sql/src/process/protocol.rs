@@ -38,6 +38,7 @@ pub enum Task<'a> {
     /// Plans without the help of a cache.
     Rehearse(Statement<'a>),
     Run(Statement<'a>),
+    FindRowWiseScan(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
 }
@@ -48,6 +49,7 @@ pub enum Outcome {
     Rehearsed(Vec<TableScan>, Duration),
     /// The frame has the result.
     Ran,
+    FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the types of the parameters.
     Described(Vec<Option<ColumnType>>, Duration),
     Filtered(Filter),

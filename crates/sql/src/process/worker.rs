@@ -77,6 +77,9 @@ async fn perform(
         Task::Run(statement) => {
             (Outcome::Ran, Some(engine.run(&statement.sql, &statement.parameters, statement.options, snapshot).await?))
         }
+        Task::FindRowWiseScan(statement) => {
+            (Outcome::FoundRowWiseScan(engine.row_wise_scan(&statement, &snapshot).await?), None)
+        }
         Task::Describe(sql, known) => {
             let description = engine.describe(&sql, &known, snapshot).await?;
             let schema = Rows { schema: description.schema, batches: Vec::new() };

@@ -1,0 +1,103 @@
+//! `/v1/export`: a result of any size, sent while it is read. [`crate::export`] has the format.
+
+use super::{
+    guard::Known,
+    long_queries,
+    message::{self, MAX_JSON_BYTES},
+    sql::{QUERY_COPIES, Request},
+};
+use crate::{ApiError, Code, buffer, export::Frame};
+use axum::{
+    body::Body,
+    http::header,
+    response::{IntoResponse, Response},
+};
+use baton_broker::Lease;
+use baton_catalog::QueryOp;
+use baton_sql::Parameter;
+use baton_types::QueryError;
+use bytes::Bytes;
+use futures::{future::try_join, stream};
+use serde_json::json;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{MissedTickBehavior, interval, timeout},
+};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+/// A client that takes nothing for this long loses its export, and with it the lease and the memory that it held.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
+    let body = message::read(body, MAX_JSON_BYTES).await?;
+    let (to_client, mut frames) = mpsc::channel(1);
+    let (to_handler, started) = oneshot::channel();
+    // A task of its own, so that the lease is renewed while the client is slow, and given back when it leaves.
+    tokio::spawn(async move {
+        let prepare = async {
+            let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
+            let parameters = request.parameters()?;
+            Ok::<_, ApiError>((request, held, parameters, long_queries::begin(&by).await?.0))
+        };
+        let (request, _held, parameters, lease) = match prepare.await {
+            Ok(prepared) => prepared,
+            Err(error) => return drop(to_handler.send(Err(error))),
+        };
+        _ = to_handler.send(Ok(()));
+        let last = match send_rows(&by, &request, &parameters, &lease, &to_client).await {
+            Ok(rows) => Frame::End(json!({"rows": rows, "version": lease.catalog.version.0})),
+            Err(error) => Frame::Error(json!({"code": error.code.name(), "message": error.message})),
+        };
+        let end = async move { _ = send(&to_client, last).await };
+        tokio::join!(end, long_queries::commit_end(&by, lease.id, QueryOp::Forget));
+    });
+    started.await.map_err(|_| Code::Internal.because("a bug; the node's log says where"))??;
+    let body = Body::from_stream(stream::poll_fn(move |waker| frames.poll_recv(waker)));
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+type ToClient = mpsc::Sender<Result<Bytes, Infallible>>;
+
+/// Returns how many rows it sent.
+async fn send_rows(
+    by: &Known,
+    request: &Request<'_>,
+    parameters: &[Parameter],
+    lease: &Arc<Lease>,
+    to_client: &ToClient,
+) -> Result<usize, ApiError> {
+    let (batches, mut computed) = mpsc::channel(1);
+    let query = request.long_query(&by.credential, lease.clone());
+    let forward = async {
+        let (mut rows, rights, mut ticks) = (0, by.caller.rights_tag(), interval(PROGRESS_INTERVAL));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let frame = tokio::select! {
+                batch = computed.recv() => {
+                    let Some(batch): Option<arrow_array::RecordBatch> = batch else { return Ok(rows) };
+                    rows += batch.num_rows();
+                    Frame::Rows(batch)
+                }
+                _ = ticks.tick() => Frame::Progress(json!({"progress": f64::from(lease.progress()) / 1e3})),
+            };
+            // An export can take hours, and must not outlive the rights that it began with.
+            if by.service.door.identify(&by.credential, by.service.broker.newest())?.rights_tag() != rights {
+                return Err(Code::Forbidden.because("your rights have changed since the export began"));
+            }
+            send(to_client, frame).await?;
+        }
+    };
+    let ((), rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
+    Ok(rows)
+}
+
+async fn send(to_client: &ToClient, frame: Frame) -> Result<(), ApiError> {
+    let size = if let Frame::Rows(rows) = &frame { rows.get_array_memory_size() } else { 0 };
+    let encoded = buffer::off_network_thread(size, || frame.encode())?;
+    let held = buffer::wait_for_room(encoded.len()).await?;
+    match timeout(STALL_TIMEOUT, to_client.send(Ok(buffer::counted(encoded, held)))).await {
+        Ok(Ok(())) => Ok(()),
+        _ => Err(QueryError::Cancelled.into()),
+    }
+}

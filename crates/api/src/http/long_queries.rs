@@ -1,0 +1,163 @@
+//! `/v1/queries`: queries that run on without their client. The catalog has their state, and deep storage their
+//! results, so any broker can answer for them.
+
+use super::{
+    guard::Known,
+    message::{self, MAX_JSON_BYTES, Name, Reply},
+    sql::{self, QUERY_COPIES, Request},
+};
+use crate::{ApiError, Code, access, buffer};
+use axum::{
+    body::Body,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use baton_broker::Lease;
+use baton_catalog::{LongQuery, Op, QueryOp, QueryOwner, QueryState};
+use baton_storage::StoreError;
+use baton_types::{Env, QueryError, QueryId, SystemEnv};
+use baton_wire::CallError;
+use bytes::Bytes;
+use serde_json::{Value, json};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, timeout},
+};
+
+/// A result is read whole by the broker that serves it. Larger ones are for exports.
+const MAX_RESULT_BYTES: usize = 64 << 20;
+const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+/// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Pins the version that `by` was identified in. The reply is for the client of an asynchronous query.
+pub async fn begin(by: &Known) -> Result<(Arc<Lease>, axum::Json<Value>), ApiError> {
+    let (id, catalog) = (QueryId(SystemEnv.random()), by.caller.catalog.clone());
+    let owner = QueryOwner { token: by.credential.log_tag(), rights: by.caller.rights_tag() };
+    catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
+    let op = Op::Query(id, QueryOp::Begin { owner, pinned: catalog.version });
+    let reply = by.commit_with_reply("start of a long query", op, json!({"id": id.to_string()})).await?;
+    Ok((Lease::new(id, catalog, !by.caller.has_row_filter()), reply))
+}
+
+pub async fn start(by: Known, body: Body) -> Reply {
+    let body = message::read(body, MAX_JSON_BYTES).await?;
+    let (to_client, started) = oneshot::channel();
+    // A task of its own, so that a query that has been committed runs even if its client has left by then.
+    tokio::spawn(async move {
+        let prepare = async {
+            let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
+            let parameters = request.parameters()?;
+            Ok((request, held, parameters, begin(&by).await?))
+        };
+        let (request, _held, parameters, (lease, reply)) = match prepare.await {
+            Ok(prepared) => prepared,
+            Err(error) => return drop(to_client.send(Err(error))),
+        };
+        _ = to_client.send(Ok(reply));
+        let id = lease.id;
+        let run = async {
+            let answer = by.service.sql(&request.long_query(&by.credential, lease), &parameters).await?;
+            store_result(&by, id, sql::write_answer(answer, id).await?).await
+        };
+        let outcome = run.await.unwrap_or_else(|error| QueryState::failed(error.code.name(), &error.message));
+        commit_end(&by, id, QueryOp::Report(outcome)).await;
+    });
+    started.await.map_err(|_| Code::Internal.because("a bug; the node's log says where"))?
+}
+
+/// Also for the reply to a repeated request, which does not come from [`start`].
+pub async fn mark_accepted(mut response: Response) -> Response {
+    if response.status() == StatusCode::OK {
+        *response.status_mut() = StatusCode::ACCEPTED;
+    }
+    response
+}
+
+async fn store_result(by: &Known, id: QueryId, result: Bytes) -> Result<QueryState, ApiError> {
+    if result.len() > MAX_RESULT_BYTES {
+        let limit = MAX_RESULT_BYTES >> 20;
+        return Err(Code::TooLarge.because(format!("a kept result may have {limit} MiB; use `baton export`")));
+    }
+    let sha256 = buffer::off_network_thread(result.len(), || access::hash(&result));
+    let (broker, give_up) = (&by.service.broker, Instant::now() + OUTCOME_TIMEOUT);
+    let path = broker.head().await?.long_queries.get(&id).ok_or(QueryError::Cancelled)?.result_path(id);
+    loop {
+        match timeout(OUTCOME_TIMEOUT, broker.deep().create_unique(&path, result.clone())).await {
+            Ok(Ok(()) | Err(StoreError::Exists(_))) => {
+                return Ok(QueryState::Done { bytes: result.len() as u64, sha256 });
+            }
+            Ok(Err(_)) if Instant::now() < give_up => sleep(RETRY_INTERVAL).await,
+            _ => return Err(Code::Unavailable.because("deep storage did not take the query's result")),
+        }
+    }
+}
+
+/// If this fails, the lease lapses, and the query counts as failed.
+pub async fn commit_end(by: &Known, id: QueryId, end: QueryOp) {
+    let give_up = Instant::now() + OUTCOME_TIMEOUT;
+    while Instant::now() < give_up {
+        match by.service.broker.propose(Op::Query(id, end.clone())).await {
+            Ok(_) | Err(CallError::Refused(_)) => return,
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
+/// Another user's query is not told from one that does not exist.
+fn find<'a>(by: &'a Known, name: &str) -> Result<(QueryId, &'a LongQuery), ApiError> {
+    let id = name.parse().ok().map(QueryId);
+    let found = id.and_then(|id| Some((id, &**by.caller.catalog.long_queries.get(&id)?)));
+    let visible = found.filter(|(_, query)| by.caller.is_admin() || query.owner.token == by.credential.log_tag());
+    let (id, query) = visible.ok_or_else(|| {
+        Code::NotFound.because(format!("you have no asynchronous query {name:?}; results are kept for a day"))
+    })?;
+    Ok((id, query))
+}
+
+pub async fn show(by: Known, Name(name): Name) -> Reply {
+    Ok(axum::Json(match &find(&by, &name)?.1.state {
+        QueryState::Running(thousandths) => json!({"state": "running", "progress": f64::from(*thousandths) / 1e3}),
+        QueryState::Done { .. } => json!({"state": "done", "progress": 1.0}),
+        QueryState::Failed { code, message } => json!({"state": "failed", "code": code, "message": message}),
+    }))
+}
+
+pub async fn result(by: Known, Name(name): Name) -> Result<Response, ApiError> {
+    let (id, query) = find(&by, &name)?;
+    let (bytes, sha256) = match &query.state {
+        QueryState::Done { bytes, sha256 } => (*bytes as usize, sha256),
+        QueryState::Running(_) => return Err(Code::Conflict.because("the query is still running")),
+        QueryState::Failed { code, message } => {
+            return Err(Code::named(code).unwrap_or(Code::Internal).because(message));
+        }
+    };
+    if !by.caller.is_admin() && by.caller.rights_tag() != query.owner.rights {
+        return Err(Code::Forbidden.because("your rights have changed since the query began; run it again"));
+    }
+    let held = buffer::wait_for_room(bytes).await?;
+    let path = query.result_path(id);
+    let unreadable = |why: String| Code::Unavailable.because(format!("the result cannot be read: {why}"));
+    let stored = timeout(STORE_TIMEOUT, by.service.broker.deep().get(&path)).await;
+    let stored = stored.map_err(|_| unreadable("deep storage does not answer".into()))?;
+    let stored = stored.map_err(|error| unreadable(error.to_string()))?;
+    if buffer::off_network_thread(stored.len(), || access::hash(&stored)) != *sha256 {
+        return Err(unreadable("it is damaged, so run the query again".into()));
+    }
+    Ok(message::respond("application/json", buffer::counted(stored, held)))
+}
+
+/// Cancels a query of any kind. Of an asynchronous one that has ended, it removes the result.
+pub async fn cancel(by: Known, Name(name): Name) -> Result<Response, ApiError> {
+    let Ok((id, query)) = find(&by, &name) else {
+        return sql::cancel(by, Name(name)).await.map(IntoResponse::into_response);
+    };
+    let cancelled = QueryState::failed(Code::Cancelled.name(), &QueryError::Cancelled.to_string());
+    let op = if query.is_running() { QueryOp::Report(cancelled) } else { QueryOp::Forget };
+    let reply = by.commit("end of a long query", Op::Query(id, op)).await?;
+    // If another broker runs it, that one finds out when it next renews the lease.
+    _ = by.service.cancel(&name, &by.caller);
+    Ok((StatusCode::ACCEPTED, reply).into_response())
+}

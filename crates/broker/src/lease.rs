@@ -1,0 +1,61 @@
+//! A long query's hold on its version, which its broker renews for as long as the query runs.
+
+use crate::Broker;
+use baton_catalog::{Catalog, Op, QueryOp, QueryState, Refusal};
+use baton_types::{QueryError, QueryId};
+use baton_wire::CallError;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::sleep;
+
+/// This is also how stale a query's progress can be, and how long it runs on after it was cancelled at another broker.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// To be made once a [`QueryOp::Begin`] that pins `catalog` has been committed.
+pub struct Lease {
+    pub id: QueryId,
+    pub catalog: Arc<Catalog>,
+    /// Progress tells how much a scan reads, which a user with a row filter may not know.
+    shows_progress: bool,
+    planned_rows: AtomicU64,
+    read_rows: AtomicU64,
+    /// In thousandths. A query with several scans plans more rows as it goes, but its progress never falls.
+    highest_progress: AtomicU64,
+}
+
+impl Lease {
+    pub fn new(id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
+        let (planned_rows, read_rows, highest_progress) = Default::default();
+        Arc::new(Self { id, catalog, shows_progress, planned_rows, read_rows, highest_progress })
+    }
+
+    pub(crate) fn note_planned(&self, rows: u64) {
+        self.planned_rows.fetch_add(rows, Relaxed);
+    }
+
+    pub(crate) fn note_read(&self, rows: u64) {
+        let read = self.read_rows.fetch_add(rows, Relaxed) + rows;
+        self.highest_progress.fetch_max(read * 1_000 / self.planned_rows.load(Relaxed).max(1), Relaxed);
+    }
+
+    /// In thousandths, and below a thousand: only a query that has ended is whole.
+    pub fn progress(&self) -> u16 {
+        if self.shows_progress { self.highest_progress.load(Relaxed).min(999) as u16 } else { 0 }
+    }
+
+    /// Returns once the catalog has ended the query, because it was cancelled or its lease has lapsed.
+    pub(crate) async fn keep_renewing(&self, broker: &Broker) -> QueryError {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            let renewal = Op::Query(self.id, QueryOp::Report(QueryState::Running(self.progress())));
+            if let Err(CallError::Refused(Refusal::NotFound(_))) = broker.propose(renewal).await {
+                return QueryError::Unavailable("the query was cancelled, or its lease has lapsed".into());
+            }
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Reads a long query's scan a bounded round of pieces at a time.
+//!
+//! The rounds together hold each row of the plan once. A round counts only when it has been answered whole, and one that
+//! fails is asked again, so the loss of a server or a spell of overload costs one round. Each round is a new read, which
+//! nodes refuse before they refuse any other.
+
+use crate::{
+    Broker, Lease, QueryOptions,
+    gather::Reader,
+    memory::{OwnedReservation, Reservation},
+    trace::Trace,
+    way::Way,
+};
+use arrow_array::RecordBatch;
+use baton_catalog::{Plan, PlannedPart, Table, TailPiece};
+use baton_scan::Partial;
+use baton_types::{EnvExt, Interval, Intervals, QueryError, scan::Scan};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::mpsc::Sender,
+    time::{Instant, sleep},
+};
+
+/// Cold files are fetched from deep storage, so a round of many small ones is slow too.
+const MAX_ROUND_PIECES: usize = 64;
+/// Rounds of rows are sized to give about this many bytes. The first reads this share of the most rows.
+const TARGET_ROUND_BYTES: u64 = 32 << 20;
+const FIRST_ROUND_SHARE: u64 = 256;
+/// How long data may be out of reach before the query fails. That is enough for servers to restart.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(5);
+
+/// Repeats `attempt` for as long as the cluster is overloaded, and for a while if data is out of reach.
+pub(crate) async fn with_retries<T, F>(mut attempt: impl FnMut() -> F) -> Result<T, QueryError>
+where
+    F: Future<Output = Result<T, QueryError>>,
+{
+    let (mut backoff, mut outage_began) = (FIRST_BACKOFF, None);
+    loop {
+        match attempt().await {
+            Err(QueryError::Overloaded(_)) => {}
+            Err(QueryError::Missing(_) | QueryError::Unavailable(_))
+                if outage_began.get_or_insert_with(Instant::now).elapsed() < OUTAGE_TIMEOUT => {}
+            outcome => return outcome,
+        }
+        sleep(backoff).await;
+        backoff = MAX_BACKOFF.min(backoff * 2);
+    }
+}
+
+#[derive(Clone)]
+enum Source<'a> {
+    Part(PlannedPart<'a>),
+    Tail(TailPiece),
+}
+
+/// A piece of the plan, or a stretch of its time.
+#[derive(Clone)]
+struct Slice<'a> {
+    source: Source<'a>,
+    /// The time that its files have rows in. It only guides where the slice is cut.
+    spans: Intervals,
+    /// An estimate. It is at least 1, so that halving the rows of a round makes it smaller.
+    rows: u64,
+}
+
+impl<'a> Slice<'a> {
+    fn of_part(planned: PlannedPart<'a>) -> Self {
+        let rows = planned.summary().map_or(planned.part.rows(), |section| section.rows).max(1);
+        Self { spans: planned.part.file.spans.clone(), rows, source: Source::Part(planned) }
+    }
+
+    fn of_tail(tail: TailPiece, table: &Table) -> Self {
+        let spans = table.tail_files(&tail).flat_map(|(_, spans)| spans.iter()).collect();
+        let rows = table.tails[tail.partition.0 as usize].rows_in(&tail.offsets).max(1);
+        Self { spans, rows, source: Source::Tail(tail) }
+    }
+
+    fn intervals(&mut self) -> &mut Intervals {
+        match &mut self.source {
+            Source::Part(planned) => &mut planned.piece.intervals,
+            Source::Tail(tail) => &mut tail.intervals,
+        }
+    }
+
+    /// Keeps the earlier half of its time and returns the later, unless it has just one millisecond.
+    /// Only for a scan of rows: a summary's buckets cannot be cut.
+    fn split_off_later(&mut self) -> Option<Self> {
+        let wanted = self.intervals().clone();
+        let filled = wanted.intersect(&self.spans).hull();
+        if filled.length() < 2 {
+            return None;
+        }
+        let before_middle = Intervals::from(Interval::new(Interval::ALL.from, filled.from + filled.length() / 2));
+        let mut later = Self { rows: self.rows.div_ceil(2), ..self.clone() };
+        *later.intervals() = wanted.subtract(&before_middle);
+        *self.intervals() = wanted.intersect(&before_middle);
+        self.rows = (self.rows / 2).max(1);
+        Some(later)
+    }
+}
+
+fn rows(slices: &[Slice]) -> u64 {
+    slices.iter().map(|slice| slice.rows).sum()
+}
+
+/// Takes the next round from the end of `pending`. It has at least one slice, if there is any.
+fn take_round<'a>(pending: &mut Vec<Slice<'a>>, max_rows: u64, may_split: bool) -> Vec<Slice<'a>> {
+    let mut round = Vec::new();
+    while let Some(mut next) = pending.pop() {
+        while may_split
+            && next.rows > max_rows
+            && let Some(later) = next.split_off_later()
+        {
+            pending.push(later);
+        }
+        if !round.is_empty() && (round.len() == MAX_ROUND_PIECES || rows(&round) + next.rows > max_rows) {
+            pending.push(next);
+            break;
+        }
+        round.push(next);
+    }
+    round
+}
+
+/// One scan of a long query.
+pub(crate) struct Rounds<'a> {
+    broker: &'a Broker,
+    table: &'a Arc<Table>,
+    scan: &'a Arc<Scan>,
+    options: QueryOptions,
+    lease: &'a Lease,
+    /// The plan without its pieces.
+    blank: Plan<'a>,
+    /// The next is the last.
+    pending: Vec<Slice<'a>>,
+    pub trace: Mutex<Trace>,
+}
+
+impl<'a> Rounds<'a> {
+    pub fn new(reader: &Reader<'a>, intervals: &Intervals, options: QueryOptions, lease: &'a Lease) -> Self {
+        let Reader { broker, table, scan, .. } = *reader;
+        let mut blank = reader.plan(intervals);
+        let mut pending: Vec<_> = std::mem::take(&mut blank.parts).into_iter().map(Slice::of_part).collect();
+        pending.extend(std::mem::take(&mut blank.tails).into_iter().map(|tail| Slice::of_tail(tail, table)));
+        pending.reverse();
+        lease.note_planned(rows(&pending));
+        Self { broker, table, scan, options, lease, blank, pending, trace: Mutex::default() }
+    }
+
+    /// The scan's whole result.
+    pub async fn answer(&mut self) -> Result<RecordBatch, QueryError> {
+        let (mut total, mut held_bytes) = (None::<Partial>, 0);
+        let held = OwnedReservation::new(&self.broker.merging);
+        loop {
+            let round = take_round(&mut self.pending, self.broker.round_rows, false);
+            let (partial, its_memory) = with_retries(|| self.read(&round)).await?;
+            let scan = self.scan.clone();
+            let absorb = move || match total {
+                Some(mut total) => {
+                    total.absorb(&scan, partial);
+                    total
+                }
+                None => partial,
+            };
+            let merged = self.broker.env.background(absorb).await;
+            let growth = merged.heap_bytes().saturating_sub(held_bytes);
+            drop(its_memory);
+            with_retries(|| async { held.0.grow(growth) }).await?;
+            held_bytes += growth;
+            self.lease.note_read(rows(&round));
+            if self.pending.is_empty() {
+                return self.finish(merged, held.0.clone()).await;
+            }
+            total = Some(merged);
+        }
+    }
+
+    /// Sends the result of a scan of rows without a top, until all is sent or the receiver has gone.
+    pub async fn stream(&mut self, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
+        let mut max_rows = (self.broker.round_rows / FIRST_ROUND_SHARE).max(1);
+        loop {
+            let mut round = take_round(&mut self.pending, max_rows, true);
+            let read = with_retries(|| async {
+                let (partial, memory) = self.read(&round).await?;
+                self.finish(partial, memory.0.clone()).await.map(|batch| (batch, memory))
+            });
+            match read.await {
+                Ok((batch, _its_memory)) => {
+                    let fitting =
+                        rows(&round).saturating_mul(TARGET_ROUND_BYTES) / (batch.get_array_memory_size() as u64 + 1);
+                    max_rows = fitting.clamp(1, self.broker.round_rows.min(max_rows * 2));
+                    if batch.num_rows() > 0 && to.send(batch).await.is_err() {
+                        return Ok(());
+                    }
+                    self.lease.note_read(rows(&round));
+                }
+                Err(QueryError::TooLarge(why)) => {
+                    max_rows = (rows(&round) / 2).max(1);
+                    if let [only] = &mut round[..] {
+                        let advice = || format!("one millisecond of a file has too many bytes to read at once ({why})");
+                        self.pending.push(only.split_off_later().ok_or_else(|| QueryError::TooLarge(advice()))?);
+                    }
+                    self.pending.extend(round.into_iter().rev());
+                }
+                Err(error) => return Err(error),
+            }
+            if self.pending.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The partial of one round, and the memory that was reserved for it.
+    async fn read(&self, round: &[Slice<'a>]) -> Result<(Partial, OwnedReservation), QueryError> {
+        let mut plan = self.blank.clone();
+        for slice in round {
+            match slice.source.clone() {
+                Source::Part(planned) => plan.parts.push(planned),
+                Source::Tail(tail) => plan.tails.push(tail),
+            }
+        }
+        // The rows are those of the pinned version, but the nodes to ask may have joined or moved since.
+        let nodes = self.broker.newest();
+        let reader = Reader::new(self.broker, &nodes, self.table, self.scan, self.options);
+        *reader.trace.lock() = std::mem::take(&mut *self.trace.lock());
+        let replies = reader.read(plan, &Way::whole(self.scan)).await;
+        *self.trace.lock() = std::mem::take(&mut *reader.trace.lock());
+        let (replies, scan, reserved) = (replies?, self.scan.clone(), reader.reservation());
+        let partial = reader.work(replies.bytes(), move || replies.merge_into(None, &scan, &reserved)).await?;
+        Ok((partial, reader.into_reservation()))
+    }
+
+    async fn finish(&self, partial: Partial, reserved: Arc<Reservation>) -> Result<RecordBatch, QueryError> {
+        let scan = self.scan.clone();
+        self.broker.env.background(move || partial.finish_within(&scan, &|bytes| reserved.grow(bytes))).await
+    }
+}

@@ -1,0 +1,145 @@
+//! Queries that may outlast the grace period of files: asynchronous ones, and exports.
+//!
+//! While one runs, its record is a *lease* on the files of the version that it has pinned (rule 7). Its broker renews
+//! the lease, and the leading coordinator ends one that is not renewed. A file that is deleted too early costs the
+//! query its answer, but cannot change it.
+
+use crate::{Catalog, Refusal, commit::require};
+use baton_types::{FileId, Millis, QueryId, Version};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Each running query commits a renewal every few seconds, and holds a round's rows in its broker.
+const MAX_RUNNING: usize = 64;
+const MAX_RUNNING_PER_OWNER: usize = 16;
+/// A query that has missed three renewals has probably lost its broker, and must not keep its owner from starting it again.
+const ABANDONED_AFTER_MS: u64 = 6_000;
+/// An owner's further query takes the place of its oldest one that has ended.
+const MAX_RECORDS_PER_OWNER: usize = 100;
+/// All records are in every snapshot of the catalog.
+const MAX_RECORDS: usize = 5_000;
+const MAX_MESSAGE_BYTES: usize = 1_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LongQuery {
+    pub owner: QueryOwner,
+    /// The version that it reads.
+    pub pinned: Version,
+    /// The commit that added this record.
+    pub began: Version,
+    /// The commit that last changed it, and the leader's clock then.
+    pub changed: Version,
+    pub changed_at: Millis,
+    pub state: QueryState,
+}
+
+/// Hashes that stand for whoever started a query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueryOwner {
+    pub token: u64,
+    /// Of the rights that the query ran with.
+    pub rights: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QueryState {
+    /// With the thousandths of its rows that it has read.
+    Running(u16),
+    /// Its result is at [`LongQuery::result_path`].
+    Done { bytes: u64, sha256: [u8; 32] },
+    /// With the code and the message of the API's error.
+    Failed { code: String, message: String },
+}
+
+impl QueryState {
+    pub fn failed(code: &str, message: &str) -> Self {
+        Self::Failed { code: code.into(), message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].into() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QueryOp {
+    Begin {
+        owner: QueryOwner,
+        pinned: Version,
+    },
+    /// Renews the lease or ends the query. It is refused once the query has ended, so the first end is final.
+    Report(QueryState),
+    /// Removes the record, and with it the lease and the result.
+    Forget,
+}
+
+impl LongQuery {
+    pub const RESULTS_FOLDER: &str = "results";
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, QueryState::Running(_))
+    }
+
+    /// Whether it may still read a file that no version from `unused_since` on refers to.
+    pub fn may_read(&self, file: FileId, unused_since: Version) -> bool {
+        self.is_running() && file.stamp <= self.pinned && self.pinned < unused_since
+    }
+
+    pub fn result_path(&self, id: QueryId) -> String {
+        format!("{}/{}-{id}", Self::RESULTS_FOLDER, self.began)
+    }
+}
+
+impl Catalog {
+    /// Whether `path` is the result of a query that has been forgotten. That stays true in all later versions.
+    pub fn is_forgotten_result(&self, path: &str) -> bool {
+        let parse = || {
+            let (began, id) = path.strip_prefix(LongQuery::RESULTS_FOLDER)?.strip_prefix('/')?.split_once('-')?;
+            Some((Version(began.parse().ok()?), QueryId(id.parse().ok()?)))
+        };
+        parse().is_some_and(|(began, id)| began <= self.version && !self.long_queries.contains_key(&id))
+    }
+
+    /// Refuses if `owner` may not begin another query now.
+    pub fn require_room_for_query(&self, owner: QueryOwner, now: Millis) -> Result<(), Refusal> {
+        let is_active = |query: &LongQuery| query.is_running() && now.abs_diff(query.changed_at) < ABANDONED_AFTER_MS;
+        let running = || self.long_queries.values().filter(|query| is_active(query));
+        require!(
+            running().filter(|query| query.owner.token == owner.token).count() < MAX_RUNNING_PER_OWNER,
+            Stale,
+            "you are running {MAX_RUNNING_PER_OWNER} asynchronous queries and exports; try again when one has ended"
+        );
+        require!(
+            running().count() < MAX_RUNNING && self.long_queries.len() < MAX_RECORDS,
+            Stale,
+            "the cluster has too many asynchronous queries and exports; try again later"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn change_long_query(&mut self, id: QueryId, op: QueryOp) -> Result<(), Refusal> {
+        let (changed, changed_at) = (self.version, self.at);
+        match op {
+            QueryOp::Begin { owner, pinned } => {
+                require!(!self.long_queries.contains_key(&id), Invalid, "query {id} has begun already");
+                self.require_room_for_query(owner, self.at)?;
+                self.forget_oldest_if_many(owner);
+                let state = QueryState::Running(0);
+                let query = LongQuery { owner, pinned, began: changed, changed, changed_at, state };
+                self.long_queries.insert(id, Arc::new(query));
+            }
+            QueryOp::Report(state) => {
+                let running = self.long_queries.get(&id).filter(|query| query.is_running());
+                let running = running.ok_or_else(|| Refusal::NotFound(format!("query {id} has ended")))?;
+                let query = LongQuery { changed, changed_at, state, ..**running };
+                self.long_queries.insert(id, Arc::new(query));
+            }
+            QueryOp::Forget => _ = self.long_queries.remove(&id),
+        }
+        Ok(())
+    }
+
+    fn forget_oldest_if_many(&mut self, owner: QueryOwner) {
+        let own = || self.long_queries.iter().filter(|(_, query)| query.owner.token == owner.token);
+        let oldest = own().filter(|(_, query)| !query.is_running()).min_by_key(|(_, query)| query.changed);
+        if let Some(id) = oldest.map(|(id, _)| *id).filter(|_| own().count() >= MAX_RECORDS_PER_OWNER) {
+            self.long_queries.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! `baton export`: a query's rows into a file, however many there are.
+
+use crate::{
+    client::{Client, Connection},
+    machine, terminal,
+};
+use anyhow::{Context, bail, ensure};
+use arrow_array::RecordBatch;
+use baton_api::export::{Frame, csv_lines, json_lines};
+use bytes::BytesMut;
+use indicatif::ProgressBar;
+use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
+use serde_json::json;
+use std::{
+    collections::BTreeSet,
+    fs::{File, Permissions},
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+/// A broker sends its progress every second, so one that is silent for this long is gone.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Parquet's writer holds a whole row group in memory.
+const ROW_GROUP_BYTES: usize = 64 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    query: String,
+    /// Ends in .parquet, .csv or .ndjson. It is created or replaced only once it is whole
+    file: PathBuf,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy)]
+enum Format {
+    Parquet,
+    Csv,
+    Ndjson,
+}
+
+impl Format {
+    fn of(path: &Path) -> anyhow::Result<Self> {
+        match path.extension().and_then(|extension| extension.to_str()) {
+            Some("parquet") => Ok(Self::Parquet),
+            Some("csv") => Ok(Self::Csv),
+            Some("ndjson") => Ok(Self::Ndjson),
+            _ => bail!("the file's name must end in .parquet, .csv or .ndjson"),
+        }
+    }
+}
+
+enum Writer<'a> {
+    Parquet(Box<ArrowWriter<&'a File>>),
+    Csv(&'a File),
+    Ndjson(&'a File),
+}
+
+impl<'a> Writer<'a> {
+    /// For batches with the columns of `first`.
+    fn new(format: Format, mut file: &'a File, first: &RecordBatch) -> anyhow::Result<Self> {
+        let names: Vec<_> = first.schema_ref().fields().iter().map(|field| field.name()).collect();
+        ensure!(BTreeSet::from_iter(&names).len() == names.len(), "two columns have the same name; rename one with AS");
+        Ok(match format {
+            Format::Parquet => {
+                let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+                Self::Parquet(Box::new(ArrowWriter::try_new(file, first.schema(), Some(properties.build()))?))
+            }
+            Format::Csv => {
+                let mut header = Vec::new();
+                for (position, name) in names.iter().enumerate() {
+                    baton_api::csv_string(name, &mut header);
+                    header.push(if position + 1 < names.len() { b',' } else { b'\n' });
+                }
+                file.write_all(&header)?;
+                Self::Csv(file)
+            }
+            Format::Ndjson => Self::Ndjson(file),
+        })
+    }
+
+    fn write(&mut self, rows: RecordBatch) -> anyhow::Result<()> {
+        match self {
+            Self::Parquet(writer) => {
+                writer.write(&rows)?;
+                if writer.memory_size() > ROW_GROUP_BYTES {
+                    writer.flush()?;
+                }
+            }
+            Self::Csv(file) => file.write_all(&csv_lines(rows)?)?,
+            Self::Ndjson(file) => file.write_all(&json_lines(rows)?)?,
+        }
+        Ok(())
+    }
+
+    fn finish(self) -> anyhow::Result<()> {
+        if let Self::Parquet(writer) = self {
+            writer.close()?;
+        }
+        Ok(())
+    }
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (format, client) = (Format::of(&args.file)?, Client::new(&args.connection)?);
+    let folder = args.file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
+    // It is removed when dropped. Even if this process is killed, what is left has another name.
+    let partial = tempfile::Builder::new()
+        .prefix(".baton-export-")
+        .suffix(".partial")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(folder)
+        .with_context(|| format!("cannot write in {}", folder.display()))?;
+    let bar = terminal::progress_bar();
+    let received = tokio::select! {
+        received = receive(&client, &args.query, format, partial.as_file(), &bar) => received,
+        () = machine::stop_requested()? => Err(anyhow::anyhow!("interrupted")),
+    };
+    bar.finish_and_clear();
+    let (rows, version) = received.with_context(|| format!("{} was not written", args.file.display()))?;
+    partial.as_file().sync_all()?;
+    partial.persist(&args.file).with_context(|| format!("cannot write {}", args.file.display()))?;
+    eprintln!("exported {} as of version {version}", terminal::count(rows, "row"));
+    Ok(())
+}
+
+/// Writes the whole result to `file`. Returns its rows, and the version that they are from.
+async fn receive(
+    client: &Client,
+    query: &str,
+    format: Format,
+    file: &File,
+    bar: &ProgressBar,
+) -> anyhow::Result<(u64, u64)> {
+    let request = client.request(reqwest::Method::POST, &["export"]).json(&json!({"query": query}));
+    let request = request.timeout(baton_broker::QueryOptions::LONGEST_LEASED + SILENCE_TIMEOUT);
+    let silent = || "the broker has stopped answering";
+    // An export changes nothing, so its outcome is never in doubt.
+    let response = tokio::time::timeout(SILENCE_TIMEOUT, client.open(request)).await.with_context(silent)?;
+    let mut response = response.map_err(|failure| anyhow::anyhow!("{failure}"))?;
+    let (mut received, mut writer, mut rows) = (BytesMut::new(), None, 0);
+    loop {
+        match Frame::take(&mut received)? {
+            None => {
+                let chunk = tokio::time::timeout(SILENCE_TIMEOUT, response.chunk()).await.with_context(silent)?;
+                received.extend_from_slice(&chunk.ok().flatten().context("the connection to the broker broke")?);
+            }
+            Some(Frame::Rows(batch)) => {
+                let writer = match &mut writer {
+                    Some(writer) => writer,
+                    None => writer.insert(Writer::new(format, file, &batch)?),
+                };
+                rows += batch.num_rows() as u64;
+                writer.write(batch)?;
+                bar.set_message(terminal::count(rows, "row"));
+            }
+            Some(Frame::Progress(report)) => terminal::show_progress(bar, &report),
+            Some(Frame::Error(error)) => bail!("{}", error["message"].as_str().unwrap_or("the export failed")),
+            Some(Frame::End(end)) => {
+                ensure!(end["rows"] == rows, "the broker sent {} rows, but {rows} arrived", end["rows"]);
+                writer.context("the broker sent no columns")?.finish()?;
+                return Ok((rows, end["version"].as_u64().unwrap_or(0)));
+            }
+        }
+    }
+}

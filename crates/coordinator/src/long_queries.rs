@@ -1,0 +1,48 @@
+//! Ends the leases that their brokers no longer renew, and removes results once they have been kept for long enough.
+
+use crate::term::Term;
+use baton_catalog::{LongQuery, Op, QueryOp, QueryState};
+use baton_types::{Millis, QueryId, Version, time::DAY};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+/// Longer than an election takes, so that the loss of a coordinator fails no query.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a query's outcome can be fetched after it has ended.
+const RESULT_RETENTION: Millis = DAY;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+const LAPSED: &str = "the query's broker stopped, or lost touch with the cluster; start the query again";
+
+pub(crate) async fn end_lapsed(term: Arc<Term>) {
+    // When this leader first saw each record as it is now. That takes no wall clock.
+    let mut first_seen = BTreeMap::<(QueryId, Version), Instant>::new();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let (catalog, earlier) = (term.catalog(), std::mem::take(&mut first_seen));
+        for (&id, query) in &catalog.long_queries {
+            let since = earlier.get(&(id, query.changed)).copied().unwrap_or_else(Instant::now);
+            first_seen.insert((id, query.changed), since);
+            let op = if query.is_running() && since.elapsed() >= LEASE_TIMEOUT {
+                QueryOp::Report(QueryState::failed("unavailable", LAPSED))
+            } else if !query.is_running() && term.env.now().saturating_sub(query.changed_at) >= RESULT_RETENTION {
+                QueryOp::Forget
+            } else {
+                continue;
+            };
+            _ = term.committer.commit(vec![Op::Query(id, op)]).await;
+        }
+    }
+}
+
+/// What cannot be listed or deleted now is found again the next time.
+pub(crate) async fn delete_forgotten_results(term: Arc<Term>) {
+    loop {
+        sleep(term.config.garbage_grace.max(CHECK_INTERVAL)).await;
+        let Ok(Ok(paths)) = timeout(STORE_TIMEOUT, term.deep.list(LongQuery::RESULTS_FOLDER)).await else { continue };
+        let catalog = term.catalog();
+        for path in paths.iter().filter(|path| catalog.is_forgotten_result(path)) {
+            _ = timeout(STORE_TIMEOUT, term.deep.delete(path)).await;
+        }
+    }
+}

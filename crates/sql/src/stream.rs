@@ -1,0 +1,146 @@
+//! Runs a query whose result may be too large to hold, a batch at a time.
+//!
+//! If a query computes each row of its result from one row of one scan, its result is that of the query over each share of
+//! the scan in turn. So it is simply run once for each share, wherever and within whatever limits it would run anyway.
+
+use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::Bound, execute, parse::Mode};
+use async_trait::async_trait;
+use baton_types::{Millis, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation};
+use datafusion::{
+    arrow::{array::RecordBatch, datatypes::SchemaRef},
+    logical_expr::{Expr, LogicalPlan},
+};
+use futures::future::try_join;
+use std::{borrow::Cow, sync::Arc};
+use tokio::sync::mpsc::{self, Sender};
+
+/// Rows are computed and passed on in batches of about this size.
+const BATCH_BYTES: usize = 2 << 20;
+
+impl Bound {
+    /// The plan's only scan, if each of its rows gives at most one row of the result, whatever the others are.
+    pub fn row_wise_scan(&self) -> Option<TableScan> {
+        let mut node = &self.plan.logical;
+        while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) = node {
+            node = node.inputs()[0];
+        }
+        let mut has_subquery = false;
+        let is_subquery = |term: &Expr| {
+            matches!(term, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))
+        };
+        bounds::for_each_term(&self.plan.logical, |term| has_subquery |= is_subquery(term)).ok()?;
+        let reads_all = matches!(node, LogicalPlan::TableScan(scan) if scan.fetch.is_none());
+        match &self.scans[..] {
+            [Some(scan)] if reads_all && !has_subquery && self.plan.mode == Mode::Run => Some(scan.clone()),
+            _ => None,
+        }
+    }
+}
+
+fn batches(rows: &RecordBatch) -> impl Iterator<Item = RecordBatch> + '_ {
+    let count = rows.num_rows();
+    let length = (count.saturating_mul(BATCH_BYTES) / execute::bytes(rows).max(1)).clamp(1, count.max(1));
+    (0..count).step_by(length).map(move |start| rows.slice(start, length.min(count - start)))
+}
+
+/// Sends at least one batch, so that the receiver learns the schema.
+async fn send(rows: Rows, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
+    let _held = Reservation::new(rows.bytes())?;
+    let empty = (rows.count() == 0).then(|| RecordBatch::new_empty(rows.schema.clone()));
+    let all: Vec<_> = rows.batches.iter().flat_map(batches).chain(empty).collect();
+    for batch in all {
+        to.send(batch).await.map_err(|_| QueryError::Cancelled)?;
+    }
+    Ok(())
+}
+
+impl Engine {
+    /// Sends the result as one or more batches. After an error, what was sent is no answer.
+    /// A query that is not row by row, such as one that sorts or joins, has the limits of [`Self::run`].
+    pub async fn stream(
+        &self,
+        sql: &str,
+        parameters: &[Parameter],
+        options: Options,
+        snapshot: Arc<dyn Snapshot>,
+        to: &Sender<RecordBatch>,
+    ) -> Result<(), QueryError> {
+        let statement = Statement { sql: Cow::Borrowed(sql), parameters: Cow::Borrowed(parameters), options };
+        let scan = self.row_wise_scan(&statement, &snapshot).await?;
+        let Some(scan) = scan.filter(|scan| scan.is_plain_rows() || scan.is_divisible()) else {
+            return send(self.run(sql, parameters, options, snapshot).await?, to).await;
+        };
+        let compute = async |rows| {
+            let share = Arc::new(OneShare { whole: snapshot.clone(), scan: scan.clone(), rows });
+            send(self.run(sql, parameters, options, share).await?, to).await
+        };
+        compute(RecordBatch::new_empty(scan.last().schema().into())).await?;
+
+        let (shares, mut arriving) = mpsc::channel(1);
+        let read = async {
+            // Groups are partitioned only if they do not fit.
+            if scan.is_divisible() {
+                match snapshot.scan(&scan).await {
+                    Ok(rows) => {
+                        return shares.send(rows).await.map(|()| drop(shares)).map_err(|_| QueryError::Cancelled);
+                    }
+                    Err(QueryError::TooLarge(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            snapshot.scan_in_shares(&scan, shares).await
+        };
+        let compute_all = async {
+            while let Some(share) = arriving.recv().await {
+                let _held = Reservation::new(execute::bytes(&share))?;
+                for rows in batches(&share).collect::<Vec<_>>() {
+                    compute(rows).await?;
+                }
+            }
+            Ok(())
+        };
+        try_join(read, compute_all).await.map(drop)
+    }
+}
+
+/// A snapshot in which one scan gives just these rows.
+struct OneShare {
+    whole: Arc<dyn Snapshot>,
+    scan: TableScan,
+    rows: RecordBatch,
+}
+
+fn planned_otherwise() -> QueryError {
+    QueryError::Internal("the query reads other data than when it was first planned".into())
+}
+
+#[async_trait]
+impl Snapshot for OneShare {
+    fn now(&self) -> Millis {
+        self.whole.now()
+    }
+
+    fn tables(&self) -> Vec<Arc<TableSpec>> {
+        self.whole.tables()
+    }
+
+    fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
+        self.whole.table(name)
+    }
+
+    async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        if *scan == self.scan { Ok(self.rows.clone()) } else { Err(planned_otherwise()) }
+    }
+
+    fn explain(&self, _: &TableScan) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
+        self.whole.system_tables()
+    }
+
+    async fn system_table(&self, _: &str) -> Result<RecordBatch, QueryError> {
+        Err(planned_otherwise())
+    }
+}

@@ -1,0 +1,36 @@
+# Long queries and exports
+
+**The problem.** A query could last 300 s, because files are deleted ten minutes after the last version that has them, and its result had to fit
+in a broker. An exact answer over cold years, or a table's rows for another system, fits neither. [docs/long-queries.md](../docs/long-queries.md) has the result.
+
+None of the alternatives below was built, and nothing here was measured at scale: the choices rest on reasoning, and the sizes of rounds are guesses.
+In particular, the effect of a long query on dashboards' latency has not been measured.
+
+**What holds the version.** A longer grace period would keep every checkpoint of every table for a day. Stopping collection while a lease
+exists would do the same, and overlapping leases would keep erased rows for ever. So a file waits only for the leases whose version lies between
+its stamp and the version that let go of it, which takes two comparisons and no list of files. A new leader knows only that a file was unused when it
+first looked, so it may wait for one more lease. The lease is not what makes the answer right: a file that is gone is missing data, as for any query.
+That is why a timer may end it.
+
+**Where the state lives.** In the catalog, with the lease, and not in files beside the result. Then one commit decides between done, cancelled and
+lapsed, any broker can answer from the head that it reads anyway, and `Idempotency-Key` works as for any change. The price is a commit every 2 s for
+each running query, which is why their number is bounded.
+
+**A broker's death fails its queries.** Another broker could start them again from the text. That would put queries' literals in the catalog and
+need a way to act for a user without its token. We chose to say so plainly instead.
+
+**How an export streams.** The obvious way is a streaming DataFusion plan. But operators run in worker processes with limits on memory and time,
+and hours in one worker would hold it against everybody else. Instead, a plan of only filters and projections is run anew for every 2 MiB of its scan, on a
+snapshot that gives just those rows (`sql/src/stream.rs`). All the bounds of ordinary queries then apply unchanged.
+
+**Cutting a file.** A piece can be narrowed by time, but not by row number, so a large file is halved in time until a slice fits. That needed no change on
+data nodes. It reads the time column of a file that is sorted by something else once for each slice, and cannot cut one millisecond. A range of rows in a
+piece would mend both.
+
+**Priority.** Rounds have the standing of new reads, which are refused first and, unless they are tiny, run on the threads of lowest priority. They share
+that class with analysts. A class below it would be better for those, and has not been tried.
+
+**Checks.** The simulation asks one query in 24 again as a long one, which waits for up to twice the grace period and then reads in rounds of 200 rows.
+Its answer is checked like any other, and the ledger fails a run that deletes a leased file.
+Two of the first 1,050 seeds failed: the leases of dead brokers counted towards their owner's limit until they lapsed, so a healthy cluster refused
+it for a minute. Leases that have missed three renewals no longer count.
