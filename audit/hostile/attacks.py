@@ -34,7 +34,9 @@ def draw(seed, number, tables):
                   seconds=rng.choice([.3, 1, 1, 2, 4]), cache=rng.random() < .5, hoarded=scale(rng, 2, 1000))
     # A query that its client ends has a deadline so far away that it cannot be what stops the work.
     attack["timeout"] = attack["seconds"] if ending in ("deadline", "deaf") else 60
-    if via == "pg-hoard":  # Each of its statements has a deadline of its own, so only leaving ends them all at a known moment.
+    if via == "pg-hoard" and number % 2:  # This kind reads its replies, so they are checked, and it can end in every way.
+        attack["via"] = "pg-portals"
+    elif via == "pg-hoard":  # Each of its statements has a deadline of its own, so only leaving ends them all at a known moment.
         attack |= dict(ending="leave", timeout=60)
     if via == "native":
         return attack | dict(query=native.query(rng, tables), parameters=[])
@@ -107,6 +109,11 @@ class PostgresClient:
             self.request = message(b"Q", sql)
         elif attack["via"] == "pg-prepared":
             self.request = message(b"P", b"\0" + parse) + message(b"B", b"\0\0" + bind) + message(b"E", bytes(5)) + message(b"S")
+        elif attack["via"] == "pg-portals":
+            # Many portals of one statement are bound and left open. The last one runs, and only its first row is fetched.
+            portals = [f"p{i}\0".encode() for i in range(max(1, min(attack["hoarded"], 16 * MAX_BODY_BYTES // len(bind))))]
+            self.request = (message(b"P", b"s\0" + parse) + b"".join(message(b"B", portal + b"s\0" + bind) for portal in portals)
+                            + message(b"E", portals[-1] + struct.pack("!i", 1)) + message(b"S"))
         else:
             # Many statements are prepared, bound and left open. Each runs, and only its first row is fetched.
             count = max(1, min(attack["hoarded"], 16 * MAX_BODY_BYTES // len(parse + bind)))
