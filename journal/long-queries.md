@@ -3,8 +3,12 @@
 **The problem.** A query could last 300 s, because files are deleted ten minutes after the last version that has them, and its result had to fit
 in a broker. An exact answer over cold years, or a table's rows for another system, fits neither. [docs/long-queries.md](../docs/long-queries.md) has the result.
 
-None of the alternatives below was built, and nothing here was measured at scale: the choices rest on reasoning, and the sizes of rounds are guesses.
+None of the alternatives below was built, so the choices rest on reasoning, and the sizes of rounds are guesses.
 In particular, the effect of a long query on dashboards' latency has not been measured.
+
+One run, on a machine that was busy with compilers: `baton export "SELECT * FROM clickstream" out.parquet` of the shop workload's 20 million rows of 28 columns took 44 s
+and wrote 558 MB, with one of two servers killed after 5 s. The client peaked at 140 MiB and used 23 s of CPU, and the broker stayed below the 472 MiB that loading the
+table had taken. Loaded into a second table, the file gave the same count, distinct count and three sums.
 
 **What holds the version.** A longer grace period would keep every checkpoint of every table for a day. Stopping collection while a lease
 exists would do the same, and overlapping leases would keep erased rows for ever. So a file waits only for the leases whose version lies between
