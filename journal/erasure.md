@@ -54,7 +54,20 @@ A thousand users are in every file, so one pass over the table is the least poss
 of the finest level that pays, and 200 deletions between two renewals spoil a good part of a year. Long windows then also lose their cached partial at every
 deletion. With fifty times the rows, such a rate of requests may well break the dashboards' limit; a list of users in one request would not be repeated so often.
 
+That table was taken before probes were checked against rot. A second run, with that check, added the yardstick's `adx` dashboards at 200 queries a second and
+2,000 events a second from Kafka, in five steps of 20 s. The 1,000 requests began in about the second step and still kept their pace, taking 51 s. The machine was
+busier in the run of the old version, and the yardstick checked no answers, since it knows nothing of deletions.
+
+| Median and p99 of each step, in ms | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| Before (465df4a) | 2.0, 8 | 9.9, 87 | 162; 2% failed | 53% failed | 98% failed |
+| With probes | 2.1, 10 | 3.1, 27 | 6.7, 20 | 10.1, 30 | 3.1, 17 |
+
+Afterwards no file was masked, but all 1,000 masks were still in the catalog, since so thin a stream had not been handed off yet. The script waits for the
+masks to go, so it was stopped, and this run has no figure for bytes.
+
 ## Left open
 
+- A mask stays until the tail below its fence has been handed off, even if the probe found no match there.
 - Sums and counts could be corrected by subtracting the erased rows, which would keep a spoiled bucket in use. Extremes and sketches cannot.
 - A probe that takes over 20 s falls back on the old behaviour. A probe that runs as a long query would suit very large and cold tables.
