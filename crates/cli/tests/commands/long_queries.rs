@@ -163,3 +163,18 @@ fn an_asynchronous_query_keeps_its_version_while_servers_die_and_its_table_is_dr
     assert_eq!(outcome(&cluster, &query).1["rows"], json!([[499_500]]));
     wait_for("the files of t to be deleted", || (files_in(&segments) == 0).then_some(()));
 }
+
+#[test]
+fn an_export_whose_broker_dies_leaves_no_file() {
+    let mut cluster = loaded(&["--no-restart"], events(0..1_000));
+    SERVERS.into_iter().for_each(|server| cluster.signal(server, libc::SIGKILL));
+    let (folder, command) = (tempfile::tempdir().unwrap(), cluster.command());
+    let target = folder.path().join("out.csv").display().to_string();
+    let export =
+        std::thread::spawn(move || refused(command, &["export", "SELECT n FROM t", &target], &["not written"]));
+    let has_header = |file: std::io::Result<fs::DirEntry>| file.unwrap().metadata().unwrap().len() > 0;
+    wait_for("the export to begin", || fs::read_dir(folder.path()).unwrap().any(has_header).then_some(()));
+    cluster.signal("broker-0", libc::SIGKILL);
+    export.join().unwrap();
+    assert_eq!(files_in(folder.path()), 0);
+}
