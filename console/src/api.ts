@@ -147,4 +147,24 @@ type Options = { parameters?: Value[]; allow_partial?: boolean; cache?: boolean;
 export const sql = (query: string, options: Options, signal?: AbortSignal) =>
   call<Answer>("POST", "sql", { query, label: "console", ...options }, signal);
 
+type QueryStatus = { state: "running" | "done" | "failed"; progress?: number };
+const POLL_INTERVAL_MS = 500;
+
+/** Runs an asynchronous query. Aborting cancels it, and a result is removed once it has been fetched. */
+export async function longSql(query: string, onProgress: (share: number) => void, signal: AbortSignal) {
+  const { id } = await change<{ id: string }>("POST", "queries", { query, label: "console" });
+  const path = `queries/${id}`;
+  try {
+    for (;;) {
+      const { state, progress } = await get<QueryStatus>(path, signal);
+      // The result of a query that has failed is its error.
+      if (state !== "running") return await get<Answer>(`${path}/result`, signal);
+      onProgress(progress ?? 0);
+      await new Promise((resume) => setTimeout(resume, POLL_INTERVAL_MS));
+    }
+  } finally {
+    call("DELETE", path).catch(() => {});
+  }
+}
+
 export const quoted = (name: string) => `"${name.replaceAll('"', '""')}"`;

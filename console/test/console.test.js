@@ -74,6 +74,25 @@ test("it asks for a token, under a strict policy, and keeps a theme", async () =
   await button("Dark theme").waitFor();
 });
 
+test("a query that may take hours shows its progress, and then its answer or its error", async () => {
+  await page.getByLabel("Let it take hours").check();
+  await run("SELECT SUM(n) AS total FROM t");
+  await see("total", card("Answer"));
+  await run("SELECT nothing FROM t");
+  await page.getByRole("alert").getByText("nothing").first().waitFor();
+  await page.route("**/v1/queries/*", (route) =>
+    route.request().method() === "GET"
+      ? route.fulfill({ json: { state: "running", progress: 0.4 } })
+      : route.continue(),
+  );
+  await run("SELECT 1");
+  await page.locator("progress[value='0.4']").waitFor();
+  await button("Cancel").click();
+  await see("The query was cancelled.");
+  await page.unroute("**/v1/queries/*");
+  await page.reload();
+});
+
 test("Query completes names, marks errors, and shows and exports exact answers", async () => {
   await see("colour", page.getByRole("complementary"));
   await type("SELECT colo");

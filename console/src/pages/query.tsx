@@ -2,7 +2,7 @@
 
 import type { EditorView } from "@codemirror/view";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { sql, type Answer, type ApiError, type Column, type ColumnType, type Value } from "../api";
+import { longSql, sql, type Answer, type ApiError, type Column, type ColumnType, type Value } from "../api";
 import { MAX_SERIES, Ranking, Shown, TimeChart, type Series } from "../charts";
 import { createEditor, identifier, markError, type Relation } from "../editor";
 import { download } from "../export";
@@ -45,6 +45,8 @@ export function Query() {
   const [running, setRunning] = useState<AbortController>();
   const [partial, setPartial] = useState(false);
   const [cache, setCache] = useState(true);
+  const [long, setLong] = useState(false);
+  const [progress, setProgress] = useState<number>();
   const host = useRef<HTMLDivElement>(null);
   const editor = useRef<EditorView>(null!);
 
@@ -53,7 +55,11 @@ export function Query() {
     const [text, stop, started] = [editor.current.state.doc.toString(), new AbortController(), performance.now()];
     setRunning((latest.current.running = stop));
     markError(editor.current);
-    const next: typeof outcome = await sql(text, { allow_partial: partial, cache }, stop.signal).then(
+    setProgress(long ? 0 : undefined);
+    const asked = long
+      ? longSql(text, setProgress, stop.signal)
+      : sql(text, { allow_partial: partial, cache }, stop.signal);
+    const next: typeof outcome = await asked.then(
       (answer) => ({ result: { text, answer, ms: performance.now() - started } }),
       (error) => ({ error }),
     );
@@ -92,6 +98,8 @@ export function Query() {
             </button>
             <Check label="Allow a partial answer" value={partial} onChange={setPartial} />
             <Check label="Use caches" value={cache} onChange={setCache} />
+            <Check label="Let it take hours" value={long} onChange={setLong} />
+            {running && progress !== undefined && <progress aria-label="Progress" value={progress} />}
             {running && (
               <button class="end" onClick={() => running.abort()}>
                 Cancel
