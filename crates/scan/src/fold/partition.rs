@@ -87,7 +87,13 @@ impl<'a> Folder<'a> {
             return Ok(());
         };
         partitioner.writer.write(packed_keys(groups, &partitioner.coded).as_ref(), groups)?;
+        // The next table will be much like this one, so its indexes start at their size, if that leaves it room.
+        let has_room = self.partial.heap_bytes() < partitioner.most_bytes / 2;
+        let sizes: Vec<_> = groups.keys.columns.iter().map(|it| if has_room { it.indexed() } else { 0 }).collect();
         self.empty_table();
+        if let Body::Groups(groups) = &mut self.partial.0 {
+            groups.keys.columns.iter_mut().zip(sizes).for_each(|(dictionary, size)| dictionary.reserve(size));
+        }
         Ok(())
     }
 

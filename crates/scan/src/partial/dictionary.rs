@@ -14,6 +14,7 @@ use std::hash::{BuildHasher, Hasher};
 
 /// How many lookups have their cache misses under way together.
 const AHEAD: usize = 32;
+const WORDS_AHEAD: usize = 128;
 
 /// Smaller tables are likely to be in the processor's cache.
 const CACHED: usize = 1 << 13;
@@ -188,6 +189,11 @@ impl Dictionary {
         self.values.heap_bytes() + self.index_bytes()
     }
 
+    /// How many of its values have been hashed.
+    pub fn indexed(&self) -> usize {
+        self.index.len as usize
+    }
+
     pub fn index_bytes(&self) -> usize {
         self.index.slots.capacity() * 8
     }
@@ -201,13 +207,15 @@ impl Dictionary {
 
     /// Replaces `ids` with the id of each of `incoming`.
     pub fn intern(&mut self, incoming: &Vector, ids: &mut Vec<u32>) {
-        self.intern_cells(incoming.len(), |row| incoming.get(row), ids);
+        if incoming.is_text || !incoming.nulls.is_empty() {
+            return self.intern_cells(incoming.len(), |row| incoming.get(row), ids);
+        }
+        self.prepare_for(incoming.len(), ids);
+        incoming.words.chunks(WORDS_AHEAD).for_each(|words| self.intern_words(words, ids));
     }
 
-    /// A string is five dependent loads from its id: two to read it, then its slot, and two to compare it. So each load
-    /// is started for several strings before the next is needed.
-    #[inline]
-    pub fn intern_cells<'a>(&mut self, count: usize, incoming: impl Fn(usize) -> Cell<'a>, ids: &mut Vec<u32>) {
+    /// Readies the index and `ids` for so many values.
+    fn prepare_for(&mut self, count: usize, ids: &mut Vec<u32>) {
         let Self { values, index, seed } = self;
         index.catch_up(values.len(), |id| hash_cell(seed, values.get(id)));
         if values.len() == 0 {
@@ -216,6 +224,41 @@ impl Dictionary {
         }
         ids.clear();
         ids.reserve(count);
+    }
+
+    /// Appends the ids of one to [`WORDS_AHEAD`] words. Equal neighbours, such as one user's rows, are looked up once.
+    fn intern_words(&mut self, words: &[i64], ids: &mut Vec<u32>) {
+        let Self { values, index, seed } = self;
+        let (mut distinct, mut places, mut last) = ([words[0]; WORDS_AHEAD], [0u8; WORDS_AHEAD], 0);
+        for (place, pair) in places[1..].iter_mut().zip(words.windows(2)) {
+            last += usize::from(pair[0] != pair[1]);
+            distinct[last % WORDS_AHEAD] = pair[1];
+            *place = last as u8;
+        }
+        let (distinct, mut hashes, mut found) = (&distinct[..=last], [0; WORDS_AHEAD], [0; WORDS_AHEAD]);
+        index.reserve(distinct.len());
+        for (hash, &word) in hashes.iter_mut().zip(distinct) {
+            *hash = hash_cell(seed, Cell::Word(word));
+            prefetch(&index.slots, index.home(*hash));
+        }
+        if values.len() > CACHED {
+            hashes[..=last].iter().for_each(|&hash| prefetch(&values.words, index.likely(hash)));
+        }
+        for ((id, &word), &hash) in found.iter_mut().zip(distinct).zip(&hashes) {
+            *id = index.find_or_add(hash, |id| values.words[id] == word && !values.is_null(id));
+            if *id as usize == values.len() {
+                values.words.push(word);
+            }
+        }
+        ids.extend(places[..words.len()].iter().map(|&place| found[usize::from(place) % WORDS_AHEAD]));
+    }
+
+    /// A string is five dependent loads from its id: two to read it, then its slot, and two to compare it. So each load
+    /// is started for several strings before the next is needed.
+    #[inline]
+    pub fn intern_cells<'a>(&mut self, count: usize, incoming: impl Fn(usize) -> Cell<'a>, ids: &mut Vec<u32>) {
+        self.prepare_for(count, ids);
+        let Self { values, index, seed } = self;
         for start in (0..count).step_by(AHEAD) {
             let cells = &mut [Cell::Null; AHEAD][..AHEAD.min(count - start)];
             for (cell, row) in cells.iter_mut().zip(start..) {

@@ -55,11 +55,26 @@ pub const FUNCTIONS: &[Definition] = &[
 
 fn lengths(texts: &ArrayRef) -> ArrayRef {
     let texts = texts.as_string::<i32>();
-    let count = |row| match texts.value(row) {
-        text if text.is_ascii() => text.len() as i64,
-        text => text.chars().count() as i64,
+    let offsets = texts.value_offsets();
+    let (first, end) = (offsets[0] as usize, offsets[texts.len()] as usize);
+    // A string has a character for each byte that does not continue one. All the strings' bytes are searched for those
+    // at once, since they are rare, and a loop over each string would be mispredicted at its end.
+    let mut continued = Vec::with_capacity((end - first) / 64 + 1);
+    let mut total = 0;
+    for chunk in texts.value_data()[first..end].chunks(64) {
+        let add = |bits: u64, &byte: &u8| bits << 1 | u64::from(byte & 0xc0 == 0x80);
+        let bits = if chunk.is_ascii() { 0 } else { chunk.iter().rev().fold(0, add) };
+        continued.push((total, bits));
+        total += bits.count_ones();
+    }
+    continued.push((total, 0));
+    let characters_before = |offset: i32| {
+        let bytes = offset as usize - first;
+        let (earlier, bits) = continued[bytes / 64];
+        bytes as i64 - i64::from(earlier + (bits & ((1 << (bytes % 64)) - 1)).count_ones())
     };
-    Arc::new(Int64Array::new((0..texts.len()).map(count).collect(), texts.nulls().cloned()))
+    let lengths = offsets.windows(2).map(|ends| characters_before(ends[1]) - characters_before(ends[0]));
+    Arc::new(Int64Array::new(lengths.collect(), texts.nulls().cloned()))
 }
 
 fn concat(call: &Call) -> Result<Value> {
