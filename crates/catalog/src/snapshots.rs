@@ -31,7 +31,7 @@ impl Snapshots {
         let path = self.path(catalog.version);
         let bytes = self.env.compute(move || codec::encode(&*catalog)).await;
         let size = bytes.len();
-        match self.store.create(&path, bytes).await {
+        match self.store.create_unique(&path, bytes).await {
             Ok(()) | Err(StoreError::Exists(_)) => Ok(size),
             Err(error) => Err(error.into()),
         }
