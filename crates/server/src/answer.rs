@@ -7,10 +7,16 @@ use baton_scan::ScanError;
 use baton_types::{EnvExt, OFFSET, TIME, scan::Scan};
 use baton_wire::{CallError, Piece, RunScan};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use std::collections::BTreeSet;
+use std::collections::VecDeque;
 
 const OPENS_AT_ONCE: usize = 32;
+/// Of the memory for the metadata of files that scans keep open, any scan may take one part in so many without asking.
+/// That is enough for nearly all.
+const FREE_ROUND_SHARE: u64 = 32;
+/// Each of its further rounds reserves one part in so many.
+const ROUND_SHARE: u64 = 8;
 
 /// A piece, and its position in the request.
 pub type Asked<'a> = (usize, &'a FilePiece);
@@ -62,14 +68,25 @@ impl Server {
     }
 
     /// Adds to the answer the pieces that can be read. Returns the others.
+    ///
+    /// A scan keeps its files open, though the shelf may have let go of them, and a file of thousands of columns has a
+    /// megabyte of metadata. So many files are read in rounds.
     pub(crate) async fn scan_pieces<'a>(
         &self,
         answer: &mut Answer,
         asked: Vec<Asked<'a>>,
         read_through: bool,
     ) -> Result<Declined<'a>, CallError> {
-        let (open, mut left) = self.open_all(asked, read_through).await;
+        let (mut rest, mut left) = (VecDeque::from(asked), Vec::new());
+        let free_bytes = self.scanned_metadata.total() / FREE_ROUND_SHARE;
+        let open = self.open_round(&mut rest, free_bytes, read_through, &mut left).await;
         left.extend(self.scan_open(answer, open).await?);
+        while !rest.is_empty() {
+            let bytes = self.scanned_metadata.total() / ROUND_SHARE;
+            let _memory = self.scanned_metadata.reserve(bytes).await;
+            let open = self.open_round(&mut rest, bytes, read_through, &mut left).await;
+            left.extend(self.scan_open(answer, open).await?);
+        }
         Ok(left)
     }
 
@@ -84,7 +101,7 @@ impl Server {
             let scanned = answer.scan(&self.pool, inputs).await;
             for (_, source) in &open {
                 if let Source::Disk(mapped) = source {
-                    self.recheck.note(mapped);
+                    self.recheck.note(mapped).await;
                 }
             }
             let mut changed = Vec::new();
@@ -119,29 +136,37 @@ impl Server {
         self.env.compute(move || segment.verify_columns_afresh(&columns).is_err()).await
     }
 
-    async fn open_all<'a>(
+    /// Opens pieces from the front of `rest`, at least one, until their files have about `most_bytes` of metadata.
+    async fn open_round<'a>(
         &self,
-        asked: Vec<Asked<'a>>,
+        rest: &mut VecDeque<Asked<'a>>,
+        most_bytes: u64,
         read_through: bool,
-    ) -> (Vec<(Asked<'a>, Source)>, Declined<'a>) {
-        let (mut open, mut closed, mut failed) = (Vec::with_capacity(asked.len()), Vec::new(), Vec::new());
-        for asked in asked {
-            match self.shelf.opened(&asked.1.file) {
-                Some(mapped) => open.push((asked, Source::Disk(mapped))),
-                None => closed.push(asked),
+        failed: &mut Declined<'a>,
+    ) -> Vec<(Asked<'a>, Source)> {
+        let (mut open, mut bytes) = (Vec::with_capacity(rest.len()), 0);
+        while let Some(&asked) = rest.front().filter(|_| bytes <= most_bytes) {
+            if let Some(mapped) = self.shelf.opened(&asked.1.file) {
+                bytes += mapped.segment.metadata_bytes();
+                open.push((asked, Source::Disk(mapped)));
+                rest.pop_front();
+                continue;
             }
-        }
-        if !closed.is_empty() {
-            let opens: Vec<_> = closed.iter().map(|(_, piece)| self.open(piece.file, read_through)).collect();
-            let sources: Vec<_> = stream::iter(opens).buffered(OPENS_AT_ONCE).collect().await;
-            for (asked, source) in closed.into_iter().zip(sources) {
+            // A file's metadata is known only once it is open, so the next are taken to be like those before.
+            let fitting = (most_bytes - bytes).saturating_mul(open.len() as u64).checked_div(bytes).unwrap_or(0);
+            let next: Vec<_> = rest.drain(..(fitting as usize).clamp(1, OPENS_AT_ONCE).min(rest.len())).collect();
+            let sources = join_all(next.iter().map(|(_, piece)| self.open(piece.file, read_through))).await;
+            for (asked, source) in next.into_iter().zip(sources) {
                 match source {
-                    Ok(source) => open.push((asked, source)),
+                    Ok(source) => {
+                        bytes += source.segment().metadata_bytes();
+                        open.push((asked, source));
+                    }
                     Err(why) => failed.push((asked, why)),
                 }
             }
         }
-        (open, failed)
+        open
     }
 }
 

@@ -100,6 +100,8 @@ pub struct Server {
     recheck: Arc<Recheck>,
     borrowed: Borrowed,
     ranges: RangeReader,
+    /// For the metadata of the files that scans keep open.
+    scanned_metadata: Budget,
     job_memory: Budget,
     /// A turn for each summary that is being built.
     summarisers: Arc<Semaphore>,
@@ -119,7 +121,7 @@ impl Server {
         let deep = Deep::new(env.clone(), deep);
         let shelf = Shelf::start(env.clone(), disk.clone(), deep.clone(), &config);
         env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
-        let recheck = Arc::new(Recheck::default());
+        let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2));
         env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
         let (reporting, rechecking) = (shelf.clone(), recheck.clone());
         let report = move || Report {
@@ -138,6 +140,7 @@ impl Server {
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
             borrowed,
+            scanned_metadata: Budget::new(config.open_file_bytes / 2),
             job_memory: Budget::new(config.job_bytes),
             summarisers: Arc::new(Semaphore::new((config.threads / 2).max(2))),
             epoch: AtomicU64::default(),

@@ -5,7 +5,7 @@
 //! their cached partials, since any of them may include the rotten bytes. See journal/rot.md.
 
 use crate::shelf::{Mapped, Shelf};
-use baton_types::{Env, EnvExt};
+use baton_types::{Budget, Env, EnvExt, Reservation};
 use parking_lot::Mutex;
 use std::{
     sync::{
@@ -14,24 +14,46 @@ use std::{
     },
     time::Duration,
 };
-use tokio::time::sleep;
+use tokio::{sync::Notify, time::timeout};
 
 /// For each thread of the server. A core computes checksums about a hundred times as fast, so this costs it 1%.
 const BYTES_PER_SECOND: f64 = 100e6;
 
-#[derive(Default)]
 pub struct Recheck {
     /// The files that have been scanned since their last recheck. They stay here even if they are released meanwhile.
-    scanned: Mutex<Vec<Arc<Mapped>>>,
+    scanned: Mutex<Vec<(Arc<Mapped>, Reservation)>>,
+    /// For their metadata. When it runs out, the recheck comes early, and scans wait for it.
+    room: Budget,
+    is_full: Notify,
     /// See [`baton_wire::Report::rot_mark`].
     rot_mark: AtomicU64,
 }
 
 impl Recheck {
-    /// Call it after a scan has read the file.
-    pub fn note(&self, mapped: &Arc<Mapped>) {
+    pub fn new(metadata_bytes: u64) -> Self {
+        let (scanned, is_full, rot_mark) = Default::default();
+        Self { scanned, room: Budget::new(metadata_bytes), is_full, rot_mark }
+    }
+
+    /// Call it after a scan has read the file, and before its result is used.
+    pub async fn note(&self, mapped: &Arc<Mapped>) {
+        if mapped.awaits_recheck.load(Relaxed) {
+            return;
+        }
+        let bytes = mapped.segment.metadata_bytes();
+        let (memory, waited) = match self.room.try_reserve(bytes) {
+            Some(memory) => (memory, false),
+            None => {
+                self.is_full.notify_one();
+                (self.room.reserve(bytes).await, true)
+            }
+        };
         if !mapped.awaits_recheck.swap(true, Relaxed) {
-            self.scanned.lock().push(mapped.clone());
+            self.scanned.lock().push((mapped.clone(), memory));
+        }
+        if waited && self.room.available() < bytes {
+            // Others may still be waiting for what this one has taken.
+            self.is_full.notify_one();
         }
     }
 
@@ -42,7 +64,7 @@ impl Recheck {
     pub async fn run(self: Arc<Self>, env: Arc<dyn Env>, shelf: Arc<Shelf>, interval: Duration, threads: usize) {
         let mut pause = interval;
         loop {
-            sleep(pause).await;
+            _ = timeout(pause, self.is_full.notified()).await;
             let scanned = std::mem::take(&mut *self.scanned.lock());
             if scanned.is_empty() {
                 pause = interval;
@@ -64,9 +86,9 @@ impl Recheck {
 }
 
 /// Returns the bytes that were checked, and the files that failed.
-fn recheck(scanned: Vec<Arc<Mapped>>) -> (u64, Vec<Arc<Mapped>>) {
+fn recheck(scanned: Vec<(Arc<Mapped>, Reservation)>) -> (u64, Vec<Arc<Mapped>>) {
     let (mut bytes, mut rotten) = (0, Vec::new());
-    for mapped in scanned {
+    for (mapped, _memory) in scanned {
         mapped.awaits_recheck.store(false, Relaxed);
         match mapped.segment.recheck() {
             Ok(checked) => bytes += checked,

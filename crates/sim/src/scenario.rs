@@ -163,8 +163,11 @@ impl Scenario {
     }
 
     pub fn server(dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_server::Config {
+        // With so little memory for open files, scans read them in rounds.
+        let (open_files, open_file_bytes) = dice.one_of([(4, 256 << 10), (1_000, 1 << 30)]);
         baton_server::Config {
-            open_files: dice.one_of([4, 1_000]),
+            open_files,
+            open_file_bytes,
             read_through_bytes: dice.one_of([16 << 10, 1 << 20]),
             read_through_disk_bytes: 8 << 20,
             scrub_pause: ms(300),
