@@ -56,3 +56,12 @@ Kafka's consumers, which are closed while they have a backlog and no turn.
 
 Each Kafka partition still has a client of its own, with four threads. Sharing one among a cluster's partitions would save about a
 megabyte each, and was not tried.
+
+## The metadata of files that are in use
+
+A long run of the [hostile audit](hostile-audit.md) (seed 701) took servers of 1 GiB past 2 GiB. Its table had 2,000 columns and events spread over eight years, so it had
+hundreds of small files with a megabyte of metadata each. The cache of open files kept within its bound, but that bound counted only what the cache held. Each scan kept all
+of its files open, and every file that had been scanned then waited up to 2 s for its [recheck](rot.md). A file that the cache had dropped was opened anew by the next scan, and kept again.
+
+Now a scan with that much metadata reads its files in rounds, under a budget, and the recheck comes early when its list is full. On that table, under the same attackers, a server's
+peak fell from over 1,150 MiB to about 600.

@@ -64,3 +64,18 @@ almost none of the others, which no partitioning can beat. Where a sample shows 
 - `unsold-listing-pages` is the slowest. 22% of its time decodes strings in the order of the groups, which is random, and 14% copies them.
   Strings must be spelled when a run is written, since each file has its own codes. Writing a run in the order of the codes is the next thing to try.
 - A partitioned answer is not cached, so a repeated report costs the same each time.
+
+## Keys that are numbers
+
+On ClickBench's generated rows (50 million, 8 cores), a group-by of a wide number spent 73% of its time in the table of keys. That table handled each key as
+a value of any kind, and grew from nothing for every run. Numbers now have a loop of their own, which looks up equal neighbours once, and each table starts at the size of the last.
+
+| Query | Before, ms | After |
+|---|---|---|
+| 5: distinct users | 264 | 141 |
+| 9: distinct users by region | 424 | 255 |
+| 16: top users | 275 | 139 |
+| 36: top addresses | 229 | 114 |
+| 33: top of 50 million groups of two keys | 1,612 | 1,417 |
+
+Each is the best of three or four, in one run.
