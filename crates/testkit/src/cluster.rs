@@ -96,12 +96,16 @@ impl Cluster {
     pub fn signal(&mut self, name: &str, signal: i32) {
         let ends = [libc::SIGKILL, libc::SIGTERM].contains(&signal);
         if let Some(own) = self.own.get(name) {
-            return own.signal(signal);
+            return if signal == libc::SIGSTOP { own.pause() } else { own.signal(signal) };
         }
         let node = self.node(name);
         assert_eq!(node["running"], true, "{name} is not running");
+        let pid = node["pid"].as_i64().unwrap() as i32;
         // SAFETY: takes plain integers.
-        unsafe { libc::kill(node["pid"].as_i64().unwrap() as i32, signal) };
+        unsafe { libc::kill(pid, signal) };
+        if signal == libc::SIGSTOP {
+            wait_for("a node to pause", || is_paused(pid).then_some(()));
+        }
         wait_for("a node to end", || (!ends || self.node(name) != node).then_some(()));
     }
 
@@ -183,4 +187,11 @@ impl Drop for Cluster {
         }
         self.kill_all();
     }
+}
+
+/// Whether every thread has stopped. On a busy machine, some run on for a while after the signal is sent.
+fn is_paused(pid: i32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut statuses = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("status")).ok());
+    statuses.all(|status| status.contains("State:\tT"))
 }
