@@ -143,7 +143,7 @@ class Postgres(unittest.TestCase):
     def test_psql(self):
         psql = lambda command: subprocess.check_output(["psql", PG, "-XAtc", command], text=True).splitlines()
         self.assertEqual(psql("\\dt"), ["druid|visits|table|baton"])
-        self.assertEqual(psql("\\dt sys.que*"), ["sys|queries|table|baton"])
+        self.assertEqual(psql("\\dt sys.que*"), ["sys|queries|table|baton", "sys|query_log|table|baton"])
         self.assertEqual(psql("\\dn"), ["druid|baton"])
         self.assertEqual(psql("\\dv"), [])
         self.assertEqual(psql("SELECT ';', COUNT(*) FROM visits; -- all"), [f";|{len(ROWS)}"])
