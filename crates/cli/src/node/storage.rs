@@ -125,7 +125,7 @@ async fn admit(applicant: &Applicant<'_>, patience: Duration) -> Result<Identity
             Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(patience) => {
                 sleep(FOUNDING_POLL).await;
             }
-            Err(JoinError::Store(error)) if started.elapsed() < patience => {
+            Err(error @ (JoinError::Store(_) | JoinError::DamagedOwner)) if started.elapsed() < patience => {
                 tracing::warn!(%error, "cannot start yet; trying again");
                 sleep(RETRY_PAUSE).await;
             }

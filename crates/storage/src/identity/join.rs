@@ -31,6 +31,7 @@ impl Applicant<'_> {
                 Ok(Verdict::Found) => self.found().await?,
                 Ok(Verdict::Publish(identity)) => self.publish(&identity).await?,
                 Ok(Verdict::Wait) => return Err(JoinError::NotFounded),
+                Err(Mismatch::UnknownOwner) if found.owner_is_damaged => return Err(JoinError::DamagedOwner),
                 // The places are read one after the other, so a founding in between looks like a mismatch, but only once.
                 Err(mismatch) if last_mismatch.as_ref() == Some(&mismatch) => return Err(mismatch.into()),
                 Err(mismatch) => last_mismatch = Some(mismatch),
@@ -44,7 +45,8 @@ impl Applicant<'_> {
         match &owner.identity {
             Some(identity) => found.reached = progress(self.deep, identity).await?,
             None => {
-                found.deep_is_used = owner.generation > 0
+                found.owner_is_damaged = owner.generation > 0;
+                found.deep_is_used = found.owner_is_damaged
                     || !self.deep.list(FIRST_SNAPSHOTS).await?.is_empty()
                     || !self.deep.list(FileId::FOLDER).await?.is_empty();
             }

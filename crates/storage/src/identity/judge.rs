@@ -10,6 +10,8 @@ pub struct Findings {
     pub deep: Option<Identity>,
     /// Deep storage has segments, snapshots or a damaged record. Looked at only if `deep` is `None`.
     pub deep_is_used: bool,
+    /// There is a record of its owner, but what was read of it is damaged.
+    pub owner_is_damaged: bool,
     /// A version that the owner of deep storage is known to have reached.
     pub reached: Version,
     /// `None` for the roles that never open the catalog.

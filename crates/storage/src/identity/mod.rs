@@ -118,6 +118,9 @@ pub enum JoinError {
     Mismatch(#[from] Mismatch),
     #[error("--deep-storage holds no cluster yet; start a coordinator, or correct --deep-storage if one is running")]
     NotFounded,
+    /// The record may have been damaged only on its way, so it is worth reading again.
+    #[error("{}", Mismatch::UnknownOwner)]
+    DamagedOwner,
     #[error(transparent)]
     Store(#[from] StoreError),
 }
