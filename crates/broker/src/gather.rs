@@ -61,6 +61,17 @@ const HOPELESS_SILENCE: Duration = Duration::from_secs(3);
 /// Work on fewer bytes of partials than this is done on the spot.
 const LIGHT_BYTES: usize = 128 << 10;
 
+impl Broker {
+    /// Runs work on so many `bytes` of partials where it disturbs others least and does not wait longer than it takes.
+    pub(crate) async fn work<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        match bytes / LIGHT_BYTES {
+            0 => work(),
+            1..64 => self.env.compute(work).await,
+            _ => self.env.background(work).await,
+        }
+    }
+}
+
 /// Reads one scan from one version of one table.
 pub(crate) struct Reader<'a> {
     pub broker: &'a Broker,
@@ -170,11 +181,7 @@ impl<'a> Reader<'a> {
 
     /// Runs work on about `bytes` of partials, elsewhere if it could hold up other queries.
     pub async fn work<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
-        match bytes / LIGHT_BYTES {
-            0 => work(),
-            1..64 => self.broker.env.compute(work).await,
-            _ => self.broker.env.background(work).await,
-        }
+        self.broker.work(bytes, work).await
     }
 
     pub async fn read(&self, plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {

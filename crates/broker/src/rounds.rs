@@ -14,7 +14,7 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_catalog::{Plan, PlannedPart, Table, TailPiece};
 use baton_scan::Partial;
-use baton_types::{EnvExt, Interval, Intervals, QueryError, scan::Scan};
+use baton_types::{Interval, Intervals, QueryError, scan::Scan};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -157,7 +157,7 @@ impl<'a> Rounds<'a> {
         loop {
             let round = take_round(&mut self.pending, self.broker.round_rows, false);
             let (partial, its_memory) = with_retries(|| self.read(&round)).await?;
-            let scan = self.scan.clone();
+            let (scan, bytes) = (self.scan.clone(), held_bytes + partial.heap_bytes());
             let absorb = move || match total {
                 Some(mut total) => {
                     total.absorb(&scan, partial);
@@ -165,7 +165,7 @@ impl<'a> Rounds<'a> {
                 }
                 None => partial,
             };
-            let merged = self.broker.env.background(absorb).await;
+            let merged = self.broker.work(bytes, absorb).await;
             let growth = merged.heap_bytes().saturating_sub(held_bytes);
             drop(its_memory);
             with_retries(|| async { held.0.grow(growth) }).await?;
@@ -234,7 +234,7 @@ impl<'a> Rounds<'a> {
     }
 
     async fn finish(&self, partial: Partial, reserved: Arc<Reservation>) -> Result<RecordBatch, QueryError> {
-        let scan = self.scan.clone();
-        self.broker.env.background(move || partial.finish_within(&scan, &|bytes| reserved.grow(bytes))).await
+        let (scan, bytes) = (self.scan.clone(), partial.heap_bytes());
+        self.broker.work(bytes, move || partial.finish_within(&scan, &|bytes| reserved.grow(bytes))).await
     }
 }
