@@ -1,5 +1,6 @@
 //! What a scan will cost, from its inputs' bounds and a small sample. Only the order of work depends on it.
 
+use super::class::CHEAP;
 use crate::{
     Input, Stats,
     error::Result,
@@ -124,6 +125,12 @@ impl<'a> Tariff<'a> {
 
     fn price(&self, inputs: usize, blocks: f64, selected: f64) -> f64 {
         inputs as f64 * self.per_input + blocks * PER_BLOCK + selected * self.per_row
+    }
+
+    /// The least that the queue must take the scan to cost. One step of a runaway function keeps its thread for
+    /// hundreds of milliseconds, however few the rows are, so it must not get a thread of the cheap scans.
+    pub fn least_cost(&self) -> Duration {
+        if self.may_overrun { 2 * CHEAP } else { Duration::ZERO }
     }
 
     pub fn spent(&self, inputs: usize, stats: &Stats) -> Duration {

@@ -297,16 +297,17 @@ impl Pool {
                 let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
                 let (first, mut done) = started.unwrap_or_else(|_| start_on(&[]))?;
                 done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
-                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default()))
+                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default(), tariff.least_cost()))
             }
         };
-        let (first, done, estimate) = self.briefly(limits.standing, begin).await?;
+        let (first, done, estimate, least_cost) = self.briefly(limits.standing, begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
         let estimate = if limits.is_partitioned() { estimate.partitioned() } else { estimate };
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
+        let cost = cost.max(least_cost);
         // With so few rows, two more passes would cost more than the groups.
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
         let admitted = threads.backlog.admit(limits.standing, cost, threads.count)?;
