@@ -51,6 +51,7 @@ const BLIND_SHARE: f64 = 0.05;
 pub(super) struct Tariff<'a> {
     scan: &'a Scan,
     per_input: f64,
+    per_block: f64,
     per_row: f64,
     /// Set if a function must run where it can be stopped, which is in a lane.
     may_overrun: bool,
@@ -120,11 +121,14 @@ impl<'a> Tariff<'a> {
                 may_overrun |= overruns;
             }
         });
-        Self { scan, per_input, per_row, may_overrun }
+        // A function in the filter is computed for rows that are not selected too.
+        let mut per_block = PER_BLOCK;
+        scan.filter.walk(&mut |part| per_block += f64::from(matches!(part, Expr::Call(_))) * PER_CALL * BLOCK as f64);
+        Self { scan, per_input, per_block, per_row, may_overrun }
     }
 
     fn price(&self, inputs: usize, blocks: f64, selected: f64) -> f64 {
-        inputs as f64 * self.per_input + blocks * PER_BLOCK + selected * self.per_row
+        inputs as f64 * self.per_input + blocks * self.per_block + selected * self.per_row
     }
 
     /// The least that the queue must take the scan to cost. One step of a runaway function keeps its thread for

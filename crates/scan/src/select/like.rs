@@ -58,6 +58,8 @@ impl Part {
     /// The rest of `text`, if it starts with this part.
     fn strip_from_start<'a>(&self, text: &'a str) -> Option<&'a str> {
         match self {
+            // Comparing no bytes is slow with AVX-512, since the pointer to an empty list is not mapped.
+            _ if self.is_empty() => Some(text),
             Self::Literal(finder) => {
                 text.as_bytes().starts_with(finder.needle()).then(|| &text[finder.needle().len()..])
             }
@@ -70,6 +72,7 @@ impl Part {
 
     fn ends(&self, text: &str) -> bool {
         match self {
+            _ if self.is_empty() => true,
             Self::Literal(finder) => text.as_bytes().ends_with(finder.needle()),
             Self::WithWildcards(wanted) => take_matching(wanted.iter().rev(), text.chars().rev()),
         }
