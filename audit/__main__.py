@@ -15,7 +15,7 @@ from . import askers, ending, judge, lost_log, network, questions, s3_proxy
 from .changes import Changer, redefine
 from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
-from .episodes import intruders, retention
+from .episodes import intruders, retention, roll_up
 from .hostile import campaign
 from .nemesis import Nemesis
 from .plants import PLANTS
@@ -28,6 +28,7 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in parti
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["COUNT(DISTINCT) answered in partitions", "partial answers", "changes: rollback", "appends held to 15 s"]
+COLD_EVIDENCE = ["cold files at the end", "servers: deep_range_requests_total", "servers: cached_range_bytes_total"]
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
 HOSTILE = dict(seconds=3600, rate=100, partitions=2, ingesters=2, servers=2, brokers=2, small_memory=None)
 SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)
@@ -49,6 +50,7 @@ def parse_options():
     add("--s3", action="store_true", help="keep deep storage in an S3 server")
     add("--kafka", action="store_true", help="feed the second table from Kafka")
     add("--clocks", action="store_true", help="let the nodes' wall clocks jump during storms; needs a C compiler")
+    add("--long-queries", action="store_true", help="also ask asynchronous queries, and export rows")
     add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it")
@@ -67,6 +69,10 @@ def parse_options():
             ("rot", 0, "times a round that bits flip on servers without a trace; their disks are then in /dev/shm"),
             ("retention", 0, "times a round that all clocks leap, or old events come; tables then have a retention; needs a C compiler"),
             ("repeats", 0, "times a round that every changing request is repeated after a lost reply"),
+            ("roll-ups", 0, "times a round that a table's old days are rolled up during a storm"),
+            ("erasures", 0, "times a round that one row is erased, to see which files are rewritten"),
+            ("keep-local", 0, "seconds after which the tables' raw rows are in deep storage alone; 0 for never"),
+            ("erasure-gap", 0.0, "mean seconds between deletions of a few rows from all of a table's time; 0 for none"),
             ("redefine-gap", 0.0, "mean seconds between changes to a table's definition; 0 for none"),
             ("rate", 800, "events a second, for each table"), ("history", 400_000, "rows loaded first, for each table"),
             ("bulk", 0, "older rows for the first table; with 4,500,000 there are cached windows that brokers keep up to date"),
@@ -87,6 +93,8 @@ def parse_options():
             ("intruders", options.intruders, ["s3", "etcd"]), ("no-conditional-writes", not options.conditional_writes, ["s3", "etcd"])]:
         if given and not all(getattr(options, need) for need in needs):
             parser.error(f"--{flag} needs --{' and --'.join(needs)}")
+    if options.keep_local and (options.blackouts or options.losses):
+        parser.error("--keep-local leaves the only copy of cold rows in deep storage, which --blackouts and --losses take away")
     return options
 
 
@@ -125,6 +133,8 @@ class Run:
     def with_faults(self):
         options, threads, over = self.options, [], threading.Event()
         definition = dict(retention=retention.RETENTION) if options.retention else {}
+        if options.keep_local:
+            definition["keep"] = dict(local=f"{options.keep_local}s")
         tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew", **definition),
                   Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka, **definition)]
         nemesis = Nemesis(self.cluster, self.record, tables, self.fork(), self.spawn)
@@ -139,6 +149,8 @@ class Run:
             threads += self.feed(table, options.rate) + [self.spawn(changer.run, options.change_gap, self.stop)]
             for asker in [askers.dashboard] * 14 + [askers.analyst] * 4 + [askers.foreigner] * 5 + [askers.pulse]:
                 threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
+            for asker in [askers.patient, askers.exporter] * 2 * options.long_queries:
+                threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
         if options.redefine_gap:
             threads += [self.spawn(redefine, table, self.fork(), options.redefine_gap, self.stop) for table in tables]
         try:
@@ -148,6 +160,8 @@ class Run:
         ending.settle(nemesis)
         for table in tables:
             ending.sweep(table)
+            if options.keep_local:
+                ending.cold_files(nemesis, table)
         over.set()
         watcher.join()
         if options.timings:
@@ -174,6 +188,10 @@ def needed_evidence(options):
     needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
     needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
+    needed += ["right answers from a table that is rolled up", "refusals as rows_gone"] * bool(options.roll_ups)
+    needed += ["erasures that rewrote one file"] * bool(options.erasures)
+    needed += ["right answers by async", "right answers by export"] * options.long_queries
+    needed += COLD_EVIDENCE * bool(options.keep_local) + ["erasures from all time"] * bool(options.erasure_gap)
     needed += [f"S3 requests with {illness}" for illness in s3_proxy.ILLNESSES if options.s3_faults >= len(s3_proxy.ILLNESSES)]
     return needed
 
@@ -188,7 +206,8 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
-        with Cluster(options, campaign.SETTINGS if options.hostile else SETTINGS) as cluster:
+        settings = campaign.SETTINGS if options.hostile else SETTINGS + roll_up.SETTINGS * bool(options.roll_ups)
+        with Cluster(options, settings) as cluster:
             if not cluster.network.private:
                 print("no network namespaces here, so no partitions")
             run = Run(cluster)

@@ -73,6 +73,24 @@ def foreigner(table, rng, pace, stop):
                 break
 
 
+def patient(table, rng, pace, stop):
+    """Asks asynchronous queries."""
+    while not stop.wait(rng.expovariate(1 / pace)):
+        q = questions.census() if rng.random() < .3 else questions.draw(rng) | dict(window=sliding(rng)())
+        table.ask(q, via="async", cache=False, summaries=rng.random() < .5, timeout=HOUR)
+
+
+def exporter(table, rng, pace, stop):
+    """Exports raw rows, or all groups of a group-by. As with `foreigner`, the answer does not say what it has read."""
+    hosts = [host for host in table.cluster.brokers if host != table.cluster.small_broker]
+    while not stop.wait(rng.expovariate(1 / pace)):
+        q = questions.census()
+        if rng.random() < .4:
+            q = questions.question("groups", [rng.choice(["flat", "uid"])], [questions.COUNT, questions.SUM_V],
+                                   where=[["batch", "<", table.first_unsaved_batch()]])
+        table.ask(q | dict(window=sliding(rng)()), rng.choice(hosts), "export", cache=False)
+
+
 def pulse(table, rng, pace, stop):
     """Asks without waiting for replies. So a broker that wakes up finds questions that were sent after others had moved on."""
     def beat(host, offsets):

@@ -12,7 +12,8 @@ import numpy as np
 
 from . import data, questions, web
 from .data import DAY, HOUR, LOADED, MINUTE, SECOND
-from .table import now_ms, wait
+from .table import now_ms
+from .waiting import wait
 
 # A change of unknown outcome that has not shown after this many seconds is taken never to happen. It is well above
 # the longest fault of a storm. If it did show later, the audit would fail, not pass.
@@ -41,7 +42,10 @@ class Changer:
 
     def run(self, pace, stop):
         rng, chunk = self.rng, self.table.chunk
+        erasure_gap = self.table.cluster.options.erasure_gap
         while not stop.wait(rng.expovariate(1 / pace)):
+            if erasure_gap and rng.random() < pace / erasure_gap:
+                self.erase()
             start = now_ms() - rng.randrange(rng.choice([5 * SECOND, 30 * SECOND, 5 * MINUTE, 2 * HOUR] * 3 + [5 * DAY]))
             ragged = [start, start + rng.randrange(SECOND, 40 * SECOND)]
             whole = [start - start % chunk, start - start % chunk + chunk * rng.randrange(1, 4)]
@@ -56,6 +60,15 @@ class Changer:
                 self.delete(*rng.choice([(ragged, [questions.condition(rng)]), ([start, start + 3 * SECOND], []),
                                          ([start - 10 * MINUTE, start + MINUTE], [["country", "=", rng.randrange(8, 24)]]),
                                          (ragged, [["skew", "=", 7919]]), (ragged, [["v", ">=", 500]])]))
+
+    def erase(self):
+        """Deletes a few rows from all time. Most files hold no match, so the broker's search must find each one that does."""
+        rng = self.rng
+        people = ["uid", "IN", [rng.randrange(-100_000, 400_000) for _ in range(rng.choice([2, 10, 300]))]]
+        strings = [rng.choice(["flat", "skew"]), "IN", [rng.randrange(60_000) for _ in range(3)]]
+        arriving = ["batch", "=", int(self.table.record.now()) + rng.randrange(-1, 2)]  # Some are saved during the search.
+        if self.delete(questions.ALL_TIME, [rng.choice([people, people, strings, arriving])]):
+            self.table.record.add("count", counts={"erasures from all time": 1})
 
     def load(self, window, n, replace=False, impatient=False, clumps=None):
         self.src += 1

@@ -5,7 +5,8 @@ import re
 
 from . import faults, questions, web
 from .data import DAY, MINUTE, SECOND
-from .table import now_ms, wait
+from .table import now_ms
+from .waiting import wait
 
 
 def settle(nemesis):
@@ -44,8 +45,29 @@ def sweep(table):
     table.insist(questions.census())
 
 
+def cold_files(nemesis, table):
+    """A file that `sys.segments` lists without servers leaves their disks."""
+    def listed():
+        sql = f"SELECT segment, servers FROM sys.segments WHERE table_name = '{table.name}'"
+        status, reply = web.call(cluster.brokers[0], "/v1/sql", dict(query=sql))
+        return status == 200 and reply["rows"]
+
+    cluster = nemesis.cluster
+    cold = {name for name, servers in wait("the segments are listed", listed) if not servers}
+    nemesis.record.add("count", counts={"cold files at the end": len(cold)})
+    try:
+        wait("they have left", lambda: not cold & {file.name for server in cluster.of("server") for file in faults.segments(server.dir)}, 120)
+    except TimeoutError:
+        nemesis.record.broken("cold-rows-leave", f"servers still have cold files of {table.name} on their disks")
+
+
 def two_copies(nemesis):
-    """With deep storage's segments out of reach, any one server can be lost."""
+    """With deep storage's segments out of reach, any one server can be lost. Cold rows have no other copy, and are left out."""
+    def census():
+        if not cluster.options.keep_local:
+            return questions.census()
+        return questions.census(window=[now_ms() - cluster.options.keep_local * SECOND, questions.ALL_TIME[1]])
+
     cluster = nemesis.cluster
     segments, away = cluster.deep / "segments", cluster.dir / "disks/away"
     for server in cluster.of("server"):
@@ -54,7 +76,7 @@ def two_copies(nemesis):
         for _ in faults.kill(cluster, None, [server]):
             for table in nemesis.tables:
                 try:
-                    wait("it is answered", lambda: table.ask(questions.census(), cache=False, summaries=False)["status"] == 200, 60)
+                    wait("it is answered", lambda: table.ask(census(), cache=False, summaries=False)["status"] == 200, 60)
                 except TimeoutError:
                     nemesis.record.broken("two-copies", f"{table.name} cannot be read without {server.name} and deep storage")
             segments.mkdir(exist_ok=True)
@@ -64,7 +86,7 @@ def two_copies(nemesis):
 
 
 def watch(nemesis, stop):
-    """Counts the compaction and summary jobs that were seen to finish, and adds up the brokers' own counters."""
+    """Counts the compaction and summary jobs that were seen to finish, and adds up the brokers' own counters and the servers' for cold reads."""
     jobs, counters, last = set(), {}, False
     while not last:
         last = stop.wait(1)
@@ -73,10 +95,14 @@ def watch(nemesis, stop):
         for broker in nemesis.cluster.of("broker"):
             process, (_, metrics) = broker.process, web.call(broker.host, "/metrics", timeout=30 if last else 1)
             for name, value in re.findall(r"^baton_broker_(\w+_total\S*) (\d+)", metrics["message"], re.M):
-                counters[process, name] = int(value)
+                counters[process, f"brokers: {name}"] = int(value)
+        for server in nemesis.cluster.of("server") * bool(nemesis.cluster.options.keep_local):
+            process, (_, metrics) = server.process, web.call(server.host, "/metrics", timeout=30 if last else 1)
+            for name, value in re.findall(r"^baton_(?:server_)?(\w+_range_\w+_total)\S* (\d+)", metrics["message"], re.M):
+                counters[process, f"servers: {name}"] = int(value)
     counts = collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs)
     for (_, name), value in counters.items():
-        counts[f"brokers: {name}"] += value
+        counts[name] += value
     nemesis.record.add("count", counts=counts)
 
 

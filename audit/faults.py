@@ -7,7 +7,7 @@ import time
 
 from . import web
 from .cluster import PEER
-from .table import wait
+from .waiting import wait
 
 
 def kill(cluster, rng, nodes):

@@ -15,7 +15,7 @@ from .data import LOADED
 from .model import NEVER, Model, differs, millis, parse
 
 ANSWERS, MODELS = [], {}  # Shared with the processes that judge answers.
-EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline"}
+EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline", "export_failed"}
 CLAIM = r"about (\d+) groups and (\d+) distinct"
 PG_FAULTS = ("pg_08", "pg_53", "pg_57", "pg_58")  # Connections, resources, cancellation and the system.
 

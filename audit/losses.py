@@ -8,7 +8,7 @@ import contextlib
 import time
 
 from . import faults, web
-from .table import wait
+from .waiting import wait
 
 # A server that saw a good file in deep storage just before the loss may delete its own copy within this many seconds.
 RACE = 1

@@ -4,7 +4,8 @@ import json
 import shutil
 
 from . import faults, questions, web
-from .table import now_ms, wait
+from .table import now_ms
+from .waiting import wait
 
 
 def check(nemesis):

@@ -6,13 +6,13 @@ import threading
 import time
 
 from . import clocks, faults, losses, outages, questions, web
-from .episodes import intruders, kafka_faults, repeats, retention, rot, s3_faults
-from .table import wait
+from .episodes import erasure, intruders, kafka_faults, repeats, retention, roll_up, rot, s3_faults
+from .waiting import wait
 
 NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
 # The kinds of each episode, by the option that says how many a round has. A kind is a function and its further arguments.
 EPISODES = dict(intruders=intruders.KINDS, kafka_faults=kafka_faults.KINDS, s3_faults=s3_faults.KINDS, rot=rot.KINDS,
-                retention=retention.KINDS, repeats=repeats.KINDS)
+                retention=retention.KINDS, repeats=repeats.KINDS, roll_ups=roll_up.KINDS, erasures=erasure.KINDS)
 
 
 class Nemesis:

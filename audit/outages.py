@@ -5,7 +5,7 @@ import itertools
 import time
 
 from . import faults
-from .table import wait
+from .waiting import wait
 
 # Who is cut off, and which other kind of node is paused or killed meanwhile.
 KINDS = list(itertools.product(["ingester", "server", "third"], [None, "ingester", "server"]))

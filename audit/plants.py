@@ -10,7 +10,8 @@ import threading
 import numpy as np
 
 from . import data, questions, web
-from .table import now_ms, wait
+from .table import now_ms
+from .waiting import wait
 
 TOP = questions.question("top", ["flat"], [questions.COUNT], order=[[1, True]], limit=10)
 

@@ -75,21 +75,25 @@ def sql_condition(column, operator, value):
     return f"{column} {operator} " + (f"({', '.join(map(literal, value))})" if operator == "IN" else literal(value))
 
 
-def sql(table, q):
-    def aggregate(function, column, only):
-        call = f"COUNT(DISTINCT {column})" if function == "DISTINCT" else f"{function}({column or '*'})"
-        return call + (f" FILTER (WHERE {sql_condition(*only)})" if only else "")
-
+def sql_conditions(q):
     def instant(t):
         if q["relative"]:
             return f"NOW() {'-' if t < 0 else '+'} INTERVAL '{abs(t) // SECOND}' SECOND"
         return f"TIMESTAMP '{iso(t)[:-1].replace('T', ' ')}'"
 
+    where = [f"__time {operator} {instant(t)}" for operator, t in zip([">=", "<"], q["window"]) if t not in ALL_TIME or q["relative"]]
+    return where + [sql_condition(*c) for c in q["where"]]
+
+
+def sql(table, q):
+    def aggregate(function, column, only):
+        call = f"COUNT(DISTINCT {column})" if function == "DISTINCT" else f"{function}({column or '*'})"
+        return call + (f" FILTER (WHERE {sql_condition(*only)})" if only else "")
+
     columns = [f"TIME_FLOOR(__time, '{PERIODS[key]}')" if key in PERIODS else key for key in q["keys"]]
     columns += [aggregate(*agg) for agg in q["aggs"]]
-    where = [f"__time {operator} {instant(t)}" for operator, t in zip([">=", "<"], q["window"]) if t not in ALL_TIME or q["relative"]]
     clauses = {"SELECT": ", ".join(f"{column} AS c{i}" for i, column in enumerate(columns)), "FROM": table,
-               "WHERE": " AND ".join(where + [sql_condition(*c) for c in q["where"]]),
+               "WHERE": " AND ".join(sql_conditions(q)),
                "GROUP BY": ", ".join(str(i + 1) for i in range(len(q["keys"]))),
                "HAVING": q["having"] and f"COUNT(*) >= {q['having']}",
                "ORDER BY": ", ".join(f"c{i}" + " DESC" * descending for i, descending in q["order"]),

@@ -7,17 +7,8 @@ import time
 
 import numpy as np
 
-from . import data, kafka, native, postgres, questions, web
-
-
-def wait(what, attempt, seconds=300):
-    """The first thing that `attempt` returns. The limit only tells slow from stuck."""
-    deadline = time.monotonic() + seconds
-    while not (result := attempt()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"after {seconds} s, still waiting until {what}")
-        time.sleep(.25)
-    return result
+from . import data, kafka, long_queries, native, postgres, questions, web
+from .waiting import wait
 
 
 def now_ms():
@@ -86,15 +77,20 @@ class Table:
         host = host or random.choice(self.cluster.brokers)
         sql, context = questions.sql(self.name, q), dict(useCache=cache, useSummaries=summaries, timeout=timeout)
         start, more = self.record.now(), {}
-        if via == "v1":
+        if via in ("v1", "async"):
             body = dict(query=sql, cache=cache, summaries=summaries, allow_partial=partial, timeout_ms=timeout)
-            status, reply = web.call(host, "/v1/sql", body, port=port)
+            if via == "async":
+                status, reply = long_queries.ask(self.cluster, self.record, host, body)
+            else:
+                status, reply = web.call(host, "/v1/sql", body, port=port)
             if status == 200:
                 offsets = reply["as_of"]["offsets"].get(self.name, {})
                 offsets = [offsets.get(str(p), 0) for p in range(self.partitions)]
                 more = dict(version=reply["as_of"]["version"], now=reply["as_of"]["now"], offsets=offsets,
                             **{key: reply[key] for key in ("complete", "missing", "stats", "query_id")})
                 reply = reply["rows"]
+        elif via == "export":
+            status, reply = long_queries.export(self.cluster, self.record, host, self.name, q)
         elif via == "druid-sql":
             status, reply = web.call(host, "/druid/v2/sql", dict(query=sql, resultFormat="array", context=context))
         elif via == "native":

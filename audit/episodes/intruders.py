@@ -12,7 +12,7 @@ import time
 from .. import questions, web
 from ..cluster import HTTP, PEER, Node
 from ..s3_proxy import S3Proxy
-from ..table import wait
+from ..waiting import wait
 from .side_table import COLUMNS, definite
 
 ROLES = ["log", "coordinator", "ingester", "server", "broker"]

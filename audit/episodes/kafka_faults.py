@@ -7,7 +7,7 @@ import time
 import uuid
 
 from .. import faults, kafka
-from ..table import wait
+from ..waiting import wait
 from .side_table import SideTable, definite, require
 
 OUTAGE_SECONDS = 30  # Twice the time within which events must be visible.

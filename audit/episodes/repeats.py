@@ -8,7 +8,8 @@ import uuid
 
 from .. import faults, questions, web
 from ..data import HOUR
-from ..table import now_ms, wait
+from ..table import now_ms
+from ..waiting import wait
 from .side_table import COLUMNS, SideTable, definite, require
 
 LOAD_TIMEOUT_SECONDS = 20  # The cluster's `--load-timeout`.

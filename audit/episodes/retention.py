@@ -4,7 +4,8 @@ import time
 
 from .. import clocks, faults
 from ..data import DAY
-from ..table import now_ms, wait
+from ..table import now_ms
+from ..waiting import wait
 from .side_table import SideTable, definite, require
 
 RETENTION = "30d"  # Of the judge's tables. None of their rows is a week old, so the model still expects them all.

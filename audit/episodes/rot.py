@@ -9,7 +9,8 @@ import time
 
 from .. import faults
 from ..data import HOUR
-from ..table import now_ms, wait
+from ..table import now_ms
+from ..waiting import wait
 from .side_table import SideTable, definite, require
 
 BATCH_ROWS = 5000

@@ -6,7 +6,8 @@ import random
 import subprocess
 
 from .. import web
-from ..table import now_ms, wait
+from ..table import now_ms
+from ..waiting import wait
 
 COLUMNS = [dict(name="__time", type="timestamp"), *[dict(name=name, type="long") for name in ("batch", "n", "v")]]
 NUMBERS = itertools.count()

@@ -18,7 +18,8 @@ import time
 
 from .. import questions, web
 from ..data import MINUTE, SECOND
-from ..table import Table, now_ms, wait
+from ..table import Table, now_ms
+from ..waiting import wait
 from . import attacks, events, honest
 from .meter import KILL_FACTOR, Meter
 

@@ -5,7 +5,8 @@ import json
 
 from .. import web
 from ..data import DAY, HOUR, SECOND
-from ..table import now_ms, wait
+from ..table import now_ms
+from ..waiting import wait
 from .sql import scale
 
 MAX_LINE_BYTES = 2**20  # A longer line is rejected.

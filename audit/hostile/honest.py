@@ -5,7 +5,8 @@ import subprocess
 
 from .. import web
 from ..data import HOUR
-from ..table import now_ms, wait
+from ..table import now_ms
+from ..waiting import wait
 from .events import COUNTRIES, base_event, table_file
 
 ROWS = 200_000

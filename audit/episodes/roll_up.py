@@ -1,0 +1,138 @@
+"""Old days are rolled up during a storm, while late events, loads and deletions go on arriving for them.
+
+The judge's model has every raw row for ever, so this has a table and a model of its own.
+"""
+
+import collections
+import json
+import random
+import threading
+import time
+
+from .. import questions, web
+from ..data import DAY, HOUR
+from ..model import millis
+from ..table import now_ms
+from ..waiting import wait
+from .side_table import Breach, SideTable, definite, require
+
+SETTINGS = ["--expiry-undo=5s"]
+RAW_DAYS, ALL_DAYS = 2, 8
+STORM_SECONDS = 40
+ASKERS = 4
+SUMMARIES = [dict(by=keys, aggregates=["COUNT(*)", "SUM(v)"]) for keys in (["batch"], ["batch", "n"])]
+
+
+class History:
+    """Each batch's rows, and whether it counts. A batch that is in neither set is being changed, and may count whole or not at all."""
+
+    def __init__(self, nemesis, table):
+        self.record, self.table, self.rng = nemesis.record, table, random.Random(nemesis.rng.random())
+        self.today = now_ms() // DAY * DAY
+        self.rows, self.present, self.deleted = [], set(), set()
+        self.counts, self.is_calm = collections.Counter(), False
+
+    def new_batch(self):
+        rng, first = self.rng, self.today - self.rng.randrange(2, ALL_DAYS + 1) * DAY
+        rows = [(first + rng.randrange(2 * DAY), rng.randrange(20), rng.getrandbits(30)) for _ in range(rng.choice([1, 50, 2000]))]
+        self.rows.append(rows)
+        number = len(self.rows) - 1
+        return number, [json.dumps({"__time": t, "batch": number, "n": n, "v": v}).encode() for t, n, v in rows]
+
+    def stream(self):
+        number, lines = self.new_batch()
+        self.table.append(number, lines)
+        self.present.add(number)
+
+    def load(self):
+        number, lines = self.new_batch()
+        status = self.table.load(lines).returncode
+        if status in (0, 1):
+            (self.deleted if status else self.present).add(number)
+
+    def delete(self):
+        """`batch` is a key of every summary, so closed days must allow this."""
+        if len(self.present) > 3:
+            number = self.rng.choice(sorted(self.present))
+            self.present.remove(number)
+            status, reply = definite(self.table.cluster, f"{self.table.path}/delete", dict(where=f"batch = {number}"))
+            require(status == 200, "rolled-up", f"a deletion by a key of every summary got {reply}")
+            self.deleted.add(number)
+            self.counts["deletions from closed days"] += 1
+
+    def delete_by_other_column(self):
+        status, reply = definite(self.table.cluster, f"{self.table.path}/delete", dict(where="n = 3"))
+        require(status >= 400, "rolled-up", f"a deletion by a column that one summary lacks got {reply}")
+
+    def ask(self, rng):
+        unit = rng.choice([DAY, HOUR, HOUR, 1])
+        window = sorted((self.today + DAY - rng.randrange((ALL_DAYS + 2) * DAY)) // unit * unit for _ in range(2))
+        only, needs_rows = rng.choice([None, None, rng.randrange(20)]), rng.random() < .15
+        q = questions.question("groups", ["batch"], [questions.COUNT, questions.SUM_V], window=window,
+                               where=[["n", "=", only]] * (only is not None) + [["v", ">=", 2**29]] * needs_rows)
+        body = dict(query=questions.sql(self.table.name, q), cache=rng.random() < .5, summaries=rng.random() < .85,
+                    allow_partial=rng.random() < .4, timeout_ms=20_000)
+        present, deleted, is_calm = set(self.present), set(self.deleted), self.is_calm
+        status, reply = web.call(rng.choice(self.table.cluster.brokers), "/v1/sql", body)
+        present &= self.present
+        said = f"{body} got {json.dumps(reply)[:1500]}"
+
+        answerable = window[0] >= now_ms() - RAW_DAYS * DAY or body["summaries"] and unit >= HOUR and not needs_rows
+        if reply.get("code") == "rows_gone":
+            require(not answerable and not body["allow_partial"] and reply.get("missing"), "rolled-up", said)
+            self.counts["refusals as rows_gone"] += 1
+        elif status != 200:
+            require(status == 0 or status == 429 or status > 500, "honest-errors", said)
+        else:
+            missing = [(millis(gap["from"]), millis(gap["to"])) for gap in reply["missing"]]
+            require(reply["complete"] != bool(missing) and (reply["complete"] or body["allow_partial"]), "partial", said)
+            require(reply["complete"] or not (answerable and is_calm), "rolled-up", said)
+            got = {number: (count, total) for number, count, total in reply["rows"]}
+            for number in present | set(got):
+                values = [v for t, n, v in self.rows[number] if window[0] <= t < window[1] and only in (None, n)
+                          and (v >= 2**29 or not needs_rows) and not any(start <= t < end for start, end in missing)]
+                right = (len(values), sum(values)) if values and number not in deleted else None
+                require(got.get(number) == right, "rolled-up", f"batch {number} has {got.get(number)}, not {right}: {said}")
+            self.counts["right answers from a table that is rolled up"] += 1
+
+    def keep_asking(self, seed, stop):
+        rng = random.Random(seed)
+        while not stop.wait(.05):
+            try:
+                self.ask(rng)
+            except Breach as breach:
+                return self.record.broken(breach.promise, f"{self.table.name}: {breach}")
+
+    def only_leaves_are_left(self):
+        """Whether no raw row is left in the days that must be closed."""
+        q = questions.question("groups", [], [questions.COUNT], window=[self.today - ALL_DAYS * DAY, self.today - RAW_DAYS * DAY])
+        body = dict(query=questions.sql(self.table.name, q), summaries=False, cache=False, allow_partial=True)
+        reply = definite(self.table.cluster, "/v1/sql", body)[1]
+        return reply.get("rows") in ([[0]], []) and reply["missing"]
+
+
+def roll_up(nemesis, keep):
+    with SideTable(nemesis, "rolled", chunk="10s", summaries=SUMMARIES, keep=keep) as table:
+        table.create()
+        history, stop = History(nemesis, table), threading.Event()
+        for _ in range(3):
+            history.load()
+        wait("old days are closed", lambda: table.status().get("closed_before"))
+        askers = [nemesis.spawn(history.keep_asking, nemesis.rng.random(), stop) for _ in range(ASKERS)]
+        storm = nemesis.spawn(nemesis.storm, STORM_SECONDS, nemesis.deal(nemesis.menu), nemesis.lengths)
+        try:
+            while storm.is_alive():
+                history.rng.choice([history.stream, history.load] * 2 + [history.delete, history.delete_by_other_column])()
+                time.sleep(history.rng.uniform(0, 1.5))
+            nemesis.recover()
+            wait("closed days have only leaves", history.only_leaves_are_left)
+            history.is_calm = True
+            time.sleep(5)  # The askers go on, over leaves alone.
+        finally:
+            stop.set()
+            for thread in [storm, *askers]:
+                thread.join()
+            nemesis.record.add("count", counts=history.counts)
+
+
+KINDS = [(roll_up, dict(raw=f"{RAW_DAYS}d")), (roll_up, dict(raw=f"{RAW_DAYS}d", local="1d"))]
