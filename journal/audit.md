@@ -131,3 +131,21 @@ The first fixes are 6d8844c and ba9e876, and their review led to 2e802e0.
 Loss of power, full disks, expiry, dropped tables, overlapping replacements, Kafka's transactions and lost data, backup and restore, TLS and
 users, SQL beyond filtered group-bys, and latency. In storms it still puts damaged files in deep storage back itself, so it does not see a
 loss that needs disks to fail while a file is lost.
+
+## Cold rows, erasure, roll-ups and long queries
+
+These came last, and each has a flag. Every run below also had `--erasure-gap` (4 to 6), and all but seed 4 had `--no-timings`. None broke a promise.
+
+| Seed | Further flags | Faults | Right answers | Range requests to deep storage |
+|---|---|---|---|---|
+| 1 | `--seconds 200 --keep-local 60 --bulk 1000000` | 111 | 11,402 | 11,185 |
+| 2 | `--seconds 300 --keep-local 60 --bulk 1000000 --long-queries --roll-ups 1 --s3 --etcd --s3-faults 1` | 174 | 15,936 | 6,225 |
+| 3 | `--seconds 300 --keep-local 20 --long-queries --roll-ups 1 --redefine-gap 15 --clocks` | 210 | 15,954 | 7,080 |
+| 4 | `--seconds 200 --keep-local 60 --bulk 1000000 --long-queries --erasures 1` | 48 | 12,592 | 2,801 |
+| 5 | `--seconds 240 --keep-local 30 --bulk 1000000 --long-queries --roll-ups 2 --kafka` | 142 | 15,883 | 13,194 |
+
+The rolled-up tables gave a further 12,164 right answers, and were refused 2,596 times as `rows_gone`.
+
+One check was guessed wrongly. It required the result of an asynchronous query to be at the `version` of its 202, and failed for all 46 queries of
+`--short --seed 13 --long-queries`. No document promises that: as for any change, the reply names a commit, and the query reads a version from just
+before it. The check now requires a version that is no later than that commit, and no earlier than anything that finished before the request.
