@@ -82,3 +82,4 @@ In the second:
 | 2 | [Strings as symbols, or in compressed pages](compression.md) | For each column, whichever pays | e74c874 |
 | 3 | [An index, or a second copy in another order](tuning-mechanisms.md) | By the share of rows that a filter picks | Both are kept |
 | 4 | [Checked budgets, or a process that can be killed](runaway-queries.md) | The process, with budgets for small work | 116a17d |
+| 6 | [Cold reads of whole columns, or of pages](cold-reads.md) | Pages | None; the journal names the constant that gives the other |

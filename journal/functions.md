@@ -74,3 +74,12 @@ runaways with a deadline of 10 s, a `COUNT(DISTINCT)` took 9.6 s. Now a step who
 says `FLOOR`, we now round down, as PostgreSQL does, whose tools write this. Where it does not, the plan keeps two scans, and
 binding takes the coarse one if the window starts after 1970 (`sql/src/buckets.rs`). Either way the key stays as written and only reads a
 coarser time, so `ORDER BY` is still pushed down and nothing is grouped twice.
+
+## Two later findings
+
+`LOWER(search_term) LIKE '%mug%'` over 50 million rows of `shop` took 241 ms on 8 cores, though only 0.7 s of CPU. The estimate priced a function only for the
+rows that are selected, so the scan got three threads. A quarter of the CPU went to comparing the pattern's empty head and tail, which is slow with AVX-512.
+With both mended it takes 87 ms.
+
+`LENGTH` now counts the characters of a whole batch at once, which took ClickBench's query 28 from 442 to 323 ms at that size. Most of the rest decodes strings.
+Query 29 still takes over 6 s, half of it in the engine that finds the groups of a regular expression.

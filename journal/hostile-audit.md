@@ -40,6 +40,19 @@ These were short runs on a shared machine, most with `--seconds 1 --rate 300 --h
 | `--hostile --short --seed 1` | A broker ran all of a PostgreSQL client's pipelined statements after the client had left | 3d1ff8f |
 | `--hostile --seed 6` | Twice in eight minutes on 5067893 a broker passed its memory by more than a tenth, and it reached 1,538 MiB. The large limit may have been the cause, but that was not shown. On b78b2f8 the same seed passed, with at most 730 MiB on any node | |
 
+## What longer runs found, with all of this round's features
+
+Each ran alone on a machine of 8 cores.
+
+| Flags | Found | What changed |
+|---|---|---|
+| `--hostile --short --seed 1` | Searches of a compressed dictionary kept all of a server's threads for over 20 s after their query had ended | [Binding is charged](scan-bounds.md#binding-is-work-too) to the work budget |
+| `--hostile --seed 701`, at 517 s | Servers of 1 GiB passed 2 GiB over hundreds of small files of 2,000 columns | [Their metadata is bounded](bytes.md#the-metadata-of-files-that-are-in-use) |
+| The same, at 1,340 s | The log node was busy a second after a query. No query reaches that node, and a large table had been dropped 5 s before, so it was probably deleting that table's files. That was not shown | Nothing |
+| `--hostile --seed 707`, at 434 s | Twelve runaway regular expressions over a small table counted as cheap scans. Each kept a thread for its 0.4 s, and two ordinary queries waited over 2 s | Such scans never get the threads of cheap ones. They can still delay scans that cost over 8 ms |
+| `--seed 702 --seconds 600 --etcd --s3 --kafka --kafka-faults 4 --s3-faults 4 --intruders 2 --no-conditional-writes` | `baton catalog take-over` needed a conditional write for its snapshot | It no longer does |
+| The same, after that fix | Servers that started while S3 damaged every body took the record of the owner to be lost, and exited | They read it again |
+
 ## Where the audit itself was wrong
 
 - It demanded that a load's file can be repeated at any time. With the catalog in a slow S3 (`--seed 614`) a step took longer than `--load-timeout`,
