@@ -58,10 +58,15 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     requests_happen_once(cluster, &history, &commits)
 }
 
+/// The part of a window that has been due for roll-up.
+fn rolled_up(model: &Model, window: Interval) -> Intervals {
+    let Some(before) = model.rolled_up_before else { return Intervals::default() };
+    window.intersect(Interval::new(Interval::ALL.from, before)).into()
+}
+
 /// The time for which a query may be told that its rows are gone.
 fn may_be_gone(model: &Model, Asked { shape, window, options, .. }: &Asked) -> Intervals {
-    let Some(before) = model.rolled_up_before else { return Intervals::default() };
-    let rolled_up = Intervals::from(window.intersect(Interval::new(Interval::ALL.from, before)));
+    let rolled_up = rolled_up(model, *window);
     if !(options.summaries && shape.outlives_raw_rows()) {
         return rolled_up;
     }
@@ -78,8 +83,9 @@ fn is_honest(model: &Model, asked: &Asked) -> Result<(), Violation> {
             let gone: Intervals = missing.iter().map(|it| it.interval).collect();
             ensure!(!gone.is_empty(), HONEST, "the error does not say which rows are gone");
             // A partial answer may leave out a part of an hour for another reason, and so cut that hour.
-            let is_excused = asked.options.allow_partial || gone.subtract(&may_be_gone(model, asked)).is_empty();
-            ensure!(is_excused, OUTLIVES, "the rows of {gone} are said to be gone");
+            let excused =
+                if asked.options.allow_partial { rolled_up(model, asked.window) } else { may_be_gone(model, asked) };
+            ensure!(gone.subtract(&excused).is_empty(), OUTLIVES, "the rows of {gone} are said to be gone");
         }
         Err(error) => ensure!(matches!(error, Unavailable(_) | Deadline | Overloaded(_)), HONEST, "{error:?}"),
     }

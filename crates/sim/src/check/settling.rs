@@ -73,7 +73,11 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
 fn has_exactly_its_files(cluster: &Cluster) -> Result<(), Violation> {
     let (catalog, table) = (cluster.ledger.catalog(), cluster.table());
     for part in table.timeline.iter() {
-        let (copies, wanted) = (BTreeSet::from_iter(&part.holders).len(), table.copies_wanted(&part.file));
+        // The system's word that a part is cold counts only if the part is old enough by the true time.
+        let is_old =
+            table.spec.keep.local.is_some_and(|local| part.file.spans.hull().to <= cluster.world.now() - local.0);
+        let wanted = if is_old { table.copies_wanted(&part.file) } else { table.spec.replicas.into() };
+        let copies = BTreeSet::from_iter(&part.holders).len();
         ensure!(copies == wanted, TWO_COPIES, "{} has {copies} holders, not {wanted}", part.id());
     }
     has_exactly(&cluster.deep, "deep storage", catalog.files().collect())?;
