@@ -53,6 +53,21 @@ Each ran alone on a machine of 8 cores.
 | `--seed 702 --seconds 600 --etcd --s3 --kafka --kafka-faults 4 --s3-faults 4 --intruders 2 --no-conditional-writes` | `baton catalog take-over` needed a conditional write for its snapshot | It no longer does |
 | The same, after that fix | Servers that started while S3 damaged every body took the record of the owner to be lost, and exited | They read it again |
 
+After those fixes, on b634b47:
+
+| Flags | Result |
+|---|---|
+| `--seed 702`, as above | Passed: 141 faults, 52,250 right answers |
+| `--seed 703 --seconds 400 --rot 4 --retention 3 --repeats 1 --clocks` | Passed: 236 faults, 27,199 |
+| `--seed 711 --seconds 480 --erasure-gap 5 --no-timings --keep-local 60 --bulk 1000000 --long-queries --roll-ups 1 --s3 --etcd --s3-faults 1` | Passed: 252 faults, 22,010 |
+| `--seed 712 --seconds 420 --erasure-gap 5 --no-timings --keep-local 20 --long-queries --roll-ups 1 --redefine-gap 15 --clocks` | Passed: 285 faults, 21,910 |
+| `--short --seed 13 --long-queries` | Passed: 17 faults, 1,210 |
+| `--hostile --seconds 1200`, seeds 701 and 707 | Passed: 7,748 attacks |
+| The same, seed 708 | **Failed once** in 4,678 attacks: a coordinator was busy a second after a query. It runs no part of a query, and the cause is not known |
+| `--seed 704 --seconds 600 --s3 --s3-faults 8` | **No verdict.** With the catalog in the test's S3, that store used 2.4 cores, a fifth of the queries failed, and the run was stopped after 20 minutes |
+
+No hostile run has yet lasted a whole hour.
+
 ## Where the audit itself was wrong
 
 - It demanded that a load's file can be repeated at any time. With the catalog in a slow S3 (`--seed 614`) a step took longer than `--load-timeout`,
