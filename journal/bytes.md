@@ -65,3 +65,17 @@ of its files open, and every file that had been scanned then waited up to 2 s fo
 
 Now a scan with that much metadata reads its files in rounds, under a budget, and the recheck comes early when its list is full. On that table, under the same attackers, a server's
 peak fell from over 1,150 MiB to about 600.
+
+## Large summaries are now built one at a time
+
+This is an open regression. After a load of 300 million rows of `adx`, 465df4a had its summaries in 21 s. This code had none after 140 s.
+
+We first suspected the pacing of backfills, then slower merges, then a short garbage grace. It was none of these. Fifteen copies of 20 million rows did not show it either, and settled
+36 s after their load, presumably because their summaries have few groups.
+
+With the real rows, eight jobs were under way, and each of the two servers used one core of its 16. A server had 19 GiB, so 4.7 GiB for jobs. An attempt with the largest
+allowance reserves four times 768 MiB and its inputs, so only one fits. The jobs' steps take turns, so no job ends early. A summary that outgrows its allowance also starts again from nothing,
+up to twice, and over half of the CPU time went to fresh pages of memory.
+
+What to try: let a reservation grow while its summary is built, in place of guessing and starting again; measure whether four copies of the groups are really needed; and finish the
+oldest job's steps first. A larger `--job-memory` should help meanwhile, but that was not tried.
