@@ -68,7 +68,7 @@ peak fell from over 1,150 MiB to about 600.
 
 ## Large summaries are now built one at a time
 
-This is an open regression. After a load of 300 million rows of `adx`, 465df4a had its summaries in 21 s. This code had none after 140 s.
+This is an open regression. After a load of 300 million rows of `adx`, 465df4a had its summaries in 21 s. This code had none after 140 s, and had done 7 of its 13 jobs after 270 s.
 
 We first suspected the pacing of backfills, then slower merges, then a short garbage grace. It was none of these. Fifteen copies of 20 million rows did not show it either, and settled
 36 s after their load, presumably because their summaries have few groups.
