@@ -1,8 +1,9 @@
-//! What the two roles that hold rows have in common: moving segments to and from deep storage, and answering scans.
+//! What the roles that hold rows have in common: moving segments to and from deep storage, tails in memory, and answering scans.
 
 mod answer;
 mod deep;
 mod exchange;
+pub mod tail;
 
 pub use answer::{Answer, refusal};
 pub use deep::{Deep, FetchError, Wanted};

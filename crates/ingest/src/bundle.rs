@@ -1,18 +1,9 @@
-//! Bundles: the rows of many small batches, of any partitions, sorted and indexed together.
-//!
-//! A scan pays for each input that it opens, and a second brings a checkpoint from every partition. With bundles it
-//! opens one input for each second. A bundle is only a copy: which rows count is still decided batch by batch, and each
-//! row is labelled with its batch, so that any choice of them can be read.
+//! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains.
 
-use crate::{
-    Ingester,
-    held::{Batch, Held},
-    policy::{self, Bundling},
-    slot::Slot,
-    write,
-};
-use baton_segment::{Error, Segment};
-use baton_types::{EnvExt, Intervals, Millis};
+use crate::{Ingester, held::Held, slot::Slot};
+use baton_holder::tail::{self, Batch, Bundle, BundlePolicy, Bundling, Member, Place};
+use baton_segment::Error;
+use baton_types::{EnvExt, Millis};
 use futures::{StreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::sleep;
@@ -21,22 +12,6 @@ const LOOKS_A_CHECKPOINT: u32 = 10;
 const BUNDLED_AT_ONCE: usize = 2;
 /// So that writing a bundle takes about half of the memory that it shares with checkpoints, at most.
 const BUDGET_PER_BUNDLE_BYTE: u64 = 16;
-
-#[derive(Debug)]
-pub struct Bundle {
-    pub segment: Segment,
-    pub spans: Intervals,
-    /// Its rows are labelled from 0 up to this.
-    pub batches: usize,
-    pub rows: u64,
-}
-
-/// Invariant: the rows of the bundle that have this label are exactly those of the batch that holds the place.
-#[derive(Clone, Debug)]
-pub struct Place {
-    pub bundle: Arc<Bundle>,
-    pub label: usize,
-}
 
 impl Ingester {
     /// Partitions are bundled with those that have the same leader, since queries ask for those together.
@@ -57,7 +32,7 @@ impl Ingester {
         let mut members = Vec::new();
         for slot in &slots {
             let held = slot.held.borrow();
-            let member = |batch: &Arc<Batch>| policy::Member {
+            let member = |batch: &Arc<Batch>| Member {
                 batch: batch.clone(),
                 sealed: batch.offsets.start < held.tail.sealed,
                 owner: slot.clone(),
@@ -67,7 +42,9 @@ impl Ingester {
         let now: Millis = self.clock().steady;
         let budget = &self.budgets.checkpoints;
         let most_bytes = budget.total() / BUDGET_PER_BUNDLE_BYTE;
-        let Bundling { dissolve, mut gather } = policy::bundle(&self.config, most_bytes, slots.len(), members, now);
+        let (checkpoint_interval, merge_after) = (self.config.checkpoint_interval, self.config.merge_after);
+        let policy = BundlePolicy { checkpoint_interval, merge_after, most_bytes };
+        let Bundling { dissolve, mut gather } = policy.next_step(slots.len(), members, now);
         // Nobody waits for a change of place, so none is announced.
         let settle = |slot: &Slot, batch: &Batch, place| {
             slot.held.send_if_modified(|held: &mut Held| {
@@ -82,10 +59,10 @@ impl Ingester {
         let bundle = loop {
             let spec = slots[0].held.borrow().spec.clone();
             let batches: Vec<_> = gather.iter().map(|it| it.batch.clone()).collect();
-            let limit = write::output_limit(&batches);
+            let limit = tail::output_limit(&batches);
             let memory = budget.reserve(limit.writing_memory()).await;
             // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
-            match self.env.compute(move || (write::bundle(&spec, &batches), memory).0).await {
+            match self.env.compute(move || (Bundle::write(&spec, &batches), memory).0).await {
                 Ok(bundle) => break Arc::new(bundle),
                 Err(Error::TooLarge) => drop(gather.drain(..gather.len() / 2)),
                 Err(_) => return,

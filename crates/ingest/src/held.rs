@@ -3,10 +3,10 @@
 //! Rows enter in one way only: the catalog's tail lists a file of which this node has a copy. So all that is held is
 //! saved, whoever wrote it and whatever became of this node's own commits.
 
-use crate::bundle::Place;
 use baton_catalog::{Stretch, Tail};
+use baton_holder::tail::{Batch, Place};
 use baton_segment::Segment;
-use baton_types::{Content, Epoch, FileId, Intervals, Layout, LayoutId, Millis, Offset, Offsets, PartFile, TableSpec};
+use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, PartFile, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -19,36 +19,6 @@ pub struct Clock {
     /// Since this node started.
     pub steady: Millis,
     pub wall: Millis,
-}
-
-/// Exactly the valid events of `offsets`: what is, or once was, one stretch.
-#[derive(Clone, Debug)]
-pub struct Batch {
-    pub offsets: Offsets,
-    pub segments: Vec<Segment>,
-    pub spans: Intervals,
-    pub rows: u64,
-    /// When it was saved, by [`Clock::steady`].
-    pub born: Millis,
-    /// Where its rows can be read together with other batches'.
-    pub place: Option<Place>,
-}
-
-impl Batch {
-    /// Whether it has offsets outside `wanted`.
-    pub fn exceeds(&self, wanted: &Offsets) -> bool {
-        self.offsets.start < wanted.start || wanted.end < self.offsets.end
-    }
-
-    pub fn decoded_bytes(&self) -> u64 {
-        self.segments.iter().map(Segment::decoded_bytes).sum()
-    }
-
-    /// Its share of its bundle.
-    fn bundled_bytes(&self) -> usize {
-        let share = |it: &Place| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
-        self.place.as_ref().map_or(0, share) as usize
-    }
 }
 
 /// The two things that a leader writes. It has at most one of each under way.

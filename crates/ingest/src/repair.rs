@@ -3,7 +3,7 @@
 
 use crate::{Ingester, held::Kind, slot::Slot, write};
 use baton_catalog::{Stretch, Tail};
-use baton_holder::{FetchError, Wanted};
+use baton_holder::{FetchError, Wanted, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_types::{EnvExt, FileLimits, FileRef, Offset, Offsets, PartFile};
@@ -95,7 +95,7 @@ impl Ingester {
         };
         if let Ok(batches) = batches {
             let (spec, offsets) = (Arc::clone(&spec), offsets.clone());
-            let memory = write::output_limit(&batches).writing_memory();
+            let memory = output_limit(&batches).writing_memory();
             let written = self.encode(memory, move || write::encode(&write::gather(&spec, &batches, &offsets)?, kind));
             if let Some(segment) = same(written.await.map_err(|error| error.to_string())?) {
                 return Ok(segment);

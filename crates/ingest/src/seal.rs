@@ -1,13 +1,8 @@
 //! Sealing, which runs behind ingestion, and dropping what has been handed off.
 
-use crate::{
-    Ingester,
-    held::{Batch, Kind},
-    policy,
-    slot::Slot,
-    write,
-};
+use crate::{Ingester, held::Kind, policy, slot::Slot, write};
 use baton_catalog::TableOp;
+use baton_holder::tail::{Batch, limit_output, output_limit, size_of};
 use baton_segment::{Error, Segment};
 use baton_types::{EnvExt, Epoch, FileId, FileLimits, Millis, Offset, TableSpec};
 use metrics::counter;
@@ -78,14 +73,14 @@ impl Ingester {
         mut batches: Vec<Arc<Batch>>,
         from: Offset,
     ) -> Result<(), String> {
-        let _until_saved = self.budgets.unsaved_seals.reserve(policy::size_of(&batches).bytes).await;
+        let _until_saved = self.budgets.unsaved_seals.reserve(size_of(&batches).bytes).await;
         let (offsets, files) = loop {
             let offsets = from..batches[batches.len() - 1].offsets.end;
             let (spec, taken, wanted) = (spec.clone(), batches.clone(), offsets.clone());
             slot.status.lock().seal_from = Some(from);
-            let encoded = self.encode(write::output_limit(&batches).writing_memory(), move || {
+            let encoded = self.encode(output_limit(&batches).writing_memory(), move || {
                 let mut rows = write::gather(&spec, &taken, &wanted)?;
-                write::limit_output(&mut rows, &taken);
+                limit_output(&mut rows, &taken);
                 let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
                 write::encode(&rows, Kind::Seal)?.into_iter().map(described).collect()
             });

@@ -1,13 +1,10 @@
 //! The heavy, pure work: events into a segment, and batches into one. The same input gives the same bytes.
 
-use crate::{
-    bundle::Bundle,
-    held::{Batch, Kind},
-    policy,
-};
+use crate::held::Kind;
 use baton_catalog::{Checkpoint, Cutoff};
+use baton_holder::tail::{Batch, known_section};
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
-use baton_types::{FileLimits, Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
+use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -43,21 +40,6 @@ pub fn parse(rows: &mut Rows, partition: Partition, records: &[(Offset, Bytes)],
     rejected
 }
 
-/// How large the rows of `batches` may come out together. Sorting rows that packed well apart can make them far larger.
-pub fn output_limit(batches: &[Arc<Batch>]) -> FileLimits {
-    /// Small batches may grow by this much, however many times their size that is.
-    const SLACK_BYTES: u64 = 1 << 20;
-    let FileLimits { rows, bytes } = policy::size_of(batches);
-    FileLimits { rows, bytes: bytes + bytes / 2 + SLACK_BYTES }
-}
-
-/// Makes writing fail with [`Error::TooLarge`] beyond [`output_limit`]. A single batch is always written.
-pub fn limit_output(rows: &mut Rows, batches: &[Arc<Batch>]) {
-    if batches.len() > 1 {
-        rows.limit_output(output_limit(batches).bytes);
-    }
-}
-
 /// The rows of `batches` that lie in `offsets`.
 pub fn gather(spec: &TableSpec, batches: &[Arc<Batch>], offsets: &Offsets) -> Result<Rows, Error> {
     let mut rows = Rows::with_offsets(spec);
@@ -69,15 +51,6 @@ pub fn gather(spec: &TableSpec, batches: &[Arc<Batch>], offsets: &Offsets) -> Re
         }
     }
     Ok(rows)
-}
-
-/// News of a checkpoint can outrun news of its new column, which must not be dropped.
-fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
-    let section = &segment.sections()[0];
-    match section.columns().find(|(name, _)| *name != OFFSET && spec.column(name).is_none()) {
-        Some((name, _)) => Err(Error::Input(format!("this node has not yet heard of the column {name}"))),
-        None => Ok(section),
-    }
 }
 
 fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
@@ -93,23 +66,4 @@ fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
 /// A checkpoint is one file. A seal has a second for all its late and future rows, so that the first stays short in time.
 pub fn encode(rows: &Rows, kind: Kind) -> Result<Vec<Segment>, Error> {
     rows.write(&Split { strays_apart: kind == Kind::Seal, ..Split::default() })
-}
-
-/// Each batch must be one segment. Its label is its position.
-pub fn bundle(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Bundle, Error> {
-    let mut rows = Rows::with_labels(spec);
-    for batch in batches {
-        let [segment] = &batch.segments[..] else { unreachable!("the policy bundles no other") };
-        known_section(spec, segment)?;
-        rows.push_section(segment, 0, None)?;
-    }
-    limit_output(&mut rows, batches);
-    let [segment] = <[_; 1]>::try_from(rows.write(&Split::default())?).expect("the policy bounds its rows");
-    // Checking a column is left to its first reader, who would be a dashboard.
-    let section = &segment.sections()[0];
-    for (name, _) in section.columns() {
-        section.column(name)?.map(|column| column.index()).transpose()?;
-    }
-    let spans = batches.iter().flat_map(|batch| batch.spans.iter()).collect();
-    Ok(Bundle { spans, batches: batches.len(), rows: rows.len() as u64, segment })
 }

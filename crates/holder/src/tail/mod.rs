@@ -1,0 +1,70 @@
+//! The rows of tails in memory: a batch for each checkpoint or seal, and bundles of small batches.
+
+mod bundle;
+mod inputs;
+
+pub use bundle::{Bundle, BundlePolicy, Bundling, Member, Place};
+pub use inputs::Inputs;
+
+use baton_segment::{Error, Rows, Section, Segment};
+use baton_types::{FileLimits, Intervals, Millis, OFFSET, Offsets, TableSpec};
+use std::sync::Arc;
+
+/// Exactly the valid events of `offsets`: what is, or once was, one stretch.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub offsets: Offsets,
+    pub segments: Vec<Segment>,
+    pub spans: Intervals,
+    pub rows: u64,
+    /// When it was saved, by its holder's steady clock.
+    pub born: Millis,
+    /// Where its rows can be read together with other batches'.
+    pub place: Option<Place>,
+}
+
+impl Batch {
+    /// Whether it has offsets outside `wanted`.
+    pub fn exceeds(&self, wanted: &Offsets) -> bool {
+        self.offsets.start < wanted.start || wanted.end < self.offsets.end
+    }
+
+    pub fn decoded_bytes(&self) -> u64 {
+        self.segments.iter().map(Segment::decoded_bytes).sum()
+    }
+
+    /// Its share of its bundle.
+    pub fn bundled_bytes(&self) -> usize {
+        let share = |it: &Place| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
+        self.place.as_ref().map_or(0, share) as usize
+    }
+}
+
+pub fn size_of(batches: &[Arc<Batch>]) -> FileLimits {
+    let sum = |size: fn(&Batch) -> u64| batches.iter().map(|batch| size(batch)).sum();
+    FileLimits { rows: sum(|batch| batch.rows), bytes: sum(Batch::decoded_bytes) }
+}
+
+/// How large the rows of `batches` may come out together. Sorting rows that packed well apart can make them far larger.
+pub fn output_limit(batches: &[Arc<Batch>]) -> FileLimits {
+    /// Small batches may grow by this much, however many times their size that is.
+    const SLACK_BYTES: u64 = 1 << 20;
+    let FileLimits { rows, bytes } = size_of(batches);
+    FileLimits { rows, bytes: bytes + bytes / 2 + SLACK_BYTES }
+}
+
+/// Makes writing fail with [`Error::TooLarge`] beyond [`output_limit`]. A single batch is always written.
+pub fn limit_output(rows: &mut Rows, batches: &[Arc<Batch>]) {
+    if batches.len() > 1 {
+        rows.limit_output(output_limit(batches).bytes);
+    }
+}
+
+/// News of a checkpoint can outrun news of its new column, which must not be dropped.
+pub fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
+    let section = &segment.sections()[0];
+    match section.columns().find(|(name, _)| *name != OFFSET && spec.column(name).is_none()) {
+        Some((name, _)) => Err(Error::Input(format!("this node has not yet heard of the column {name}"))),
+        None => Ok(section),
+    }
+}
