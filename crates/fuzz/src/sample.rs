@@ -79,7 +79,7 @@ pub fn summarise(table: &TableSpec, rows: &Segment) -> anyhow::Result<Segment> {
     let definitions: Vec<_> = table.summary_definitions()?.into_iter().flatten().filter(|it| !it.is_copy()).collect();
     for (definition, level) in definitions.iter().flat_map(|it| [(it, Level::Hour), (it, Level::Day)]) {
         let partial = fold(&summary::scan(definition, level), Input::whole(rows.clone(), 0))?;
-        summary::section(&mut file, definition, level, &partial)?;
+        summary::section(&mut file, definition, level, partial)?;
     }
     Ok(file.finish(&Intervals::all())?)
 }

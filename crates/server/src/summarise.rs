@@ -1,28 +1,32 @@
 //! Builds the levels of one summary that pay, or all those that a rolled-up leaf must have. Pure.
 //!
 //! Only the finest level that pays is built from the job's inputs, and each coarser one from the level before. A level
-//! that will not pay is told by one of its buckets.
+//! is first tried on one of its buckets, which tells whether it will pay and about how much memory it will need.
 
 use crate::source::private;
+use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_catalog::Closing;
-use baton_scan::{Input, Limits, Partial, ScanError, Stats, run_here, summary};
+use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
     Intervals, Level, Summary,
-    scan::{Aggregate, Function, Output, Scan},
+    scan::{Aggregate, Function, Scan},
 };
 
 /// A section whose groups need more memory than this is not built; queries read what is below it.
 const MOST_GROUP_BYTES: u64 = 768 << 20;
 /// What the groups get at the first attempt, and how many times more at each further one.
 const FIRST_GROUP_BYTES: u64 = 64 << 20;
-const GROWTH_PER_ATTEMPT: u64 = 4;
+const GROWTH_PER_ATTEMPT: u64 = 2;
 /// Tables that double, merges, and the section's rows take up to this many times the groups' own memory.
-const GROUP_COPIES: u64 = 4;
+const GROUP_COPIES: u64 = 3;
 /// The copies of at most so many bytes of inputs are in memory at a time, unless a single input is larger.
 const MOST_ROUND_BYTES: u64 = 256 << 20;
 /// A generous bound on a group without sketches, to stop early on a section that will not pay.
 const GROUP_BYTES: usize = 160;
+const AGGREGATE_BYTES: usize = 16;
+/// Groups mostly take less than this share of that bound.
+const USUAL_SHARE_OF_BOUND: f64 = 0.42;
 /// A bucket is tried first only if it has at most this share of the rows.
 const LARGEST_SAMPLE: f64 = 0.34;
 /// A level is tried in full unless its sample promises this many times the groups that would pay.
@@ -59,7 +63,12 @@ impl Allowance {
     }
 
     fn raised(self) -> Option<Self> {
-        let group_bytes = self.most_group_bytes.min(self.group_bytes * GROWTH_PER_ATTEMPT);
+        self.raised_to(self.group_bytes * GROWTH_PER_ATTEMPT)
+    }
+
+    /// `None` if the groups have that much already, or can have no more.
+    fn raised_to(self, group_bytes: u64) -> Option<Self> {
+        let group_bytes = self.most_group_bytes.min(group_bytes);
         (group_bytes > self.group_bytes).then_some(Self { group_bytes, ..self })
     }
 
@@ -112,12 +121,21 @@ pub(crate) fn sections(
             }
         }
         let room = Room { allowance, worthwhile_bytes: worthwhile_bytes(definition, most) };
-        if finer.is_none() && is_hopeless(&scan, level, &inputs, most, room)? {
-            continue;
+        if finer.is_none()
+            && let Some(groups) = estimate_groups(&scan, level, &inputs, room)?
+        {
+            if groups > most as f64 * SAMPLE_ERROR {
+                continue;
+            }
+            // Asking for the memory now saves the attempts that would run out of it.
+            let likely_bytes = groups * group_bytes_bound(definition) as f64 * USUAL_SHARE_OF_BOUND;
+            if let Some(more) = allowance.raised_to(likely_bytes as u64) {
+                return Err(Failure::NeedsMore(more));
+            }
         }
         let Some(partial) = fold(&scan, &inputs, room)?.filter(|partial| partial.len() <= most) else { continue };
         let mut section = SummaryWriter::default();
-        if summary::section(&mut section, definition, level, &partial)? {
+        if summary::section(&mut section, definition, level, partial)? {
             file.append(&section);
             finer = Some((level, Input::whole(section.finish(spans)?, 0)));
         }
@@ -139,7 +157,7 @@ pub(crate) fn leaf_sections(
     for level in Closing::LEVELS {
         let room = Room { allowance, worthwhile_bytes: u64::MAX };
         let partial = match scan_copies(&summary::scan(definition, level), &inputs, room) {
-            Ok((partial, _)) => partial,
+            Ok(partial) => partial,
             Err(ScanError::TooLarge(_)) => {
                 return Err(allowance
                     .raised()
@@ -151,7 +169,7 @@ pub(crate) fn leaf_sections(
             return Ok(None);
         }
         let mut section = SummaryWriter::default();
-        if !summary::section(&mut section, definition, level, &partial)? {
+        if !summary::section(&mut section, definition, level, partial)? {
             return Err(cannot_keep(&"has a sum that does not fit 64 bits, or too many rows"));
         }
         file.append(&section);
@@ -170,16 +188,20 @@ fn buckets(spans: &Intervals, level: Level) -> i64 {
     (spans.widen(&grain).length() as f64 / grain.bucket(spans.hull().from).length() as f64).round() as i64
 }
 
+fn group_bytes_bound(definition: &Summary) -> usize {
+    GROUP_BYTES + AGGREGATE_BYTES * definition.aggregates().len()
+}
+
 fn worthwhile_bytes(definition: &Summary, groups: usize) -> u64 {
     let sketch = |it: &Aggregate| matches!(it.function, Function::ApproxDistinct(_) | Function::ApproxQuantile(..));
-    let room = groups.saturating_mul(GROUP_BYTES + 16 * definition.aggregates().len()).saturating_add(8 << 20);
+    let room = groups.saturating_mul(group_bytes_bound(definition)).saturating_add(8 << 20);
     if definition.aggregates().iter().any(sketch) { u64::MAX } else { room as u64 }
 }
 
 /// Scans checked copies of the inputs, a few at a time.
-fn scan_copies(scan: &Scan, inputs: &[Input], room: Room) -> Result<(Partial, Stats), ScanError> {
+fn scan_copies(scan: &Scan, inputs: &[Input], room: Room) -> Result<Partial, ScanError> {
     let limits = Limits::of(room.allowance.group_bytes.min(room.worthwhile_bytes) as usize);
-    let (mut total, mut stats) = (Partial::empty(scan), Stats::default());
+    let mut total = Partial::empty(scan);
     let bytes = |input: &Input| input.segment.decoded_bytes();
     let mut inputs = inputs.iter().peekable();
     while let Some(first) = inputs.next() {
@@ -188,15 +210,14 @@ fn scan_copies(scan: &Scan, inputs: &[Input], room: Room) -> Result<(Partial, St
             round_bytes += bytes(next);
             round.push(private(next));
         }
-        let (partial, read) = run_here(scan, &round, limits)?;
+        let (partial, _) = run_here(scan, &round, limits)?;
         drop(round);
         total.absorb(scan, partial);
-        stats += read;
         if total.heap_bytes() > limits.memory_bytes {
             return Err(ScanError::TooLarge("the summary outgrew its memory".into()));
         }
     }
-    Ok((total, stats))
+    Ok(total)
 }
 
 /// `None` if it outgrows its memory, and more would not help or is not to be had.
@@ -208,28 +229,55 @@ fn fold(scan: &Scan, inputs: &[Input], room: Room) -> Result<Option<Partial>, Fa
         },
         // An expression failed on some row. Queries that meet that row will say so, and the others read raw rows.
         Err(ScanError::Invalid(_) | ScanError::TooCostly) => Ok(None),
-        folded => Ok(Some(folded?.0)),
+        folded => Ok(Some(folded?)),
     }
 }
 
-/// Whether the level would have well over `most` groups, if all buckets are like that of the largest input's middle row.
-fn is_hopeless(scan: &Scan, level: Level, inputs: &[Input], most: usize, room: Room) -> Result<bool, Failure> {
-    let Some(largest) = inputs.iter().max_by_key(|input| rows_of(input)) else { return Ok(true) };
+/// How many groups the level has if all its buckets are like that of the largest input's middle row. Infinite if even
+/// that bucket cannot be built, and `None` if it has too few or too many of the rows to tell.
+fn estimate_groups(scan: &Scan, level: Level, inputs: &[Input], room: Room) -> Result<Option<f64>, Failure> {
+    let Some(largest) = inputs.iter().max_by_key(|input| rows_of(input)) else { return Ok(None) };
     let middle = private(largest).segment.sections()[largest.section].times()?.get(rows_of(largest) / 2);
     let bucket = Intervals::from(level.grain().bucket(middle.expect("times are never null")));
     let within = |input: &Input| Input { intervals: input.intervals.intersect(&bucket), ..input.clone() };
     let sample: Vec<_> = inputs.iter().map(within).collect();
 
-    let nothing = Scan {
-        filter: scan.filter.clone(),
-        output: Output::Groups { keys: vec![], aggregates: vec![] },
-        top: None,
-        sieve: None,
+    let counting = Scan::count(scan.filter.clone());
+    let count = |inputs| {
+        let counted = scan_copies(&counting, inputs, room)?.finish(&counting);
+        let counted = counted.map_err(|error| ScanError::Internal(error.to_string()))?;
+        Ok::<_, ScanError>(counted.column(0).as_primitive::<Int64Type>().value(0) as f64)
     };
-    let count = |inputs| scan_copies(&nothing, inputs, room).map(|(_, stats)| stats.selected as f64);
     let share = count(&sample)? / count(inputs)?;
     if !(share > 0.0 && share <= LARGEST_SAMPLE) {
-        return Ok(false);
+        return Ok(None);
     }
-    Ok(fold(scan, &sample, room)?.is_none_or(|groups| groups.len() as f64 / share > most as f64 * SAMPLE_ERROR))
+    Ok(Some(fold(scan, &sample, room)?.map_or(f64::INFINITY, |groups| groups.len() as f64 / share)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_segment::{Rows, Split};
+    use baton_types::{
+        Offset, TableSpec,
+        scan::{Expr, Filter},
+    };
+
+    /// A count of a whole file comes from its metadata and reads no row, which once made every bucket look too large.
+    #[test]
+    fn one_bucket_tells_the_groups_of_a_whole_file() {
+        let columns = r#"[{"name": "__time", "type": "timestamp"}, {"name": "user", "type": "long"}]"#;
+        let spec = TableSpec::from_json(&format!(r#"{{"name": "t", "columns": {columns}}}"#)).unwrap();
+        let mut rows = Rows::new(&spec);
+        for second in 0..6_000 {
+            let event = format!(r#"{{"__time": {}, "user": {}}}"#, second * 1_000, second % 30);
+            rows.push_json(event.as_bytes(), Offset(second)).unwrap();
+        }
+        let inputs = [Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0)];
+        let summary = Summary::groups(Filter::TRUE, vec![Expr::Column(spec.columns[1].clone())], []);
+        let room = Room { allowance: Allowance::first(1 << 30), worthwhile_bytes: u64::MAX };
+        let groups = estimate_groups(&summary::scan(&summary, Level::Minute), Level::Minute, &inputs, room);
+        assert_eq!(groups.ok().flatten().map(f64::round), Some(100.0 * 30.0));
+    }
 }

@@ -113,7 +113,7 @@ fn summarise(inputs: &[Input]) -> Input {
     let definition = spec.summary_definitions().unwrap().remove(0).unwrap();
     let scan = summary::scan(&definition, Level::Day);
     let (partial, _) = run_here(&scan, inputs, Limits::default()).unwrap();
-    summary::section(&mut file, &definition, Level::Day, &partial).unwrap();
+    summary::section(&mut file, &definition, Level::Day, partial).unwrap();
     Input::whole(file.finish(&Intervals::all()).unwrap(), 0)
 }
 

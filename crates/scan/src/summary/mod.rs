@@ -129,19 +129,23 @@ pub fn scan(summary: &Summary, level: Level) -> Scan {
 
 /// Adds to `file` the section that holds a partial of [`scan`], sorted by the first key, time, and the other keys.
 /// Returns false, and adds none, if it has no rows or too many, or if a sum does not fit 64 bits.
-pub fn section(file: &mut SummaryWriter, summary: &Summary, level: Level, partial: &Partial) -> Result<bool> {
+pub fn section(file: &mut SummaryWriter, summary: &Summary, level: Level, partial: Partial) -> Result<bool> {
     if partial.is_empty() || partial.len() > MAX_SECTION_ROWS {
         return Ok(false);
     }
     let names: Vec<_> = summary.keys().iter().enumerate().map(|(i, key)| Summary::key_name(i, key)).collect();
     // The only errors are sums that overflow, and columns of more than 2 GiB.
-    let Ok(columns) = columns(&names, &scan(summary, level), partial) else { return Ok(false) };
+    let Ok(columns) = columns(&names, &scan(summary, level), &partial) else { return Ok(false) };
+    // Each form of the groups is freed once the next exists, so that at most two take memory at a time.
+    drop(partial);
     let unfit = |error: &dyn std::fmt::Display| ScanError::Internal(format!("cannot write a summary: {error}"));
     let batch = RecordBatch::try_from_iter(columns).map_err(|error| unfit(&error))?;
     let mut order: Vec<&str> = names.iter().map(String::as_str).collect();
     order.insert(order.len().min(1), TIME);
     let mut rows = Rows::with_schema(&batch.schema()).map_err(|error| unfit(&error))?;
-    rows.push_batch(&batch).and_then(|()| file.push(summary, level, &rows, &order)).map_err(|it| unfit(&it))?;
+    rows.push_batch(&batch).map_err(|error| unfit(&error))?;
+    drop(batch);
+    file.push(summary, level, &rows, &order).map_err(|error| unfit(&error))?;
     Ok(true)
 }
 

@@ -152,7 +152,7 @@ fn summarise(definition: &Summary, level: Level, input: Input) -> Input {
         folded => folded.unwrap().0,
     };
     let mut file = SummaryWriter::default();
-    match summary::section(&mut file, definition, level, &partial).unwrap() {
+    match summary::section(&mut file, definition, level, partial).unwrap() {
         true => Input::whole(file.finish(&Intervals::all()).unwrap(), 0),
         false => input,
     }
