@@ -32,6 +32,7 @@ use baton_storage::Store;
 use baton_types::{
     Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec,
     Version,
+    sample::Drawer,
     scan::{Filter, Scan},
 };
 use baton_wire::{CallError, GetStatus, Handler, Leader, Ping, Propose, Report, Request, Status, Transport, answer};
@@ -368,17 +369,21 @@ impl Broker {
         &self,
         table: TableId,
         load: LoadId,
-        bytes: Bytes,
+        upload: Bytes,
         key: Option<RequestKey>,
     ) -> Result<u64, CallError> {
         let catalog = self.head().await?;
         let dropped = || Refusal::NotFound("the table has been dropped".into());
         let spec = catalog.tables.get(&table).ok_or_else(dropped)?.spec.clone();
         let max_bytes = self.max_upload_bytes();
-        let (id, upload) = (self.env.new_file(catalog.version), bytes.clone());
-        let check = move || (key.map(|key| upload_key(key, &upload)), check_upload(upload, &spec, id, max_bytes));
-        let (key, checked) = if bytes.len() <= SMALL_UPLOAD { check() } else { self.env.compute(check).await };
-        let file = checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
+        let (id, is_small) = (self.env.new_file(catalog.version), is_small_upload(&upload));
+        let check = move || {
+            let key = key.map(|key| upload_key(key, &upload));
+            (key, check_upload(upload, &spec, id, max_bytes, upload_drawer(load, key, id)))
+        };
+        let (key, checked) = if is_small { check() } else { self.env.compute(check).await };
+        let (file, bytes) =
+            checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
         let stored = timeout(LOAD_PATIENCE, self.deep.create(&id.path(), bytes)).await;
         let stored = stored.map_err(|_| CallError::Failed("deep storage does not answer".into()))?;
         stored.map_err(|error| CallError::Failed(format!("deep storage: {error}")))?;
@@ -391,13 +396,32 @@ impl Broker {
     }
 }
 
+/// Whether checking the file and giving its rows draws is quick. Constant columns let a small file have many rows.
+fn is_small_upload(upload: &Bytes) -> bool {
+    let has_few_rows = |segment: Segment| segment.sections().iter().all(|section| section.rows() <= SMALL_UPLOAD);
+    upload.len() <= SMALL_UPLOAD && Segment::from_bytes(upload.clone()).ok().is_none_or(has_few_rows)
+}
+
 /// Mixes the file into its key, so that a client that gives two files one key loses neither.
 fn upload_key(key: RequestKey, file: &[u8]) -> RequestKey {
     RequestKey((u128::from_le_bytes(key.0) ^ xxhash_rust::xxh3::xxh3_128(file)).to_le_bytes())
 }
 
-/// Describes a file from a client, if it is whole and has only the table's columns, with their types.
-fn check_upload(bytes: Bytes, spec: &TableSpec, id: FileId, max_bytes: u64) -> baton_segment::Result<PartFile> {
+/// The draws of a loaded file are the broker's, since a client's could bias every estimate. An upload that is sent again
+/// with its key gets the same draws, and equal files that are not one upload get independent ones.
+fn upload_drawer(load: LoadId, key: Option<RequestKey>, file: FileId) -> Drawer {
+    let upload = key.map_or(u128::from(file.nonce).to_le_bytes(), |key| key.0);
+    Drawer::of_seed(xxhash_rust::xxh3::xxh3_64_with_seed(&upload, load.0))
+}
+
+/// Adds draws to a file from a client and describes it, if it is whole and has only the table's columns, with their types.
+fn check_upload(
+    bytes: Bytes,
+    spec: &TableSpec,
+    id: FileId,
+    max_bytes: u64,
+    drawer: Drawer,
+) -> baton_segment::Result<(PartFile, Bytes)> {
     let segment = Segment::from_bytes(bytes)?;
     // A single event can be larger than a small limit, and cannot be cut.
     if segment.decoded_bytes() > max_bytes && segment.sections().iter().any(|section| section.rows() > 1) {
@@ -409,7 +433,10 @@ fn check_upload(bytes: Bytes, spec: &TableSpec, id: FileId, max_bytes: u64) -> b
     let known = |(name, kind)| table.fields().iter().any(|field| field.name == name && field.kind == kind);
     match segment.sections().iter().flat_map(|section| section.columns()).find(|column| !known(*column)) {
         Some((name, _)) => Err(baton_segment::Error::Input(format!("the table has no column {name:?} of that type"))),
-        None => segment.describe(id),
+        None => {
+            let drawn = segment.with_draws(drawer)?;
+            Ok((drawn.describe(id)?, drawn.bytes().clone()))
+        }
     }
 }
 

@@ -13,9 +13,10 @@ use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Table};
-use baton_scan::{partitioned::Plan, run_stage};
+use baton_scan::{partitioned::Plan, run_stage, summary};
 use baton_types::{
     EnvExt, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
+    sample::{Need, Sampling},
     scan::{Output, Scan},
 };
 use parking_lot::Mutex;
@@ -188,6 +189,12 @@ impl Snapshot for Pinned {
         GroupBy { reader: &reader, intervals: &intervals, plan }.stream(&to, has_later_groups).await?;
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
         Ok(())
+    }
+
+    async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
+        let (reader, intervals) = self.reader(scan)?;
+        let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
+        Ok(reader.table.sampling(&scan.scan, &intervals, need, row_budget, answers))
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

@@ -203,6 +203,19 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if supplied > limit { supplied } else { supplied + self.cost_below(part, &offer.rest, limit - supplied, depth) }
     }
 
+    /// About how many rows a piece reads.
+    pub fn rows_read(&self, planned: &PlannedPart) -> f64 {
+        let share = time_share(&planned.part.file.spans, &planned.piece.intervals);
+        let cost = match planned.summary() {
+            Some(section) => {
+                let definition = self.table.definition_of(section.summary);
+                section_cost(section, definition.and_then(|it| it.values_picked_by(&self.scan.filter)), share)
+            }
+            None => self.raw_cost(planned.part, share),
+        };
+        cost - PIECE_ROWS
+    }
+
     fn raw_cost(&self, part: &Part, time_share: f64) -> f64 {
         let Content::Rows { rows, layout: file, .. } = &part.file.content else { return f64::INFINITY };
         let Some(layout) = self.table.physical.layout(file.id) else { return PIECE_ROWS + *rows as f64 * time_share };

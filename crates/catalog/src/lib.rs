@@ -21,6 +21,7 @@ mod physical;
 mod plan;
 mod receipt;
 mod replica;
+mod sampling;
 mod snapshots;
 mod sound;
 mod summaries;

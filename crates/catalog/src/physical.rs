@@ -1,7 +1,9 @@
 //! A table's physical design: what its owner declared together with what tuning chose, and how far that is built.
 
 use crate::{Refusal, Table, commit::require};
-use baton_types::{Choices, Content, Intervals, Layout, LayoutId, SpecError, Summary, SummaryId, TableSpec};
+use baton_types::{
+    Choices, Content, Intervals, Layout, LayoutId, SpecError, Summary, SummaryId, TableSpec, sample::Ladder,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,6 +19,8 @@ pub struct Physical {
     pub spec: Arc<TableSpec>,
     /// The declared summaries, in order, and then the chosen ones.
     pub summaries: Vec<KeptSummary>,
+    /// The declared samples, with the chosen ones added.
+    pub ladder: Ladder,
     /// The layouts that files may have, oldest first. The last is the current one.
     pub layouts: Arc<[(LayoutId, Layout)]>,
 }
@@ -34,8 +38,8 @@ fn invalid(error: SpecError) -> Refusal {
 
 impl Physical {
     pub(crate) fn of(declared: &Arc<TableSpec>) -> Result<Self, Refusal> {
-        let (choices, summaries, layouts) = Default::default();
-        Self { revision: 0, choices, spec: declared.clone(), summaries, layouts }.redeclared(declared)
+        let (choices, summaries, ladder, layouts) = Default::default();
+        Self { revision: 0, choices, spec: declared.clone(), summaries, ladder, layouts }.redeclared(declared)
     }
 
     pub(crate) fn redeclared(&self, declared: &TableSpec) -> Result<Self, Refusal> {
@@ -48,6 +52,7 @@ impl Physical {
         require!(choices.summaries.len() <= TableSpec::MAX_SUMMARIES, Invalid, "too many summaries were chosen");
         declared.validate_dimensions("sort_by", &choices.layout.sort_by).map_err(invalid)?;
         declared.validate_dimensions("indexes", &choices.layout.indexes).map_err(invalid)?;
+        choices.samples.validate(declared).map_err(invalid)?;
         choices.summaries.iter().try_for_each(|summary| summary.validate(declared)).map_err(invalid)?;
         self.next(declared, choices)
     }
@@ -63,6 +68,7 @@ impl Physical {
             }
         }
 
+        let ladder = declared.samples.extended_by(&choices.samples);
         let layout = declared.layout().extended_by(&choices.layout);
         let spec = declared.with_layout(layout.clone());
         let mut layouts: Vec<_> = self.layouts.iter().filter(|(_, earlier)| *earlier != layout).cloned().collect();
@@ -70,7 +76,14 @@ impl Physical {
         layouts.drain(..layouts.len().saturating_sub(LAYOUTS_KEPT));
         // Ingesters are told anew whenever the address changes, so it stays if only summaries were chosen.
         let spec = if spec == *self.spec { self.spec.clone() } else { Arc::new(spec) };
-        Ok(Self { revision: self.revision.saturating_add(1), choices, spec, summaries, layouts: layouts.into() })
+        Ok(Self {
+            revision: self.revision.saturating_add(1),
+            choices,
+            spec,
+            summaries,
+            ladder,
+            layouts: layouts.into(),
+        })
     }
 
     pub fn summary(&self, id: SummaryId) -> Option<&KeptSummary> {

@@ -196,7 +196,7 @@ impl Ingester {
         let cutoff = Cutoff { offsets: offsets.clone(), accepted_from };
         let memory = self.budgets.checkpoints.reserve(ENCODING_COPIES * charge.bytes() as u64).await;
         let encoded = self.env.compute(move || {
-            let (_until_encoded, mut rows) = (memory, Rows::with_offsets(&spec));
+            let (_until_encoded, mut rows) = (memory, Rows::of_partition(&spec, partition));
             let rejected = write::parse(&mut rows, partition, &records, &[cutoff]);
             drop(records);
             let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));

@@ -104,7 +104,7 @@ impl Ingester {
         let _turn = self.rereaders.acquire().await;
         let (mut cursor, partition) = (self.cursor(slot, tail, offsets.start), slot.partition);
         let reread = timeout(REREAD_PATIENCE, async {
-            let mut rows = Rows::with_offsets(&spec);
+            let mut rows = Rows::of_partition(&spec, partition);
             while cursor.position < offsets.end {
                 match cursor.fetch().await {
                     // Each fetch is parsed at once, since events can be far larger than their rows.

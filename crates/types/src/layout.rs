@@ -1,11 +1,12 @@
 //! How raw rows are laid out in files, and what tuning has chosen for a table.
 
-use crate::{Intervals, LayoutId, Summary, TuningNotes};
+use crate::{Intervals, LayoutId, Summary, TuningNotes, sample::Ladder};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// The order of a file's rows, and its indexes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct Layout {
     pub sort_by: Vec<String>,
     pub indexes: Vec<String>,
@@ -59,5 +60,7 @@ pub struct Choices {
     /// Existing files that have rows in these intervals are rewritten in the new layout too.
     pub rewrite: Intervals,
     pub summaries: Vec<Arc<Summary>>,
+    /// Its entries follow the declared ones. They change which sample an estimate reads, but no exact answer.
+    pub samples: Ladder,
     pub notes: TuningNotes,
 }

@@ -9,6 +9,7 @@ pub mod in_flight;
 mod layout;
 pub mod panics;
 mod part;
+pub mod sample;
 pub mod scan;
 mod snapshot;
 mod summary;
@@ -38,3 +39,5 @@ pub use value::Value;
 pub const TIME: &str = "__time";
 /// The hidden column with a streamed row's log offset. Checkpoints and seals have it; compaction drops it.
 pub const OFFSET: &str = "__offset";
+/// The hidden column that decides which samples keep a raw row: see [`sample::Drawer`].
+pub const DRAW: &str = "__draw";

@@ -150,6 +150,25 @@ pub enum Expr {
         #[serde(deserialize_with = "nested")] Box<Expr>,
     ),
     Call(Box<Call>),
+    Sample(Box<SampleCall>),
+}
+
+/// A function that defines a sample. [`crate::sample::Sampling`] builds these.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SampleCall {
+    pub function: SampleFunction,
+    #[serde(deserialize_with = "nested_list")]
+    pub arguments: Vec<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SampleFunction {
+    /// A long: the highest level that keeps a row. The arguments are a number for each scale, and then the row's draw.
+    RowLevel { scales_log2: Vec<i16> },
+    /// A double: how many rows a row stands for at this level. The arguments are a number for each scale.
+    InverseProbability { scales_log2: Vec<i16>, level: u8 },
+    /// A long: the highest level that keeps the value of the one argument, which is a long or a string.
+    ValueLevel,
 }
 
 /// A scalar function of SQL, or a cast. It gives the same result for the same arguments. See [`crate::functions`].
@@ -325,6 +344,10 @@ impl Expr {
                 let arguments = call.arguments.iter().map(expr).collect::<Option<_>>()?;
                 Self::Call(Box::new(Call { name: call.name.clone(), arguments, ..**call }))
             }
+            Self::Sample(call) => {
+                let arguments = call.arguments.iter().map(expr).collect::<Option<_>>()?;
+                Self::Sample(Box::new(SampleCall { function: call.function.clone(), arguments }))
+            }
             Self::ToDouble(inner) => Self::ToDouble(Box::new(expr(inner)?)),
             Self::Arithmetic(left, operator, right) => {
                 Self::Arithmetic(Box::new(expr(left)?), *operator, Box::new(expr(right)?))
@@ -342,6 +365,10 @@ impl Expr {
             Self::Literal(_, kind) => *kind,
             Self::TimeFloor(_) => ColumnType::Timestamp,
             Self::Call(call) => call.kind,
+            Self::Sample(call) => match call.function {
+                SampleFunction::InverseProbability { .. } => ColumnType::Double,
+                SampleFunction::RowLevel { .. } | SampleFunction::ValueLevel => ColumnType::Long,
+            },
             Self::ToDouble(_) => ColumnType::Double,
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
             Self::Arithmetic(..) => ColumnType::Long,
@@ -354,6 +381,7 @@ impl Expr {
         match self {
             Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => false,
             Self::Call(call) => call.can_fail || call.arguments.iter().any(Self::can_fail),
+            Self::Sample(call) => call.arguments.iter().any(Self::can_fail),
             Self::ToDouble(inner) => inner.can_fail(),
             Self::Arithmetic(left, operator, right) => {
                 let divides = matches!(operator, Operator::Divide | Operator::Remainder);
@@ -385,6 +413,7 @@ impl Expr {
         match self {
             Self::Column(_) | Self::TimeFloor(_) | Self::Literal(..) => {}
             Self::Call(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
+            Self::Sample(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
             Self::ToDouble(inner) => inner.walk(visit),
             Self::Arithmetic(left, _, right) => {
                 left.walk(visit);

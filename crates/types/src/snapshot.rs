@@ -2,6 +2,7 @@
 
 use crate::{
     Intervals, Millis, QueryError, TableSpec,
+    sample::{Need, Sampling},
     scan::{Output, Scan},
 };
 use arrow_array::RecordBatch;
@@ -57,6 +58,12 @@ pub trait Snapshot: Send + Sync {
     /// sent is no answer. A long query can read a scan that [`TableScan::is_plain_rows`] in this way too.
     async fn scan_in_shares(&self, _: &TableScan, _: Sender<RecordBatch>) -> Result<(), QueryError> {
         Err(QueryError::TooLarge("the query has too many groups".into()))
+    }
+
+    /// The densest sample that brings an exact scan within about `row_budget` rows read. `None` if the exact scan is
+    /// within it already, or if no sample can serve. It depends on nothing but its arguments and this snapshot's version.
+    async fn sampling(&self, _: &TableScan, _: &Need, _row_budget: u64) -> Result<Option<Sampling>, QueryError> {
+        Ok(None)
     }
 
     /// Lines that say how the scan would be answered or, if this snapshot has run it, how it was.

@@ -2,6 +2,7 @@
 
 use crate::{
     DeclaredSummary, Layout, Millis, Summary, TIME, TuningMode,
+    sample::Ladder,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
@@ -32,6 +33,8 @@ pub struct TableSpec {
     pub indexes: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub summaries: Vec<DeclaredSummary>,
+    #[serde(default, skip_serializing_if = "Ladder::is_empty")]
+    pub samples: Ladder,
     /// How far back existing files are rewritten to get the declared `sort_by` and `indexes`. `None` is all the way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rewrite: Option<Span>,
@@ -183,6 +186,7 @@ impl TableSpec {
         );
         self.validate_dimensions("sort_by", &self.sort_by)?;
         self.validate_dimensions("indexes", &self.indexes)?;
+        self.samples.validate(self)?;
         require!(self.summaries.len() <= Self::MAX_SUMMARIES, "summaries: keep at most {}", Self::MAX_SUMMARIES);
         self.summary_definitions().map(drop)
     }

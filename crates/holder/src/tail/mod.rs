@@ -7,7 +7,7 @@ pub use bundle::{Bundle, BundlePolicy, Bundling, Member, Place};
 pub use inputs::Inputs;
 
 use baton_segment::{Error, Rows, Section, Segment};
-use baton_types::{FileLimits, Intervals, Millis, OFFSET, Offsets, TableSpec};
+use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, TableSpec};
 use std::sync::Arc;
 
 /// Exactly the valid events of `offsets`: what is, or once was, one stretch.
@@ -63,7 +63,7 @@ pub fn limit_output(rows: &mut Rows, batches: &[Arc<Batch>]) {
 /// News of a checkpoint can outrun news of its new column, which must not be dropped.
 pub fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
     let section = &segment.sections()[0];
-    match section.columns().find(|(name, _)| *name != OFFSET && spec.column(name).is_none()) {
+    match section.columns().find(|(name, _)| ![OFFSET, DRAW].contains(name) && spec.column(name).is_none()) {
         Some((name, _)) => Err(Error::Input(format!("this node has not yet heard of the column {name}"))),
         None => Ok(section),
     }

@@ -7,6 +7,7 @@ pub(crate) mod cost;
 mod like;
 mod like_codes;
 pub(crate) mod memo;
+mod sample;
 pub(crate) mod slots;
 pub(crate) mod term;
 pub(crate) mod test;
@@ -15,7 +16,7 @@ use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{
-    Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
+    DRAW, Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
     scan::{Filter, Scan},
 };
 use cost::{RowCost, StepBudget};
@@ -107,6 +108,13 @@ pub(crate) fn find_column<'a>(section: &'a Section, name: &str, kind: Kind) -> R
 pub(crate) fn full_column<'a>(section: &'a Section, name: &str) -> Result<&'a Column> {
     let column = find_column(section, name, Kind::Long)?.filter(|column| !column.has_nulls());
     column.ok_or_else(|| ScanError::Internal(format!("the scan needs {name}, which a file lacks")))
+}
+
+/// A row without a draw would be in no sample, and estimates would silently leave it out.
+fn draw_column(section: &Section) -> Result<&Column> {
+    let column = find_column(section, DRAW, Kind::Long)?.filter(|column| !column.has_nulls());
+    let why = "some of these rows were written by a version without samples; ask exactly, or load them again";
+    column.ok_or_else(|| ScanError::Invalid(why.into()))
 }
 
 pub(crate) fn time_column(section: &Section) -> Result<&Column> {

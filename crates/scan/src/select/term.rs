@@ -6,8 +6,9 @@ use super::{
     batch::Batch,
     call::BoundCall,
     cost::RowCost,
-    find_column,
+    draw_column, find_column,
     memo::Memoized,
+    sample::BoundSampleCall,
     test::Test,
     time_column,
 };
@@ -19,7 +20,7 @@ use crate::{
 };
 use baton_segment::{BLOCK, Column, Mask};
 use baton_types::{
-    ColumnType, Grain, Interval, TIME,
+    ColumnType, DRAW, Grain, Interval, TIME,
     scan::{Expr, Operator},
 };
 
@@ -35,6 +36,7 @@ pub(crate) enum Term<'a> {
     Earlier(&'a Frame, usize),
     TimeFloor(&'a Column, &'a Grain),
     Call(Box<BoundCall<'a>>),
+    Sample(Box<BoundSampleCall<'a>>),
     Memoized(Box<Memoized<'a>>),
     ToDouble(Box<Self>),
     Linear(Linear<'a>),
@@ -52,6 +54,7 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
     match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
         Expr::ToDouble(inner) => can_fail(inner),
+        Expr::Sample(call) => call.arguments.iter().any(can_fail),
         Expr::Arithmetic(..) | Expr::Case(..) | Expr::Call(_) => true,
     }
 }
@@ -73,6 +76,7 @@ impl<'a> Term<'a> {
             }
             Expr::Column(column) => match columns {
                 Columns::Frame(frame) => Self::Earlier(frame, frame.position(column)?),
+                Columns::Section(section) if column.name == DRAW => Self::Column(draw_column(section)?),
                 Columns::Section(section) => match find_column(section, &column.name, column.kind.into())? {
                     Some(found) => Self::Column(found),
                     None => Self::Constant(Cell::Null, column.kind),
@@ -84,6 +88,12 @@ impl<'a> Term<'a> {
                 Self::TimeFloor(time_column(columns.section().ok_or_else(timeless)?)?, grain)
             }
             Expr::Call(call) => Memoized::wrap(Self::Call(Box::new(BoundCall::bind(call, columns)?)), expr, columns)?,
+            Expr::Sample(call) => {
+                let term = Self::Sample(Box::new(BoundSampleCall::bind(call, columns)?));
+                // Hashing a string costs more than looking its result up, but no function of numbers does.
+                let has_text = call.arguments.iter().any(|it| it.kind() == ColumnType::String);
+                if has_text { Memoized::wrap(term, expr, columns)? } else { term }
+            }
             Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, columns)?)),
             Expr::Arithmetic(left, operator, right) => {
                 same_kind(left, right)?;
@@ -118,6 +128,7 @@ impl<'a> Term<'a> {
             Self::Case(branches, _) => branches.iter().map(|(_, then)| then.longest()).max().unwrap_or(0),
             Self::Constant(..)
             | Self::TimeFloor(..)
+            | Self::Sample(_)
             | Self::ToDouble(_)
             | Self::Linear(_)
             | Self::Arithmetic { .. } => 0,
@@ -133,6 +144,7 @@ impl<'a> Term<'a> {
             Self::TimeFloor(_, grain) if grain.zone.is_some() => cost.add(ZONED_TIME_NANOS, 0),
             Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
             Self::Call(call) => call.add_cost(cost),
+            Self::Sample(call) => call.add_cost(cost),
             Self::Memoized(memoized) => memoized.add_cost(cost),
             Self::Linear(_) => {}
             Self::ToDouble(inner) => inner.add_cost(cost),
@@ -160,6 +172,7 @@ impl<'a> Term<'a> {
             }
             Self::Linear(linear) => linear.eval(batch, to),
             Self::Call(call) => call.eval(batch, to)?,
+            Self::Sample(call) => call.eval(batch, to)?,
             Self::Memoized(memoized) => memoized.eval(batch, to)?,
             Self::Column(column) => batch.values(column, to),
             Self::Earlier(frame, position) => frame.values(*position, batch, to)?,

@@ -18,7 +18,7 @@ use crate::{
 use arrow_array::{ArrayRef, BinaryArray, RecordBatch};
 use baton_segment::{Field, Kind, MAX_SECTION_ROWS, Rows, Section, SummaryWriter};
 use baton_types::{
-    Column, ColumnType, Level, QueryError, Summary, SummaryId, SummaryShape, TIME,
+    Column, ColumnType, DRAW, Level, QueryError, Summary, SummaryId, SummaryShape, TIME,
     scan::{Aggregate, Expr, Function, Output, Scan},
 };
 use std::sync::Arc;
@@ -74,7 +74,7 @@ pub fn answers(summary: &Summary, scan: &Scan) -> bool {
     let mut has_columns = true;
     match &summary.shape {
         SummaryShape::Copy { columns, .. } => {
-            let is_kept = |column: &Column| column.name == TIME || columns.contains(column);
+            let is_kept = |column: &Column| column.name == TIME || column.name == DRAW || columns.contains(column);
             scan.for_each_input(&mut |input| has_columns &= input.as_column().is_none_or(is_kept));
             has_columns && scan.filter.implies(&summary.filter)
         }

@@ -5,7 +5,8 @@ use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch,
 use baton_scan::Input;
 use baton_segment::{Rows, Split};
 use baton_types::{
-    Column, ColumnType, Grain, Hidden, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
+    Column, ColumnType, DRAW, Grain, Hidden, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
+    sample::{Drawer, Method, Sampling, Weight},
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, Period},
 };
@@ -93,8 +94,12 @@ impl Draw {
                 row.insert(name, if self.below(100) < nulls { Value::Null } else { self.value(name) });
             }
             row.insert(OFFSET, Value::Long(offset));
+            row.insert(DRAW, Value::Long(Drawer::of_seed(most as u64).draw(offset as u64)));
         }
-        let arrays = COLUMNS.into_iter().chain([(OFFSET, ColumnType::Long)]).map(|it| (it.0, array(&rows, it)));
+        let arrays = COLUMNS
+            .into_iter()
+            .chain([OFFSET, DRAW].map(|name| (name, ColumnType::Long)))
+            .map(|it| (it.0, array(&rows, it)));
         let mut writer = Rows::with_offsets(spec);
         writer.push_batch(&RecordBatch::try_from_iter(arrays).unwrap()).unwrap();
         (Input::whole(writer.write(&Split::default()).unwrap().remove(0), 0), rows)
@@ -119,6 +124,18 @@ impl Draw {
             filter: if draw.below(3) == 0 { Filter::TRUE } else { draw.filter(0) },
         });
         input
+    }
+
+    pub fn sampling(&mut self) -> Sampling {
+        let column = |name| self.columns.iter().find(|it| it.name == name).unwrap().clone();
+        let (hashable, numbers) =
+            (["name", "small", "large"].map(column), ["small", "large", "price", "ratio"].map(column));
+        let weight = |draw: &mut Self| Weight { column: draw.pick(&numbers), scale_log2: draw.pick(&[-2, 0, 3, 36]) };
+        let method = match self.below(3) {
+            0 => Method::Values { column: self.pick(&hashable) },
+            _ => Method::Rows { weights: self.several(3, weight) },
+        };
+        Sampling { method, level: self.pick(&[3, 3, 6]) }
     }
 
     pub fn winners_by(&mut self, column: usize) -> Top {

@@ -12,7 +12,7 @@ use baton_scan::{Input, Limits, Partial, Pool, ScanError, run_here, summary, vis
 use baton_segment::SummaryWriter;
 use baton_types::{
     Interval, Intervals, Level, OFFSET, Offset, QueryError, Summary, TIME, TableSpec, Value,
-    scan::{Expr, Function, Order, Output, Scan, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
 };
 use draw::Draw;
 use reference::{Failure, Row, long, number};
@@ -116,6 +116,26 @@ fn assert_same_estimates(scan: &Scan, results: [Option<Vec<Vec<Value>>>; 2]) {
 
 fn files(draw: &mut Draw, spec: &TableSpec) -> Vec<(Input, Vec<Row>)> {
     [3, 200, 2_500, 5_000].map(|most| draw.file(spec, most)).into()
+}
+
+#[test]
+fn sampled_scans_agree_with_the_reference() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let files = files(&mut draw, &spec);
+        let inputs: Vec<_> = files.iter().map(|(input, _)| input.clone()).collect();
+        let rows: Vec<_> = files.iter().flat_map(|(_, rows)| rows).collect();
+        for _ in 0..10 {
+            let (sampling, mut scan) = (draw.sampling(), draw.scan_of_plain_columns());
+            scan.filter = Filter::All(vec![scan.filter, sampling.filter()]);
+            if let Output::Groups { aggregates, .. } = &mut scan.output {
+                let function = Function::Sum(sampling.inverse_probability());
+                aggregates.push(Aggregate { function, filter: Filter::TRUE });
+            }
+            check(seed, &scan, &rows, run_apart(&mut draw, &scan, &inputs));
+        }
+    });
 }
 
 #[test]

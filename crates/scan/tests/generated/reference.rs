@@ -1,7 +1,8 @@
 //! What a scan means, one row at a time.
 
 use baton_types::{
-    ColumnType, TIME, Value,
+    ColumnType, TIME, Value, sample,
+    scan::SampleFunction,
     scan::{Aggregate, Expr, Filter, Function, Operator, Output, Scan, Top},
 };
 use std::{
@@ -45,6 +46,10 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
         Expr::Literal(value, _) => value.clone(),
         Expr::TimeFloor(grain) => Value::Long(grain.floor(long(row, TIME))),
         Expr::Call(_) => unreachable!("the tests of SQL draw calls, since the functions are there"),
+        Expr::Sample(call) => {
+            let arguments = call.arguments.iter().map(|it| value(it, row)).collect::<Result<Vec<_>, _>>()?;
+            sample_function(&call.function, &arguments)
+        }
         Expr::ToDouble(inner) => match value(inner, row)? {
             Value::Null => Value::Null,
             long => double(number(&long)),
@@ -67,6 +72,24 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
             value(otherwise, row)?
         }
     })
+}
+
+fn sample_function(function: &SampleFunction, arguments: &[Value]) -> Value {
+    let weight = |scales_log2: &[i16]| {
+        let present = arguments.iter().zip(scales_log2).filter(|(value, _)| **value != Value::Null);
+        present.map(|(value, scale_log2)| sample::weight_of(number(value), *scale_log2)).max().unwrap_or(0)
+    };
+    match (function, arguments.last()) {
+        (SampleFunction::RowLevel { scales_log2 }, Some(Value::Long(draw))) => {
+            Value::Long(sample::level_of_row(*draw, weight(scales_log2)))
+        }
+        (SampleFunction::InverseProbability { scales_log2, level }, _) => {
+            double(sample::inverse_probability(*level, weight(scales_log2)))
+        }
+        (SampleFunction::ValueLevel, Some(Value::Long(value))) => Value::Long(sample::level_of_long(*value)),
+        (SampleFunction::ValueLevel, Some(Value::String(text))) => Value::Long(sample::level_of_text(text.as_bytes())),
+        _ => Value::Null,
+    }
 }
 
 pub const OPERATORS: [Operator; 5] =

@@ -75,6 +75,13 @@ impl Segment {
         &self.0.sections
     }
 
+    /// Its footer, and the bytes that the footer's extents count from.
+    pub(crate) fn footer_and_body(&self) -> (Footer, &[u8]) {
+        let sections = self.sections().iter().map(|section| (*section.entry).clone()).collect();
+        let body = self.sections().first().map_or(&[][..], |it| &it.body.bytes[..it.body.bytes.len() - SLACK]);
+        (Footer { holds: self.0.holds.clone(), sections }, body)
+    }
+
     /// The same file, for a reader that must not be misled by bytes that change under it. Each column is copied into
     /// memory when it is first asked for, and the copy is checked. The copies are freed with the view.
     pub fn private_view(&self) -> Self {

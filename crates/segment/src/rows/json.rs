@@ -6,7 +6,7 @@ use super::{
     words::Head,
 };
 use crate::{Error, Kind, Result};
-use baton_types::{Millis, OFFSET, Offset, TIME, TableSpec};
+use baton_types::{DRAW, Millis, OFFSET, Offset, TIME, TableSpec, sample::Drawer};
 
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// How deep the fields that are ignored may nest.
@@ -18,6 +18,8 @@ pub(super) struct Parser {
     time: Option<usize>,
     time_field: String,
     offset: Option<usize>,
+    draw: Option<usize>,
+    pub drawer: Option<Drawer>,
     /// By position in the record. Producers rarely change their order, so names are rarely parsed or looked up.
     leads: Vec<Lead>,
     /// The current record's values, by field.
@@ -48,6 +50,8 @@ impl Rows {
             return Ok(false);
         }
         parser.values.extend(parser.offset.map(|field| (field, Cell::Number(offset.0 as i64))));
+        let draw = parser.draw.zip(parser.drawer);
+        parser.values.extend(draw.map(|(field, drawer)| (field, Cell::Number(drawer.draw(offset.0)))));
         for (field, value) in &parser.values {
             let cells = &mut self.cells[*field];
             cells.seek(&mut self.gaps[*field], self.own_rows);
@@ -68,13 +72,15 @@ impl Rows {
 impl Parser {
     pub fn new(fields: &[Field], time_field: &str) -> Self {
         let position = |name| fields.iter().position(|field| field.name == name && field.kind == Kind::Long);
-        let settable = fields.iter().zip(0..).filter(|(field, _)| field.name != OFFSET);
+        let settable = fields.iter().zip(0..).filter(|(field, _)| field.name != OFFSET && field.name != DRAW);
         let name = |field: &Field| if field.name == TIME { time_field } else { &field.name }.as_bytes().into();
         Self {
             positions: settable.map(|(field, i)| (name(field), i)).collect(),
             time: position(TIME),
             time_field: time_field.into(),
             offset: position(OFFSET),
+            draw: position(DRAW),
+            drawer: None,
             leads: Vec::new(),
             values: Vec::new(),
             unescaped: Vec::new(),

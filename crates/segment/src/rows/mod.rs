@@ -10,7 +10,7 @@ pub use json::MAX_RECORD_BYTES;
 pub(crate) use load::{Keys, Loaded};
 
 use crate::{Compression, Error, Kind, Result, Segment};
-use baton_types::{OFFSET, TIME, TableSpec};
+use baton_types::{DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
 use std::ops::Range;
 use words::Words;
 
@@ -86,7 +86,8 @@ enum Cells {
 }
 
 impl Rows {
-    /// For a table's raw rows, without `__offset`.
+    /// For a table's raw rows, without `__offset`. Those from other files keep their draws, and the others have none:
+    /// see [`Segment::with_draws`].
     pub fn new(spec: &TableSpec) -> Self {
         Self::of_table(spec, None)
     }
@@ -96,6 +97,13 @@ impl Rows {
         Self::of_table(spec, Some(Field { name: OFFSET.to_owned(), kind: Kind::Long }))
     }
 
+    /// For the events of one partition, each with its offset and the draw that follows from that.
+    pub fn of_partition(spec: &TableSpec, partition: Partition) -> Self {
+        let mut rows = Self::with_offsets(spec);
+        rows.parser.drawer = Some(Drawer::of_partition(&spec.name, partition));
+        rows
+    }
+
     /// For a table's raw rows from other files, each with the number of the push that brought it, as [`LABEL`].
     pub fn with_labels(spec: &TableSpec) -> Self {
         Self::of_table(spec, Some(Field { name: LABEL.to_owned(), kind: Kind::Long }))
@@ -103,9 +111,10 @@ impl Rows {
 
     fn of_table(spec: &TableSpec, hidden: Option<Field>) -> Self {
         let fields = spec.columns.iter().map(|it| Field { name: it.name.clone(), kind: it.kind.into() });
-        // Only the files of a partition's tail have a hidden column, and compaction soon replaces those.
+        // Only the files of a partition's tail have offsets or labels, and compaction soon replaces those.
         let compression = if hidden.is_some() { Compression::Light } else { Compression::Full };
-        let rows = Self::of_fields(fields.chain(hidden).collect(), spec.field_of(TIME));
+        let draw = Field { name: DRAW.to_owned(), kind: Kind::Long };
+        let rows = Self::of_fields(fields.chain([draw]).chain(hidden).collect(), spec.field_of(TIME));
         Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), compression, ..rows }
     }
 

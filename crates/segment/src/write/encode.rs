@@ -6,6 +6,7 @@ use crate::{
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent},
     rows::{Keys, Loaded},
 };
+use baton_types::{DRAW, sample::Drawer};
 
 /// Appends the values of `rows` to the file, unless all are null.
 pub fn column(
@@ -49,7 +50,7 @@ pub fn column(
     let blocks = file.extent(|to| {
         if constant.is_none() {
             let writer = BlockWriter::new(compression, field.kind == Kind::Double && decimals.is_none());
-            head_checksum = write_blocks(writer, &keys, valid.as_deref(), to);
+            head_checksum = write_blocks(writer, keys.chunks(BLOCK), valid.as_deref(), to);
         }
     });
     let indexed = indexed && constant.is_none() && keys.len() >= index::LEAST_ROWS;
@@ -69,6 +70,26 @@ pub fn column(
         bloom_filter,
         expanded_bytes,
     })
+}
+
+/// Appends the draws of so many rows to the file. It holds a block of them at a time, since a tiny file can have
+/// millions of rows.
+pub fn draws(drawer: Drawer, rows: usize, file: &mut File) -> ColumnEntry {
+    let block = |first: usize| Vec::from_iter((first..rows.min(first + BLOCK)).map(|row| drawer.draw(row as u64)));
+    let (writer, mut head_checksum) = (BlockWriter::new(Compression::Full, false), None);
+    let blocks = file.extent(|to| head_checksum = write_blocks(writer, (0..rows).step_by(BLOCK).map(block), None, to));
+    ColumnEntry {
+        name: DRAW.to_owned(),
+        kind: Kind::Long,
+        decimals: None,
+        constant: None,
+        blocks,
+        head_checksum,
+        dictionary: None,
+        index: None,
+        bloom_filter: None,
+        expanded_bytes: 0,
+    }
 }
 
 fn write_bloom_filter(mut keys: Vec<i64>, valid: Option<&[bool]>, file: &mut File) -> Option<Extent> {
@@ -96,13 +117,19 @@ fn renumber(codes: &mut [i64], distinct: usize) -> Vec<u32> {
 }
 
 /// Returns the checksum of the head, if the column is long enough to have pages.
-fn write_blocks(mut writer: BlockWriter, keys: &[i64], valid: Option<&[bool]>, to: &mut Vec<u8>) -> Option<u64> {
-    let (start, blocks) = (to.len(), keys.len().div_ceil(BLOCK));
+fn write_blocks(
+    mut writer: BlockWriter,
+    keys_by_block: impl ExactSizeIterator<Item = impl AsRef<[i64]>>,
+    valid: Option<&[bool]>,
+    to: &mut Vec<u8>,
+) -> Option<u64> {
+    let (start, blocks) = (to.len(), keys_by_block.len());
     let has_pages = blocks >= format::LEAST_PAGED_BLOCKS;
     let head_bytes = if has_pages { format::head_bytes(blocks) } else { blocks * BlockEntry::BYTES };
     to.resize(start + head_bytes, 0);
     let mut page_start = to.len();
-    for (i, keys) in keys.chunks(BLOCK).enumerate() {
+    for (i, keys) in keys_by_block.enumerate() {
+        let keys = keys.as_ref();
         let at = (to.len() - start) as u32;
         let valid = valid.map(|valid| Mask::of(&valid[i * BLOCK..][..keys.len()], |valid| valid));
         let entry = writer.write(keys, valid.filter(|valid| *valid != Mask::first(keys.len())).as_ref(), to);

@@ -13,7 +13,7 @@ use crate::{
     format::{self, ColumnEntry, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
-use baton_types::{Intervals, Layout, Level, Summary};
+use baton_types::{DRAW, Intervals, Layout, Level, Summary, sample::Drawer};
 use bytes::Bytes;
 use sort::Sorter;
 use std::{ops::Range, sync::Arc};
@@ -77,6 +77,26 @@ impl Rows {
         }
         files.iter_mut().zip(sections).for_each(|(file, section)| file.sections.push(section));
         Ok(())
+    }
+}
+
+impl Segment {
+    /// This file of raw rows with a draw for each, by its position. The other columns keep their bytes.
+    pub fn with_draws(&self, drawer: Drawer) -> Result<Self> {
+        let (Footer { holds, sections }, body) = self.footer_and_body();
+        let (Holds::Rows(_), Ok([mut section])) = (&holds, <[_; 1]>::try_from(sections)) else {
+            return Err(Error::Input("it holds no raw rows".into()));
+        };
+        let Err(position) = section.columns.binary_search_by(|it| it.name.as_str().cmp(DRAW)) else {
+            return Err(Error::Input(format!("it has a column {DRAW}, which only Baton may write")));
+        };
+        let rows = section.rows as usize;
+        // A draw takes less than two bits.
+        let mut file = File::with_capacity(self.bytes().len() + rows / 4);
+        file.bytes.extend_from_slice(body);
+        section.columns.insert(position, encode::draws(drawer, rows, &mut file));
+        file.sections.push(section);
+        file.finish(holds)
     }
 }
 

@@ -4,7 +4,8 @@ use crate::model::{self, Row, for_seeds, time};
 use arrow_array::{ArrayRef, BinaryArray, Float64Array, Int64Array, RecordBatch};
 use baton_segment::{Error, Rows, Segment, Split, SummaryWriter};
 use baton_types::{
-    Content, FileId, Interval, Intervals, Level, OFFSET, Offset, PartFile, Summary, TIME, Value,
+    Content, DRAW, FileId, Interval, Intervals, Level, OFFSET, Offset, PartFile, Partition, Summary, TIME, Value,
+    sample::Drawer,
     scan::Filter,
     time::{DAY, SECOND},
 };
@@ -123,6 +124,38 @@ fn offsets_are_kept_until_they_are_dropped() {
     let mut rows = Rows::new(&spec);
     rows.push_section(&file, 0, None).unwrap();
     assert!(rows.write(&Split::default()).unwrap()[0].sections()[0].column(OFFSET).unwrap().is_none());
+}
+
+fn draws(file: &Segment) -> Vec<i64> {
+    let section = &file.sections()[0];
+    (0..section.rows()).map(|row| section.column(DRAW).unwrap().unwrap().get(row).unwrap()).collect()
+}
+
+#[test]
+fn an_event_draws_by_its_offset_and_keeps_its_draw_when_it_is_rewritten() {
+    let spec = model::spec(&[]);
+    let mut rows = Rows::of_partition(&spec, Partition(2));
+    for time in 0..200 {
+        rows.push_json(format!(r#"{{"__time": {time}, "__draw": 30}}"#).as_bytes(), Offset(7 * time)).unwrap();
+    }
+    let mut rewritten = Rows::new(&spec);
+    rewritten.push_section(&rows.write(&Split::default()).unwrap()[0], 0, None).unwrap();
+    let drawer = Drawer::of_partition(&spec.name, Partition(2));
+    let expected: Vec<_> = (0..200).map(|time| drawer.draw(7 * time)).collect();
+    assert_eq!(draws(&rewritten.write(&Split::default()).unwrap()[0]), expected);
+}
+
+#[test]
+fn a_loaded_file_gets_its_draws_once_and_for_less_than_two_bits_a_row() {
+    const ROWS: i64 = 100_000;
+    let (spec, drawer) = (model::spec(&[]), Drawer::of_seed(5));
+    let plain = model::write(&spec, &at_times(0..ROWS));
+    let drawn = plain.with_draws(drawer).unwrap();
+    drawn.verify().unwrap();
+    assert_eq!(model::read(&spec, &drawn), model::read(&spec, &plain));
+    assert_eq!(draws(&drawn), (0..ROWS as u64).map(|row| drawer.draw(row)).collect::<Vec<_>>());
+    assert!(drawn.bytes().len() - plain.bytes().len() < ROWS as usize / 4);
+    assert!(matches!(drawn.with_draws(drawer), Err(Error::Input(_))));
 }
 
 #[test]

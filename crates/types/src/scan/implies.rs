@@ -1,7 +1,7 @@
 //! Whether one filter passes only rows that another passes.
 
 use super::{Expr, Filter};
-use crate::Value;
+use crate::{Value, sample::is_weighted_level_of};
 use std::ops::{Bound, RangeBounds};
 
 impl Filter {
@@ -21,6 +21,11 @@ impl Filter {
             }
             (Self::In(value, list), Self::Range(same, from, to)) => {
                 value == same && list.iter().all(|it| (from.as_ref(), to.as_ref()).contains(it))
+            }
+            (Self::Range(draw, from, _), Self::Range(level, outer_from, Bound::Unbounded))
+                if is_weighted_level_of(level, draw) =>
+            {
+                is_inside(from, outer_from, Value::gt)
             }
             (Self::Range(value, from, to), Self::Range(same, outer_from, outer_to)) => {
                 value == same && is_inside(from, outer_from, Value::gt) && is_inside(to, outer_to, Value::lt)

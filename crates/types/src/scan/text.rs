@@ -1,6 +1,6 @@
 //! Expressions, filters and aggregates as text: briefly for people, or as [`Sql`] for a table file.
 
-use super::{Aggregate, Call, Expr, Filter, Function};
+use super::{Aggregate, Call, Expr, Filter, Function, SampleFunction};
 use crate::{ColumnType, Grain, Span, Value, time, time::Period};
 use std::{fmt, ops::Bound};
 
@@ -107,6 +107,13 @@ impl Style {
             Expr::Literal(value, kind) => self.literal(value, *kind),
             Expr::TimeFloor(grain) => self.time_floor(grain),
             Expr::Call(call) => self.call(call),
+            Expr::Sample(call) => {
+                let name = match call.function {
+                    SampleFunction::RowLevel { .. } | SampleFunction::ValueLevel => "SAMPLE_LEVEL",
+                    SampleFunction::InverseProbability { .. } => "INVERSE_PROBABILITY",
+                };
+                format!("{name}({})", join(call.arguments.iter().map(expr), ", "))
+            }
             Expr::ToDouble(long) if self == Self::Sql => format!("CAST({} AS DOUBLE)", expr(long)),
             Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
             Expr::Arithmetic(left, operator, right) => {

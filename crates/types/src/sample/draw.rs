@@ -1,0 +1,57 @@
+//! The random numbers that decide which samples keep a row. docs/samples.md specifies them, so they must never change.
+
+use super::FIRST_LEVEL;
+use crate::{Column, ColumnType, DRAW, Partition};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Sets the hashes of sampled values apart from those that sketches of distinct values use.
+const VALUE_SEED: u64 = 0x7361_6d70_6c65;
+
+pub fn draw_column() -> Column {
+    Column { name: DRAW.to_owned(), kind: ColumnType::Long }
+}
+
+/// The output of the generator SplitMix64 at `position`, counted from 0, when it starts at `seed`.
+#[inline(always)]
+fn split_mix(seed: u64, position: u64) -> u64 {
+    let state = seed.wrapping_add(position.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let mixed = (state ^ (state >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ (mixed >> 31)
+}
+
+/// Gives each row of one partition, or of one loaded file, its draw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Drawer {
+    seed: u64,
+}
+
+impl Drawer {
+    pub fn of_seed(seed: u64) -> Self {
+        Self { seed }
+    }
+
+    /// Rows are numbered by their offsets, so a checkpoint that is built again from the log has the same draws.
+    pub fn of_partition(table: &str, partition: Partition) -> Self {
+        Self::of_seed(split_mix(xxh3_64(table.as_bytes()), partition.0.into()))
+    }
+
+    /// At least `k` with the probability 2^-k, for `k` from [`FIRST_LEVEL`] up. A lower draw is 0.
+    #[inline(always)]
+    pub fn draw(self, row: u64) -> i64 {
+        let zeros = split_mix(self.seed, row).leading_zeros();
+        if zeros < FIRST_LEVEL.into() { 0 } else { zeros.into() }
+    }
+}
+
+/// The highest level at which a sample of values keeps this one.
+#[inline(always)]
+pub fn level_of_long(value: i64) -> i64 {
+    split_mix(VALUE_SEED, value as u64).leading_zeros().into()
+}
+
+/// Likewise, for the UTF-8 bytes of a string.
+#[inline]
+pub fn level_of_text(value: &[u8]) -> i64 {
+    xxh3_64_with_seed(value, VALUE_SEED).leading_zeros().into()
+}
