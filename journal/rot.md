@@ -37,10 +37,25 @@ Letting a check expire would make the next query pay for whole columns, though i
 *afterwards*, off the queries' path: every 2 s, it compares the columns that scans have used since the last time with their
 checksums. It pauses for longer when that would take over about 1% of its threads, which it takes to be 100 MB a second each.
 
-A wrong answer can thus be given for some seconds, but is then noticed. The server replaces its copy and sends a new mark in its
-heartbeat. The coordinator passes that on to the brokers, which stop trusting every partial that they cached before. Finding only
-the partials that read the file would need each to remember its files, which they are designed not to. Rot is rare enough for one
-cold start of the caches.
+A wrong answer can thus be given for some seconds, but is then noticed, and the server replaces its copy.
 
-**Still open.** If the server dies between a scan and its recheck, or the bits flip back in that time, nobody notices. No cached
-partial is therefore used for more than a day. An ingester's tail is in memory, and queries trust it; its seals do not.
+## Caches: believe only what was confirmed
+
+At first a server that found rot sent a new mark in its heartbeat, and all brokers dropped all their partials. That took silence for good
+news. A server that died between a scan and its recheck, as one with a failing disk well may, left a wrong partial cached for a day.
+
+| Option | Why or why not |
+|---|---|
+| Drop all partials whenever a server dies | Every kill would start the caches cold, just when the cluster is short of a server |
+| Cache a partial only after its recheck | Queries that arrive together would no longer share their work |
+| **Use it at once, and drop it unless the recheck confirms it** | Chosen. A death costs only what that server read in its last 2 s |
+
+Each reply names the round of rechecks that will cover it. A broker asks for each round's outcome once, which is one small request for each
+busy server and 2 s, and a partial holds on to the outcomes that it still waits for (`broker/src/rechecks.rs`). It need not remember its files.
+The mark in the heartbeats is gone, and with it the cold start of all caches after rot.
+
+Writing down what a confirmation promises showed a second gap. A round cleared a column's "used" flag even while a long scan was still
+reading it, so what that scan read afterwards was never checked. The flag now stays for as long as the file has a scan.
+
+**Still open.** Bits that flip back before the recheck leave nothing to find, and only a check at each read, at the cost above, would see them.
+No cached partial is therefore used for more than a day. An ingester's tail is in memory, and queries trust it; its seals do not.

@@ -9,6 +9,7 @@ use crate::{
     memory::{OwnedReservation, Reservation},
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
+    rechecks::Probation,
     route::{Errand, Target, mix, route},
     rows_gone,
     shapes::ShapeKind,
@@ -352,7 +353,7 @@ impl<'a> Round<'_, 'a> {
                 }
             }
         };
-        let Scanned { produced, declined, read, .. } = match reply {
+        let Scanned { produced, declined, read, recheck, .. } = match reply {
             Ok(scanned) => scanned,
             // A node that has become slow falls behind while the others have room.
             Err(CallError::Query(QueryError::Overloaded(why))) if is_easily_repeated(&errands) => {
@@ -365,7 +366,8 @@ impl<'a> Round<'_, 'a> {
             Err(error) => return elsewhere(&error.to_string()).await,
         };
         self.reader.trace.lock().answered(target.node, read);
-        let replies = self.reader.accept(target.node, &peer, produced, self.grouping())?;
+        let mut replies = self.reader.accept(target.node, &peer, produced, self.grouping())?;
+        replies.probation = self.reader.broker.rechecks.probation(&peer.address, recheck);
         let mine = Gathered { replies, lost: Vec::new() };
         if declined.is_empty() {
             return Ok(mine);
@@ -488,20 +490,22 @@ fn is_final(error: &CallError) -> bool {
 pub(crate) struct Replies {
     partials: Vec<Bytes>,
     runs: Vec<KeptRuns>,
+    pub probation: Probation,
 }
 
 impl Replies {
     pub fn of_partial(encoded: Bytes) -> Self {
-        Self { partials: vec![encoded], runs: Vec::new() }
+        Self { partials: vec![encoded], ..Self::default() }
     }
 
     pub fn of_runs(runs: KeptRuns) -> Self {
-        Self { partials: Vec::new(), runs: vec![runs] }
+        Self { runs: vec![runs], ..Self::default() }
     }
 
     pub fn with(mut self, other: Self) -> Self {
         self.partials.extend(other.partials);
         self.runs.extend(other.runs);
+        self.probation = self.probation.with(&other.probation);
         self
     }
 

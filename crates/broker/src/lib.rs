@@ -15,6 +15,7 @@ mod peers;
 mod pinned;
 mod probe;
 mod quarantine;
+mod rechecks;
 mod reuse;
 mod rounds;
 mod route;
@@ -166,6 +167,7 @@ pub struct Broker {
     leader: Arc<Leader>,
     deep: Arc<dyn Store>,
     peers: Peers,
+    rechecks: rechecks::Rechecks,
     windows: Windows,
     merging: Arc<memory::MergeMemory>,
     quarantine: quarantine::Quarantine,
@@ -193,6 +195,7 @@ impl Broker {
         let name = config.node.name.clone();
         let broker = Arc::new(Self {
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
+            rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
             peers: Peers::new(env.clone(), transport),
             uploads: Budget::new(config.upload_bytes),
             windows: Windows::new(config.cache_bytes, config.tending, env.random()),

@@ -71,22 +71,12 @@ pub struct Members {
     clock: Duration,
     moved: Instant,
     heard: BTreeMap<String, Heard>,
-    /// The sum of all the different marks that servers have reported.
-    pub rot_mark: u64,
     pub(crate) sealers: Sealers,
 }
 
 impl Members {
     pub fn new(own_name: String, grace: Duration, now: Instant) -> Self {
-        Self {
-            own_name,
-            grace,
-            clock: Duration::ZERO,
-            moved: now,
-            heard: BTreeMap::new(),
-            rot_mark: 0,
-            sealers: Sealers::default(),
-        }
+        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard: BTreeMap::new(), sealers: Sealers::default() }
     }
 
     pub fn hear(&mut self, beat: Heartbeat, now: Instant) -> Result<(), String> {
@@ -113,9 +103,6 @@ impl Members {
                 (clock, 0)
             }
         };
-        if self.heard.get(&name).is_none_or(|last| last.beat.report.rot_mark != beat.report.rot_mark) {
-            self.rot_mark = self.rot_mark.wrapping_add(beat.report.rot_mark);
-        }
         self.sealers.hear(&beat);
         self.heard.insert(name, Heard { beat: Arc::new(beat), when: now, at: clock, since, flaps });
         Ok(())

@@ -265,13 +265,7 @@ impl Term {
         let is_broker = catalog.node(name).is_some_and(|(_, node)| node.role == Role::Broker);
         let servers = if is_broker { self.members(Role::Server) } else { Vec::new() };
         let file_bytes = self.config.policy.fitted_to(&servers).file.bytes;
-        Ok(Welcome {
-            epoch: self.epoch,
-            version: catalog.version,
-            caught_up,
-            file_bytes,
-            rot_mark: self.members.lock().rot_mark,
-        })
+        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up, file_bytes })
     }
 
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {

@@ -3,7 +3,7 @@
 use crate::Exchange;
 use baton_scan::{Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
-use baton_wire::{CallError, RowsRead, RunScan, Scanned};
+use baton_wire::{CallError, RecheckId, RowsRead, RunScan, Scanned};
 use bytes::Bytes;
 use metrics::counter;
 use std::sync::Arc;
@@ -69,8 +69,8 @@ impl Answer {
         self.partial = Some(partial);
     }
 
-    /// The encoded reply.
-    pub async fn finish(self, exchange: &Arc<Exchange>) -> Result<Bytes, CallError> {
+    /// The encoded reply. See [`Scanned::recheck`].
+    pub async fn finish(self, exchange: &Arc<Exchange>, recheck: Option<RecheckId>) -> Result<Bytes, CallError> {
         let Self { query, scan, asked, limits, partial, stats, mut declined, .. } = self;
         let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
@@ -79,7 +79,13 @@ impl Answer {
         let Stats { raw, summarised, indexed, selected, cpu, .. } = stats;
         let read = RowsRead { raw, summarised, indexed, selected, cpu_us: cpu.as_micros() as u64 };
         exchange
-            .reply::<RunScan>(partial, limits.grouping, move |produced| Scanned { produced, covered, declined, read })
+            .reply::<RunScan>(partial, limits.grouping, move |produced| Scanned {
+                produced,
+                covered,
+                declined,
+                read,
+                recheck,
+            })
             .await
     }
 }

@@ -29,7 +29,7 @@ impl Ingester {
         }
         let scanned = answer.scan(&self.pool, inputs.finish()).await.map_err(refusal)?;
         answer.add(&*self.env, scanned).await;
-        answer.finish(&self.exchange).await
+        answer.finish(&self.exchange, None).await
     }
 
     async fn find<'a>(

@@ -47,7 +47,6 @@ impl Transport for Rig {
                     version,
                     caught_up: true,
                     file_bytes: u64::MAX,
-                    rot_mark: 0,
                 });
             }
             (_, Request::WatchTails(_)) => {

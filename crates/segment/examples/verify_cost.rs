@@ -49,7 +49,7 @@ fn main() {
             total
         };
         let (plain, verified) = (time(|| sum(false)), time(|| sum(true)));
-        let recheck = time(|| (column(), segment.recheck()));
+        let recheck = time(|| (column(), segment.recheck(|| false)));
         let copy = time(|| segment.private_view().sections()[0].column("v").is_ok());
         println!("{bits:>4} {plain:.3} {verified:.3} {recheck:.3} {copy:.3}");
     }

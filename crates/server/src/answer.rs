@@ -1,11 +1,11 @@
 //! Folds the pieces that this server can vouch for into one partial, and declines the others.
 
-use crate::{Server, source::Source};
+use crate::{Server, recheck::Scanning, source::Source};
 use baton_catalog::FilePiece;
 use baton_holder::{Answer, refusal};
 use baton_scan::ScanError;
 use baton_types::{EnvExt, OFFSET, TIME, scan::Scan};
-use baton_wire::{CallError, Piece, RunScan};
+use baton_wire::{CallError, Piece, RecheckId, RunScan};
 use bytes::Bytes;
 use futures::future::join_all;
 use std::collections::BTreeSet;
@@ -58,13 +58,14 @@ impl Server {
                 Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
             }
         }
+        let series = self.recheck.series();
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
         if request.read_through {
             let not_held = left.into_iter().map(|(asked, _)| asked).collect();
             left = self.read_through(&mut answer, &request.scan, not_held).await?;
         }
         left.into_iter().for_each(|((position, _), why)| answer.decline(position, why));
-        answer.finish(&self.exchange).await
+        answer.finish(&self.exchange, Some(RecheckId { series, round: self.recheck.next_round() })).await
     }
 
     /// Adds to the answer the pieces that can be read. Returns the others.
@@ -98,11 +99,12 @@ impl Server {
         let mut left = Vec::new();
         while !open.is_empty() {
             let inputs = open.iter().map(|((_, piece), source)| source.input(piece)).collect();
+            let on_disk = || open.iter().filter_map(|(_, source)| source.on_disk());
+            let scanning: Vec<_> = on_disk().map(|mapped| Scanning::begin(mapped)).collect();
             let scanned = answer.scan(&self.pool, inputs).await;
-            for (_, source) in &open {
-                if let Source::Disk(mapped) = source {
-                    self.recheck.note(mapped).await;
-                }
+            drop(scanning);
+            for mapped in on_disk() {
+                self.recheck.note(mapped).await;
             }
             let mut changed = Vec::new();
             for (input, ((_, piece), source)) in open.iter().enumerate() {
@@ -131,7 +133,7 @@ impl Server {
 
     /// Whether bits of these columns have flipped on this server's disk without a trace.
     async fn has_rotted(&self, source: &Source, columns: Vec<String>) -> bool {
-        let Source::Disk(mapped) = source else { return false };
+        let Some(mapped) = source.on_disk() else { return false };
         let segment = mapped.segment.clone();
         self.env.compute(move || segment.verify_columns_afresh(&columns).is_err()).await
     }

@@ -22,7 +22,8 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
-    CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, Transport, answer,
+    AwaitRecheck, CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, Transport,
+    answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -121,15 +122,14 @@ impl Server {
         let deep = Deep::new(env.clone(), deep);
         let shelf = Shelf::start(env.clone(), disk.clone(), deep.clone(), &config);
         env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
-        let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2));
+        let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2, env.random()));
         env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
-        let (reporting, rechecking) = (shelf.clone(), recheck.clone());
+        let reporting = shelf.clone();
         let report = move || Report {
             problem: reporting.problem(),
             threads: config.threads as u32,
             job_bytes: config.job_bytes,
             capacity_bytes: config.capacity_bytes,
-            rot_mark: rechecking.rot_mark(),
             ..Report::default()
         };
         let borrowed = Borrowed::new(config.read_through_bytes);
@@ -182,6 +182,7 @@ impl Handler for Server {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
+            Request::AwaitRecheck(AwaitRecheck(id)) => answer::<AwaitRecheck>(self.recheck.outcome(id).await),
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {
                 self.obey(epoch)?;

@@ -1,23 +1,51 @@
 //! Bounds how long queries can be answered from bytes that rotted after they were checked.
 //!
 //! A scan trusts a column of a mapped file once it has been checked. Every column that a scan has used is therefore
-//! compared with its checksum again soon afterwards. If that fails, the copy is replaced, and brokers are told to drop
-//! their cached partials, since any of them may include the rotten bytes. See journal/rot.md.
+//! compared with its checksum again soon afterwards. If that fails, the copy is replaced. Each reply names the round
+//! that will check what it read, and a broker keeps a partial only if that round finds no damage. See journal/rot.md.
 
 use crate::shelf::{Mapped, Shelf};
 use baton_types::{Budget, Env, EnvExt, Reservation};
+use baton_wire::{AwaitRecheck, RecheckId, Rechecked};
 use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::{Notify, watch},
+    time::timeout,
+};
 
 /// For each thread of the server. A core computes checksums about a hundred times as fast, so this costs it 1%.
 const BYTES_PER_SECOND: f64 = 100e6;
+
+/// What scans are doing with an open file.
+#[derive(Default)]
+pub struct Usage {
+    running_scans: AtomicU32,
+    /// It is on the list of [`Recheck`].
+    awaits_recheck: AtomicBool,
+}
+
+/// While this lives, a recheck does not settle the file's columns, since the scan may read them again afterwards.
+pub struct Scanning<'a>(&'a Usage);
+
+impl<'a> Scanning<'a> {
+    pub fn begin(mapped: &'a Mapped) -> Self {
+        mapped.usage.running_scans.fetch_add(1, SeqCst);
+        Self(&mapped.usage)
+    }
+}
+
+impl Drop for Scanning<'_> {
+    fn drop(&mut self) {
+        self.0.running_scans.fetch_sub(1, SeqCst);
+    }
+}
 
 pub struct Recheck {
     /// The files that have been scanned since their last recheck. They stay here even if they are released meanwhile.
@@ -25,19 +53,21 @@ pub struct Recheck {
     /// For their metadata. When it runs out, the recheck comes early, and scans wait for it.
     room: Budget,
     is_full: Notify,
-    /// See [`baton_wire::Report::rot_mark`].
-    rot_mark: AtomicU64,
+    rounds_begun: AtomicU64,
+    /// The last round that has ended, in the current series.
+    ended: watch::Sender<RecheckId>,
 }
 
 impl Recheck {
-    pub fn new(metadata_bytes: u64) -> Self {
-        let (scanned, is_full, rot_mark) = Default::default();
-        Self { scanned, room: Budget::new(metadata_bytes), is_full, rot_mark }
+    pub fn new(metadata_bytes: u64, series: u64) -> Self {
+        let (scanned, is_full, rounds_begun) = Default::default();
+        let ended = watch::Sender::new(RecheckId { series, round: 0 });
+        Self { scanned, room: Budget::new(metadata_bytes), is_full, rounds_begun, ended }
     }
 
     /// Call it after a scan has read the file, and before its result is used.
     pub async fn note(&self, mapped: &Arc<Mapped>) {
-        if mapped.awaits_recheck.load(Relaxed) {
+        if mapped.usage.awaits_recheck.load(SeqCst) {
             return;
         }
         let bytes = mapped.segment.metadata_bytes();
@@ -48,8 +78,10 @@ impl Recheck {
                 (self.room.reserve(bytes).await, true)
             }
         };
-        if !mapped.awaits_recheck.swap(true, Relaxed) {
-            self.scanned.lock().push((mapped.clone(), memory));
+        // Under the lock, so that a round which begins after another scan has seen the flag finds the file in the list.
+        let mut scanned = self.scanned.lock();
+        if !mapped.usage.awaits_recheck.swap(true, SeqCst) {
+            scanned.push((mapped.clone(), memory));
         }
         if waited && self.room.available() < bytes {
             // Others may still be waiting for what this one has taken.
@@ -57,16 +89,34 @@ impl Recheck {
         }
     }
 
-    pub fn rot_mark(&self) -> u64 {
-        self.rot_mark.load(Relaxed)
+    /// Take it before a scan opens its files, so that damage which is found during the scan counts against it.
+    pub fn series(&self) -> u64 {
+        self.ended.borrow().series
+    }
+
+    /// By the end of this round, every file that has been noted so far will have been checked.
+    pub fn next_round(&self) -> u64 {
+        self.rounds_begun.load(SeqCst) + 1
+    }
+
+    pub async fn outcome(&self, id: RecheckId) -> Rechecked {
+        let mut ended = self.ended.subscribe();
+        let is_decided = |ended: &RecheckId| ended.series != id.series || ended.round >= id.round;
+        match timeout(AwaitRecheck::LONGEST_WAIT, ended.wait_for(is_decided)).await {
+            Err(_) => Rechecked::NotYet,
+            Ok(Ok(ended)) if ended.series == id.series => Rechecked::Intact,
+            Ok(_) => Rechecked::Unconfirmed,
+        }
     }
 
     pub async fn run(self: Arc<Self>, env: Arc<dyn Env>, shelf: Arc<Shelf>, interval: Duration, threads: usize) {
         let mut pause = interval;
         loop {
             _ = timeout(pause, self.is_full.notified()).await;
+            let mut this = RecheckId { series: self.series(), round: self.rounds_begun.fetch_add(1, SeqCst) + 1 };
             let scanned = std::mem::take(&mut *self.scanned.lock());
             if scanned.is_empty() {
+                self.ended.send_replace(this);
                 pause = interval;
                 continue;
             }
@@ -77,8 +127,9 @@ impl Recheck {
                 tracing::error!(file = %file.id, "a copy was damaged while in use; recent answers may have been wrong");
                 metrics::counter!("baton_server_rotten_files_total").increment(1);
                 shelf.suspect(file);
-                self.rot_mark.store(env.random(), Relaxed);
+                this.series = env.random();
             }
+            self.ended.send_replace(this);
             metrics::counter!("baton_server_rechecked_bytes_total").increment(bytes);
             pause = interval.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND / threads as f64));
         }
@@ -89,8 +140,8 @@ impl Recheck {
 fn recheck(scanned: Vec<(Arc<Mapped>, Reservation)>) -> (u64, Vec<Arc<Mapped>>) {
     let (mut bytes, mut rotten) = (0, Vec::new());
     for (mapped, _memory) in scanned {
-        mapped.awaits_recheck.store(false, Relaxed);
-        match mapped.segment.recheck() {
+        mapped.usage.awaits_recheck.store(false, SeqCst);
+        match mapped.segment.recheck(|| mapped.usage.running_scans.load(SeqCst) > 0) {
             Ok(checked) => bytes += checked,
             Err(_) => rotten.push(mapped),
         }

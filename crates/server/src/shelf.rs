@@ -3,7 +3,7 @@
 //! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 
-use crate::Config;
+use crate::{Config, recheck::Usage};
 use baton_holder::{Deep, FetchError, Wanted};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
@@ -20,7 +20,7 @@ use quick_cache::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::Duration,
 };
 use tokio::{
@@ -43,8 +43,7 @@ const SPILLED: &str = "spilled";
 pub struct Mapped {
     pub id: FileId,
     pub segment: Segment,
-    /// It is on the list of [`crate::recheck::Recheck`].
-    pub awaits_recheck: AtomicBool,
+    pub usage: Usage,
     path: String,
     /// From before it was mapped.
     fingerprint: Option<u64>,
@@ -136,7 +135,7 @@ impl Shelf {
         let (bytes, path) = outcome.await.map_err(|_| "the server is stopping")?.map_err(|error| error.to_string())?;
         let fingerprint = self.disk.fingerprint(&path);
         let segment = Segment::open(bytes, &file).map_err(|error| error.to_string())?;
-        Ok(Mapped { id: file.id, segment, awaits_recheck: AtomicBool::new(false), path, fingerprint })
+        Ok(Mapped { id: file.id, segment, usage: Usage::default(), path, fingerprint })
     }
 
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
@@ -192,8 +191,7 @@ impl Shelf {
             Err(error) => Err(error.to_string()),
         };
         let segment = segment.inspect_err(|_| self.suspect(file))?;
-        let mapped =
-            Arc::new(Mapped { id: file.id, segment, awaits_recheck: AtomicBool::new(false), path, fingerprint });
+        let mapped = Arc::new(Mapped { id: file.id, segment, usage: Usage::default(), path, fingerprint });
         self.open.insert(file.id, mapped.clone());
         // A mapping that outlived a release would keep the file's space.
         if !self.has(file.id) {

@@ -27,6 +27,13 @@ impl Source {
         }
     }
 
+    pub fn on_disk(&self) -> Option<&Arc<Mapped>> {
+        match self {
+            Self::Disk(mapped) => Some(mapped),
+            Self::Deep(_) | Self::Excerpt(_) => None,
+        }
+    }
+
     pub fn input(&self, piece: &FilePiece) -> Input {
         let FilePiece { file: _, section, intervals, offsets, hidden } = piece.clone();
         let section = if matches!(self, Self::Excerpt(_)) { 0 } else { section.into() };
@@ -112,9 +119,6 @@ impl Server {
 
     /// Whether nothing has written to the file since it was opened.
     pub(crate) fn is_intact(&self, source: &Source) -> bool {
-        match source {
-            Source::Disk(mapped) => self.shelf.is_unchanged(mapped),
-            Source::Deep(_) | Source::Excerpt(_) => true,
-        }
+        source.on_disk().is_none_or(|mapped| self.shelf.is_unchanged(mapped))
     }
 }

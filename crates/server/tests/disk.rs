@@ -13,21 +13,11 @@ use baton_types::{
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
-    Call, CallError, Cut, Handler, Hold, Inventory, Job, Mend, Piece, Produced, Release, Request, RunJob, RunScan,
-    SectionSource, Transport, TransportExt,
+    AwaitRecheck, Call, CallError, Cut, Handler, Hold, Inventory, Job, Mend, Piece, Produced, RecheckId, Rechecked,
+    Release, Request, RunJob, RunScan, Scanned, SectionSource, Transport, TransportExt,
 };
 use bytes::Bytes;
-use std::{
-    fs,
-    ops::Bound,
-    os::unix::fs::FileExt,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{fs, ops::Bound, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
 use tempfile::TempDir;
 use tokio::sync::SetOnce;
 
@@ -40,16 +30,15 @@ type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
 
 struct Direct(Option<Arc<dyn Handler>>);
 
-/// A coordinator that only notes the server's incarnation and its rot mark.
+/// A coordinator that only notes the server's incarnation.
 #[derive(Default)]
-struct Listener(SetOnce<u64>, AtomicU64);
+struct Listener(SetOnce<u64>);
 
 #[async_trait]
 impl Handler for Listener {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         if let Request::Heartbeat(beat) = request {
             _ = self.0.set(beat.incarnation);
-            self.1.store(beat.report.rot_mark, Relaxed);
         }
         Err(CallError::NotLeader)
     }
@@ -154,6 +143,29 @@ impl Rig {
     }
 
     async fn run_sum(&self, filter: Filter, pieces: Vec<FilePiece>, read_through: bool, verify: bool) -> Option<i64> {
+        let (scan, reply) = self.scan_sum(filter, pieces, read_through, verify).await;
+        let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
+        let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
+        reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().iter().flatten().sum())
+    }
+
+    /// Scans the file, and returns the recheck that the reply names.
+    async fn recheck_of_a_sum(&self, file: FileRef) -> RecheckId {
+        self.scan_sum(Filter::TRUE, vec![piece(&file)], false, false).await.1.recheck.unwrap()
+    }
+
+    async fn outcome(&self, id: RecheckId) -> Rechecked {
+        until(async || self.call(AwaitRecheck(id)).await != Ok(Rechecked::NotYet)).await;
+        self.call(AwaitRecheck(id)).await.unwrap()
+    }
+
+    async fn scan_sum(
+        &self,
+        filter: Filter,
+        pieces: Vec<FilePiece>,
+        read_through: bool,
+        verify: bool,
+    ) -> (Arc<Scan>, Scanned) {
         let function = Function::Sum(Expr::Column(Column { name: "v".into(), kind: ColumnType::Long }));
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
@@ -174,9 +186,7 @@ impl Rig {
             .await
             .unwrap();
         assert_eq!(reply.covered as usize + reply.declined.len(), asked);
-        let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
-        let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
-        reply.declined.is_empty().then(|| rows.column(0).as_primitive::<Int64Type>().iter().flatten().sum())
+        (scan, reply)
     }
 
     /// Holds a file, has a scan check it, and returns a way to flip one of its bits that changes none of its times.
@@ -376,9 +386,20 @@ async fn a_scan_that_is_verified_is_never_misled_by_rot() {
 async fn rot_under_queries_is_found_reported_and_mended() {
     let rig = Rig::new();
     let (file, rot) = rig.held_and_rotting(1).await;
+    let before = rig.recheck_of_a_sum(file).await;
+    assert_eq!(rig.outcome(before).await, Rechecked::Intact);
     rot();
+    let after = rig.recheck_of_a_sum(file).await;
     until(async || rig.sum(&[file], false).await == Some(total(1))).await;
-    until(async || rig.coordinator.1.load(Relaxed) != 0).await;
+    assert_eq!(rig.outcome(after).await, Rechecked::Unconfirmed);
+}
+
+#[tokio::test]
+async fn a_server_that_has_restarted_confirms_no_earlier_scan() {
+    let mut rig = Rig::new();
+    let before = rig.recheck_of_a_sum(rig.held(1).await).await;
+    rig.restart(NEVER);
+    assert_eq!(rig.outcome(before).await, Rechecked::Unconfirmed);
 }
 
 /// The long strings all lie in a few rows of one input, so that no guess from the averages fits.

@@ -61,6 +61,7 @@ requests! {
     Release -> ();
     Inventory -> Vec<FileId>;
     Mend -> ();
+    AwaitRecheck -> Rechecked;
     RunJob -> JobDone;
     // To the built-in log
     AppendLog -> Result<Offsets, String>;
@@ -102,8 +103,6 @@ pub struct Report {
     pub job_bytes: u64,
     /// From servers: how much they may be given to hold. Zero is no limit.
     pub capacity_bytes: u64,
-    /// From servers: a new random number each time that one finds that it may have answered from damaged bytes.
-    pub rot_mark: u64,
     /// Something that an operator should know, such as a failing disk.
     pub problem: Option<String>,
 }
@@ -174,8 +173,6 @@ pub struct Welcome {
     pub caught_up: bool,
     /// The largest file that every server can work with, in decoded bytes. Loads are cut to it.
     pub file_bytes: u64,
-    /// Changes whenever any server's [`Report::rot_mark`] does. Brokers then drop their cached partials.
-    pub rot_mark: u64,
 }
 
 /// Answered when the catalog is past `after`, or in about a second.
@@ -349,6 +346,32 @@ pub struct Scanned {
     /// Which pieces, by position, and why.
     pub declined: Vec<(u32, String)>,
     pub read: RowsRead,
+    /// From servers, whose disks can change under a scan: the recheck that will cover the bytes that it read.
+    pub recheck: Option<RecheckId>,
+}
+
+/// Names one of the rounds in which a server compares the columns that scans have used with their checksums.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecheckId {
+    /// A server draws a new one when it starts and when it finds damage. It vouches for no round of an earlier series.
+    pub series: u64,
+    pub round: u64,
+}
+
+/// Answered when the recheck has an outcome, or after [`Self::LONGEST_WAIT`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitRecheck(pub RecheckId);
+
+impl AwaitRecheck {
+    pub const LONGEST_WAIT: std::time::Duration = std::time::Duration::from_secs(2);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rechecked {
+    NotYet,
+    Intact,
+    /// The server has found damage or has restarted, so the scans may have read wrong bytes.
+    Unconfirmed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ pub(crate) use tend::keep_tending;
 const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE, MINUTE), (MINUTE, 1_000)];
 /// No entry may have more than this share of the cache.
 const LARGEST_SHARE: u64 = 8;
-/// No entry is used for longer. This ends a wrong partial from a server that died before it noticed its damage.
+/// No entry is used for longer. This ends a wrong partial that no recheck can find: one from bits that flipped back.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -54,13 +54,6 @@ struct Entry {
     created: Instant,
 }
 
-/// The last [`baton_wire::Welcome::rot_mark`] that was seen, and when it last changed.
-#[derive(Default)]
-struct Rot {
-    mark: u64,
-    reported: Option<Instant>,
-}
-
 #[derive(Clone)]
 struct ByBytes;
 
@@ -75,7 +68,6 @@ pub(crate) struct Windows {
     largest: usize,
     openings: Openings,
     rota: Rota,
-    rot: parking_lot::RwLock<Rot>,
 }
 
 /// Also the anchor that the window had before it slid to this one. Before `closed_end` only summaries may be left, so
@@ -114,20 +106,7 @@ impl Windows {
             largest: (bytes / LARGEST_SHARE) as usize,
             openings: Openings::default(),
             rota: Rota::new(tending),
-            rot: Default::default(),
         }
-    }
-
-    /// A new mark says that a server has answered from damaged bytes, so no entry from before now can be trusted.
-    fn note_rot(&self, mark: u64) {
-        let mut rot = self.rot.write();
-        if rot.mark != mark {
-            *rot = Rot { mark, reported: Some(Instant::now()) };
-        }
-    }
-
-    fn is_trusted(&self, entry: &Entry) -> bool {
-        entry.created.elapsed() < MAX_AGE && self.rot.read().reported.is_none_or(|reported| reported < entry.created)
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
@@ -143,7 +122,7 @@ impl Windows {
             })
         };
         let Ok(mut entry) = self.cache.get_or_insert_with(&key, new);
-        if !self.is_trusted(&entry) {
+        if entry.created.elapsed() >= MAX_AGE {
             Ok(entry) = new();
             self.cache.insert(key.clone(), entry.clone());
         }

@@ -84,9 +84,6 @@ pub(crate) async fn keep_tending(broker: Arc<Broker>) {
     let rota = &broker.windows.rota;
     loop {
         sleep(rota.tending.every / 100).await;
-        if let Some(welcome) = broker.leader.welcome() {
-            broker.windows.note_rot(welcome.rot_mark);
-        }
         let due: Vec<_> = {
             let (mut queue, now) = (rota.queue.lock(), Instant::now());
             std::iter::from_fn(|| queue.pop_front_if(|due| due.at <= now)).collect()

@@ -4,6 +4,7 @@ use super::tend::Credit;
 use crate::{
     gather::{Reader, Replies},
     memory::Reservation,
+    rechecks::Probation,
     way::Way,
 };
 use arrow_array::RecordBatch;
@@ -26,18 +27,29 @@ const ROWS_PER_BYTE: u64 = 32;
 pub(super) struct Covered<T> {
     pub interval: Interval,
     versions: RangeInclusive<Version>,
+    probation: Probation,
     value: T,
 }
 
 impl<T> Covered<T> {
-    /// The rows in its interval that the pinned version has beyond it. `None` if it cannot be brought to that version.
+    /// The rows in its interval that the pinned version has beyond it. `None` if it cannot be brought to that version,
+    /// or may have been computed from damaged bytes.
     fn behind<'a>(&self, reader: &Reader<'a>) -> Option<Plan<'a>> {
         let tails = match reader.catalog.version {
+            _ if self.probation.has_failed() => return None,
             pinned if self.versions.contains(&pinned) => Vec::new(),
             pinned if pinned < *self.versions.start() => return None,
             _ => reader.table.plan_appended(*self.versions.end(), &self.interval.into())?,
         };
         Some(Plan { tails, ..Plan::default() })
+    }
+}
+
+impl Covered<Partial> {
+    /// A copy that has neither indexes nor room to grow.
+    fn lean(&self) -> Self {
+        let (versions, probation) = (self.versions.clone(), self.probation.clone());
+        Self { interval: self.interval, versions, probation, value: self.value.lean() }
     }
 }
 
@@ -101,7 +113,9 @@ impl Update<Replies> {
             }
             _ => version..=version,
         };
-        Ok(Covered { interval, versions, value: rows.merge_into(cached.map(|it| it.value), scan, reserved)? })
+        let (cached, probation) = cached.map(|it| (it.value, it.probation)).unzip();
+        let probation = probation.unwrap_or_default().with(&rows.probation);
+        Ok(Covered { interval, versions, probation, value: rows.merge_into(cached, scan, reserved)? })
     }
 }
 
@@ -139,6 +153,7 @@ impl Window {
         let mut alike = self.results.iter_mut().filter(|result| result.interval == wanted);
         let result = alike.find(|result| result.behind(reader).is_some_and(|plan| plan.is_empty()))?;
         result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
+        result.probation.forget_confirmed();
         Some(result.value.clone())
     }
 
@@ -154,6 +169,7 @@ impl Window {
             (self.way.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
         let edge = edge.apply(self.edge.take(), &scan, reserved)?;
         let mut body = body.apply(self.body.take(), &scan, reserved)?;
+        let probation = edge.probation.clone().with(&body.probation);
         let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
         let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
         let is_dear = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
@@ -162,9 +178,8 @@ impl Window {
             body.value.absorb(&scan, edge.value);
             conclude(&body.value)?
         } else if bytes > SMALL_BYTES {
-            // The copy is the one that stays, and has neither indexes nor room to grow.
-            let lean = |it: &Covered<Partial>| Covered { value: it.value.lean(), versions: it.versions.clone(), ..*it };
-            (self.edge, self.body) = ((!is_first).then(|| lean(&edge)), Some(lean(&body)));
+            // The copies are the ones that stay.
+            (self.edge, self.body) = ((!is_first).then(|| edge.lean()), Some(body.lean()));
             body.value.absorb(&scan, edge.value);
             conclude(&body.value)?
         } else {
@@ -184,7 +199,7 @@ impl Window {
         self.way.succeeded();
         if rows.get_array_memory_size() <= largest {
             self.results.retain(|result| result.interval != interval);
-            self.results.insert(0, Covered { interval, versions: version..=version, value: rows.clone() });
+            self.results.insert(0, Covered { interval, versions: version..=version, probation, value: rows.clone() });
             self.results.truncate(RESULTS_KEPT);
         }
         Ok(Some(rows))
@@ -194,7 +209,7 @@ impl Window {
     pub fn extend_body(&mut self, update: Update<Replies>, reserved: &Reservation) {
         let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.way.scan, reserved));
         self.body = body.ok().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
-            true => Covered { value: body.value.lean(), ..body },
+            true => body.lean(),
             false => body,
         });
     }

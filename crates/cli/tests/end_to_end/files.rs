@@ -21,8 +21,9 @@ fn loaded(flags: &[&str], rows: impl Iterator<Item = (i64, String)>) -> Cluster 
     cluster
 }
 
+/// Null if the query fails.
 fn first_row(cluster: &Cluster, query: &str, cache: bool) -> Value {
-    cluster.post("/v1/sql", &json!({"query": query, "cache": cache}).to_string()).1["rows"][0].take()
+    cluster.post("/v1/sql", &json!({"query": query, "cache": cache}).to_string()).1["rows"][0].clone()
 }
 
 #[test]
@@ -33,11 +34,11 @@ fn a_load_of_long_strings_is_cut_to_the_largest_file_that_servers_take() {
     assert_eq!(first_row(&cluster, "SELECT MAX(size) <= 1048576 FROM sys.segments", true), json!([true]));
 }
 
-#[test]
-fn a_sum_of_rotten_bytes_does_not_stay_in_the_cache() {
+/// A table whose one file has rotted on both servers after they checked it, and the right answer to [`SUM`].
+fn rotten(flags: &[&str]) -> (Cluster, Value) {
     // Few enough for one file, which is then mostly `v`.
     let values = || (0..1_000i64).map(|i| i * i * 7_919 % 1_000_003);
-    let cluster = loaded(&[], values().map(|v| (v, String::new())));
+    let cluster = loaded(flags, values().map(|v| (v, String::new())));
     let right = json!([1_000, values().sum::<i64>()]);
 
     let servers = cluster.nodes().into_iter().filter(|node| node["role"] == "server");
@@ -61,5 +62,26 @@ fn a_sum_of_rotten_bytes_does_not_stay_in_the_cache() {
     // Each server checks its copy when a query first gets to it.
     (0..20).for_each(|_| assert_eq!(first_row(&cluster, SUM, false), right));
     flip(1);
+    (cluster, right)
+}
+
+#[test]
+fn a_sum_of_rotten_bytes_does_not_stay_in_the_cache() {
+    let (cluster, right) = rotten(&[]);
+    eventually("the sum is right again", || {
+        let row = first_row(&cluster, SUM, true);
+        assert!(!row.is_null(), "no query may fail");
+        row == right
+    });
+}
+
+#[test]
+fn a_sum_of_rotten_bytes_leaves_the_cache_if_its_server_dies_before_the_recheck() {
+    let (mut cluster, right) = rotten(&["--recheck-interval", "1h"]);
+    let wrong = first_row(&cluster, SUM, true);
+    assert!(wrong[0] == right[0] && wrong[1] != right[1], "{wrong}");
+    for server in ["server-0", "server-1"] {
+        cluster.signal(server, libc::SIGKILL);
+    }
     eventually("the sum is right again", || first_row(&cluster, SUM, true) == right);
 }

@@ -28,7 +28,7 @@ use std::{
     fmt,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
 };
 
@@ -92,11 +92,14 @@ impl Segment {
     }
 
     /// Compares the columns that have been used since the last call with their checksums again. Returns their bytes.
-    pub fn recheck(&self) -> Result<u64> {
+    ///
+    /// While `is_being_read` holds, a reader may still have a column, so the next recheck compares it again.
+    pub fn recheck(&self, is_being_read: impl Fn() -> bool) -> Result<u64> {
         let mut bytes = 0;
         for section in self.sections() {
             for (entry, state) in section.entry.columns.iter().zip(&section.states) {
-                if state.used.swap(false, Relaxed) {
+                if state.used.swap(false, SeqCst) {
+                    state.used.fetch_or(is_being_read(), SeqCst);
                     for extent in entry.extents() {
                         bytes += section.body.fetch(extent)?.len() as u64;
                     }
@@ -254,8 +257,8 @@ impl Section {
         let Some(i) = self.position(name) else { return Ok(None) };
         let ColumnState { checked, used } = &self.states[i];
         // Loading first keeps the cache line shared among the threads of a scan.
-        if !used.load(Relaxed) {
-            used.store(true, Relaxed);
+        if !used.load(SeqCst) {
+            used.store(true, SeqCst);
         }
         let checked = checked.get_or_init(|| self.check(&self.body, i).map(Box::new));
         checked.as_deref().map(Some).map_err(Clone::clone)
