@@ -217,6 +217,7 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "Between two saves of the query log, and two rounds of tuning" tuning_interval: Span = tuning.interval,
     "How long queries must go on before tuning builds anything for them; 0s makes it act on every query, for tests" tuning_patience: Span = tuning.patience,
     "What summaries, copies and indexes may take, in percent of a table's raw bytes" tuning_bytes_percent: usize = tuning.bytes_percent,
+    "What samples may take, in percent of a table's raw bytes" tuning_sample_bytes_percent: usize = tuning.sample_bytes_percent,
     "What tuning's measurements and the upkeep of summaries may take, in percent of the servers' cores" tuning_cpu_percent: Count = tuning.cpu_percent,
     "Tables with fewer rows are not tuned" tuning_rows: Count = tuning.min_rows,
 });

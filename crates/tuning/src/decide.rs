@@ -6,6 +6,7 @@
 
 use crate::{
     density::{self, Era},
+    ladder::{self, SplitLog},
     log::LoggedScan,
     options::{DesignOption, Origin, Pricing, Structure},
     review::{self, Verdict},
@@ -52,6 +53,8 @@ const REWRITE_PAYBACK: Millis = 7 * DAY;
 pub struct Policy {
     /// What summaries, copies and indexes may take together, declared ones included, as a share of the raw bytes.
     pub bytes_share: f64,
+    /// Likewise for samples.
+    pub sample_bytes_share: f64,
     /// The share of the servers' cores that keeping summaries up with the stream may take.
     pub cpu_share: f64,
     /// How long scans must have been asked before anything is built for them. All other waits are multiples of it.
@@ -99,7 +102,16 @@ pub fn decide(inputs: &Inputs, statistics: &Statistics) -> Result<Choices, Vec<P
     if eras.is_empty() || table.stored_rows() < inputs.policy.min_rows && !inputs.is_advice {
         return Ok(Choices::clone(&table.physical.choices));
     }
-    let workload = Workload::new(inputs.log, &eras, statistics, inputs.now);
+    let log = SplitLog::of(inputs.log);
+    let mut choices = decide_for_exact_scans(&Inputs { log: &log.exact, ..*inputs }, &eras, statistics)?;
+    ladder::choose(inputs, &log, &eras, statistics, &mut choices);
+    statistics.require_complete()?;
+    Ok(choices)
+}
+
+/// Everything but the samples.
+fn decide_for_exact_scans(inputs: &Inputs, eras: &[Era], statistics: &Statistics) -> Result<Choices, Vec<Probe>> {
+    let (table, workload) = (inputs.table, Workload::new(inputs.log, eras, statistics, inputs.now));
     statistics.require_complete()?;
     let pricing = Pricing { inputs, workload: &workload, statistics };
     let existing = pricing.existing();
@@ -396,7 +408,7 @@ impl<'a> Round<'a> {
         }
         choices.notes = self.notes.clone();
         let is_chosen = |id: &ChoiceId| *id == ChoiceId::SortKey || options.iter().any(|it| it.structure.id() == *id);
-        choices.notes.chosen.retain(|note| is_chosen(&note.id));
+        choices.notes.chosen.retain(|note| note.id.is_sample() || is_chosen(&note.id));
         choices
     }
 }

@@ -1,4 +1,4 @@
-//! Chooses a table's sort key, indexes, summaries and second copies from a log of its queries. It is pure: the broker
+//! Chooses a table's sort key, indexes, summaries, second copies and samples from a log of its queries. It is pure: the broker
 //! keeps the log, takes the measurements that are asked for, and commits what is decided. See docs/tuning.md.
 //!
 //! ```text
@@ -6,11 +6,14 @@
 //!          ▲                         ▲ priced by `cost`   ▲ `review` of what was chosen before
 //!          └── density, statistics ──┘
 //! ```
+//!
+//! The scans that estimates were made from go to `ladder` instead, which chooses the samples.
 
 mod candidates;
 mod cost;
 mod decide;
 pub mod density;
+mod ladder;
 pub mod log;
 mod options;
 mod review;
@@ -21,5 +24,5 @@ mod suggest;
 mod workload;
 
 pub use decide::{Inputs, Policy, decide};
-pub use statistics::{GroupSizes, Measurement, Probe, Statistics};
+pub use statistics::{GroupSizes, Magnitudes, Measurement, Probe, Statistics};
 pub use suggest::suggestions;

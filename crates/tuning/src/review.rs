@@ -14,7 +14,7 @@ use baton_types::{ChoiceId, ChoiceNote, Interval, Millis, SummaryId, time::DAY};
 /// day keeps its summary over a weekend. The bounds are a number of [`crate::Policy::patience`], and a time.
 const IDLE_PER_USE: Millis = 3;
 const MIN_IDLE_PATIENCES: Millis = 15;
-const MAX_IDLE: Millis = 4 * DAY;
+pub(crate) const MAX_IDLE: Millis = 4 * DAY;
 /// Nothing is concluded from fewer entries of the log.
 const MIN_EVIDENCE: usize = 40;
 /// Only scans that a choice should make at least this much cheaper can show that it does not.

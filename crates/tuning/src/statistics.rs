@@ -2,7 +2,10 @@
 
 use baton_types::{Column, Layout, Summary, Value, scan::Expr, scan::Filter};
 use foldhash::fast::FixedState;
-use std::{cell::RefCell, collections::HashMap};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashMap},
+};
 
 /// A measurement to take on a sample of the table.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -11,6 +14,8 @@ pub enum Probe {
     Groups { filter: Filter, keys: Vec<Expr> },
     /// A column's most frequent values.
     FrequentValues(Column),
+    /// How large a numeric column's values are.
+    Magnitudes(Column),
     /// What the rows that pass the filter take when these columns of theirs are written in this layout.
     Size { filter: Filter, columns: Vec<Column>, layout: Layout },
     /// What a row of a summary takes. It has no sketches, whose size depends on the level.
@@ -22,6 +27,7 @@ pub enum Measurement {
     Groups(GroupSizes),
     /// With the share of all rows that each has, most frequent first.
     FrequentValues(Vec<(Value, f64)>),
+    Magnitudes(Magnitudes),
     BytesPerRow(f64),
     /// It needs too much memory, or some row makes it fail. What depends on it is not chosen.
     Impossible,
@@ -88,6 +94,35 @@ impl GroupSizes {
     }
 }
 
+/// A histogram of a column's absolute values, each rounded up to a power of two.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Magnitudes {
+    /// A power of two, and the share of all rows that have it, smallest first. The other rows count as zero.
+    shares: Vec<(f64, f64)>,
+}
+
+impl Magnitudes {
+    /// Nulls, and what is not an ordinary number, count as zero.
+    pub fn of(values: impl ExactSizeIterator<Item = Option<f64>>) -> Self {
+        let (rows, mut counts) = (values.len() as f64, BTreeMap::<i32, f64>::new());
+        for value in values.flatten().filter(|value| value.is_normal()) {
+            *counts.entry(value.abs().log2().ceil() as i32).or_default() += 1.0;
+        }
+        Self { shares: counts.into_iter().map(|(log2, count)| (f64::from(log2).exp2(), count / rows)).collect() }
+    }
+
+    /// Of a function of the magnitude, over all rows.
+    pub(crate) fn mean(&self, of: impl Fn(f64) -> f64) -> f64 {
+        let zeros = 1.0 - self.shares.iter().map(|(_, share)| share).sum::<f64>();
+        zeros * of(0.0) + self.shares.iter().map(|(magnitude, share)| share * of(*magnitude)).sum::<f64>()
+    }
+
+    /// The least magnitude above zero and the greatest, if there are any.
+    pub(crate) fn range(&self) -> Option<(f64, f64)> {
+        Some((self.shares.first()?.0, self.shares.last()?.0))
+    }
+}
+
 /// Looking up a measurement that has not been taken notes it as missing.
 #[derive(Debug, Default)]
 pub struct Statistics {
@@ -137,6 +172,13 @@ impl Statistics {
         match self.get(Probe::FrequentValues(column.clone())) {
             Some(Measurement::FrequentValues(values)) => values,
             _ => &[],
+        }
+    }
+
+    pub(crate) fn magnitudes(&self, column: &Column) -> Option<&Magnitudes> {
+        match self.get(Probe::Magnitudes(column.clone()))? {
+            Measurement::Magnitudes(magnitudes) => Some(magnitudes),
+            _ => None,
         }
     }
 

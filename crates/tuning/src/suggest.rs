@@ -3,10 +3,13 @@
 use crate::{candidates::summary_for, workload::picked_column};
 use baton_catalog::Table;
 use baton_scan::summary::answers;
-use baton_types::{DeclaredSummary, scan::Scan};
+use baton_types::{DeclaredSummary, sample::Sampling, scan::Scan};
 
-/// Lines for people. Call it for a scan that reads many raw rows.
+/// Lines for people. Call it for a scan that reads many raw rows. There are none for the scan of a sample.
 pub fn suggestions(scan: &Scan, table: &Table) -> Vec<String> {
+    if Sampling::of(&scan.filter).is_some() {
+        return Vec::new();
+    }
     let (physical, mut lines) = (&table.physical, Vec::new());
     let picked: Vec<_> = scan.filter.conjuncts().into_iter().filter_map(picked_column).map(|it| &*it.name).collect();
     let layout = physical.spec.layout();

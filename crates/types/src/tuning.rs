@@ -1,6 +1,6 @@
 //! What tuning remembers of its own decisions. It is in the catalog, so that any broker can carry on from it.
 
-use crate::{Millis, SummaryId};
+use crate::{Layout, Millis, SummaryId, sample::Ladder};
 use serde::{Deserialize, Serialize};
 
 /// One thing that tuning can choose.
@@ -10,6 +10,23 @@ pub enum ChoiceId {
     Index(String),
     /// A summary or a second copy.
     Summary(SummaryId),
+    /// These three are entries of the ladder of samples. Each names its column.
+    SampleWeight(String),
+    SampleValues(String),
+    /// The samples are sorted by the column, or have an index on it.
+    SampleOrder(String),
+}
+
+impl ChoiceId {
+    pub fn is_sample(&self) -> bool {
+        matches!(self, Self::SampleWeight(_) | Self::SampleValues(_) | Self::SampleOrder(_))
+    }
+
+    pub fn of_samples(ladder: &Ladder) -> Vec<Self> {
+        let weights = ladder.weights.iter().map(|it| Self::SampleWeight(it.column.clone()));
+        let orders = ladder.orders.iter().flat_map(Layout::seekable_columns).cloned().map(Self::SampleOrder);
+        weights.chain(ladder.distinct.iter().cloned().map(Self::SampleValues)).chain(orders).collect()
+    }
 }
 
 /// Why something was chosen.
@@ -39,6 +56,8 @@ pub struct TuningNotes {
     pub learning_since: Option<Millis>,
     /// When a choice was last given up for a better one, and how many times in a row that has happened.
     pub last_replacement: Option<(Millis, u8)>,
+    /// Likewise, when the samples were last changed.
+    pub last_sample_change: Option<(Millis, u8)>,
 }
 
 impl TuningNotes {

@@ -7,7 +7,7 @@ use crate::{Broker, QueryOptions, memory::OwnedReservation};
 use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch, cast::AsArray, types::*};
 use baton_catalog::Table;
 use baton_segment::{Rows, Split};
-use baton_tuning::{GroupSizes, Measurement, Probe, density::sample_window};
+use baton_tuning::{GroupSizes, Magnitudes, Measurement, Probe, density::sample_window};
 use baton_types::{
     Column, ColumnType, EnvExt, Interval, Layout, QueryError, QueryId, Summary, TIME, TableScan, TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
@@ -27,6 +27,8 @@ const GROUPED_ROWS: u64 = 200_000;
 const MIN_ENCODED_CELLS: usize = 300;
 /// Encoding takes up to this many times the memory of the rows themselves.
 const ENCODING_COPIES: usize = 4;
+/// The magnitudes of a column are those of about so many rows.
+const WEIGHED_ROWS: u64 = 200_000;
 const FREQUENT_VALUES: u64 = 256;
 /// A longer value is not kept in memory, and so counts as a rare one.
 const MAX_VALUE_BYTES: usize = 128;
@@ -70,6 +72,7 @@ impl<'a> Sampler<'a> {
         let measured = match probe {
             Probe::Groups { filter, keys } => self.group_sizes(filter, keys).await.map(Measurement::Groups),
             Probe::FrequentValues(column) => self.frequent_values(column).await.map(Measurement::FrequentValues),
+            Probe::Magnitudes(column) => self.magnitudes(column).await.map(Measurement::Magnitudes),
             Probe::Size { filter, columns, layout } => {
                 self.size(filter, columns, layout).await.map(Measurement::BytesPerRow)
             }
@@ -121,6 +124,16 @@ impl<'a> Sampler<'a> {
         let share = |(row, count)| (value_at(found.column(0), column.kind, row), count / all);
         let values = counts(found.column(1)).enumerate().map(share);
         Ok(values.filter(|(value, _)| value.text_bytes() <= MAX_VALUE_BYTES).collect())
+    }
+
+    async fn magnitudes(&self, column: &Column) -> Result<Magnitudes, QueryError> {
+        let value = Expr::Column(column.clone());
+        let value = if column.kind == ColumnType::Long { Expr::ToDouble(value.into()) } else { value };
+        let top = Some(Top { order: Vec::new(), limit: Some(2 * WEIGHED_ROWS) });
+        let scan = Scan { filter: Filter::TRUE, output: Output::Rows(vec![value]), top, sieve: None };
+        let window = sample_window(self.table, WEIGHED_ROWS).unwrap_or(self.window);
+        let values = self.run(window, scan, Vec::new()).await?;
+        Ok(Magnitudes::of(values.column(0).as_primitive::<Float64Type>().iter()))
     }
 
     /// Fetches some rows and writes them as a server would, so the size is right whatever the encodings are.

@@ -39,9 +39,10 @@ const BUILT_COVERAGE: f64 = 0.8;
 pub struct TuningConfig {
     /// Between two saves of the query log, and two rounds of tuning.
     pub interval: Duration,
-    /// See [`Policy`] for these four.
+    /// See [`Policy`] for these five.
     pub patience: Duration,
     pub bytes_percent: usize,
+    pub sample_bytes_percent: usize,
     pub cpu_percent: usize,
     pub min_rows: u64,
     pub log_bytes: usize,
@@ -54,6 +55,7 @@ impl Default for TuningConfig {
             interval: Duration::from_secs(20),
             patience: Duration::from_secs(60),
             bytes_percent: 50,
+            sample_bytes_percent: 50,
             cpu_percent: 10,
             min_rows: 1_000_000,
             log_bytes: 8 << 20,
@@ -66,6 +68,7 @@ impl TuningConfig {
     fn policy(&self) -> Policy {
         Policy {
             bytes_share: self.bytes_percent as f64 / 100.0,
+            sample_bytes_share: self.sample_bytes_percent as f64 / 100.0,
             cpu_share: self.cpu_percent as f64 / 100.0,
             patience: self.patience.as_millis() as Millis,
             min_rows: self.min_rows,
@@ -330,6 +333,7 @@ impl Broker {
         let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);
         let added = choices.summaries.iter().filter(|summary| !is_declared(summary.id()));
         spec.summaries.extend(added.map(|summary| DeclaredSummary::of(summary)));
+        spec.samples = table.spec.samples.extended_by(&choices.samples);
         Ok(spec)
     }
 }

@@ -6,6 +6,7 @@ use baton_catalog::{Catalog, Coverage, Table};
 use baton_tuning::log::{CacheUse, LoggedScan};
 use baton_types::{
     ChoiceId, Content, DeclaredSummary, Layout, Millis,
+    sample::{Method, Sampling},
     scan::{Output, Scan},
 };
 use std::collections::BTreeMap;
@@ -108,6 +109,44 @@ fn rows_laid_out(table: &Table, wanted: &Layout) -> u64 {
     table.timeline.iter().filter_map(|part| rows(&part.file.content)).sum()
 }
 
+/// A row for each weight, each column that is sampled by value, and each column that the samples are sorted by or have an index on.
+fn sample_rows<'a>(table: &Table, entries: impl Iterator<Item = &'a LoggedScan>) -> Vec<Row> {
+    let sampled: Vec<_> =
+        entries.filter_map(|entry| Some((entry, Sampling::of(&entry.scan.filter)?.0.method))).collect();
+    let (ladder, declared) = (&table.physical.ladder, ChoiceId::of_samples(&table.spec.samples));
+    let mut rows = Vec::new();
+    let mut add = |id: ChoiceId, kind, definition, is_use: &dyn Fn(&LoggedScan, &Method) -> bool| {
+        let uses = sampled.iter().filter(|(entry, method)| is_use(entry, method)).map(|(entry, _)| *entry);
+        rows.push(Row::new(table, &id, kind, definition, declared.contains(&id)).used_by(uses));
+    };
+    for weight in &ladder.weights {
+        let (name, definition) = (&weight.column, serde_json::to_string(weight).expect("plain data"));
+        add(
+            ChoiceId::SampleWeight(name.clone()),
+            "sample weight",
+            definition,
+            &|_, method| matches!(method, Method::Rows { weights } if weights.iter().any(|it| it.column.name == *name)),
+        );
+    }
+    for name in &ladder.distinct {
+        add(
+            ChoiceId::SampleValues(name.clone()),
+            "sample of values",
+            name.clone(),
+            &|_, method| matches!(method, Method::Values { column } if column.name == *name),
+        );
+    }
+    for order in &ladder.orders {
+        let sorted = order.sort_by.first().zip(joined(&order.sort_by)).map(|(name, all)| (name, "sample order", all));
+        let indexed = order.indexes.iter().map(|name| (name, "sample index", name.clone()));
+        for (name, kind, definition) in sorted.into_iter().chain(indexed) {
+            let picks = |entry: &LoggedScan, _: &Method| entry.scan.filter.values_of(name).is_some();
+            add(ChoiceId::SampleOrder(name.clone()), kind, definition, &picks);
+        }
+    }
+    rows
+}
+
 fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
     let (physical, mut coverage, mut rows) = (&table.physical, table.coverage(), Vec::new());
     let entries = || log.iter().filter(|entry| entry.table == table.id);
@@ -136,6 +175,7 @@ fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
         let built = built.unwrap_or_default();
         rows.push(Row { covered_rows: built.covered_rows, built: Some(built), ..row });
     }
+    rows.extend(sample_rows(table, entries()));
     for rejection in &physical.choices.notes.rejected {
         let kind = if matches!(rejection.id, ChoiceId::Index(_)) { "index" } else { "summary" };
         let (definition, reason) = (rejection.definition.clone(), Some(rejection.reason.clone()));

@@ -1,5 +1,6 @@
 //! Tuning's decisions over hours of made-up traffic.
 
+mod samples;
 mod world;
 
 use baton_tuning::log::CacheUse;

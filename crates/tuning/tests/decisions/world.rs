@@ -2,12 +2,13 @@
 
 use baton_catalog::{Catalog, Draft, Op, Table, TableOp};
 use baton_tuning::{
-    GroupSizes, Inputs, Measurement, Policy, Probe, Statistics, decide,
+    GroupSizes, Inputs, Magnitudes, Measurement, Policy, Probe, Statistics, decide,
     log::{CacheUse, LoggedScan, MeasuredCost, thin, uniform},
 };
 use baton_types::{
     Choices, Column, ColumnType, Content, FileId, FileRef, Interval, LoadId, Millis, PartFile, TableId, TableSpec,
     Value,
+    sample::{Method, Need, Sampling},
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
     time::{DAY, MINUTE, SECOND},
 };
@@ -54,10 +55,12 @@ pub struct Panel {
     pub user: u64,
     pub scans_a_round: u64,
     pub cache: CacheUse,
+    /// The sample that it reads, if it is estimated.
+    pub estimate: Option<Need>,
 }
 
 pub fn panel(picks: &'static str, groups_by: &'static str) -> Panel {
-    Panel { picks, groups_by, constant: None, user: 1, scans_a_round: 20, cache: CacheUse::Miss }
+    Panel { picks, groups_by, constant: None, user: 1, scans_a_round: 20, cache: CacheUse::Miss, estimate: None }
 }
 
 fn selectivity(filter: &Filter) -> f64 {
@@ -85,6 +88,11 @@ fn measure(probe: &Probe) -> Measurement {
         Probe::FrequentValues(column) => {
             let values = values_of(&column.name);
             Measurement::FrequentValues((0..values.min(256)).map(|it| (Value::Long(it), 1.0 / values as f64)).collect())
+        }
+        // Nine amounts in ten are zero, and the others are spread evenly over four orders of magnitude.
+        Probe::Magnitudes(_) => {
+            let amount = |row: u32| row.is_multiple_of(10).then(|| 10f64.powf(1.0 + f64::from(row) / 2_500.0));
+            Measurement::Magnitudes(Magnitudes::of((0..10_000).map(amount)))
         }
         Probe::CellSize(_) => Measurement::Impossible,
         Probe::Size { columns, layout, .. } => {
@@ -127,7 +135,8 @@ impl World {
             .collect();
         let mut draft = Draft::new(&Catalog::default(), 0, 0);
         draft.add([Op::CreateTable(TableSpec::from_json(&spec.to_string()).unwrap().into())]).unwrap();
-        let policy = Policy { bytes_share: 0.5, cpu_share: 0.1, patience: MINUTE, min_rows: 1 };
+        let policy =
+            Policy { bytes_share: 0.5, sample_bytes_share: 0.5, cpu_share: 0.1, patience: MINUTE, min_rows: 1 };
         let (statistics, log, changes) = Default::default();
         let mut world = Self {
             catalog: draft.catalog().clone(),
@@ -174,7 +183,14 @@ impl World {
 
     fn ask(&mut self, panel: &Panel) {
         let picked = equals(panel.picks, self.below(values_of(panel.picks)));
-        let filter = Filter::All([picked].into_iter().chain(panel.constant.clone()).collect());
+        let sampled = panel.estimate.as_ref().map(|need| {
+            let method = match need {
+                Need::Rows => self.table().physical.ladder.methods(&self.table().spec).remove(0),
+                Need::Values(column) => Method::Values { column: column.clone() },
+            };
+            Sampling { method, level: 6 }.filter()
+        });
+        let filter = Filter::All([picked].into_iter().chain(panel.constant.clone()).chain(sampled).collect());
         let aggregates = vec![Aggregate { function: Function::Sum(column("amount")), filter: Filter::TRUE }];
         let output = Output::Groups { keys: vec![column(panel.groups_by)], aggregates };
         let window = Interval::new(START - (1 + self.below(DAYS)) * DAY, Interval::ALL.to);

@@ -67,7 +67,7 @@ impl Ladder {
         for WeightedColumn { column, scale } in &self.weights {
             let is_number = table.column(column).is_some_and(|it| it.kind.is_number());
             require!(is_number, "samples.weights: {column:?} must be a long or double column");
-            let is_usable = scale.log2().abs() <= Self::MAX_SCALE_LOG2.into();
+            let is_usable = Self::is_usable_scale(*scale);
             require!(is_usable, "samples.weights: the scale of {column:?} must be positive; use about its mean");
         }
         for (position, order) in self.orders.iter().enumerate() {
@@ -81,6 +81,10 @@ impl Ladder {
             require!(is_hashable, "samples.distinct: {name:?} must be a long or string column");
         }
         Ok(())
+    }
+
+    pub fn is_usable_scale(scale: f64) -> bool {
+        scale.log2().abs() <= Self::MAX_SCALE_LOG2.into()
     }
 
     pub fn can_sample_values_of(kind: ColumnType) -> bool {
