@@ -6,7 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Damaged {

@@ -3,7 +3,8 @@
 //! Ops are stored, so new variants go at the end of their enum.
 
 use crate::{
-    Catalog, Checkpoint, Holders, LogIdentity, Node, Probe, QueryOp, Receipt, RequestKey, Stop, Table, Tick, UserOp,
+    Catalog, Checkpoint, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, Stop, Table, Tick,
+    UserOp,
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
@@ -192,6 +193,7 @@ pub enum TableOp {
         inputs: Vec<FileId>,
         outputs: Vec<PartFile>,
     },
+    MergeCheckpoints(Merge),
 }
 
 /// Why an op changed nothing.
@@ -234,9 +236,17 @@ pub(crate) struct Step<'a> {
 }
 
 impl Step<'_> {
-    /// Rule 7: a file below the floor may already have been deleted as garbage.
+    /// For files that may last. One of them in a pack would keep the erased rows of its neighbours for as long.
     pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a PartFile>) -> Result<(), Refusal> {
-        for whole @ PartFile { file, .. } in files {
+        files.into_iter().try_for_each(|whole| {
+            require!(whole.file.packed.is_none(), Invalid, "{} is packed, and is no checkpoint", whole.file.id);
+            self.admit_checkpoint(Some(whole))
+        })
+    }
+
+    /// Rule 7: a file below the floor may already have been deleted as garbage.
+    pub fn admit_checkpoint(&self, file: Option<&PartFile>) -> Result<(), Refusal> {
+        if let Some(whole @ PartFile { file, .. }) = file {
             require!(file.id.stamp >= self.floor, Stale, "{} took too long to be committed; write it again", file.id);
             crate::sound::file(whole)?;
         }

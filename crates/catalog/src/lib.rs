@@ -48,6 +48,6 @@ pub use replica::{CatalogError, Replica};
 pub use snapshots::Snapshots;
 pub use sound::filter as check_stored_filter;
 pub use table::{Load, Table};
-pub use tail::{Checkpoint, Cutoff, LogIdentity, Skip, Stop, Stretch, Tail};
+pub use tail::{Checkpoint, Cutoff, LogIdentity, Merge, Skip, Stop, Stretch, Tail};
 pub use timeline::{Holders, Origin, Part, Timeline};
 pub use user::{Grant, Right, User, UserOp};

@@ -129,7 +129,7 @@ impl Table {
     }
 
     /// Those that are not in the timeline yet.
-    pub(crate) fn files_to_come(&self) -> impl Iterator<Item = FileRef> + '_ {
+    pub fn files_to_come(&self) -> impl Iterator<Item = FileRef> + '_ {
         let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
         tails.chain(staged).map(|file| file.file)
@@ -166,6 +166,7 @@ impl Table {
             }
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
+            TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),

@@ -24,6 +24,8 @@ pub struct Tail {
     pub sealed: Offset,
     pub saved: Offset,
     pub stretches: Vec<Arc<Stretch>>,
+    /// How many times checkpoints have been merged.
+    pub merges: u64,
     /// The log that `saved` points into, once something has been read.
     pub log: Option<LogIdentity>,
     /// Of the records before `saved`. They tell whether that log still has what was read from it.
@@ -65,7 +67,7 @@ pub struct LogIdentity(pub u64);
 pub struct Stretch {
     pub offsets: Offsets,
     pub files: Vec<PartFile>,
-    /// When it was committed.
+    /// When it was committed. For merged checkpoints, when the first of them was.
     pub at: Millis,
     /// Where events were left out as too old. With these, the log's events give the same files again.
     pub cutoffs: Vec<Cutoff>,
@@ -119,6 +121,17 @@ pub struct Checkpoint {
 
 impl Checkpoint {
     pub const MAX_REJECTS: usize = 100;
+}
+
+/// Swaps consecutive checkpoints for one with the same rows. It keeps the tail of a thin partition short, and frees packs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Merge {
+    pub partition: Partition,
+    pub epoch: Epoch,
+    /// What [`Tail::merges`] must be.
+    pub merges: u64,
+    pub offsets: Offsets,
+    pub file: Option<PartFile>,
 }
 
 /// The log does not go on from `saved`: it has lost what comes next, or no longer has what was read.
@@ -213,6 +226,19 @@ impl Tail {
         found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
     }
 
+    /// Puts one stretch with `files` in the place of those that make up `offsets`, which must have as many rows.
+    fn replace(&mut self, offsets: Offsets, files: Vec<PartFile>, at: Millis, step: &mut Step) -> Result<(), Refusal> {
+        let first = self.stretches.partition_point(|stretch| stretch.offsets.end <= offsets.start);
+        let replaced = first..=self.ending_at(offsets.end)?;
+        let old: Vec<_> = self.stretches[replaced.clone()].iter().flat_map(|stretch| &stretch.files).collect();
+        let (had, has) = (raw_rows(old.iter().copied())?, raw_rows(&files)?);
+        require!(had == has, Invalid, "the new files have {has} rows, but their checkpoints have {had}");
+        step.retired.extend(old.iter().map(|old| old.file));
+        let cutoffs = self.cutoffs_in(&offsets);
+        self.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at, cutoffs })]);
+        Ok(())
+    }
+
     fn extend(&mut self, to: Offset, file: Option<PartFile>, cutoffs: Vec<Cutoff>, at: Millis) {
         self.stretches.push(Arc::new(Stretch { offsets: self.saved..to, files: Vec::from_iter(file), at, cutoffs }));
         self.saved = to;
@@ -285,7 +311,7 @@ impl Table {
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
         require!(columns as usize == current_columns, Stale, "the table has new columns; parse the events again");
         require!(!dropped_too_many && !dropped_too_few, Stale, "the retention has changed; parse the events again");
-        step.admit(&file)?;
+        step.admit_checkpoint(file.as_ref())?;
         raw_rows(&file)?;
         let spans = file.as_ref().map(|file| file.spans.clone());
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
@@ -316,16 +342,22 @@ impl Table {
         require!(offsets.start == tail.sealed, Stale, "a seal must start at offset {}", tail.sealed);
         require!(offsets.start < offsets.end, Invalid, "a seal must advance");
         step.admit(&files)?;
-        let first = tail.stretches.partition_point(|stretch| stretch.offsets.end <= offsets.start);
-        let replaced = first..=tail.ending_at(offsets.end)?;
-        let old: Vec<_> = tail.stretches[replaced.clone()].iter().flat_map(|stretch| &stretch.files).collect();
-        let (had, has) = (raw_rows(old.iter().copied())?, raw_rows(&files)?);
-        require!(had == has, Invalid, "the seal has {has} rows, but its checkpoints have {had}");
-        step.retired.extend(old.iter().map(|old| old.file));
         tail.sealed = offsets.end;
-        let cutoffs = tail.cutoffs_in(&offsets);
-        tail.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at: step.at, cutoffs })]);
-        Ok(())
+        tail.replace(offsets, files, step.at, step)
+    }
+
+    pub(crate) fn merge_checkpoints(&mut self, merge: Merge, step: &mut Step) -> Result<(), Refusal> {
+        let Merge { partition, epoch, merges, offsets, file } = merge;
+        let tail = self.owned_tail(partition, epoch)?;
+        // No offset moves, so without this a merge that arrived twice would retire its own file.
+        require!(merges == tail.merges, Stale, "the partition has had {} merges", tail.merges);
+        require!(offsets.start >= tail.sealed, Stale, "offsets up to {} are sealed", tail.sealed);
+        require!(offsets.start < offsets.end, Invalid, "a merge must have offsets");
+        let first = tail.stretches_in(&offsets).first().filter(|first| first.offsets.start == offsets.start);
+        let at = first.ok_or_else(|| Refusal::Stale(format!("no checkpoint starts at offset {}", offsets.start)))?.at;
+        step.admit_checkpoint(file.as_ref())?;
+        tail.merges = merges.saturating_add(1);
+        tail.replace(offsets, Vec::from_iter(file), at, step)
     }
 
     pub(crate) fn handoff(&mut self, partition: Partition, to: Offset, step: &mut Step) -> Result<(), Refusal> {

@@ -17,7 +17,7 @@ fn spec(days: Millis) -> TableSpec {
 }
 
 fn file(time: Millis) -> PartFile {
-    let file = FileRef { id: FileId { nonce: time as u64, ..FileId::default() }, bytes: 1, checksum: 0 };
+    let file = FileRef { id: FileId { nonce: time as u64, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
     PartFile {
         file,
         decoded_bytes: 1,

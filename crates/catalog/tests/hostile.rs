@@ -14,7 +14,7 @@ const TABLE: TableId = TableId(1);
 const PARTITION: Partition = Partition(0);
 
 fn checkpoint(from: u64, rows: u64) -> TableOp {
-    let file = FileRef { id: FileId { nonce: from, ..FileId::default() }, bytes: 1, checksum: 0 };
+    let file = FileRef { id: FileId { nonce: from, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
     let file = PartFile {
         file,
         decoded_bytes: file.bytes,

@@ -73,7 +73,8 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
 /// Describes the files that `catalog` refers to and `deep` lacks, if there are any.
 async fn missing_files(catalog: &Catalog, deep: &dyn Store) -> anyhow::Result<Option<String>> {
     let present: BTreeSet<_> = deep.list(FileId::FOLDER).await?.into_iter().collect();
-    let missing: Vec<_> = catalog.files().map(|file| file.id.path()).filter(|path| !present.contains(path)).collect();
+    let absent = catalog.files().filter(|file| file.objects().all(|object| !present.contains(&object.path())));
+    let missing = Vec::from_iter(absent.map(|file| file.object().path()).collect::<BTreeSet<_>>());
     if missing.is_empty() {
         return Ok(None);
     }

@@ -3,7 +3,7 @@
 //! A refusal is judged on a draft, and told only once that draft has been committed, or, if it is empty, once its base
 //! has proved to be the head. So a deposed leader never refuses what its successor has accepted.
 
-use crate::term::Term;
+use crate::{garbage, term::Term};
 use baton_catalog::{Catalog, CatalogError, Draft, Op, Refusal, TableOp};
 use baton_wire::CallError;
 use parking_lot::Mutex;
@@ -127,8 +127,8 @@ async fn append(term: &Term, draft: Draft) -> Result<Arc<Catalog>, CatalogError>
     let (started, retired) = (Instant::now(), draft.retired().to_vec());
     let (ops, weight) = (draft.ops().len(), draft.ops().iter().map(weight).sum());
     let catalog = term.replica.commit(draft).await?;
+    garbage::retire(term, &retired, catalog.version);
     term.publish(catalog.clone(), weight);
-    term.garbage.lock().condemn(retired.iter().map(|file| file.id), catalog.version, Instant::now());
     metrics::counter!("baton_commits_total").increment(1);
     metrics::counter!("baton_commit_ops_total").increment(ops as u64);
     metrics::histogram!("baton_commit_seconds").record(started.elapsed());

@@ -4,13 +4,16 @@
 //! does not refer to it and has a floor above its stamp. Both stay true for ever, so a leader that is deposed or paused
 //! at any point can do no harm. The grace period only lets queries on earlier versions finish. A long query
 //! holds a lease instead, and the files of its version wait until that has ended.
+//!
+//! A pack always needs the second kind of evidence: when a commit lets go of its last file, the commit of another of its
+//! files may still be on its way.
 
 use crate::{Context, lost_files, term::Term};
 use baton_catalog::{Catalog, Op};
-use baton_types::{EnvExt, FileId, Version};
+use baton_types::{EnvExt, FileId, FileRef, Version};
 use futures::{StreamExt, stream};
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -26,12 +29,14 @@ const MOST_CONDEMNED: usize = 2_000_000;
 const FILES_A_STEP: usize = 100_000;
 /// With no file waiting for it, the floor is raised only to forget old requests, once it is this far behind.
 const FLOOR_LAG: u64 = 1_000;
+/// How often in a grace period the packs are looked at. Each look may cost a commit.
+const PACK_LOOKS_PER_GRACE: u32 = 10;
 
 pub(crate) struct Garbage {
     grace: Duration,
     /// With when they were condemned and by which version, oldest first. Invariant: these and `leased` are `known`.
     condemned: VecDeque<(Instant, FileId, Version)>,
-    /// Those whose grace is over, but which a long query may still read.
+    /// Those whose grace is over. A long query may still read them.
     leased: Vec<(FileId, Version)>,
     known: BTreeSet<FileId>,
     /// Versions and when they were the head, from the last that is a grace period old.
@@ -57,6 +62,12 @@ impl Garbage {
         }
     }
 
+    /// For files that have been unused for a grace period already.
+    fn condemn_at_once(&mut self, files: impl IntoIterator<Item = FileId>, unused_since: Version) {
+        let new = files.into_iter().filter(|file| self.known.insert(*file));
+        self.leased.extend(new.map(|file| (file, unused_since)));
+    }
+
     fn take_due(&mut self, catalog: &Catalog, now: Instant) -> Vec<FileId> {
         let due = self.condemned.partition_point(|(since, ..)| now - *since >= self.grace);
         self.leased.extend(self.condemned.drain(..due).map(|(_, file, unused_since)| (file, unused_since)));
@@ -80,9 +91,52 @@ impl Garbage {
 
 /// The files among `paths` that `catalog` does not refer to. Anything that is not one of our files is left alone.
 fn unreferenced(catalog: &Catalog, paths: Vec<String>) -> Vec<FileId> {
-    let mut used: Vec<_> = catalog.files().map(|file| file.id).collect();
+    let mut used: Vec<_> = catalog.files().flat_map(FileRef::objects).collect();
     used.sort_unstable();
     paths.into_iter().filter_map(|path| path.parse().ok()).filter(|id| used.binary_search(id).is_err()).collect()
+}
+
+/// Packs, and when a commit last let go of one of their files. Only within a term are all such commits seen.
+#[derive(Default)]
+pub(crate) struct ReleasedPacks(BTreeMap<FileId, Instant>);
+
+/// Takes note of the files that the commit of `version` let go of. Repaired copies of packed files are left to the sweep.
+pub(crate) fn retire(term: &Term, files: &[FileRef], version: Version) {
+    let now = Instant::now();
+    term.released_packs.lock().0.extend(files.iter().filter_map(|file| Some((file.pack()?, now))));
+    let unpacked = files.iter().filter(|file| file.packed.is_none()).map(|file| file.id);
+    term.garbage.lock().condemn(unpacked, version, now);
+}
+
+/// Condemns the packs that are no longer used, without waiting for a listing of deep storage.
+pub(crate) async fn free_packs(term: Arc<Term>) {
+    let grace = term.config.garbage_grace;
+    loop {
+        sleep((grace / PACK_LOOKS_PER_GRACE).max(PAUSE)).await;
+        let is_waiting = {
+            // The catalog is read first, and every commit notes its packs before it is published.
+            let (catalog, mut released) = (term.catalog(), term.released_packs.lock());
+            let in_tails = catalog.tables.values().flat_map(|table| table.files_to_come());
+            let used: BTreeSet<_> = in_tails.filter_map(|file| file.pack()).collect();
+            let is_unused = |pack: &FileId, at: &Instant| at.elapsed() >= grace && !used.contains(pack);
+            let free = released.0.extract_if(.., |pack, at| pack.stamp < catalog.floor && is_unused(pack, at));
+            term.garbage.lock().condemn_at_once(free.map(|(pack, _)| pack), catalog.version);
+            released.0.keys().any(|pack| pack.stamp >= catalog.floor)
+        };
+        if is_waiting {
+            raise_floor(&term, 0).await;
+        }
+    }
+}
+
+/// Raises the floor as far as is safe, if that is at least `least_rise` versions.
+async fn raise_floor(term: &Term, least_rise: u64) {
+    let (floor, safe) = (term.catalog().floor, term.garbage.lock().safe_floor(Instant::now()));
+    let safe = safe.map(|safe| term.jobs.lock().oldest_stamp().map_or(safe, |stamp| stamp.min(safe)).max(floor));
+    // Even to where it is: that makes the version above the last one's stamps, for the floor to rise to later.
+    if let Some(safe) = safe.filter(|safe| safe.0 >= floor.0 + least_rise) {
+        _ = term.committer.commit(vec![Op::RaiseFloor(safe)]).await;
+    }
 }
 
 /// Runs whether or not this coordinator leads. A delete that fails is not repeated: a sweep finds the file again.
@@ -119,18 +173,15 @@ pub(crate) async fn sweep(term: Arc<Term>) {
         let catalog = term.catalog();
         let (floor, version) = (catalog.floor, catalog.version);
         let compare = move || (lost_files::find(&before_listing, &catalog, &paths), unreferenced(&catalog, paths));
-        let (lost, strays) = term.env.background(compare).await;
+        let (lost, mut strays) = term.env.background(compare).await;
         lost.into_iter().for_each(|(table, problem)| term.report(table, "lost files", problem));
-        let (waiting, safe) = {
+        strays.retain(|file| !term.released_packs.lock().0.contains_key(file));
+        let is_waiting = {
             let mut garbage = term.garbage.lock();
             garbage.condemn(strays.iter().copied().filter(|file| file.stamp < floor), version, Instant::now());
             let waits = |file: &FileId| file.stamp <= version && !garbage.known.contains(file);
-            (strays.iter().any(waits), garbage.safe_floor(Instant::now()))
+            strays.iter().any(waits)
         };
-        let safe = safe.map(|safe| term.jobs.lock().oldest_stamp().map_or(safe, |stamp| stamp.min(safe)));
-        // Even to where it is: that makes the version above the last one's stamps, for the floor to rise to later.
-        if let Some(safe) = safe.filter(|safe| waiting || safe.0 > floor.0 + FLOOR_LAG) {
-            _ = term.committer.commit(vec![Op::RaiseFloor(safe.max(floor))]).await;
-        }
+        raise_floor(&term, if is_waiting { 0 } else { FLOOR_LAG }).await;
     }
 }

@@ -3,7 +3,8 @@
 use crate::{
     Context,
     commit::{self, Committer},
-    garbage, handoff,
+    garbage::{self, ReleasedPacks},
+    handoff,
     jobs::{self, Jobs},
     loads::{self, Loads},
     long_queries,
@@ -52,6 +53,7 @@ pub(crate) struct Term {
     pub watchers: Mutex<Watchers>,
     pub loads: Mutex<Loads>,
     pub jobs: Mutex<Jobs>,
+    pub released_packs: Mutex<ReleasedPacks>,
     pub suspects: Mutex<Suspects>,
     /// By table and by what has the problem.
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
@@ -87,6 +89,7 @@ impl Term {
             loads: Mutex::default(),
             suspects: Mutex::default(),
             jobs: Mutex::default(),
+            released_packs: Mutex::default(),
             problems: Mutex::default(),
             context,
         });
@@ -108,6 +111,7 @@ impl Term {
         term.spawn(retention::expire(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
         term.spawn(garbage::sweep(term.clone()));
+        term.spawn(garbage::free_packs(term.clone()));
         term.spawn(long_queries::end_lapsed(term.clone()));
         term.spawn(long_queries::delete_forgotten_results(term.clone()));
         term.spawn(term.clone().place());
@@ -271,6 +275,7 @@ impl Term {
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {
         match &op {
             TableOp::Checkpoint(checkpoint) if checkpoint.partition == partition => {}
+            TableOp::MergeCheckpoints(merge) if merge.partition == partition => {}
             TableOp::Seal { partition: its, .. }
             | TableOp::Stop { partition: its, .. }
             | TableOp::Skip { partition: its, .. }

@@ -45,7 +45,12 @@ impl World {
 
     fn file(&mut self, spans: Intervals, content: Content) -> PartFile {
         self.files += 1;
-        let file = FileRef { id: FileId { stamp: self.catalog.version, nonce: self.files }, bytes: 1, checksum: 0 };
+        let file = FileRef {
+            id: FileId { stamp: self.catalog.version, nonce: self.files },
+            bytes: 1,
+            checksum: 0,
+            packed: None,
+        };
         let decoded_bytes = if let Content::Rows { rows, .. } = content { rows * self.row_bytes } else { 1 };
         PartFile { file, decoded_bytes, spans: spans.coarsen(PartFile::MAX_SPANS), content }
     }

@@ -1,5 +1,6 @@
 //! Segments in deep storage. Every call has a deadline, and no whole file is handed out unverified.
 
+use crate::pack::{Pack, PackReader};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef};
@@ -53,10 +54,13 @@ impl Wanted {
         }
     }
 
-    /// Reads it from any store, and checks every byte.
+    /// Reads its own object from any store, and checks every byte.
     pub async fn read(self, env: &dyn Env, store: &dyn Store) -> Result<Segment, FetchError> {
         let (id, size) = (self.id(), self.size().unwrap_or(LARGE_FILE));
-        let bytes = patiently(size, store.get(&id.path())).await?;
+        self.verify(env, patiently(size, store.get(&id.path())).await?).await
+    }
+
+    async fn verify(self, env: &dyn Env, bytes: Bytes) -> Result<Segment, FetchError> {
         let verified = env.compute(move || {
             let segment = match self {
                 Self::Exactly(file) => Segment::open(bytes, &file),
@@ -64,7 +68,7 @@ impl Wanted {
             }?;
             segment.verify().map(|()| segment)
         });
-        verified.await.map_err(|error| FetchError::Damaged(format!("{}: {error}", id.path())))
+        verified.await.map_err(|error| FetchError::Damaged(format!("{}: {error}", self.id().path())))
     }
 }
 
@@ -72,25 +76,53 @@ impl Wanted {
 pub struct Deep {
     env: Arc<dyn Env>,
     store: Arc<dyn Store>,
+    packs: Arc<PackReader>,
 }
 
 impl Deep {
     pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Self {
-        Self { env, store }
+        Self { packs: PackReader::new(env.clone(), store.clone()), env, store }
     }
 
     /// After a failure, write the segment under a new id: the old write may yet happen.
     pub async fn put(&self, id: FileId, segment: &Segment) -> Result<(), StoreError> {
-        let size = segment.bytes().len() as u64;
-        patiently(size, self.store.create(&id.path(), segment.bytes().clone())).await?;
+        self.put_object(id, segment.bytes().clone()).await
+    }
+
+    /// After a failure, make a new pack.
+    pub async fn put_pack(&self, pack: Pack) -> Result<(), StoreError> {
+        self.put_object(pack.id(), pack.into_bytes()).await
+    }
+
+    async fn put_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
+        let size = bytes.len() as u64;
+        patiently(size, self.store.create(&id.path(), bytes)).await?;
         counter!("baton_deep_written_bytes_total").increment(size);
         Ok(())
     }
 
     pub async fn fetch(&self, wanted: Wanted) -> Result<Segment, FetchError> {
-        let segment = wanted.read(&*self.env, &*self.store).await?;
+        let segment = match wanted {
+            Wanted::Exactly(file) if file.packed.is_some() => self.fetch_packed(file).await,
+            _ => wanted.read(&*self.env, &*self.store).await,
+        }?;
         counter!("baton_deep_read_bytes_total").increment(segment.bytes().len() as u64);
         Ok(segment)
+    }
+
+    /// A pack is never written again, so the repaired copy of a file that is damaged there is an object of its own.
+    async fn fetch_packed(&self, file: FileRef) -> Result<Segment, FetchError> {
+        let wanted = Wanted::Exactly(file);
+        let from_pack = async { wanted.verify(&*self.env, self.packs.read(file).await?).await };
+        match from_pack.await {
+            Err(FetchError::Damaged(damage)) => match wanted.read(&*self.env, &*self.store).await {
+                Err(FetchError::Damaged(_)) => {
+                    Err(FetchError::Damaged(format!("in the pack {}: {damage}", file.object().path())))
+                }
+                repaired => repaired,
+            },
+            fetched => fetched,
+        }
     }
 
     /// Exactly these bytes of a file. The caller must compare them with their checksums.
@@ -120,7 +152,10 @@ impl Deep {
     }
 }
 
-async fn patiently<T>(size: u64, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
+pub(crate) async fn patiently<T>(
+    size: u64,
+    call: impl Future<Output = Result<T, StoreError>>,
+) -> Result<T, StoreError> {
     let patience = PATIENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_SECOND);
     let late = |_| StoreError::Failed(format!("storage did not answer within {} s", patience.as_secs()));
     timeout(patience, call).await.map_err(late)?

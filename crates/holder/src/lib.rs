@@ -3,8 +3,10 @@
 mod answer;
 mod deep;
 mod exchange;
+mod pack;
 pub mod tail;
 
 pub use answer::{Answer, refusal};
 pub use deep::{Deep, FetchError, Wanted};
 pub use exchange::Exchange;
+pub use pack::Pack;

@@ -18,7 +18,8 @@ const REBUILD_PAUSE: Duration = Duration::from_secs(10);
 /// The files that the tail lacks. The newest come first, since queries read those most. But a leader that is short of
 /// memory starts with the oldest, which it must seal to free any.
 fn wanted(held: &Held, usage: Usage) -> Vec<(&Arc<Stretch>, &PartFile)> {
-    let files = held.missing().rev().flat_map(|it| it.files.iter().map(move |file| (it, file)));
+    let merged = held.merged_elsewhere().filter(|_| usage.has_room_for_copies());
+    let files = held.missing().rev().chain(merged).flat_map(|it| it.files.iter().map(move |file| (it, file)));
     let mut files: Vec<_> = files.filter(|(_, file)| held.copy(file.file.id).is_none()).collect();
     if held.epoch_led().is_some() && usage.is_pressed() {
         files.reverse();

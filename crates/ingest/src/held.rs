@@ -3,10 +3,14 @@
 //! Rows enter in one way only: the catalog's tail lists a file of which this node has a copy. So all that is held is
 //! saved, whoever wrote it and whatever became of this node's own commits.
 
+use crate::{
+    memory::{HeldBytes, TailCharge},
+    policy::Unsealed,
+};
 use baton_catalog::{Stretch, Tail};
 use baton_holder::tail::{Batch, Place};
 use baton_segment::Segment;
-use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, PartFile, TableSpec};
+use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -21,11 +25,12 @@ pub struct Clock {
     pub wall: Millis,
 }
 
-/// The two things that a leader writes. It has at most one of each under way.
+/// The things that a leader writes. It has at most one of each under way.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Checkpoint,
     Seal,
+    Merge,
 }
 
 /// Why a range of offsets cannot be answered for.
@@ -53,10 +58,10 @@ pub struct Held {
     /// Verified copies of files that the tail lists.
     copies: BTreeMap<FileId, Segment>,
     /// By [`Kind`]: files of ours whose commit may be under way.
-    offered: [Vec<(FileId, Segment)>; 2],
+    offered: [Vec<(FileId, Segment)>; 3],
     /// Where `cut` has been, and since when.
     cuts: VecDeque<(Millis, Offset)>,
-    bytes: usize,
+    charge: TailCharge,
 }
 
 /// Of the positions of `cut`, one is remembered for each this many milliseconds, and at most [`CUTS_KEPT`].
@@ -64,7 +69,7 @@ const CUT_GRAIN: Millis = 1_000;
 const CUTS_KEPT: usize = 4_096;
 
 impl Held {
-    pub fn new(spec: Arc<TableSpec>) -> Self {
+    pub fn new(spec: Arc<TableSpec>, totals: Arc<HeldBytes>) -> Self {
         Self {
             spec,
             layouts: Arc::default(),
@@ -76,16 +81,12 @@ impl Held {
             copies: BTreeMap::new(),
             offered: Default::default(),
             cuts: VecDeque::new(),
-            bytes: 0,
+            charge: TailCharge::new(totals),
         }
     }
 
     pub fn epoch_led(&self) -> Option<Epoch> {
         self.leads_in.filter(|epoch| *epoch == self.tail.epoch)
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.bytes
     }
 
     pub fn copy(&self, file: FileId) -> Option<&Segment> {
@@ -109,13 +110,15 @@ impl Held {
         (self.leads_in, self.spec) = (leads_in, table.spec.clone());
         self.layouts = table.layouts.clone();
         self.accepted_from = table.accepted_from;
-        self.learn(&assigned.tail, now) || changed
+        let has_learnt = self.learn(&assigned.tail, now);
+        self.set_bytes(self.charge.bytes());
+        has_learnt || changed
     }
 
     /// Takes note of a committed tail, unless a later one is known. Returns whether anything changed.
     pub fn learn(&mut self, tail: &Arc<Tail>, now: Clock) -> bool {
-        // All four only rise, so they order any two versions of a tail.
-        let progress = |tail: &Tail| (tail.epoch, tail.saved, tail.sealed, tail.cut);
+        // All five only rise, so they order any two versions of a tail.
+        let progress = |tail: &Tail| (tail.epoch, tail.saved, tail.sealed, tail.cut, tail.merges);
         if progress(tail) <= progress(&self.tail) {
             return false;
         }
@@ -177,18 +180,55 @@ impl Held {
             let overlapped = self.overlapping(&batch.offsets);
             self.batches.splice(overlapped, [Arc::new(batch)]);
         }
+        self.follow_merges();
         self.count_bytes();
     }
 
-    fn batch_of(&self, Stretch { offsets, files, .. }: &Stretch, born: Millis) -> Option<Batch> {
-        Some(Batch {
-            offsets: offsets.clone(),
-            segments: files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?,
-            spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
-            rows: files.iter().map(PartFile::rows).sum(),
-            born,
-            place: None,
-        })
+    /// Makes one batch of those whose checkpoints have been merged. It has all their segments until the merged file is here.
+    fn follow_merges(&mut self) {
+        let tail = self.tail.clone();
+        for stretch in tail.stretches_in(&(tail.sealed..tail.saved)) {
+            let Ok(parts @ [first, ..]) = self.select(&stretch.offsets) else { continue };
+            if parts.len() == 1 && first.segments.len() <= 1 {
+                continue;
+            }
+            let joined = || {
+                let segments = parts.iter().flat_map(|part| part.segments.clone()).collect();
+                (parts.len() > 1).then(|| Batch::of(stretch, segments, first.born))
+            };
+            if let Some(batch) = self.batch_of(stretch, first.born).or_else(joined) {
+                let overlapped = self.overlapping(&stretch.offsets);
+                self.batches.splice(overlapped, [Arc::new(batch)]);
+            }
+        }
+    }
+
+    /// The merged checkpoints whose rows are here only in the segments that they had before.
+    pub fn merged_elsewhere(&self) -> impl Iterator<Item = &Arc<Stretch>> {
+        let joined = self.batches.iter().filter(|it| it.segments.len() > 1 && it.offsets.start >= self.tail.sealed);
+        joined.flat_map(|batch| self.tail.stretches_in(&batch.offsets))
+    }
+
+    /// The checkpoints that are wholly in memory, oldest first. There may be gaps.
+    pub fn checkpoints(&self) -> Vec<Unsealed<'_>> {
+        let stretches = self.tail.stretches_in(&(self.tail.sealed..self.tail.saved)).iter();
+        let held = stretches.filter_map(|stretch| {
+            let Ok([batch]) = self.select(&stretch.offsets) else { return None };
+            Some(Unsealed { batch, is_packed: stretch.files.iter().any(|it| it.file.packed.is_some()) })
+        });
+        held.collect()
+    }
+
+    /// The batches that follow on from `sealed`, without those that are only the start of a merged checkpoint.
+    pub fn sealable(&self) -> &[Arc<Batch>] {
+        let (run, reach) = (self.run_from(self.tail.sealed), self.reach(self.tail.sealed));
+        let unfinished = self.tail.stretches_in(&(reach..self.tail.saved)).first();
+        &run[..run.partition_point(|batch| unfinished.is_none_or(|it| batch.offsets.end <= it.offsets.start))]
+    }
+
+    fn batch_of(&self, stretch: &Stretch, born: Millis) -> Option<Batch> {
+        let segments = stretch.files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?;
+        Some(Batch::of(stretch, segments, born))
     }
 
     fn overlapping(&self, offsets: &Offsets) -> std::ops::Range<usize> {
@@ -197,7 +237,7 @@ impl Held {
     }
 
     /// The batches that follow on from `from` without a gap. The first may start before it.
-    pub fn run_from(&self, from: Offset) -> &[Arc<Batch>] {
+    fn run_from(&self, from: Offset) -> &[Arc<Batch>] {
         unbroken(&self.batches[self.batches.partition_point(|batch| batch.offsets.end <= from)..], from)
     }
 
@@ -271,16 +311,21 @@ impl Held {
             && batch.offsets == *offsets
         {
             let batch = Arc::make_mut(batch);
-            self.bytes -= batch.bundled_bytes();
+            let others = self.charge.bytes() - batch.bundled_bytes();
             batch.place = place;
-            self.bytes += batch.bundled_bytes();
+            let bytes = others + batch.bundled_bytes();
+            self.set_bytes(bytes);
         }
     }
 
     fn count_bytes(&mut self) {
         let segments = self.batches.iter().flat_map(|batch| &batch.segments).chain(self.copies.values());
         let distinct: BTreeMap<_, _> = segments.map(|it| (it.bytes().as_ptr(), it.decoded_bytes() as usize)).collect();
-        self.bytes = distinct.into_values().chain(self.batches.iter().map(|batch| batch.bundled_bytes())).sum();
+        self.set_bytes(distinct.into_values().chain(self.batches.iter().map(|batch| batch.bundled_bytes())).sum());
+    }
+
+    fn set_bytes(&mut self, bytes: usize) {
+        self.charge.set(self.epoch_led().is_some(), bytes);
     }
 }
 

@@ -6,6 +6,7 @@
 use crate::{
     Ingester, RETRY_PAUSE,
     held::{Held, Kind},
+    pack::Packing,
     read::Unsaved,
     slot::Slot,
     write::Rejected,
@@ -81,7 +82,7 @@ impl Ingester {
         let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge: _until_saved } = unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
         let Rejected { count: rejected, samples: rejects, too_old } = rejected;
-        self.save(slot, Kind::Checkpoint, &offsets, Vec::from_iter(file), |mut files| {
+        self.save(slot, Kind::Checkpoint, Packing::Prompt, &offsets, Vec::from_iter(file), |mut files| {
             let (offsets, file) = (offsets.clone(), files.pop());
             TableOp::Checkpoint(Checkpoint {
                 partition,

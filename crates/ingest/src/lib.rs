@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! log ─► read ─► checkpoint ─► save ─┐  leader             ┌─► answer
-//!                                    ├───────► held ───────┼─► seal ─► save  (leader)
+//!                                    ├───────► held ───────┼─► merge or seal ─► save  (leader)
 //!           deep storage ─► follow ──┘  leader, follower   └─► bundle, across partitions
 //! ```
 //!
@@ -14,6 +14,8 @@ mod follow;
 mod held;
 mod lead;
 mod memory;
+mod merge;
+mod pack;
 mod policy;
 mod probe;
 mod read;
@@ -53,6 +55,8 @@ use tokio::{
 const WATCH_PATIENCE: Duration = Duration::from_secs(3);
 /// Between the attempts at something that has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Checkpoints that are encoded at once. Each takes a thread, and one tick wakes every partition.
+const PARSERS: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -65,6 +69,10 @@ pub struct Config {
     pub seal_rows: u64,
     /// How long rows normally stay in the tail, where caches read their deltas. At most half a chunk.
     pub seal_lag: Duration,
+    /// So many thin checkpoints of a partition are merged into one.
+    pub merged_checkpoints: usize,
+    /// Rows that are still unsealed after this long are moved out of their packs, so that those can be deleted.
+    pub pack_lifetime: Duration,
     /// Seals that may be encoded at once.
     pub seal_threads: usize,
     /// How old small bundles are before they are merged with each other.
@@ -73,7 +81,7 @@ pub struct Config {
     pub linger: Duration,
     /// How long the built-in log keeps events after their handoff.
     pub release_after: Duration,
-    /// Between two checks of a tail's files in deep storage.
+    /// Between two checks of the tails' files in deep storage.
     pub scrub_interval: Duration,
     /// For all tails, and the events on their way into them.
     pub memory_bytes: usize,
@@ -90,6 +98,8 @@ impl Config {
             checkpoint_bytes: 32 << 20,
             seal_rows: 500_000,
             seal_lag: Duration::from_secs(30),
+            merged_checkpoints: 16,
+            pack_lifetime: Duration::from_secs(900),
             seal_threads: 4,
             merge_after: Duration::from_secs(2),
             linger: Duration::from_secs(3),
@@ -116,7 +126,10 @@ pub struct Ingester {
     unsaved_bytes: AtomicUsize,
     /// Of the files that are being fetched for tails that this node follows.
     following_bytes: AtomicUsize,
+    held_bytes: Arc<memory::HeldBytes>,
     budgets: memory::Budgets,
+    packer: pack::Packer,
+    parsers: Arc<Semaphore>,
     encoders: Arc<Semaphore>,
     rereaders: Semaphore,
     probes: Mutex<probe::Probes>,
@@ -145,6 +158,9 @@ impl Ingester {
                 deep: Deep::new(env.clone(), deep.clone()),
                 budgets: memory::Budgets::new(config.work_bytes),
                 encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
+                parsers: Arc::new(Semaphore::new(PARSERS)),
+                packer: pack::Packer::default(),
+                held_bytes: Arc::default(),
                 rereaders: Semaphore::new(repair::rereads_at_once(config.work_bytes)),
                 env,
                 config,
@@ -160,6 +176,8 @@ impl Ingester {
         });
         ingester.env.start(ingester.clone().watch_tails());
         ingester.env.start(ingester.clone().bundle());
+        ingester.env.start(ingester.clone().write_packs());
+        ingester.env.start(ingester.clone().choose_checks());
         ingester.env.start(ingester.clone().probe(deep));
         ingester
     }
@@ -204,7 +222,8 @@ impl Ingester {
             for assigned in &table.partitions {
                 let key = (table.id, assigned.partition);
                 let slot = former.remove(&key).unwrap_or_else(|| {
-                    let slot = Arc::new(Slot::new(table.id, assigned.partition, table.spec.clone()));
+                    let slot =
+                        Arc::new(Slot::new(table.id, assigned.partition, table.spec.clone(), self.held_bytes.clone()));
                     self.env.start(self.clone().tend(slot.clone()));
                     slot
                 });

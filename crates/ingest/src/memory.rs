@@ -2,7 +2,10 @@
 
 use crate::{Ingester, policy::Usage};
 use baton_types::{Budget, Millis};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 /// The memory for work on the tails. Each kind has its own, so that checkpoints never wait for seals, and nothing that
 /// waits for deep storage holds up what can be done without it.
@@ -29,6 +32,43 @@ impl Budgets {
             unsaved_seals: share(15),
             checks: share(5),
         }
+    }
+}
+
+/// What all tails hold. It is kept as a running sum, since every partition asks for it many times a second.
+#[derive(Default)]
+pub struct HeldBytes {
+    led: AtomicUsize,
+    followed: AtomicUsize,
+}
+
+/// One tail's part of [`HeldBytes`], until this is dropped.
+pub struct TailCharge {
+    totals: Arc<HeldBytes>,
+    is_led: bool,
+    bytes: usize,
+}
+
+impl TailCharge {
+    pub fn new(totals: Arc<HeldBytes>) -> Self {
+        Self { totals, is_led: false, bytes: 0 }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn set(&mut self, is_led: bool, bytes: usize) {
+        let total = |is_led| if is_led { &self.totals.led } else { &self.totals.followed };
+        total(is_led).fetch_add(bytes, Relaxed);
+        total(self.is_led).fetch_sub(self.bytes, Relaxed);
+        (self.is_led, self.bytes) = (is_led, bytes);
+    }
+}
+
+impl Drop for TailCharge {
+    fn drop(&mut self) {
+        self.set(false, 0);
     }
 }
 
@@ -77,17 +117,11 @@ impl Ingester {
         self.usage().may_read()
     }
 
-    /// Do not call it while borrowing a slot's `held`.
     pub(crate) fn usage(&self) -> Usage {
-        let mut usage = Usage {
+        Usage {
             limit: self.config.memory_bytes,
-            led: self.unsaved_bytes.load(Relaxed),
-            followed: self.following_bytes.load(Relaxed),
-        };
-        for slot in self.slots.read().values() {
-            let held = slot.held.borrow();
-            *(if held.epoch_led().is_some() { &mut usage.led } else { &mut usage.followed }) += held.bytes();
+            led: self.unsaved_bytes.load(Relaxed) + self.held_bytes.led.load(Relaxed),
+            followed: self.following_bytes.load(Relaxed) + self.held_bytes.followed.load(Relaxed),
         }
-        usage
     }
 }

@@ -1,9 +1,14 @@
-//! When to seal, and when memory is short. Pure. None of it can change an answer.
+//! When to seal or merge, and when memory is short. Pure. None of it can change an answer.
 
-use crate::Config;
+use crate::{Config, pack::Packing};
 use baton_holder::tail::Batch;
 use baton_types::{FileLimits, Millis};
 use std::sync::Arc;
+
+/// A checkpoint is *thin* up to this size: keeping track of it costs about as much as its rows do.
+const THIN: FileLimits = FileLimits { rows: 1_000, bytes: 128 << 10 };
+/// A merge ends with the checkpoint that reaches this size.
+const MERGED: FileLimits = FileLimits { rows: 100_000, bytes: 4 << 20 };
 
 /// The most that one event adds to a checkpoint beside its own bytes, if the table has so many columns. A column with a
 /// few values in a block of 1,024 rows can take 768 bytes there.
@@ -30,6 +35,43 @@ pub fn seal<'a>(
     });
     let overdue = ripe > 0 && (pressed || now - unsealed[0].born >= chunk);
     full.map(|last| last + 1).or(overdue.then_some(ripe)).map(|count| &unsealed[..count])
+}
+
+/// A checkpoint that is in memory.
+pub struct Unsealed<'a> {
+    pub batch: &'a Arc<Batch>,
+    pub is_packed: bool,
+}
+
+/// Consecutive checkpoints that are to become one.
+pub struct Merging {
+    pub batches: Vec<Arc<Batch>>,
+    pub packing: Packing,
+}
+
+/// Checkpoints that have outlived their packs go first. Thin ones wait for half the lag of a seal, as caches read their deltas.
+pub fn merge(config: &Config, checkpoints: &[Unsealed], now: Millis) -> Option<Merging> {
+    let is_older = |it: &Unsealed, age: std::time::Duration| now - it.batch.born >= age.as_millis() as Millis;
+    let is_expired = |it: &Unsealed| is_older(it, config.pack_lifetime);
+    let is_ripe = |it: &Unsealed| is_older(it, config.seal_lag / 2) || is_expired(it);
+    let follows = |one: &Unsealed, next: &Unsealed| one.batch.offsets.end == next.batch.offsets.start;
+    let merging = |run: &[Unsealed], packing| {
+        let (mut rows, mut bytes) = (0, 0);
+        let batches = run.iter().map(|it| it.batch.clone()).take_while(|batch| {
+            let has_room = rows < MERGED.rows && bytes < MERGED.bytes;
+            (rows, bytes) = (rows + batch.rows, bytes + batch.decoded_bytes());
+            has_room
+        });
+        Merging { batches: batches.collect(), packing }
+    };
+    if let Some(first) = checkpoints.iter().position(|it| it.is_packed && is_expired(it)) {
+        let mut runs = checkpoints[first..].chunk_by(|one, next| follows(one, next) && next.is_packed && is_ripe(next));
+        return runs.next().map(|run| merging(run, Packing::Alone));
+    }
+    let is_thin = |it: &Unsealed| it.batch.rows <= THIN.rows && it.batch.decoded_bytes() <= THIN.bytes;
+    let may_merge = |it: &Unsealed| is_thin(it) && is_ripe(it) && !is_expired(it);
+    let mut runs = checkpoints.chunk_by(|one, next| follows(one, next) && may_merge(one) && may_merge(next));
+    runs.find(|run| run.len() >= config.merged_checkpoints.max(2)).map(|run| merging(run, Packing::Unhurried))
 }
 
 /// A node's memory. Followed tails get half at most, and led ones all that those leave. So a leader never waits for
@@ -109,6 +151,24 @@ mod tests {
         assert_eq!(sealed(1, 2, 2 * SECOND, false), Some(2));
         assert_eq!(sealed(1, 5, 10 * MINUTE, true), Some(6));
         assert!(seal(&config, limits, MINUTE, &[], 0, true).is_none());
+    }
+
+    #[test]
+    fn thin_checkpoints_are_merged_and_old_ones_leave_their_packs() {
+        let due = |batches: &[Arc<Batch>], unpacked: usize, seconds: Millis| {
+            let unsealed = batches.iter().enumerate().map(|(i, batch)| Unsealed { batch, is_packed: i >= unpacked });
+            let Merging { batches, packing } = merge(&config(), &unsealed.collect::<Vec<_>>(), seconds * SECOND)?;
+            Some((batches[0].offsets.start.0, batches.len(), packing))
+        };
+        let mut thin = batches([1; 40]);
+        assert_eq!(due(&thin, 0, 29), None);
+        assert_eq!(due(&thin, 0, 30), Some((0, 16, Packing::Unhurried)));
+        assert_eq!(due(&batches([5_000; 40]), 0, 899), None);
+        assert_eq!(due(&batches([5_000; 40]), 3, 903), Some((3, 20, Packing::Alone)));
+        assert_eq!(due(&thin[..1], 0, 900), Some((0, 1, Packing::Alone)));
+        assert_eq!(due(&thin, 40, 2_000), None, "what has left its pack does not go back into one");
+        thin.remove(10);
+        assert_eq!(due(&thin, 0, 100), Some((11, 29, Packing::Unhurried)), "no merge spans a gap");
     }
 
     #[test]

@@ -97,7 +97,10 @@ impl Ingester {
             let gathered = self.gather(slot, &mut cursor, &mut records, &mut charge, ready).await;
             if let Some(log) = cursor.log.filter(|_| cursor.position > start) {
                 let bookmarks = std::mem::take(&mut cursor.bookmarks);
-                match self.checkpoint(slot, start..cursor.position, log, bookmarks, records, charge).await {
+                let expected = self.packer.expect();
+                let encoded = self.checkpoint(slot, start..cursor.position, log, bookmarks, records, charge).await;
+                drop(expected);
+                match encoded {
                     Ok(unsaved) => _ = made.send(unsaved).await,
                     Err(error) => return LogError::Invalid(error.to_string()),
                 }
@@ -142,6 +145,10 @@ impl Ingester {
             }
             let fetched = timeout_at(deadline, cursor.fetch()).await;
             drop(turn);
+            if !has_some && Instant::now() >= tick {
+                // The tick passed during the fetch. A checkpoint now would be too late for that tick's pack.
+                tick = self.next_tick();
+            }
             match fetched {
                 Err(_) => {}
                 Ok(Ok(more)) => {
@@ -173,7 +180,7 @@ impl Ingester {
         Some(self.budgets.fetches.reserve(bytes as u64).await)
     }
 
-    /// Ticks fall on the wall clock's multiples of the interval, so that all partitions' checkpoints share commits.
+    /// Ticks fall on the wall clock's multiples of the interval, so that all partitions' checkpoints share packs and commits.
     fn next_tick(&self) -> Instant {
         let interval = (self.config.checkpoint_interval.as_millis() as Millis).max(1);
         let wait = interval - self.env.now().rem_euclid(interval);
@@ -195,8 +202,9 @@ impl Ingester {
         let accepted_from = slot.held.borrow().accepted_from;
         let cutoff = Cutoff { offsets: offsets.clone(), accepted_from };
         let memory = self.budgets.checkpoints.reserve(ENCODING_COPIES * charge.bytes() as u64).await;
+        let thread = self.parsers.clone().acquire_owned().await;
         let encoded = self.env.compute(move || {
-            let (_until_encoded, mut rows) = (memory, Rows::of_partition(&spec, partition));
+            let (_until_encoded, mut rows) = ((memory, thread), Rows::of_partition(&spec, partition));
             let rejected = write::parse(&mut rows, partition, &records, &[cutoff]);
             drop(records);
             let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));

@@ -1,13 +1,15 @@
 //! Keeps a tail's files whole in deep storage. A damaged one is restored from this node's copy, or written again from
 //! the rows in memory or from the log. Whatever the source, it is used only if it has the checksum that was committed.
+//! A packed file is restored as an object of its own, since no node may have the rest of its pack.
 
 use crate::{Ingester, held::Kind, slot::Slot, write};
 use baton_catalog::{Stretch, Tail};
 use baton_holder::{FetchError, Wanted, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileLimits, FileRef, Offset, Offsets, PartFile};
-use std::{sync::Arc, time::Duration};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, PartFile};
+use futures::future::join_all;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// Each has a stretch's rows in memory, unpacked. A node does one for each `WORK_BYTES_PER_REREAD` of its memory for work.
@@ -16,36 +18,67 @@ const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
 /// A rebuilding that fails for this reason will always fail.
 pub const ANOTHER_FILE: &str = "its events give another file now";
 const REREAD_PATIENCE: Duration = Duration::from_secs(60);
+/// So many objects of each round are read in every scrub interval.
+const OBJECTS_PER_CHECK: usize = 16;
 
 pub fn rereads_at_once(work_bytes: u64) -> usize {
     (work_bytes / WORK_BYTES_PER_REREAD).clamp(1, MOST_REREADS_AT_ONCE) as usize
 }
 
+/// What is left of one pass over some objects. It is fixed at its start, or growing tails would keep it from ever ending.
+#[derive(Default)]
+struct Round(BTreeSet<FileId>);
+
+impl Round {
+    /// The next to check, of the objects that are `in_use`.
+    fn next(&mut self, in_use: BTreeSet<FileId>) -> Vec<FileId> {
+        self.0.retain(|object| in_use.contains(object));
+        if self.0.is_empty() {
+            self.0 = in_use;
+        }
+        std::iter::from_fn(|| self.0.pop_first()).take(OBJECTS_PER_CHECK).collect()
+    }
+}
+
 impl Ingester {
-    /// Checks the stretches in turn, and always the seal that waits for its handoff, since damage would block that.
-    pub(crate) async fn scrub(&self, slot: &Slot) {
-        const AT_ONCE: usize = 4;
-        // What is left of this pass. Its end is fixed, or a growing tail would keep it from ever starting again.
-        let mut unchecked = Offset::default()..Offset::default();
+    /// Goes round the objects that hold this node's tails, a few at a time, so that the cost does not grow with the tails.
+    /// Seals that wait for their handoff have a round of their own, since damage would block that.
+    pub(crate) async fn choose_checks(self: Arc<Self>) {
+        let (mut waiting_round, mut other_round) = (Round::default(), Round::default());
         loop {
-            let before = slot.held.borrow().tail.clone();
+            let slots = self.slots.read().clone();
+            let before: Vec<_> =
+                slots.into_values().map(|slot| (slot.held.borrow().tail.clone(), slot.clone())).collect();
             sleep(self.config.scrub_interval).await;
-            let tail = slot.held.borrow().tail.clone();
-            // Most files are gone again within a minute, and a follower has just read the new ones.
-            let lasting = tail.stretches_in(&(tail.cut..before.saved));
-            let waiting = lasting.first().filter(|seal| seal.offsets.end <= before.sealed);
-            let others = &lasting[waiting.iter().count()..];
-            if !others.iter().any(|it| unchecked.contains(&it.offsets.start)) {
-                unchecked = tail.cut..before.saved;
-            }
-            let next: Vec<_> = others.iter().filter(|it| unchecked.contains(&it.offsets.start)).take(AT_ONCE).collect();
-            unchecked.start = next.last().map_or(unchecked.end, |it| it.offsets.end);
-            for stretch in waiting.into_iter().chain(next) {
-                for file in &stretch.files {
-                    if let Err(error) = self.check(slot, stretch, file).await {
-                        tracing::warn!(table = %slot.table, partition = %slot.partition, %error, "a check failed");
-                    }
+            let (mut waiting, mut others) = (BTreeSet::new(), BTreeSet::new());
+            for (before, slot) in &before {
+                let tail = slot.held.borrow().tail.clone();
+                // Most files are gone again within a minute, and a follower has just read the new ones.
+                for stretch in tail.stretches_in(&(tail.cut..before.saved)) {
+                    let is_waiting = stretch.offsets.start == tail.cut && stretch.offsets.end <= before.sealed;
+                    let objects = if is_waiting { &mut waiting } else { &mut others };
+                    objects.extend(stretch.files.iter().map(|it| it.file.object()));
                 }
+            }
+            let chosen = [waiting_round.next(waiting), other_round.next(others)].concat();
+            for (_, slot) in &before {
+                let tail = slot.held.borrow().tail.clone();
+                let files = tail.stretches.iter().flat_map(|it| &it.files).map(|it| it.file);
+                slot.to_check.send_replace(files.filter(|it| chosen.contains(&it.object())).map(|it| it.id).collect());
+            }
+        }
+    }
+
+    /// Checks the files that have been chosen. All at once, so that the partitions' reads of one pack share a request.
+    pub(crate) async fn scrub(&self, slot: &Slot) {
+        let mut to_check = slot.to_check.subscribe();
+        while to_check.changed().await.is_ok() {
+            let (chosen, tail) = (to_check.borrow_and_update().clone(), slot.held.borrow().tail.clone());
+            let files = tail.stretches.iter().flat_map(|stretch| stretch.files.iter().map(move |it| (stretch, it)));
+            let files = files.filter(|(_, it)| chosen.contains(&it.file.id));
+            let checks: Vec<_> = files.map(|(stretch, file)| self.check(slot, stretch, file)).collect();
+            for error in join_all(checks).await.into_iter().filter_map(Result::err) {
+                tracing::warn!(table = %slot.table, partition = %slot.partition, %error, "a check failed");
             }
         }
     }
@@ -88,7 +121,9 @@ impl Ingester {
         file: FileRef,
     ) -> Result<Segment, String> {
         let kind = if offsets.end <= tail.sealed { Kind::Seal } else { Kind::Checkpoint };
-        let same = |segments: Vec<Segment>| segments.into_iter().find(|it| it.file_ref(file.id) == file);
+        let same = |segments: Vec<Segment>| {
+            segments.into_iter().find(|it| FileRef { packed: file.packed, ..it.file_ref(file.id) } == file)
+        };
         let (spec, batches) = {
             let held = slot.held.borrow();
             (held.spec_of(tail, file.id), held.select(offsets).map(<[_]>::to_vec))

@@ -1,6 +1,6 @@
-//! Writes a checkpoint's or a seal's files to deep storage, commits them, and finds out what became of that (rule 1).
+//! Writes the files of a checkpoint, a merge or a seal to deep storage, commits them, and finds out what became of that (rule 1).
 
-use crate::{Ingester, RETRY_PAUSE, held::Kind, slot::Slot};
+use crate::{Ingester, RETRY_PAUSE, held::Kind, pack::Packing, slot::Slot};
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
 use baton_types::{Offsets, PartFile};
@@ -20,28 +20,35 @@ impl Ingester {
         &self,
         slot: &Slot,
         kind: Kind,
+        packing: Packing,
         offsets: &Offsets,
         mut files: Vec<(PartFile, Segment)>,
         op: impl FnOnce(Vec<PartFile>) -> TableOp,
     ) -> Result<(), String> {
         let say = |problem: Option<String>| match kind {
             Kind::Checkpoint => slot.status.lock().saving = problem,
-            Kind::Seal => slot.status.lock().sealing = problem,
+            Kind::Seal | Kind::Merge => slot.status.lock().sealing = problem,
         };
         for (file, segment) in &mut files {
-            loop {
-                file.file.id = self.new_file();
-                let put = self.deep.put(file.file.id, segment);
-                let Err(error) = noting_delay(put, || say(Some("deep storage is slow".into()))).await else { break };
-                say(Some(format!("deep storage cannot be written: {error}")));
+            file.file = loop {
+                let put = self.write_file(segment, packing);
+                match noting_delay(put, || say(Some("deep storage is slow".into()))).await {
+                    Ok(written) => break written,
+                    Err(error) => say(Some(format!("deep storage cannot be written: {error}"))),
+                }
                 sleep(RETRY_PAUSE).await;
-            }
+            };
         }
         let (files, copies): (Vec<_>, _) = files.into_iter().map(|(it, copy)| (it.clone(), (it.file.id, copy))).unzip();
         slot.held.send_modify(|held| held.offer(kind, copies));
 
-        let moved_on = |tail: &Tail| offsets.start < if kind == Kind::Seal { tail.sealed } else { tail.saved };
-        let commit = self.commit(slot, op(files.clone()), moved_on);
+        let op = op(files.clone());
+        let moved_on = |tail: &Tail| match &op {
+            TableOp::MergeCheckpoints(merge) => merge.merges < tail.merges || offsets.start < tail.sealed,
+            TableOp::Seal { .. } => offsets.start < tail.sealed,
+            _ => offsets.start < tail.saved,
+        };
+        let commit = self.commit(slot, op.clone(), moved_on);
         let refusal = noting_delay(commit, || say(Some("no coordinator commits".into()))).await;
         say(None);
         let tail = slot.held.borrow().tail.clone();

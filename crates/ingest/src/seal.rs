@@ -1,6 +1,6 @@
 //! Sealing, which runs behind ingestion, and dropping what has been handed off.
 
-use crate::{Ingester, held::Kind, policy, slot::Slot, write};
+use crate::{Ingester, held::Kind, pack::Packing, policy, slot::Slot, write};
 use baton_catalog::TableOp;
 use baton_holder::tail::{Batch, limit_output, output_limit, size_of};
 use baton_segment::{Error, Segment};
@@ -35,11 +35,20 @@ impl Ingester {
             let (due, is_fetching) = {
                 let held = changes.borrow_and_update();
                 let (sealed, now) = (held.tail.sealed, self.clock().steady);
-                let batches =
-                    policy::seal(&self.config, limits, held.spec.chunk.0, held.run_from(sealed), now, pressed);
+                let batches = policy::seal(&self.config, limits, held.spec.chunk.0, held.sealable(), now, pressed);
                 let due = batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed));
                 (due, held.reach(sealed) < held.tail.saved)
             };
+            if due.is_none() {
+                match self.merge(slot, epoch).await {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(why) => {
+                        tracing::warn!(table = %slot.table, partition = %slot.partition, why, "not merged");
+                        sleep(LOOK).await;
+                    }
+                }
+            }
             if due.is_none() && is_fetching {
                 // An inherited tail that does not fit is fetched and sealed in turns, so each turn must be quick.
                 _ = timeout(LOOK, changes.changed()).await;
@@ -88,16 +97,11 @@ impl Ingester {
             slot.status.lock().seal_from = None;
             match encoded {
                 Err(Error::TooLarge) => batches.truncate(batches.len() / 2),
-                Err(error @ Error::Corrupt(_)) => {
-                    tracing::error!(table = %slot.table, partition = %slot.partition, %error, "damage in memory");
-                    slot.held.send_modify(|held| held.discard(&offsets));
-                    return Err(error.to_string());
-                }
-                encoded => break (offsets, encoded.map_err(|error| error.to_string())?),
+                encoded => break (offsets.clone(), encoded.map_err(|error| slot.encoding_failed(&offsets, &error))?),
             }
         };
         let seal = |files| TableOp::Seal { partition: slot.partition, epoch, offsets: offsets.clone(), files };
-        self.save(slot, Kind::Seal, &offsets, files, seal).await?;
+        self.save(slot, Kind::Seal, Packing::Alone, &offsets, files, seal).await?;
         self.make_room();
         counter!("baton_ingest_seals_total").increment(1);
         Ok(())

@@ -1,12 +1,16 @@
 //! One partition that this node leads or follows: what its tasks share.
 
-use crate::held::Held;
+use crate::{held::Held, memory::HeldBytes};
 use baton_catalog::Tail;
 use baton_holder::FetchError;
-use baton_types::{FileId, Offset, Partition, TableId, TableSpec};
+use baton_types::{FileId, Offset, Offsets, Partition, TableId, TableSpec};
 use baton_wire::{Ingestion, PartitionReport};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -20,6 +24,8 @@ pub struct Slot {
     pub partition: Partition,
     pub held: watch::Sender<Held>,
     pub status: Mutex<Status>,
+    /// The files that the scrub has last chosen to check in deep storage.
+    pub to_check: watch::Sender<BTreeSet<FileId>>,
     /// Cancelled when the partition is taken away.
     pub closed: CancellationToken,
 }
@@ -54,9 +60,10 @@ impl Status {
 }
 
 impl Slot {
-    pub fn new(table: TableId, partition: Partition, spec: Arc<TableSpec>) -> Self {
-        let held = watch::Sender::new(Held::new(spec));
-        Self { table, partition, held, status: Mutex::default(), closed: CancellationToken::new() }
+    pub fn new(table: TableId, partition: Partition, spec: Arc<TableSpec>, totals: Arc<HeldBytes>) -> Self {
+        let held = watch::Sender::new(Held::new(spec, totals));
+        let to_check = watch::Sender::default();
+        Self { table, partition, held, status: Mutex::default(), to_check, closed: CancellationToken::new() }
     }
 
     /// Waits until `look` finds something.
@@ -81,6 +88,15 @@ impl Slot {
             }
             Some(FetchError::Unavailable(_)) => {}
         }
+    }
+
+    /// Describes why batches could not be written again. If they are damaged, they are dropped, to be fetched anew.
+    pub fn encoding_failed(&self, offsets: &Offsets, error: &baton_segment::Error) -> String {
+        if matches!(error, baton_segment::Error::Corrupt(_)) {
+            tracing::error!(table = %self.table, partition = %self.partition, %error, "damage in memory");
+            self.held.send_modify(|held| held.discard(offsets));
+        }
+        error.to_string()
     }
 
     /// Whether a file that is still in the tail is lost.

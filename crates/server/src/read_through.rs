@@ -33,8 +33,9 @@ impl Server {
         asked: Vec<Asked<'a>>,
     ) -> Result<Declined<'a>, CallError> {
         let small_bytes = self.borrowed.small_file_bytes();
+        // A packed file is small, and only a fetch of all of it knows where to find it.
         let (small, large): (Vec<_>, Vec<_>) =
-            asked.into_iter().partition(|(_, piece)| piece.file.bytes <= small_bytes);
+            asked.into_iter().partition(|(_, piece)| piece.file.bytes <= small_bytes || piece.file.packed.is_some());
         let mut declined = Vec::new();
         for (round, bytes) in rounds(small, |(_, piece)| piece.file.bytes, self.borrowed.round_bytes()) {
             let _memory = self.borrowed.reserve(bytes).await;

@@ -13,7 +13,7 @@ use baton_log::{Log, LogNode, Logs};
 use baton_scan::Pool;
 use baton_server::Server;
 use baton_storage::{FileSequence, StoreError};
-use baton_types::{EnvExt, FileId, Offset};
+use baton_types::{EnvExt, FileId, FileRef, Offset};
 use baton_wire::Handler;
 use parking_lot::Mutex;
 use std::{
@@ -149,7 +149,8 @@ impl Cluster {
     pub fn may_lose_copies(&self) -> bool {
         let (catalog, deep) = (self.ledger.catalog(), self.deep.state.lock());
         let is_damaged = |id: FileId| self.damaged.lock().contains(&(id, deep.durable(&id.path())));
-        !catalog.files().any(|file| is_damaged(file.id))
+        let is_repaired = |file: &FileRef| file.packed.is_some() && deep.durable(&file.id.path()).is_some();
+        !catalog.files().any(|file| is_damaged(file.object()) && !is_repaired(&file))
     }
 
     async fn boot(&self, machine: &Machine) -> Result<(), StoreError> {

@@ -51,8 +51,13 @@ pub async fn inflict(cluster: &Arc<Cluster>) {
 
 /// Whether a volume has the file, whole.
 pub fn is_intact(volume: &Volume, file: &FileRef) -> bool {
-    let bytes = volume.state.lock().files.get(&file.id.path()).map(|(bytes, _)| bytes.clone());
-    bytes.is_some_and(|bytes| Segment::open(bytes, file).and_then(|segment| segment.verify()).is_ok())
+    let object = |id: FileId| volume.state.lock().files.get(&id.path()).map(|(bytes, _)| bytes.clone());
+    let in_pack = file.packed.and_then(|slot| {
+        let (pack, start) = (object(file.object())?, slot.start as usize);
+        Some(pack.slice_ref(pack.get(start..start + file.bytes as usize)?))
+    });
+    let mut copies = in_pack.into_iter().chain(object(file.id));
+    copies.any(|bytes| Segment::open(bytes, file).and_then(|segment| segment.verify()).is_ok())
 }
 
 impl Cluster {
@@ -195,7 +200,7 @@ impl Cluster {
             };
             files.extend(table.timeline.iter().filter(is_held).map(|part| part.id()));
             let stretches = table.tails.iter().flat_map(|tail| &tail.stretches);
-            let in_tails = stretches.flat_map(|stretch| &stretch.files).map(|file| file.file.id);
+            let in_tails = stretches.flat_map(|stretch| &stretch.files).map(|file| file.file.object());
             // A handoff may be under way, after which the servers that loaded the file have the only good copies.
             let is_spoilt =
                 |id: &FileId| self.machines.iter().any(|it| it.disk.state.lock().spoilt.contains(&id.path()));

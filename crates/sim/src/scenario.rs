@@ -153,6 +153,8 @@ impl Scenario {
             checkpoint_bytes: dice.spread(2_000, 100_000) as usize,
             seal_rows: dice.spread(20, 300),
             seal_lag: dice.duration(100, 30_000),
+            merged_checkpoints: dice.one_of([2, 4, 16]),
+            pack_lifetime: dice.duration(2_000, 120_000),
             merge_after: dice.duration(1, 5_000),
             linger: dice.duration(1, 3_000),
             release_after: dice.duration(4_000, 20_000),

@@ -27,7 +27,9 @@ pub use ids::{
     TableId, Version,
 };
 pub use layout::{Choices, Layout, TuningMode};
-pub use part::{Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PartFile, Reject, SummarySection};
+pub use part::{
+    Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PackSlot, PartFile, Reject, SummarySection,
+};
 pub use snapshot::{Snapshot, TableScan};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
 pub use table::{Column, ColumnType, Keep, Source, Span, SpecError, TableSpec};

@@ -10,6 +10,33 @@ pub struct FileRef {
     pub bytes: u64,
     /// Of the file's footer, which holds the checksums of all else.
     pub checksum: u64,
+    /// Set if the file was written as a range of a pack. It then has an object of its own only after a repair.
+    pub packed: Option<PackSlot>,
+}
+
+/// Where a file is in a *pack*: one object of deep storage that holds several small files end to end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PackSlot {
+    /// The nonce of the pack's id. A pack has the stamp of its files, so the catalog's floor refuses them together.
+    pub pack: u64,
+    /// The position of the file's first byte.
+    pub start: u32,
+}
+
+impl FileRef {
+    pub fn pack(&self) -> Option<FileId> {
+        self.packed.map(|slot| FileId { stamp: self.id.stamp, nonce: slot.pack })
+    }
+
+    /// The object in deep storage that the file was written to.
+    pub fn object(&self) -> FileId {
+        self.pack().unwrap_or(self.id)
+    }
+
+    /// The objects that may hold the file. None of them may be deleted while it is in use.
+    pub fn objects(self) -> impl Iterator<Item = FileId> {
+        self.pack().into_iter().chain([self.id])
+    }
 }
 
 /// A file as its writer describes it to the catalog.

@@ -160,7 +160,12 @@ async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval
     let id = env.new_file(stamp);
     deep.create(&id.path(), Bytes::new()).await.unwrap();
     let content = Content::Rows { rows, key: None, layout: Default::default() };
-    PartFile { file: FileRef { id, bytes: rows, checksum: 0 }, decoded_bytes: rows, spans: span.into(), content }
+    PartFile {
+        file: FileRef { id, bytes: rows, checksum: 0, packed: None },
+        decoded_bytes: rows,
+        spans: span.into(),
+        content,
+    }
 }
 
 pub struct Rig {

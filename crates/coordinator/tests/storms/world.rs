@@ -51,7 +51,7 @@ pub fn file(number: u64) -> PartFile {
     let content = Content::Rows { rows: bytes / 4, key: None, layout: Default::default() };
     PartFile {
         decoded_bytes: bytes,
-        file: FileRef { id, bytes, checksum: mix(bytes) },
+        file: FileRef { id, bytes, checksum: mix(bytes), packed: None },
         spans: Interval::new(from, from + 10 * MINUTE).into(),
         content,
     }

@@ -6,8 +6,9 @@ mod inputs;
 pub use bundle::{Bundle, BundlePolicy, Bundling, Member, Place};
 pub use inputs::Inputs;
 
+use baton_catalog::Stretch;
 use baton_segment::{Error, Rows, Section, Segment};
-use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, TableSpec};
+use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, PartFile, TableSpec};
 use std::sync::Arc;
 
 /// Exactly the valid events of `offsets`: what is, or once was, one stretch.
@@ -24,6 +25,18 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// `segments` must have exactly the rows of the stretch.
+    pub fn of(Stretch { offsets, files, .. }: &Stretch, segments: Vec<Segment>, born: Millis) -> Self {
+        Self {
+            offsets: offsets.clone(),
+            segments,
+            spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
+            rows: files.iter().map(PartFile::rows).sum(),
+            born,
+            place: None,
+        }
+    }
+
     /// Whether it has offsets outside `wanted`.
     pub fn exceeds(&self, wanted: &Offsets) -> bool {
         self.offsets.start < wanted.start || wanted.end < self.offsets.end

@@ -67,7 +67,7 @@ impl Segment {
     }
 
     pub fn file_ref(&self, id: FileId) -> FileRef {
-        FileRef { id, bytes: self.0.bytes.len() as u64, checksum: self.0.checksum }
+        FileRef { id, bytes: self.0.bytes.len() as u64, checksum: self.0.checksum, packed: None }
     }
 
     /// A file of raw rows has exactly one.

@@ -80,7 +80,7 @@ impl Ledger {
             before.inspect(|before| self.count_expiry(before, &table));
         }
         state.commits.push((bytes.clone(), commit));
-        let in_use: BTreeSet<_> = state.catalog.files().map(|file| file.id).collect();
+        let in_use: BTreeSet<_> = state.catalog.files().flat_map(|file| file.objects()).collect();
         let gone = in_use.intersection(&state.deleted).next();
         ensure!(gone.is_none(), NEEDED_FILE, "commit {position} refers to {gone:?}, which has been deleted");
         let State { in_use: before, retired, leased, catalog, .. } = &mut *state;
@@ -138,6 +138,10 @@ fn name(op: &Op) -> &'static str {
         Op::DropTable(_) => "ops: tables dropped",
         Op::RaiseFloor(_) => "ops: floors raised",
         Op::Table(_, op) => match op {
+            TableOp::Checkpoint(it) if it.file.as_ref().is_some_and(|it| it.file.packed.is_some()) => {
+                "ops: packed checkpoints"
+            }
+            TableOp::MergeCheckpoints(_) => "ops: merges of checkpoints",
             TableOp::Checkpoint(_) => "ops: checkpoints",
             TableOp::Seal { .. } => "ops: seals",
             TableOp::Handoff { .. } => "ops: handoffs",

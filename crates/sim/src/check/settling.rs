@@ -91,7 +91,7 @@ fn has_exactly_its_files(cluster: &Cluster) -> Result<(), Violation> {
 
 fn has_exactly(volume: &Volume, name: &str, files: Vec<FileRef>) -> Result<(), Violation> {
     let mut others: BTreeSet<FileId> = volume.state.lock().files.keys().filter_map(|path| path.parse().ok()).collect();
-    files.iter().for_each(|file| _ = others.remove(&file.id));
+    files.iter().flat_map(|file| file.objects()).for_each(|object| _ = others.remove(&object));
     ensure!(others.is_empty(), SETTLES, "{name} keeps garbage: {others:?}");
     let damaged = files.iter().find(|file| !is_intact(volume, file));
     ensure!(damaged.is_none(), TWO_COPIES, "{name} lacks a good copy of {damaged:?}");

@@ -127,6 +127,7 @@ impl World {
                     id: FileId { nonce: days as u64, ..FileId::default() },
                     bytes: ROWS_A_DAY * BYTES_A_ROW,
                     checksum: 0,
+                    packed: None,
                 };
                 let spans = Interval::new(START - days * DAY, START - (days - 1) * DAY).into();
                 let content = Content::Rows { rows: ROWS_A_DAY, key: None, layout: Default::default() };

@@ -1,0 +1,141 @@
+//! Writes the checkpoints of one tick, of all the partitions that this node leads, to deep storage as one pack.
+//!
+//! Each is still committed by itself, and only after the whole pack has been written.
+
+use crate::Ingester;
+use baton_holder::Pack;
+use baton_segment::Segment;
+use baton_storage::StoreError;
+use baton_types::{EnvExt, FileId, FileRef};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::{oneshot, watch},
+    time::{sleep, timeout},
+};
+
+/// A larger file is an object of its own: its request costs little beside its bytes.
+const LARGEST_PACKED_BYTES: usize = 1 << 20;
+/// A pack takes no more files once it has this many bytes.
+const FULL_PACK_BYTES: usize = 16 << 20;
+/// In hundredths of the checkpoint interval: the time for the partitions that one tick wakes to begin encoding.
+const SETTLING_PERCENT: u32 = 1;
+/// And the longest that a checkpoint then waits for those that are being encoded.
+const STRAGGLERS_PERCENT: u32 = 25;
+/// And the longest that a merge waits for a checkpoint to share a pack with.
+const UNHURRIED_PERCENT: u32 = 150;
+
+/// How a file is written.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Packing {
+    /// As an object of its own.
+    Alone,
+    /// In a pack, as soon as the other checkpoints of this tick are ready.
+    Prompt,
+    /// In the next pack. No query waits for it.
+    Unhurried,
+}
+
+struct Queued {
+    segment: Segment,
+    written: oneshot::Sender<Result<FileRef, StoreError>>,
+}
+
+#[derive(Default)]
+struct Demand {
+    has_files: bool,
+    is_prompt: bool,
+    /// The checkpoints that are being encoded.
+    encoding: usize,
+}
+
+#[derive(Default)]
+pub struct Packer {
+    /// A partition has at most one checkpoint and one merge here.
+    queue: Mutex<Vec<Queued>>,
+    demand: watch::Sender<Demand>,
+}
+
+/// While it lives, the next pack waits a little for one more checkpoint.
+pub struct Expected<'a>(&'a Packer);
+
+impl Packer {
+    pub fn expect(&self) -> Expected<'_> {
+        self.demand.send_modify(|demand| demand.encoding += 1);
+        Expected(self)
+    }
+
+    async fn wait_for(&self, longest: Duration, is_met: impl Fn(&Demand) -> bool) {
+        _ = timeout(longest, self.demand.subscribe().wait_for(is_met)).await;
+    }
+}
+
+impl Drop for Expected<'_> {
+    fn drop(&mut self) {
+        self.0.demand.send_modify(|demand| demand.encoding -= 1);
+    }
+}
+
+impl Ingester {
+    /// Writes a file to deep storage under a new id.
+    pub(crate) async fn write_file(&self, segment: &Segment, packing: Packing) -> Result<FileRef, StoreError> {
+        if packing == Packing::Alone || segment.bytes().len() > LARGEST_PACKED_BYTES {
+            return self.write_alone(segment).await;
+        }
+        let (written, outcome) = oneshot::channel();
+        self.packer.queue.lock().push(Queued { segment: segment.clone(), written });
+        self.packer.demand.send_modify(|demand| {
+            demand.has_files = true;
+            demand.is_prompt |= packing == Packing::Prompt;
+        });
+        outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
+    }
+
+    async fn write_alone(&self, segment: &Segment) -> Result<FileRef, StoreError> {
+        let id = self.new_file();
+        self.deep.put(id, segment).await.map(|()| segment.file_ref(id))
+    }
+
+    pub(crate) async fn write_packs(self: Arc<Self>) {
+        let (packer, hundredth) = (&self.packer, self.config.checkpoint_interval / 100);
+        loop {
+            packer.wait_for(Duration::MAX, |demand| demand.has_files).await;
+            packer.wait_for(hundredth * UNHURRIED_PERCENT, |demand| demand.is_prompt).await;
+            sleep(hundredth * SETTLING_PERCENT).await;
+            packer.wait_for(hundredth * STRAGGLERS_PERCENT, |demand| demand.encoding == 0).await;
+            // The last one to be encoded is still on its way to the queue.
+            sleep(hundredth * SETTLING_PERCENT).await;
+            packer.demand.send_modify(|demand| (demand.has_files, demand.is_prompt) = (false, false));
+            let mut queued = std::mem::take(&mut *packer.queue.lock());
+            queued.retain(|file| !file.written.is_closed());
+            while !queued.is_empty() {
+                let mut bytes = 0;
+                let fitting = queued.iter().take_while(|file| {
+                    bytes += file.segment.bytes().len();
+                    bytes <= FULL_PACK_BYTES
+                });
+                let rest = queued.split_off(fitting.count());
+                // A write that hangs must not hold up the next tick's.
+                self.env.start(self.clone().write_pack(std::mem::replace(&mut queued, rest)));
+            }
+        }
+    }
+
+    async fn write_pack(self: Arc<Self>, files: Vec<Queued>) {
+        let files = match <[_; 1]>::try_from(files) {
+            Ok([only]) => return drop(only.written.send(self.write_alone(&only.segment).await)),
+            Err(files) => files,
+        };
+        let mut pack = Pack::new(self.new_file());
+        let place = |Queued { segment, written }| {
+            let id = FileId { nonce: self.env.random(), ..pack.id() };
+            (FileRef { packed: Some(pack.add(segment.bytes())), ..segment.file_ref(id) }, written)
+        };
+        let placed: Vec<_> = files.into_iter().map(place).collect();
+        let outcome = self.deep.put_pack(pack).await;
+        metrics::counter!("baton_ingest_packs_total").increment(u64::from(outcome.is_ok()));
+        for (file, written) in placed {
+            _ = written.send(outcome.clone().map(|()| file));
+        }
+    }
+}
