@@ -11,7 +11,6 @@
 use crate::{Context, lost_files, term::Term};
 use baton_catalog::{Catalog, Op};
 use baton_types::{EnvExt, FileId, FileRef, Version};
-use futures::{StreamExt, stream};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
@@ -20,8 +19,11 @@ use std::{
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const PAUSE: Duration = Duration::from_millis(500);
-const DELETES_AT_ONCE: usize = 8;
-const DELETE_PATIENCE: Duration = Duration::from_secs(10);
+/// The most files that S3 deletes for one request.
+const DELETE_BATCH: usize = 1_000;
+const DELETE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often in a grace period garbage is deleted. Each time costs a few requests, however few files are due.
+const DELETIONS_PER_GRACE: u32 = 60;
 const LIST_PATIENCE: Duration = Duration::from_secs(600);
 /// Beyond this, files are left for a later sweep.
 const MOST_CONDEMNED: usize = 2_000_000;
@@ -149,12 +151,14 @@ pub(crate) async fn delete(context: Arc<Context>) {
             metrics::gauge!("baton_garbage_files").set(garbage.known.len() as f64);
             garbage.take_due(&catalog, Instant::now())
         };
-        let delete = async |file: FileId| match timeout(DELETE_PATIENCE, context.deep.delete(&file.path())).await {
-            Ok(Ok(())) => metrics::counter!("baton_deleted_files_total").increment(1),
-            failed => tracing::debug!(%file, ?failed, "cannot delete a file"),
-        };
-        stream::iter(due).for_each_concurrent(DELETES_AT_ONCE, delete).await;
-        sleep(PAUSE).await;
+        for batch in due.chunks(DELETE_BATCH) {
+            let paths: Vec<_> = batch.iter().map(|file| file.path()).collect();
+            match timeout(DELETE_TIMEOUT, context.deep.delete_many(&paths)).await {
+                Ok(Ok(())) => metrics::counter!("baton_deleted_files_total").increment(paths.len() as u64),
+                failed => tracing::debug!(files = paths.len(), ?failed, "cannot delete files"),
+            }
+        }
+        sleep((context.config.garbage_grace / DELETIONS_PER_GRACE).max(PAUSE)).await;
     }
 }
 

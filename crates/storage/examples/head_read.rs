@@ -1,6 +1,6 @@
 //! What the sequence costs its caller: `cargo run --release -p baton-storage --example head_read`.
 
-use baton_storage::{EtcdSequence, FileSequence, S3Store, Sequence};
+use baton_storage::{BucketStore, EtcdSequence, FileSequence, Provider, Sequence};
 use baton_testkit::{ConditionalPuts, Etcd, S3, cpu_time};
 use baton_types::Version;
 use std::{sync::Arc, time::Instant};
@@ -31,6 +31,6 @@ async fn main() {
     tokio::spawn(measure("etcd", EtcdSequence::connect(&etcd.endpoints(), "/baton").await.unwrap())).await.unwrap();
     drop(etcd);
     let s3 = S3::start(ConditionalPuts::Atomic);
-    let store = Arc::new(S3Store::open(S3::BUCKET, "", s3.variables()).await.unwrap());
+    let store = Arc::new(BucketStore::open(Provider::S3, S3::BUCKET, "", s3.variables()).await.unwrap());
     tokio::spawn(measure("S3, served by this process", FileSequence::in_store(store).await.unwrap())).await.unwrap();
 }

@@ -12,4 +12,10 @@ pub use identity::{
 };
 pub use location::Location;
 pub use sequence::{Appended, Read, Sequence, etcd::EtcdSequence, files::FileSequence, memory::MemorySequence};
-pub use store::{Store, StoreError, dir::DirStore, memory::MemoryStore, probe::require_atomic_create, s3::S3Store};
+pub use store::{
+    Store, StoreError,
+    bucket::{BucketStore, Provider},
+    dir::DirStore,
+    memory::MemoryStore,
+    probe::require_atomic_create,
+};

@@ -1,14 +1,15 @@
 //! Where deep storage is, as an operator writes it.
 
-use crate::{DirStore, FileSequence, S3Store, Sequence, Store, StoreError, require_atomic_create};
+use crate::{BucketStore, DirStore, FileSequence, Provider, Sequence, Store, StoreError, require_atomic_create};
 use std::{env, fmt, path::PathBuf, str::FromStr, sync::Arc};
 
-/// `DIR` or `s3://BUCKET/PREFIX`.
+/// `DIR`, `s3://BUCKET/PREFIX`, `gs://BUCKET/PREFIX` or `az://CONTAINER/PREFIX`.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Location {
     Dir(PathBuf),
-    /// The endpoint, the region and the credentials come from the usual `AWS_*` variables.
-    S3 {
+    /// The endpoint, the region and the credentials come from the provider's usual environment variables.
+    Bucket {
+        provider: Provider,
         bucket: String,
         prefix: String,
     },
@@ -18,9 +19,9 @@ impl Location {
     pub async fn open_store(&self) -> Result<Arc<dyn Store>, StoreError> {
         match self {
             Self::Dir(root) => Ok(Arc::new(DirStore::shared(root)?)),
-            Self::S3 { bucket, prefix } => {
+            Self::Bucket { provider, bucket, prefix } => {
                 let variables = env::vars_os().filter_map(|(k, v)| k.into_string().ok().zip(v.into_string().ok()));
-                Ok(Arc::new(S3Store::open(bucket, prefix, variables.collect()).await?))
+                Ok(Arc::new(BucketStore::open(*provider, bucket, prefix, variables.collect()).await?))
             }
         }
     }
@@ -31,7 +32,7 @@ impl Location {
         require_atomic_create(&*store).await?;
         Ok(Arc::new(match self {
             Self::Dir(root) => FileSequence::in_dir(root).await?,
-            Self::S3 { .. } => FileSequence::in_store(store).await?,
+            Self::Bucket { .. } => FileSequence::in_store(store).await?,
         }))
     }
 }
@@ -40,13 +41,20 @@ impl FromStr for Location {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
+        let unknown = || {
+            format!(
+                "deep storage must be a directory, s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX, \
+                 not `{text}`"
+            )
+        };
         match text.split_once("://") {
             None if !text.is_empty() => Ok(Self::Dir(text.into())),
-            Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => {
+            Some((scheme, rest)) if !rest.is_empty() && !rest.starts_with('/') => {
+                let provider = Provider::ALL.into_iter().find(|it| it.scheme() == scheme).ok_or_else(unknown)?;
                 let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-                Ok(Self::S3 { bucket: bucket.into(), prefix: prefix.trim_matches('/').into() })
+                Ok(Self::Bucket { provider, bucket: bucket.into(), prefix: prefix.trim_matches('/').into() })
             }
-            _ => Err(format!("deep storage must be a directory or s3://BUCKET/PREFIX, not `{text}`")),
+            _ => Err(unknown()),
         }
     }
 }
@@ -55,7 +63,7 @@ impl fmt::Display for Location {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Dir(root) => root.display().fmt(f),
-            Self::S3 { bucket, prefix } => write!(f, "s3://{bucket}/{prefix}"),
+            Self::Bucket { provider, bucket, prefix } => write!(f, "{}://{bucket}/{prefix}", provider.scheme()),
         }
     }
 }

@@ -27,7 +27,7 @@ async fn in_etcd(etcd: &Etcd) -> CatalogHome {
 }
 
 async fn open(s3: &S3, prefix: &str) -> Arc<dyn Store> {
-    Arc::new(S3Store::open(S3::BUCKET, prefix, s3.variables()).await.unwrap())
+    Arc::new(BucketStore::open(Provider::S3, S3::BUCKET, prefix, s3.variables()).await.unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -28,6 +28,9 @@ async fn common_promises(store: &dyn Store) {
         store.delete(path).await.unwrap();
     }
     assert!(held == "x" && store.list("a/b").await.unwrap().is_empty());
+    store.create("ab/5", "z".into()).await.unwrap();
+    store.delete_many(&["ab/4", "ab/none", "ab/5"].map(String::from)).await.unwrap();
+    assert!(store.list("ab").await.unwrap().is_empty());
 
     for path in ["a/1", "missing/1"] {
         store.restore(path, "mended".into()).await.unwrap();
@@ -54,7 +57,7 @@ async fn directories() {
 #[tokio::test]
 async fn s3() {
     let s3 = S3::start(ConditionalPuts::Atomic);
-    let store = S3Store::open(S3::BUCKET, "some/prefix", s3.variables()).await.unwrap();
+    let store = BucketStore::open(Provider::S3, S3::BUCKET, "some/prefix", s3.variables()).await.unwrap();
     common_promises(&store).await;
 
     // More than one page of a listing.
@@ -63,15 +66,25 @@ async fn s3() {
         futures::future::try_join_all(some.iter().map(|path| store.create(path, Bytes::new()))).await.unwrap();
     }
     assert!(store.list("many").await.unwrap() == paths);
+    store.delete_many(&paths[1..]).await.unwrap();
+    assert!(store.list("many").await.unwrap() == paths[..1]);
 
-    let refusal = S3Store::open("absent", "", s3.variables()).await.err().unwrap();
+    let refusal = BucketStore::open(Provider::S3, "absent", "", s3.variables()).await.err().unwrap();
     assert!(refusal.to_string().contains("check that the bucket exists"));
+}
+
+/// For a real bucket or an emulator. docs/deep-storage.md has the commands.
+#[tokio::test]
+#[ignore = "it needs an empty place, named by BATON_TEST_STORE"]
+async fn the_store_that_the_environment_names() {
+    let location: Location = std::env::var("BATON_TEST_STORE").unwrap().parse().unwrap();
+    common_promises(&*location.open_store().await.unwrap()).await;
 }
 
 #[tokio::test]
 async fn a_store_where_racing_writers_both_win_is_refused_for_the_catalog() {
     let s3 = S3::start(ConditionalPuts::Racy);
-    let store = S3Store::open(S3::BUCKET, "", s3.variables()).await.unwrap();
+    let store = BucketStore::open(Provider::S3, S3::BUCKET, "", s3.variables()).await.unwrap();
     assert!(require_atomic_create(&store).await.unwrap_err().to_string().contains("--etcd"));
     assert!(store.list("probe").await.unwrap().is_empty());
 }
@@ -105,7 +118,11 @@ fn only_stale_temporary_files_are_swept_from_a_shared_directory() {
 
 #[test]
 fn locations() {
-    assert_eq!("s3://b/p/q/".parse(), Ok(Location::S3 { bucket: "b".into(), prefix: "p/q".into() }));
+    for (scheme, provider) in [("s3", Provider::S3), ("gs", Provider::Google), ("az", Provider::Azure)] {
+        let location = Location::Bucket { provider, bucket: "b".into(), prefix: "p/q".into() };
+        assert_eq!(location.to_string(), format!("{scheme}://b/p/q"));
+        assert_eq!(format!("{location}/").parse(), Ok(location));
+    }
     assert_eq!("data/deep".parse(), Ok(Location::Dir("data/deep".into())));
-    assert!(["", "s3://", "gs://b"].iter().all(|text| text.parse::<Location>().is_err()));
+    assert!(["", "s3://", "ftp://b"].iter().all(|text| text.parse::<Location>().is_err()));
 }

@@ -23,7 +23,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 /// Where a cluster's data and catalog are. All its nodes must agree, for ever.
 #[derive(Clone, clap::Args)]
 pub struct Storage {
-    /// A directory that all nodes share, or s3://BUCKET/PREFIX; `up` takes DIR/deep
+    /// A directory that all nodes share, or a URL with s3://, gs:// or az://; `up` takes DIR/deep
     #[arg(long, value_name = "DIR|URL")]
     pub deep_storage: Option<Location>,
     /// Keep the catalog in this etcd, instead of in deep storage

@@ -141,9 +141,13 @@ impl Store for GuardedStore {
     }
 
     async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        self.delete_many(&[path.into()]).await
+    }
+
+    async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
         self.read_owner().await?;
         self.require_ownership()?;
-        let deleted = self.inner.delete(path).await;
+        let deleted = self.inner.delete_many(paths).await;
         *self.failed_deletion.lock() = deleted.clone().err();
         deleted
     }

@@ -1,14 +1,18 @@
 //! Write-once files, named by paths with `/` in them.
 
+pub mod bucket;
 pub mod dir;
 mod mapped;
 pub mod memory;
 pub mod probe;
-pub mod s3;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use std::ops::Range;
+
+/// For a store that has no request to delete several files.
+const DELETES_AT_ONCE: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoreError {
@@ -62,6 +66,15 @@ pub trait Store: Send + Sync + 'static {
 
     /// Succeeds if the file does not exist.
     async fn delete(&self, path: &str) -> Result<(), StoreError>;
+
+    /// Deletes them in as few requests as the store allows. After an error, any of them may or may not be gone.
+    async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
+        let mut outcome = Ok(());
+        for some in paths.chunks(DELETES_AT_ONCE) {
+            outcome = outcome.and(join_all(some.iter().map(|path| self.delete(path))).await.into_iter().collect());
+        }
+        outcome
+    }
 
     /// Puts back, in one step, the bytes that a damaged or missing file was created with. Repairs may race or arrive
     /// late, and cannot spoil a good copy: they all write what it has.

@@ -20,14 +20,14 @@ async fn keep_the_common_promises_in_a_directory() {
 #[tokio::test(flavor = "multi_thread")]
 async fn keep_the_common_promises_in_s3() {
     let s3 = S3::start(ConditionalPuts::Atomic);
-    let store = Arc::new(S3Store::open(S3::BUCKET, "p", s3.variables()).await.unwrap());
+    let store = Arc::new(BucketStore::open(Provider::S3, S3::BUCKET, "p", s3.variables()).await.unwrap());
     common_promises(async || Arc::new(insist(async || FileSequence::in_store(store.clone()).await).await) as _).await;
 }
 
 #[tokio::test]
 async fn a_passing_404_is_not_taken_for_the_head() {
     let s3 = S3::start(ConditionalPuts::Atomic);
-    let store = Arc::new(S3Store::open(S3::BUCKET, "p", s3.variables()).await.unwrap());
+    let store = Arc::new(BucketStore::open(Provider::S3, S3::BUCKET, "p", s3.variables()).await.unwrap());
     let open = async || FileSequence::in_store(store.clone()).await.unwrap();
     let (reader, writer) = (open().await, open().await);
     writer.append(Version(1), commit(1)).await.unwrap();

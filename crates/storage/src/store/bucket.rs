@@ -1,0 +1,178 @@
+//! A store in a bucket of S3, of Google Cloud Storage, or of Azure Blob Storage, which calls it a container.
+//!
+//! A file is one put, which all three take up to about 5 GiB; Baton's are far smaller.
+
+use crate::{Store, StoreError};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
+    azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder, path::Path, prefix::PrefixStore,
+};
+use std::{ops::Range, time::Duration};
+
+/// Callers have shorter deadlines of their own, which follow the size of the file.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Whose protocol a bucket speaks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Provider {
+    S3,
+    Google,
+    Azure,
+}
+
+impl Provider {
+    pub const ALL: [Self; 3] = [Self::S3, Self::Google, Self::Azure];
+
+    pub fn scheme(self) -> &'static str {
+        match self {
+            Self::S3 => "s3",
+            Self::Google => "gs",
+            Self::Azure => "az",
+        }
+    }
+
+    /// The environment variables that most often need correcting.
+    fn usual_variables(self) -> &'static str {
+        match self {
+            Self::S3 => "AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
+            Self::Google => "GOOGLE_APPLICATION_CREDENTIALS or GOOGLE_SERVICE_ACCOUNT",
+            Self::Azure => "AZURE_STORAGE_ACCOUNT_NAME and AZURE_STORAGE_ACCOUNT_KEY",
+        }
+    }
+
+    fn connect(self, bucket: &str, variables: &[(String, String)]) -> Result<Box<dyn ObjectStore>, Error> {
+        // The three builders have the same methods, and no trait in common.
+        macro_rules! build {
+            ($builder:expr, $prefix:literal, $with_bucket:ident) => {{
+                // Callers retry by themselves, so only hiccups are retried here.
+                let retry =
+                    RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
+                // Plain HTTP is used only if the endpoint asks for it.
+                let client = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
+                let mut builder = $builder.with_retry(retry).with_client_options(client);
+                for (variable, value) in variables.iter().filter(|(variable, _)| variable.starts_with($prefix)) {
+                    if let Ok(key) = variable.to_ascii_lowercase().parse() {
+                        builder = builder.with_config(key, value);
+                    }
+                }
+                Box::new(builder.$with_bucket(bucket).build()?)
+            }};
+        }
+        Ok(match self {
+            Self::S3 => build!(AmazonS3Builder::new(), "AWS_", with_bucket_name),
+            Self::Google => build!(GoogleCloudStorageBuilder::new(), "GOOGLE_", with_bucket_name),
+            Self::Azure => build!(MicrosoftAzureBuilder::new(), "AZURE_", with_container_name),
+        })
+    }
+}
+
+pub struct BucketStore {
+    objects: PrefixStore<Box<dyn ObjectStore>>,
+    name: String,
+}
+
+impl BucketStore {
+    /// Of `variables`, the provider's count: `AWS_*`, `GOOGLE_*` or `AZURE_*`. Fails if the bucket cannot be listed.
+    pub async fn open(
+        provider: Provider,
+        bucket: &str,
+        prefix: &str,
+        variables: Vec<(String, String)>,
+    ) -> Result<Self, StoreError> {
+        let (name, usual) = (format!("{}://{bucket}/{prefix}", provider.scheme()), provider.usual_variables());
+        let unusable = |error| {
+            StoreError::Failed(format!("cannot use {name}: {error}; check that the bucket exists, and {usual}"))
+        };
+        let objects = PrefixStore::new(provider.connect(bucket, &variables).map_err(unusable)?, prefix);
+        objects.list_with_delimiter(Some(&"probe".into())).await.map_err(unusable)?;
+        Ok(Self { objects, name })
+    }
+
+    fn failed(&self, verb: &str, path: &str, error: Error) -> StoreError {
+        StoreError::Failed(format!("cannot {verb} {path} in {}: {error}", self.name))
+    }
+}
+
+#[async_trait]
+impl Store for BucketStore {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let object = Path::from(path);
+        match self.objects.put_opts(&object, bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(()),
+            // S3 also says this to a put that collides with one still under way, which may yet fail.
+            Err(Error::AlreadyExists { .. } | Error::Precondition { .. })
+                if self.objects.head(&object).await.is_ok() =>
+            {
+                Err(StoreError::Exists(path.into()))
+            }
+            Err(error) => Err(self.failed("write", path, error)),
+        }
+    }
+
+    async fn create_unique(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        let put = self.objects.put(&path.into(), bytes.into()).await;
+        put.map(drop).map_err(|error| self.failed("write", path, error))
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        match self.objects.get(&path.into()).await {
+            Ok(object) => object.bytes().await.map_err(|error| self.failed("read", path, error)),
+            Err(Error::NotFound { .. }) => Err(StoreError::NotFound(path.into())),
+            Err(error) => Err(self.failed("read", path, error)),
+        }
+    }
+
+    async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
+        let object = Path::from(path);
+        match self.objects.get_range(&object, range.start as u64..range.end as u64).await {
+            Ok(bytes) => Ok(bytes),
+            Err(Error::NotFound { .. }) => Err(StoreError::NotFound(path.into())),
+            // S3 refuses a range that has none of the object's bytes, and the client has no type for that.
+            Err(error) => match self.objects.head(&object).await {
+                Ok(found) if range.is_empty() || found.size <= range.start as u64 => Ok(Bytes::new()),
+                _ => Err(self.failed("read", path, error)),
+            },
+        }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let listing = self.objects.list_with_delimiter(Some(&folder.into())).await;
+        let objects = listing.map_err(|error| self.failed("list", folder, error))?.objects;
+        let mut paths: Vec<String> = objects.into_iter().map(|object| object.location.into()).collect();
+        paths.sort_unstable();
+        Ok(paths)
+    }
+
+    async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
+        let objects = self.objects.list_with_offset(Some(&folder.into()), &after.into());
+        let paths = objects.map_ok(|object| String::from(object.location)).try_collect::<Vec<_>>().await;
+        let mut paths = paths.map_err(|error| self.failed("list", folder, error))?;
+        // Some stores ignore where a listing is to start.
+        paths.retain(|path| path.as_str() > after);
+        paths.sort_unstable();
+        Ok(paths)
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        match self.objects.delete(&path.into()).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(self.failed("delete", path, error)),
+        }
+    }
+
+    async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
+        let objects: Vec<_> = paths.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
+        let outcomes: Vec<_> = self.objects.delete_stream(stream::iter(objects).boxed()).collect().await;
+        match outcomes.into_iter().filter_map(Result::err).find(|error| !matches!(error, Error::NotFound { .. })) {
+            Some(error) => Err(self.failed("delete", "files", error)),
+            None => Ok(()),
+        }
+    }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.create_unique(path, bytes).await
+    }
+}
