@@ -1,7 +1,8 @@
 //! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/fuzzing.md.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Op, Part, Right, Table, TableOp, UserOp, decode, encode,
+    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, Part, Right, Table, TableOp, UserOp, decode,
+    encode,
 };
 use baton_types::{
     Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, Offset, PartFile, Partition, Span, TableId,
@@ -43,6 +44,20 @@ fn draft() -> Draft {
     draft.add([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]).unwrap();
     draft.add([checkpoint(0, 1), checkpoint(1, 1)].map(|op| Op::Table(TABLE, op))).unwrap();
     draft
+}
+
+#[test]
+fn a_merge_that_arrives_twice_does_not_retire_its_own_file() {
+    let merge = |rows| {
+        let TableOp::Checkpoint(Checkpoint { file, .. }) = checkpoint(9, rows) else { unreachable!() };
+        let merge = Merge { partition: PARTITION, epoch: Epoch(0), merges: 0, offsets: Offset(0)..Offset(2), file };
+        [Op::Table(TABLE, TableOp::MergeCheckpoints(merge))]
+    };
+    let mut draft = draft();
+    assert!(draft.add(merge(1)).is_err(), "it has lost a row");
+    draft.add(merge(2)).unwrap();
+    assert!(draft.add(merge(2)).is_err());
+    assert_eq!(draft.retired().iter().map(|file| file.id.nonce).collect::<Vec<_>>(), [0, 1]);
 }
 
 /// The bytes of `value` with `more` after them, under one checksum.

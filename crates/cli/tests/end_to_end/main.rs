@@ -9,6 +9,7 @@ mod erasure;
 mod files;
 mod history;
 mod illness;
+mod packs;
 mod queries;
 mod roll_up;
 mod stream;
