@@ -448,6 +448,7 @@ components:
                     lag: {type: [integer, "null"]}
                     leader: *optional
                     follower: *optional
+                    unverified_at: *optional
                     offsets: {$ref: "#/components/schemas/Offsets"}
               masks:
                 type: array

@@ -15,7 +15,7 @@ itself two seconds later if the log had grown.
 | The leader epoch, checked by librdkafka as Kafka intends | The client forgets it with each new consumer. It also misses an epoch that is used twice, which happens when a broker starts twice from one disk image |
 | A hash of the last record | It shows that the log is another, but not from where. The operator could only choose between missing events and reading everything again |
 | A hash of every record or batch, in deep storage | Always exact, but it is a second file for each checkpoint, kept for as long as Kafka might go back |
-| **Up to 32 bookmarks: a record's hash, with the epoch and the highest timestamp of the records up to it** | Chosen. It takes under 1 kB a partition. Hashes show that the log diverged, and epochs show where |
+| **Up to 32 bookmarks: a record's hash, with the epoch and the highest timestamp of the records up to it** | Chosen. It takes about 1 kB a partition. Hashes show that the log diverged, and epochs show where |
 
 Only the last was built. The others fail by argument, and no measurement would change that.
 
@@ -35,6 +35,18 @@ a new run look old, and its events were passed over. It now uses the same bookma
 That is exact for as long as each run keeps a bookmark, and identities are random, so it reads no clock at all.
 
 An absent record proves nothing, because compaction removes records. The nearest records before it decide instead.
+
+## One record is not enough, and sometimes there is none
+
+A bookmark at first had the hash of one record. A producer that sets its own timestamps, and sends again after Kafka's disk was restored, can put that very
+record back behind other ones. Each bookmark now also has the sum of the hashes of all its records. Sums add up when bookmarks are thinned out, which a chained
+hash would not. Comparing them means reading those records again, so that stops at 4 MiB, in one seek. Looking at the records of all 32 bookmarks instead
+would take 32 seeks, of up to 100 ms each, at every change of leader.
+
+We expected Kafka's `OffsetForLeaderEpoch` to settle the case in which retention has removed every record that was read. By Kafka's design it cannot, so we did
+not build it: the broker trims its list of epochs with the log, and the first entry then begins at the log's start, wherever that epoch really began. After compaction
+it would show a divergence, but only one whose new records compaction has removed too, which it may do to any unread record. So the partition reads on, and notes
+in the catalog that it could not compare. Stopping would halt every idle topic after each restart of Kafka.
 
 ## When to look
 

@@ -6,13 +6,17 @@
 use baton_types::{Millis, Offset};
 use serde::{Deserialize, Serialize};
 
-/// Bookmarks kept for a partition. Each takes about 25 bytes, in every snapshot and every message that has the tail.
+/// Bookmarks kept for a partition. Each takes about 40 bytes, in every snapshot and every message that has the tail.
 const MAX_BOOKMARKS: usize = 32;
 /// Leader epochs that keep a bookmark of their own. The other bookmarks are spread over the offsets.
 const MAX_EPOCHS: usize = 12;
+/// The most that is read again to compare digests. That happens for each partition whenever its reader connects.
+const MAX_REREAD_BYTES: u64 = 4 << 20;
+/// What an offset adds to that beside its payload, so that tiny records and aborted transactions are bounded too.
+const BYTES_PER_OFFSET: u64 = 32;
 
 /// Describes the records after the previous bookmark, up to and including the one at `offset`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bookmark {
     /// In the log's own offsets.
     pub offset: Offset,
@@ -23,11 +27,31 @@ pub struct Bookmark {
     pub leader_epoch: Option<u32>,
     /// The highest Kafka timestamp among these records.
     pub max_timestamp: Millis,
+    /// Of all these records. It is empty in the built-in log.
+    pub digest: Digest,
+    /// Kafka had begun a new leader epoch before these records, and had none of the earlier ones left to compare.
+    pub follows_unverified: bool,
+}
+
+/// Stands for some Kafka records. The digests of neighbours add up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub records: u64,
+    /// Of their payloads.
+    pub bytes: u64,
+    /// The wrapping sum of their hashes.
+    pub hash: u64,
 }
 
 impl Bookmark {
     /// Makes this bookmark stand for the records of the one before it too.
-    fn absorb(&mut self, previous: Self) {
+    pub fn absorb(&mut self, previous: Self) {
+        self.digest = Digest {
+            records: self.digest.records.saturating_add(previous.digest.records),
+            bytes: self.digest.bytes.saturating_add(previous.digest.bytes),
+            hash: self.digest.hash.wrapping_add(previous.digest.hash),
+        };
+        self.follows_unverified |= previous.follows_unverified;
         self.max_timestamp = self.max_timestamp.max(previous.max_timestamp);
         if self.leader_epoch != previous.leader_epoch {
             self.leader_epoch = None;
@@ -59,6 +83,18 @@ impl Bookmarks {
         self.0.last().map_or(Offset(0), |last| last.offset.next())
     }
 
+    /// The index of the oldest bookmark whose digest is worth comparing, in a log that starts at `log_start`.
+    pub fn reread_from(&self, log_start: Offset) -> usize {
+        let mut bytes = 0u64;
+        let is_too_much = |&index: &usize| {
+            let start = index.checked_sub(1).map_or(log_start, |previous| self.0[previous].offset.max(log_start));
+            let offsets = self.0[index].offset.0.saturating_sub(start.0);
+            bytes = bytes.saturating_add(reread_bytes(self.0[index].digest.bytes, offsets));
+            bytes > MAX_REREAD_BYTES
+        };
+        (0..self.0.len()).rev().find(is_too_much).map_or(0, |index| index + 1)
+    }
+
     /// Adds a bookmark for records that follow all the others.
     pub fn push(&mut self, bookmark: Bookmark) {
         self.0.push(bookmark);
@@ -74,9 +110,15 @@ impl Bookmarks {
         self.0.extend(later.0);
     }
 
-    /// Like [`Self::push`], but in place of the last bookmark if that is of the same leader epoch.
+    /// Like [`Self::push`], but in place of the last bookmark if that is of the same leader epoch, and the records of both
+    /// are few enough to be read again.
     pub fn advance(&mut self, mut bookmark: Bookmark) {
-        if let Some(last) = self.0.pop_if(|last| last.leader_epoch == bookmark.leader_epoch) {
+        let can_join = |last: &mut Bookmark| {
+            let [bytes, records] =
+                [last.digest.bytes + bookmark.digest.bytes, last.digest.records + bookmark.digest.records];
+            last.leader_epoch == bookmark.leader_epoch && reread_bytes(bytes, records) <= MAX_REREAD_BYTES
+        };
+        if let Some(last) = self.0.pop_if(can_join) {
             bookmark.absorb(last);
         }
         self.push(bookmark);
@@ -102,6 +144,10 @@ impl Bookmarks {
     }
 }
 
+fn reread_bytes(payload_bytes: u64, offsets: u64) -> u64 {
+    payload_bytes.saturating_add(offsets.saturating_mul(BYTES_PER_OFFSET))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,7 +156,7 @@ mod tests {
         let mut bookmarks = Bookmarks::default();
         for n in 1..=count {
             let leader_epoch = Some(epoch_of(n) as u32);
-            bookmarks.push(Bookmark { offset: Offset(n), fingerprint: n, leader_epoch, max_timestamp: n as Millis });
+            bookmarks.push(Bookmark { offset: Offset(n), leader_epoch, ..Bookmark::default() });
         }
         assert_eq!(bookmarks.0.len(), MAX_BOOKMARKS);
         bookmarks.0

@@ -30,7 +30,7 @@ mod tail;
 mod timeline;
 mod user;
 
-pub use bookmark::{Bookmark, Bookmarks};
+pub use bookmark::{Bookmark, Bookmarks, Digest};
 pub use clock::PacedClock;
 pub use closing::{ClosedDays, Closing, raw_from};
 pub use cluster::{Catalog, Node, Role};

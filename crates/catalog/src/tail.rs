@@ -30,6 +30,8 @@ pub struct Tail {
     pub log: Option<LogIdentity>,
     /// Of the records before `saved`. They tell whether that log still has what was read from it.
     pub bookmarks: Bookmarks,
+    /// When reading last went on in a log that could not be compared: see [`crate::Bookmark::follows_unverified`].
+    pub unverified_at: Option<Millis>,
     /// While it is set, no checkpoint commits. Only a skip ends it.
     pub stop: Option<Stop>,
     /// Our offsets less the log's. Zero until a skip follows a log that started over or diverged: ours never go back.
@@ -317,6 +319,9 @@ impl Table {
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
         tail.extend(offsets.end, file, Vec::from_iter(cutoff), step.at);
         tail.log = Some(log);
+        if bookmarks.as_slice().iter().any(|bookmark| bookmark.follows_unverified) {
+            tail.unverified_at = Some(step.at);
+        }
         bookmarks.as_slice().iter().for_each(|bookmark| tail.bookmarks.push(*bookmark));
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets);

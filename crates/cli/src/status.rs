@@ -51,8 +51,13 @@ fn describe(status: &Value) -> String {
     );
     for table in items(&status["tables"]) {
         let name = terminal::cell(&table["name"]);
-        let columns = "partition state leader follower offsets/cut offsets/sealed offsets/saved lag reason";
+        let columns =
+            "partition state leader follower offsets/cut offsets/sealed offsets/saved lag unverified_at reason";
         text += &section(&format!("Partitions of {name}"), items(&table["partitions"]), columns);
+        if items(&table["partitions"]).any(|partition| !partition["unverified_at"].is_null()) {
+            text += "At unverified_at, Kafka had a new leader epoch and had deleted all that was read before. That is usual in \
+                     an idle topic. Had the election been unclean, events missed by it could not be detected.\n";
+        }
         let title = format!("Replacements and deletions in {name} that overshadow stored rows");
         text += &section(&title, items(&table["masks"]), "version at cause interval restorable");
     }

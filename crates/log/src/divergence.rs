@@ -5,7 +5,7 @@
 //! uses this too.
 
 use crate::LogError;
-use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
+use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity};
 use baton_types::{Millis, Offset, Offsets};
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -24,7 +24,18 @@ impl Record<'_> {
     pub fn bookmark(&self) -> Bookmark {
         let Self { offset, leader_epoch, timestamp, payload } = *self;
         let seed = (timestamp as u64) ^ u64::from(leader_epoch.unwrap_or(u32::MAX)).rotate_right(16);
-        Bookmark { offset, fingerprint: xxh3_64_with_seed(payload, seed), leader_epoch, max_timestamp: timestamp }
+        let fingerprint = xxh3_64_with_seed(payload, seed);
+        // With the offset in the hash, records that have changed places give another sum.
+        let hash = xxh3_64_with_seed(&offset.0.to_le_bytes(), fingerprint);
+        let digest = Digest { records: 1, bytes: payload.len() as u64, hash };
+        Bookmark { offset, fingerprint, leader_epoch, max_timestamp: timestamp, digest, follows_unverified: false }
+    }
+
+    /// A bookmark for this record and the `earlier` ones.
+    pub fn bookmark_after(&self, earlier: Option<Bookmark>) -> Bookmark {
+        let mut bookmark = self.bookmark();
+        earlier.into_iter().for_each(|earlier| bookmark.absorb(earlier));
+        bookmark
     }
 
     /// Whether it certainly is none of the records that `bookmark` stands for.
@@ -53,16 +64,29 @@ pub struct Place<'a> {
     pub bookmarks: &'a Bookmarks,
 }
 
+/// What a log that shows no divergence had to show.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Evidence {
+    /// It has records that are as they were read, or none had been read.
+    Records,
+    /// Retention or compaction has removed all that was read, so a divergence would look the same.
+    None,
+}
+
 /// Fails with [`LogError::Lost`] unless reading can go on at `place`, in a partition that now has the offsets `held`.
-pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Result<(), LogError> {
+pub fn verify(place: &Place, held: &Offsets, partition: &mut dyn Replay) -> Result<Evidence, LogError> {
     let Place { log, next, bookmarks } = *place;
     let mut comparison = Comparison { bookmarks, next, held: held.clone(), partition };
     if next < held.start {
         let reason = format!("Kafka has deleted offsets {next} to {}, which had not been read", held.start);
         return Err(LogError::Lost { reason, resume: held.start, log, bookmarks: bookmarks.clone(), is_expired: true });
     }
-    if next <= held.end && !comparison.has_other_records()? {
-        return Ok(());
+    if next <= held.end {
+        match comparison.has_other_records()? {
+            None => return Ok(Evidence::None),
+            Some(false) if comparison.first_changed(bookmarks)?.is_none() => return Ok(Evidence::Records),
+            Some(_) => {}
+        }
     }
     let cause =
         "Kafka's log has diverged, as after an unclean leader election or the loss of writes that were not synced";
@@ -85,10 +109,17 @@ impl Common {
         } else if latest <= resume {
             format!("{cause}: it no longer has what was read from offset {resume} to {next}")
         } else {
+            let doubt = if latest < next {
+                format!(
+                    "it no longer has what was read from offset {latest} to {next}, and whether its events from \
+                     {resume} to {latest} are those that were read cannot be known"
+                )
+            } else {
+                format!("some of its events from offset {resume} to {next} are not those that were read")
+            };
             format!(
-                "{cause}: it no longer has what was read from offset {latest} to {next}, and whether its events from \
-                 {resume} to {latest} are those that were read cannot be known. A skip reads them again, so they may \
-                 count twice. With --at-most-once it passes over them, so they may be missed"
+                "{cause}: {doubt}. A skip reads them again, so they may count twice. With --at-most-once it passes \
+                 over them, so they may be missed"
             )
         };
         LogError::Lost { reason, resume, log: place.log, bookmarks: self.bookmarks, is_expired: false }
@@ -111,9 +142,10 @@ impl Comparison<'_> {
 
     /// Whether the log has a record below `next` that is not the one that was read. A record that is merely absent
     /// proves nothing, since retention or compaction may have removed it. Then the records before it decide.
-    fn has_other_records(&mut self) -> Result<bool, LogError> {
+    /// `None` if it has none of them.
+    fn has_other_records(&mut self) -> Result<Option<bool>, LogError> {
         let bookmarks = self.bookmarks.as_slice();
-        let Some(last) = bookmarks.last() else { return Ok(false) };
+        let Some(last) = bookmarks.last() else { return Ok(Some(false)) };
         // Between the last record and `next` there were only transaction markers and aborted records.
         let mut verdict = self.compare(last.offset..self.next, last)?;
         for (index, bookmark) in bookmarks.iter().enumerate().rev() {
@@ -122,7 +154,25 @@ impl Comparison<'_> {
             }
             verdict = self.compare(self.bookmarks.prefix(index).end()..bookmark.offset.next(), bookmark)?;
         }
-        Ok(verdict.unwrap_or(false))
+        Ok(verdict)
+    }
+
+    /// Reads the records of the newest `bookmarks` again, and gives the index of the first whose digest has changed.
+    /// A producer that sends its events again can give a bookmark its own record back, but other ones before it.
+    fn first_changed(&mut self, bookmarks: &Bookmarks) -> Result<Option<usize>, LogError> {
+        let first = bookmarks.reread_from(self.held.start);
+        let read = &bookmarks.as_slice()[first..];
+        let mut found = vec![None; read.len()];
+        self.replay(bookmarks.prefix(first).end()..bookmarks.end(), |record| {
+            let so_far = &mut found[read.partition_point(|bookmark| bookmark.offset < record.offset)];
+            *so_far = Some(record.bookmark_after(*so_far));
+            ControlFlow::Continue(())
+        })?;
+        // Another number of records proves nothing. Compaction removes some, and a skip may have passed over others.
+        let has_changed = |(read, found): (&Bookmark, Option<Bookmark>)| {
+            found.is_some_and(|found| found.digest.records == read.digest.records && found.digest != read.digest)
+        };
+        Ok(read.iter().zip(found).position(has_changed).map(|index| first + index))
     }
 
     /// Whether a record in `offsets` lies beyond `bookmark` or contradicts it. `None` if there are no records.
@@ -136,14 +186,18 @@ impl Comparison<'_> {
         Ok(verdict)
     }
 
-    /// How many of the bookmarks come up to the newest one whose own record the log still has.
-    fn intact_bookmarks(&mut self) -> Result<usize, LogError> {
-        for (index, bookmark) in self.bookmarks.as_slice().iter().enumerate().rev() {
-            if self.compare(bookmark.offset..bookmark.offset.next(), bookmark)? == Some(false) {
-                return Ok(index + 1);
-            }
+    /// The bookmarks up to the newest one whose own record the log still has, with no changed digest near it.
+    fn intact_bookmarks(&mut self) -> Result<Bookmarks, LogError> {
+        let mut intact = self.bookmarks.clone();
+        while let Some(&last) = intact.as_slice().last() {
+            let first_lost = match self.compare(last.offset..last.offset.next(), &last)? {
+                Some(false) => self.first_changed(&intact)?,
+                _ => Some(intact.as_slice().len() - 1),
+            };
+            let Some(first_lost) = first_lost else { break };
+            intact = intact.prefix(first_lost);
         }
-        Ok(0)
+        Ok(intact)
     }
 
     /// The newest intact bookmark ends what is known. The records after it are in doubt, up to the first that is
@@ -151,7 +205,7 @@ impl Comparison<'_> {
     /// goes back too.
     fn common_prefix(&mut self) -> Result<Common, LogError> {
         let all = self.bookmarks.as_slice();
-        let mut bookmarks = self.bookmarks.prefix(self.intact_bookmarks()?);
+        let mut bookmarks = self.intact_bookmarks()?;
         let end = bookmarks.end().max(self.held.start);
         let mut in_doubt = Bookmarks::default();
         self.replay(end..self.next, |record| {
@@ -214,13 +268,15 @@ mod tests {
     /// Where a reader of [`as_read`], with a bookmark at every tenth record, resumes: by default, and at most once.
     fn resume(mut now: Partition, held: Range<u64>) -> Option<(u64, u64)> {
         let mut bookmarks = Bookmarks::default();
-        as_read().records().skip(9).step_by(10).for_each(|record| bookmarks.push(record.bookmark()));
+        for ten in as_read().records().collect::<Vec<_>>().chunks(10) {
+            bookmarks.push(ten.iter().fold(None, |earlier, record| Some(record.bookmark_after(earlier))).unwrap());
+        }
         let (log, held) = (LogIdentity(1), Offset(held.start)..Offset(held.end));
         let error = verify(&Place { log, next: Offset(103), bookmarks: &bookmarks }, &held, &mut now).err()?;
         let LogError::Lost { reason, resume, bookmarks, .. } = error else { panic!("{error}") };
         let latest = resume.max(bookmarks.end());
         for next in [resume, latest] {
-            assert_eq!(verify(&Place { log, next, bookmarks: &bookmarks.before(next) }, &held, &mut now), Ok(()));
+            verify(&Place { log, next, bookmarks: &bookmarks.before(next) }, &held, &mut now).unwrap();
         }
         assert_eq!(reason.contains("twice"), resume < latest);
         Some((resume.0, latest.0))
@@ -270,6 +326,15 @@ mod tests {
                     }
                 }
             }
+        }
+    }
+
+    #[test]
+    fn a_changed_record_is_found_although_every_bookmarked_one_is_as_it_was() {
+        for changed in (0..100).filter(|offset| offset % 10 != 9) {
+            let mut now = as_read().write(103..200, 2, 1_000);
+            now.0.get_mut(&changed).unwrap().1 = -1;
+            assert_eq!(resume(now, 0..200), Some((changed / 10 * 10, 100)));
         }
     }
 

@@ -262,7 +262,7 @@ impl Kafka {
         if config.get("transactional.id").is_some() {
             producer.init_transactions(PATIENCE).unwrap();
         }
-        Producer { client: producer, key_bytes: 0 }
+        Producer { client: producer, key_bytes: 0, timestamp: None }
     }
 
     fn wait_for_partitions(&self, topic: &str, count: u32) {
@@ -284,12 +284,18 @@ impl Kafka {
 pub struct Producer {
     client: ThreadedProducer<Deliveries>,
     key_bytes: usize,
+    timestamp: Option<i64>,
 }
 
 impl Producer {
     /// Gives each record its first `key_bytes` as its key.
     pub fn with_keys(self, key_bytes: usize) -> Self {
         Self { key_bytes, ..self }
+    }
+
+    /// Gives each record this timestamp, in place of the time at which it is sent.
+    pub fn with_timestamp(self, timestamp: i64) -> Self {
+        Self { timestamp: Some(timestamp), ..self }
     }
 
     /// Returns each record's offset, once Kafka has acknowledged them all.
@@ -300,6 +306,7 @@ impl Producer {
                 .key(&record.as_ref()[..record.as_ref().len().min(self.key_bytes)])
                 .partition(partition as i32)
                 .payload(record.as_ref());
+            record.timestamp = self.timestamp;
             while let Err((error, back)) = self.client.send(record) {
                 assert_eq!(error.rdkafka_error_code(), Some(RDKafkaErrorCode::QueueFull), "{error}");
                 std::thread::sleep(Duration::from_millis(5));

@@ -74,6 +74,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         json!({
             "partition": id, "state": state, "reason": reason, "lag": report.and_then(|report| report.lag),
             "leader": name(tail.leader), "follower": name(tail.follower), "offsets": tables::progress(tail),
+            "unverified_at": tail.unverified_at.map(time::format),
         })
     });
     // Unknown if that of any partition is, or if the topic's partitions have not been found yet.

@@ -2,7 +2,12 @@
 
 use super::*;
 use baton_testkit::Kafka;
-use std::{fs, ops::Range, path::PathBuf};
+use baton_types::{Env, SystemEnv};
+use std::{
+    fs,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 const INGESTERS: [&str; 2] = ["ingester-0", "ingester-1"];
 
@@ -137,6 +142,56 @@ fn a_tail_that_is_lost_and_filled_again_is_noticed_even_in_the_same_leader_epoch
     wait_for_state(&cluster, 0, "stopped", "diverged");
     skip(&cluster, 0);
     wait_for_events(&cluster, 9_000);
+}
+
+#[test]
+fn other_events_are_noticed_although_the_last_one_that_was_read_is_written_again_exactly() {
+    let mut kafka = Kafka::start();
+    kafka.create_topic("t", 1);
+    kafka.kill();
+    let (backup, now) = (tempfile::tempdir().unwrap(), SystemEnv.now());
+    let copy =
+        |from: &Path, to: &Path| assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    let send_with_one_time = |kafka: &Kafka, numbers| {
+        kafka.producer(&[]).with_timestamp(now).send("t", 0, (events(numbers) + &events(99..100)).lines())
+    };
+    copy(&kafka.disk(), backup.path());
+    kafka.restart();
+    send_with_one_time(&kafka, 0..99);
+    let mut cluster = reading(&kafka);
+    wait_for_events(&cluster, 100);
+
+    cluster.kill_all();
+    kafka.kill();
+    fs::remove_dir_all(kafka.disk()).unwrap();
+    copy(backup.path(), &kafka.disk());
+    kafka.restart();
+    send_with_one_time(&kafka, 100..199);
+    cluster.restart();
+    wait_for_state(&cluster, 0, "stopped", "from offset 0 to 100 are not those that were read");
+    skip(&cluster, 0);
+    let distinct = || rows(cluster.command(), "SELECT COUNT(DISTINCT n) FROM t");
+    wait_for("the other events", || (distinct() == json!([[199]])).then_some(()));
+}
+
+#[test]
+fn a_new_leader_epoch_with_nothing_left_to_compare_is_noted_and_stops_nothing() {
+    let mut kafka = Kafka::start();
+    kafka.create_topic("t", 2);
+    let mut cluster = reading(&kafka);
+    (0..2).for_each(|partition| send(&kafka, partition, u64::from(partition) * 10..u64::from(partition + 1) * 10));
+    wait_for_events(&cluster, 20);
+    cluster.kill_all();
+    kafka.restart();
+    kafka.delete_records_before("t", 0, 10);
+    kafka.delete_records_before("t", 1, 9);
+    send(&kafka, 0, 20..30);
+    send(&kafka, 1, 30..40);
+    cluster.restart();
+    wait_for_events(&cluster, 40);
+    let table = status(&cluster);
+    assert_eq!([0, 1].map(|partition| table["partitions"][partition]["unverified_at"].is_string()), [true, false]);
+    assert!(table["problem"].is_null() && baton(&cluster, &["status"]).contains("unverified_at"));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use baton_types::Offset;
 
 /// For records up to `offset` that were all appended by the run `writer`.
 pub fn written_by(writer: LogIdentity, offset: Offset) -> Bookmark {
-    Bookmark { offset, fingerprint: writer.0, leader_epoch: Some(writer.0 as u32), max_timestamp: 0 }
+    Bookmark { offset, fingerprint: writer.0, leader_epoch: Some(writer.0 as u32), ..Bookmark::default() }
 }
 
 /// What a reader has in common with a log that begins at `start`, and whose `writers` stopped at these offsets.

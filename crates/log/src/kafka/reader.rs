@@ -16,11 +16,11 @@ use super::{
 };
 use crate::{
     FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader,
-    divergence::{self, Place, Record},
+    divergence::{self, Evidence, Place},
 };
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Millis, Offset, Offsets, Partition};
+use baton_types::{Budget, Offset, Offsets, Partition};
 use bytes::Bytes;
 use std::{
     sync::{
@@ -147,6 +147,7 @@ struct Session {
     /// Where the partition ended when its leader was last asked.
     end: Offset,
     last_heard: Instant,
+    evidence: Evidence,
 }
 
 /// What has arrived since the last fetch.
@@ -156,8 +157,8 @@ struct Arrived {
     payloads: Vec<u8>,
     /// Each record's offset, and where its payload ends.
     ends: Vec<(Offset, usize)>,
-    last_timestamp: Millis,
-    max_timestamp: Millis,
+    /// For all the records.
+    bookmark: Option<Bookmark>,
     /// What came after the records. All that follows it is dropped.
     interruption: Option<Interruption>,
 }
@@ -178,8 +179,7 @@ impl Arrived {
             Item::Record(record) => {
                 self.payloads.extend_from_slice(record.payload);
                 self.ends.push((record.offset, self.payloads.len()));
-                self.last_timestamp = record.timestamp;
-                self.max_timestamp = self.max_timestamp.max(record.timestamp);
+                self.bookmark = Some(record.bookmark_after(self.bookmark));
                 self.next = record.offset.next();
             }
             Item::End(offset) => self.next = self.next.max(offset),
@@ -254,6 +254,12 @@ impl Cursor {
         }
         let log = self.confirm(if more { Duration::ZERO } else { PACE })?.identity;
 
+        if let Some(bookmark) = arrived.bookmark.as_mut().filter(|_| session.evidence == Evidence::None) {
+            // Within one leader epoch the log has had one writer, so the epoch is evidence too.
+            let last_epoch = self.bookmarks.as_slice().last().and_then(|last| last.leader_epoch);
+            bookmark.follows_unverified = bookmark.leader_epoch != last_epoch;
+        }
+
         let is_empty = arrived.next == self.next;
         let interruption = arrived.interruption.take();
         let fetched = self.hand_on(log, arrived, session.consumer.end().max(session.end));
@@ -280,10 +286,7 @@ impl Cursor {
         let (mut payloads, mut start) = (Bytes::from(arrived.payloads), 0);
         let split = |(offset, end)| (offset, payloads.split_to(end - std::mem::replace(&mut start, end)));
         let records: Vec<_> = arrived.ends.into_iter().map(split).collect();
-        let bookmark = records.last().map(|&(offset, ref payload)| {
-            let last = Record { offset, leader_epoch: self.leader_epoch, timestamp: arrived.last_timestamp, payload };
-            Bookmark { max_timestamp: arrived.max_timestamp, ..last.bookmark() }
-        });
+        let bookmark = arrived.bookmark;
         if let Some(bookmark) = bookmark {
             self.bookmarks.push(bookmark);
         }
@@ -302,9 +305,9 @@ impl Cursor {
         let held = self.held(&consumer)?;
         let connections = consumer.client.context().established();
         let place = Place { log, next: self.next, bookmarks: &self.bookmarks };
-        divergence::verify(&place, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
+        let evidence = divergence::verify(&place, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
-        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now() })
+        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
     }
 
     /// The partition's offsets. They end at its first open transaction, unless that would put `next` beyond them: a

@@ -164,7 +164,7 @@ impl Reader for KafkaReader {
             }
             read.push(record);
         }
-        let bookmark = read.last().map(Record::bookmark);
+        let bookmark = read.iter().fold(None, |earlier, record| Some(record.bookmark_after(earlier)));
         if let Some(bookmark) = bookmark {
             self.bookmarks.push(bookmark);
         }
