@@ -268,6 +268,16 @@ paths:
                   type: boolean
                   description: Passes over the events that may or may not have been counted, instead of reading them again
       responses: *destroyed
+  /v1/tables/{table}/set-clock:
+    parameters: [*table]
+    post:
+      summary: States the true time, so that old rows are deleted without waiting for the table's clock to catch up
+      parameters: *dry_run
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [now], properties: {now: {type: string, format: date-time}}}
+      responses: *destroyed
   /v1/tables/{table}/give-up:
     parameters: [*table]
     post:

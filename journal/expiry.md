@@ -25,13 +25,23 @@ While no coordinator leads, nobody measures. Afterwards, an outage of a year and
 A row is deleted once it has been behind the slow hand for the undo period U. (A first version timed U from the fast hand, which let
 wrong clocks delete rows early after only 2 U.) Deleting thus trails
 the true horizon by U less 1% of the time that the clocks have been wrong: it is early only after 100 U. The price is disk: after an outage of
-length D, up to D more of rows are kept, for 100 D, unless an operator sets the retention anew.
+length D, up to D more of rows are kept, for 100 D, unless an operator states the time.
 
-The clock is each table's own, not the cluster's. A cluster's clock would need commits for ever, even with no retention anywhere, or a table
-created after a month's shutdown would start a month behind. The price is that setting a retention believes the wall clock once. That moment has
-an operator, a confirmation with a count of rows, and the undo period. `PacedClock::irreversible_now` is also what closing days should go by.
+The clock is each table's own, not the cluster's, or a table created after a month's shutdown would start a month behind.
 
-A table with a retention now commits once a minute when idle, and whenever a chunk expires. A new leader loses the time since the last such commit,
+At first it started with the retention, and believed the wall clock then. We thought that an operator, a count of rows and the undo period made that moment safe.
+But scripts confirm too, and clocks that stayed ahead for the undo period then emptied the table. These were the ways to close that:
+
+| Option | Why not, or why |
+|---|---|
+| Delete only what the newest event shows to be old | Producers share the cluster's time server, one event from the future defeats it, and a table of history alone would not shrink for a whole retention |
+| The same, counting only the time that events cover | It needs no clock, but weekends and idle spells would delay deletion for as long as the retention lasts |
+| **Run the slow hand from the table's creation** | Chosen. At that moment there is no row to harm, and every later jump is seen as one |
+
+A first retention now believes the wall clock only for hiding. Removing and setting a retention had also been the way to catch up after a long outage, so that takes
+a command now, in which a person states the time. `PacedClock::irreversible_now` is also what closing days go by.
+
+The price is one commit a minute for all tables together, beside those for chunks that expire. An idle cluster in which no rows age still commits nothing. A new leader loses the time since the last such commit,
 which only delays expiry. The window for rolling back a replacement went by the wall clock too, and is now measured by the leader, from when it first sees the replacement.
 
 ## Events that are too old

@@ -3,6 +3,7 @@
 //!
 //! Nobody measures while no coordinator leads, and afterwards an outage looks the same as a wall clock that has jumped.
 //! So the clock has two hands. The one for what can be undone catches up quickly, and the one for the rest very slowly.
+//! The slow hand runs from the table's creation, when no row can be harmed, and only an operator can put it forward.
 
 use baton_types::{
     Millis,
@@ -27,14 +28,35 @@ pub struct PacedClock {
     wall: Millis,
     reversible: Millis,
     irreversible: Millis,
-    /// What was `measured` when the wall clock was last not behind the hands.
+    /// What the wall clock read at the last start.
+    started_at: Millis,
+    /// What was `measured` when the wall clock was last behind neither that nor the slow hand.
     last_confirmed: Millis,
 }
 
 impl PacedClock {
     /// This is the one moment at which the wall clock is believed outright.
     pub fn starting_at(wall: Millis) -> Self {
-        Self { measured: 0, wall, reversible: wall, irreversible: wall, last_confirmed: 0 }
+        Self { measured: 0, wall, reversible: wall, irreversible: wall, started_at: wall, last_confirmed: 0 }
+    }
+
+    /// Believes the wall clock anew, but only for what can be undone.
+    #[must_use]
+    pub fn restarted_at(self, wall: Millis) -> Self {
+        Self { irreversible: self.irreversible.min(wall), ..Self::starting_at(wall) }
+    }
+
+    /// Puts both hands forward to a time that an operator has stated.
+    #[must_use]
+    pub fn set_forward(self, now: Millis) -> Self {
+        let [wall, reversible, irreversible] = [self.wall, self.reversible, self.irreversible].map(|it| it.max(now));
+        Self { wall, reversible, irreversible, ..self }
+    }
+
+    /// This clock was restarted from the catalog's copy of `running`. Gives its slow hand the time that the copy lacked.
+    #[must_use]
+    pub fn with_time_of(self, running: Self) -> Self {
+        Self { irreversible: self.irreversible.max(running.irreversible.min(self.wall)), ..self }
     }
 
     /// The clock after `elapsed` more of measured time, at the end of which the wall clock reads `wall`.
@@ -49,12 +71,12 @@ impl PacedClock {
         };
         let measured = self.measured.saturating_add(elapsed);
         let irreversible = follow(self.irreversible, IRREVERSIBLE_SLEW_PERCENT);
-        let last_confirmed = if wall < irreversible { self.last_confirmed } else { measured };
+        let last_confirmed = if wall < irreversible.max(self.started_at) { self.last_confirmed } else { measured };
         if measured.saturating_sub(last_confirmed) > last_confirmed.max(WRONG_START_AFTER) {
-            return Self { measured, last_confirmed: measured, ..Self::starting_at(wall) };
+            return Self { measured, last_confirmed: measured, ..self.restarted_at(wall) };
         }
         let reversible = follow(self.reversible, REVERSIBLE_SLEW_PERCENT);
-        Self { measured, wall, reversible, irreversible, last_confirmed }
+        Self { measured, wall, reversible, irreversible, last_confirmed, ..self }
     }
 
     /// How long coordinators have watched this clock. At least this much time has really passed since it started.
@@ -75,6 +97,11 @@ impl PacedClock {
     /// How far the wall clock is ahead of [`Self::reversible_now`].
     pub fn lag(self) -> Millis {
         self.wall.saturating_sub(self.reversible_now())
+    }
+
+    /// How far the wall clock is ahead of [`Self::irreversible_now`].
+    pub fn irreversible_lag(self) -> Millis {
+        self.wall.saturating_sub(self.irreversible_now())
     }
 }
 
@@ -119,6 +146,14 @@ mod tests {
         assert_eq!(clock.reversible_now(), START + SECOND);
         let jumped_again = run(run(clock, 2 * HOUR, 0), SECOND, 365 * DAY);
         assert!(jumped_again.reversible_now() <= START + 2 * HOUR + 3 * SECOND);
+    }
+
+    #[test]
+    fn a_wrong_restart_moves_only_the_fast_hand_and_is_over_once_the_wall_clock_is_right() {
+        let clock = run(PacedClock::starting_at(START).restarted_at(START + 365 * DAY), HOUR, 365 * DAY);
+        assert_eq!((clock.lag(), clock.irreversible_now()), (0, START + HOUR + 36 * SECOND));
+        let jumped_again = run(run(clock, 2 * HOUR, 0), SECOND, 365 * DAY);
+        assert!(jumped_again.reversible_now() <= START + 3 * HOUR + 3 * SECOND);
     }
 
     #[test]

@@ -58,7 +58,7 @@ pub enum Op {
     },
     /// Goes before the ops of a request that has a client's key, so that they are refused if the key has been used.
     Receipt(Receipt),
-    /// Starts a clock at this wall time for each table whose rows age and that has no clock. The coordinator puts it after
+    /// Starts a clock at this wall time for each table that has none. The coordinator puts it after
     /// every op that declares a table, so no version has a retention that is not yet in force.
     StartClocks(Millis),
     Query(QueryId, QueryOp),
@@ -194,6 +194,8 @@ pub enum TableOp {
         outputs: Vec<PartFile>,
     },
     MergeCheckpoints(Merge),
+    /// Puts the table's clock forward to a time that an operator has stated.
+    SetClock(Millis),
 }
 
 /// Why an op changed nothing.
@@ -336,7 +338,7 @@ impl Catalog {
             Op::StartClocks(wall) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
                 for (id, mut table) in self.tables.clone() {
-                    if table.spec.needs_clock() && table.expiry.clock.is_none() {
+                    if table.expiry.clock.is_none() {
                         Arc::make_mut(&mut table).start_clock(wall, &mut step)?;
                         self.tables.insert(id, table);
                     }

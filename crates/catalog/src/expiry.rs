@@ -23,8 +23,11 @@ const UNDO_STEPS: Millis = 32;
 /// Invariant: `kept_from <= accepted_from <= visible_from`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Expiry {
-    /// It runs for as long as the table [needs one](TableSpec::needs_clock).
+    /// It runs even while no rows age, so that a later retention need not believe the wall clock. It is absent only
+    /// within a commit, until [`crate::Op::StartClocks`].
     pub clock: Option<PacedClock>,
+    /// The clock that is to be restarted, while `clock` is absent.
+    stopped_clock: Option<PacedClock>,
     /// Counts the changes of this state, so that a [`Tick`] is never applied to another than it was made from.
     revision: u64,
     pub visible_from: Millis,
@@ -60,6 +63,7 @@ impl Default for Expiry {
         let never = Interval::ALL.from;
         Self {
             clock: None,
+            stopped_clock: None,
             revision: 0,
             visible_from: never,
             accepted_from: never,
@@ -123,7 +127,8 @@ impl Expiry {
     /// Puts the horizons where this clock and retention have them.
     fn follow(&mut self, clock: Option<PacedClock>, rules: Rules) {
         self.revision = self.revision.wrapping_add(1);
-        self.clock = clock.filter(|_| rules.spec.needs_clock());
+        self.stopped_clock = self.clock.or(self.stopped_clock).filter(|_| clock.is_none());
+        self.clock = clock;
         let local_from = |clock: PacedClock| rules.horizon_of(rules.spec.keep.local, clock.reversible_now());
         self.local_from = self.clock.map_or(Interval::ALL.from, local_from);
         let horizon = |now: Option<Millis>| now.map_or(Interval::ALL.from, |now| rules.retained_from(now));
@@ -179,9 +184,19 @@ impl Table {
     }
 
     pub(crate) fn start_clock(&mut self, wall: Millis, step: &mut Step) -> Result<(), Refusal> {
-        let clock = Some(PacedClock::starting_at(wall));
-        self.closing = Arc::new(self.closing_at(clock, false, step.version));
-        self.apply_retention(clock, step)
+        let clock = self.expiry.stopped_clock.map_or(PacedClock::starting_at(wall), |it| it.restarted_at(wall));
+        self.replace_clock(clock, step)
+    }
+
+    /// An operator says that it is `now` or later. A slip of theirs cannot take the clock beyond the leader's own.
+    pub(crate) fn set_clock(&mut self, now: Millis, step: &mut Step) -> Result<(), Refusal> {
+        let clock = self.expiry.clock.ok_or_else(|| Refusal::Stale("the table's clock has not started".into()))?;
+        self.replace_clock(clock.set_forward(now.min(step.at)), step)
+    }
+
+    fn replace_clock(&mut self, clock: PacedClock, step: &mut Step) -> Result<(), Refusal> {
+        self.closing = Arc::new(self.closing_at(Some(clock), false, step.version));
+        self.apply_retention(Some(clock), step)
     }
 
     /// After the retention, or the chunk that rounds it, has changed.
@@ -199,10 +214,12 @@ impl Table {
         has_new_list: bool,
         step: &mut Step,
     ) -> Result<(), Refusal> {
-        // A first retention starts from a clock that its sender has confirmed, even if one was running for `keep.local`.
-        // One that has been closing days runs on, since nobody has confirmed what a new one would close.
+        // A first retention hides rows by a clock that its sender has confirmed, whichever was running before.
+        // One that has been closing days runs on, since it is timing their undo period.
         let was_closing = before.keep.raw.is_some() && self.spec.keep.raw.is_some();
-        let restarts_clock = before.retention.is_some() != self.spec.retention.is_some() && !was_closing;
+        let begins_to_age = self.spec.needs_clock() && !before.needs_clock();
+        let restarts_clock =
+            begins_to_age || before.retention.is_some() != self.spec.retention.is_some() && !was_closing;
         let clock = self.expiry.clock.filter(|_| !restarts_clock);
         self.closing = Arc::new(self.closing_at(clock, has_new_list, step.version));
         if (before.retention, before.chunk) != (self.spec.retention, self.spec.chunk) {

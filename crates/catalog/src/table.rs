@@ -182,6 +182,7 @@ impl Table {
             TableOp::Rollback(version) => self.rollback(version, step),
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Tick(tick) => self.tick(tick, step),
+            TableOp::SetClock(now) => self.set_clock(now, step),
             TableOp::Tidy => self.tidy(step),
             TableOp::Compact { read_at, inputs, outputs, shards } => {
                 self.compact(read_at, &inputs, outputs, shards, step)

@@ -28,9 +28,24 @@ fn file(time: Millis) -> PartFile {
 
 impl Fixture {
     fn with_retention(days: Millis) -> Self {
-        let mut draft = Draft::new(&Catalog::default(), 0, 0);
-        draft.add([Op::CreateTable(spec(days).into()), Op::StartClocks(NOW)]).unwrap();
-        Self(draft.catalog().clone())
+        let mut fixture = Self(Catalog::default());
+        fixture.declare(Op::CreateTable(spec(days).into()), NOW);
+        fixture
+    }
+
+    /// As a coordinator does whose cluster's clocks say `wall`.
+    fn declare(&mut self, op: Op, wall: Millis) {
+        let mut draft = Draft::new(&self.0, wall, 0);
+        draft.add([op, Op::StartClocks(wall)]).unwrap();
+        self.0 = draft.catalog().clone();
+    }
+
+    /// Lets hours pass, while all clocks say `wall`.
+    fn pass_hours_at(&mut self, hours: u32, wall: Millis) {
+        for _ in 0..hours {
+            let expiry = &self.table().expiry;
+            self.change(TableOp::Tick(expiry.tick(expiry.clock.unwrap().advanced(HOUR, wall), DAY))).unwrap();
+        }
     }
 
     fn table(&self) -> &Table {
@@ -139,5 +154,38 @@ fn rows_go_only_after_a_whole_undo_period_without_a_break() {
         assert_eq!(fixture.table().timeline.len(), 1);
     }
     fixture.pass(HOUR);
+    assert_eq!(fixture.table().timeline.len(), 0);
+}
+
+/// A table with a row of yesterday gets a retention and a `keep.raw` while all clocks are a year ahead for a week.
+fn confirmed_a_year_ahead() -> Fixture {
+    let mut fixture = Fixture(Catalog::default());
+    fixture.declare(Op::CreateTable(TableSpec { retention: None, ..spec(0) }.into()), NOW);
+    fixture.stage(LoadId(1), NOW - DAY).unwrap();
+    fixture.change(TableOp::FinishLoad { load: LoadId(1), files: 1 }).unwrap();
+    let mut ageing = spec(30);
+    ageing.keep.raw = Some(Span(20 * DAY));
+    fixture.declare(Op::Table(TABLE, TableOp::Update(ageing.into())), NOW + 365 * DAY);
+    fixture.pass_hours_at(7 * 24, NOW + 365 * DAY);
+    fixture
+}
+
+#[test]
+fn a_retention_that_is_confirmed_while_all_clocks_are_ahead_destroys_nothing() {
+    let mut fixture = confirmed_a_year_ahead();
+    assert!(!fixture.table().retained().contains(NOW - DAY));
+    assert_eq!(fixture.table().timeline.len(), 1);
+    assert!(fixture.table().closing.closed_before < NOW - DAY && fixture.table().expiry.accepted_from < NOW - DAY);
+    fixture.pass_hours_at(1, NOW + 7 * DAY);
+    assert!(fixture.table().retained().contains(NOW - DAY));
+}
+
+#[test]
+fn rows_go_an_undo_period_after_an_operator_has_stated_that_the_time_is_true() {
+    let (mut fixture, later) = (confirmed_a_year_ahead(), NOW + 365 * DAY);
+    fixture.declare(Op::Table(TABLE, TableOp::SetClock(later)), later);
+    fixture.pass_hours_at(24, later);
+    assert_eq!(fixture.table().timeline.len(), 1);
+    fixture.pass_hours_at(1, later);
     assert_eq!(fixture.table().timeline.len(), 0);
 }

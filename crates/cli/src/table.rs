@@ -65,6 +65,12 @@ enum Command {
         #[arg(long)]
         at_most_once: bool,
     },
+    /// States the true time, so that old rows are deleted without waiting for the table's clock to make up for an outage
+    SetClock {
+        table: String,
+        /// Like 2030-01-31T12:00:00Z. Take it from a calendar, not from a machine whose clock may be wrong
+        now: String,
+    },
     /// Gives up the saved events whose files have no good copy left, so that a partition's handoffs go on
     GiveUp { table: String, partition: u32 },
 }
@@ -126,6 +132,17 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             };
             let request = post(&table, "skip", json!({"partition": partition, "at_most_once": at_most_once}));
             ("skipped".into(), destroy(client, request, yes, says).await?)
+        }
+        Command::SetClock { table, now } => {
+            let says = |count: &Value| {
+                format!(
+                    "This expires {} more. Once --expiry-undo has passed, the rows that are older at {now} than the \
+                     retention or keep.raw allows are deleted for good.",
+                    rows(count)
+                )
+            };
+            let request = post(&table, "set-clock", json!({"now": now}));
+            ("set the clock".into(), destroy(client, request, yes, says).await?)
         }
         Command::GiveUp { table, partition } => {
             let loss = |it: &Value| {

@@ -4,10 +4,10 @@
 //! committed, so a change of leader can delay these things, and never hastens them.
 
 use crate::term::Term;
-use baton_catalog::{PacedClock, Table, TableOp};
+use baton_catalog::{PacedClock, Table, TableOp, Tick};
 use baton_types::{
-    EnvExt, Interval, Millis, TableId, Version,
-    time::{MINUTE, SECOND},
+    EnvExt, Interval, Millis, TableId, TableSpec, Version,
+    time::{DAY, MINUTE, SECOND},
 };
 use futures::future::join_all;
 use std::{
@@ -22,10 +22,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// No more than this is counted between two looks at a table, in case the monotonic clock leaps, as it may in a virtual
 /// machine that was suspended or moved.
 const LONGEST_MEASUREMENT: Duration = Duration::from_secs(15);
-/// A table's clock is committed at least this often, which bounds the measured time that a change of leader loses.
-const RECORD_CLOCK_EVERY: Millis = MINUTE;
+/// All tables' clocks are committed together this often, which bounds the measured time that a change of leader loses.
+const RECORD_CLOCKS_EVERY: Duration = Duration::from_secs(60);
 /// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
 const NOTABLE_LAG: Millis = 5 * MINUTE;
+/// The same for deleting, which falls behind by every outage and takes a hundred times as long to catch up.
+const NOTABLE_DELETION_LAG: Millis = DAY;
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(120);
 /// Each this many parts add `snapshot_every` commits between snapshots.
 const PARTS_A_STEP: u64 = 500_000;
@@ -49,22 +51,18 @@ struct RunningClock {
 }
 
 impl Timers {
-    /// Runs the table's clock up to `now`, and gives the op that commits it if that is due.
-    fn tick(&mut self, table: &Table, now: Instant, wall: Millis, undo: Duration) -> Option<TableOp> {
-        let running = self.clock.take();
+    /// Runs the table's clock up to `now`, and gives the tick that would commit it.
+    fn tick(&mut self, table: &Table, now: Instant, wall: Millis, undo: Duration) -> Option<Tick> {
         let committed = table.expiry.clock?;
-        let current = match running {
+        let current = self.clock.map_or(committed.advanced(0, wall), |running| {
+            let elapsed = (now - running.read_at).min(LONGEST_MEASUREMENT);
+            let advanced = running.current.advanced(elapsed.as_millis() as Millis, wall);
             // The time during which our own last tick was being committed counts too.
-            Some(running) if [running.committed, running.current].contains(&committed) => {
-                let elapsed = (now - running.read_at).min(LONGEST_MEASUREMENT);
-                running.current.advanced(elapsed.as_millis() as Millis, wall)
-            }
-            _ => committed.advanced(0, wall),
-        };
+            let is_ours = [running.committed, running.current].contains(&committed);
+            if is_ours { advanced } else { committed.with_time_of(advanced).advanced(0, wall) }
+        });
         self.clock = Some(RunningClock { committed, current, read_at: now });
-        let tick = table.expiry.tick(current, undo.as_millis() as Millis);
-        let is_unrecorded = current.measured() - committed.measured() >= RECORD_CLOCK_EVERY;
-        (is_unrecorded || table.is_changed_by(tick)).then_some(TableOp::Tick(tick))
+        Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
     /// The ops that end the rollback windows which have run out.
@@ -76,15 +74,21 @@ impl Timers {
         ripe.map(|(version, _)| TableOp::Finalise(*version)).collect()
     }
 
-    fn problem(&self) -> Option<String> {
-        let lag = self.clock?.current.lag();
-        (lag >= NOTABLE_LAG).then(|| {
-            format!(
-                "expiry is {} s behind the wall clock and catching up, after an outage or a jump of the clocks; if the \
-                 clocks are right, removing the retention and setting it again with `baton table update` ends the wait",
-                lag / SECOND
-            )
-        })
+    fn problem(&self, spec: &TableSpec) -> Option<String> {
+        let (clock, deletes_rows) = (self.clock?.current, spec.retention.or(spec.keep.raw).is_some());
+        let (what, lag) = if spec.needs_clock() && clock.lag() >= NOTABLE_LAG {
+            ("expiry", clock.lag())
+        } else if deletes_rows && clock.irreversible_lag() >= NOTABLE_DELETION_LAG {
+            ("the deletion of old rows", clock.irreversible_lag())
+        } else {
+            return None;
+        };
+        Some(format!(
+            "{what} is {} s behind the wall clock and catching up, after an outage or a jump of the clocks; check the \
+             clocks, and to end the wait run `baton table set-clock {} TIME` with the true time",
+            lag / SECOND,
+            spec.name
+        ))
     }
 }
 
@@ -99,8 +103,16 @@ pub(crate) fn is_expiry_due(table: &Table, undo: Duration) -> bool {
 
 pub(crate) async fn expire(term: Arc<Term>) {
     let mut timers = BTreeMap::<TableId, Timers>::new();
+    let (mut next_recording, mut last_version) = (Instant::now() + RECORD_CLOCKS_EVERY, term.catalog().version);
     loop {
         let (started, catalog) = (Instant::now(), term.catalog());
+        // An idle cluster in which no rows age commits nothing. Time that is lost by that can only delay a later deletion.
+        let is_idle = std::mem::replace(&mut last_version, catalog.version) == catalog.version;
+        let has_ageing_rows = catalog.tables.values().any(|table| table.spec.needs_clock());
+        let is_recording = started >= next_recording && (has_ageing_rows || !is_idle);
+        if is_recording {
+            next_recording = started + RECORD_CLOCKS_EVERY;
+        }
         timers.retain(|table, _| catalog.tables.contains_key(table));
         let mut changes = Vec::new();
         for table in catalog.tables.values() {
@@ -115,10 +127,10 @@ pub(crate) async fn expire(term: Arc<Term>) {
                 changes.push((table.id, ops));
             }
             let tick = term.agreed_time().and_then(|wall| timers.tick(table, now, wall, term.config.expiry_undo));
-            if let Some(tick) = tick {
-                changes.push((table.id, vec![tick]));
+            if let Some(tick) = tick.filter(|tick| is_recording || table.is_changed_by(*tick)) {
+                changes.push((table.id, vec![TableOp::Tick(tick)]));
             }
-            term.report(table.id, "expiry", timers.problem());
+            term.report(table.id, "expiry", timers.problem(&table.spec));
         }
         let pause = (4 * started.elapsed()).clamp(PAUSE, LONGEST_PAUSE);
         // What is refused is looked at again in the next round.

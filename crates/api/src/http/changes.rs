@@ -9,8 +9,9 @@ use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
 use baton_catalog::{Cause, Op, TableOp, Tail, check_stored_filter};
 use baton_types::{
-    Interval, Intervals, Partition, TableScan, Version,
+    Env, Interval, Intervals, Partition, SystemEnv, TableScan, Version,
     scan::{Filter, Scan},
+    time,
 };
 use baton_wire::{CallError, Ingestion, PartitionReport};
 use serde::Deserialize;
@@ -102,6 +103,27 @@ pub async fn rollback(
     };
     let rows = named.service.broker.count_visible(&named.caller.catalog, &named.table, added).await?;
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetClock {
+    now: String,
+}
+
+pub async fn set_clock(named: Ruling, Options(mode): Options<Mode>, Json(SetClock { now }): Json<SetClock>) -> Reply {
+    let malformed = || Code::BadRequest.because("now: give the true time, like 2030-01-31T12:00:00Z");
+    let now = time::parse(&now).ok_or_else(malformed)?;
+    let clock = SystemEnv.now();
+    if now > clock + time::HOUR {
+        let why = format!("now: that is in the future, since this broker's clock says {}", time::format(clock));
+        return Err(Code::BadRequest.because(why));
+    }
+    if !mode.dry_run {
+        return named.change("setting the clock", TableOp::SetClock(now.min(clock))).await;
+    }
+    let expiring = Interval::new(Interval::ALL.from, named.table.retained_from(&named.table.spec, now));
+    Ok(json!({"rows": count(&named, expiring, Filter::TRUE).await?}).into())
 }
 
 /// What the partition's leader says of it, and its tail.

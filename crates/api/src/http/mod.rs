@@ -85,6 +85,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/tables/{table}/delete", post(changes::delete)),
         ("/v1/tables/{table}/rollback", post(changes::rollback)),
         ("/v1/tables/{table}/skip", post(changes::skip)),
+        ("/v1/tables/{table}/set-clock", post(changes::set_clock)),
         ("/v1/tables/{table}/give-up", post(changes::give_up)),
         ("/v1/users", get(users::list).post(users::create)),
         ("/v1/users/{user}", delete(users::drop)),

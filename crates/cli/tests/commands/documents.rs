@@ -141,6 +141,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("get /v1/tables/{table}/timeline", "?interval=0/2027-01-01&page=0", none(), 200);
     call("post /v1/sample", "", json!({"kafka": "", "topic": "t"}), 400);
     call("post /v1/tables/{table}/skip", "", json!({"partition": 0}), 409);
+    call("post /v1/tables/{table}/set-clock", "", json!({"now": "2020-01-01T00:00:00Z"}), 200);
     call("post /v1/tables/{table}/give-up", "", json!({"partition": 0}), 409);
     call("post /v1/nodes/{node}/drain", "", none(), 200);
     call("delete /v1/nodes/{node}/drain", "", none(), 200);

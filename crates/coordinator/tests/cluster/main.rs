@@ -412,6 +412,26 @@ async fn a_first_retention_hides_no_more_than_its_sender_counted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_first_retention_deletes_nothing_although_its_senders_clock_is_as_wrong_as_all_others() {
+    let rig = Rig::new(|config| config.expiry_undo = seconds(1)).await;
+    rig.load(3).await;
+    let spec = rig.table().await.spec.clone();
+    let without = TableSpec { retention: None, ..TableSpec::clone(&spec) };
+    rig.propose(Op::Table(TABLE, TableOp::Update(without.into()))).await.unwrap();
+    let skew_all = |by| rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(by, Relaxed));
+    skew_all(365 * DAY);
+    rig.client.skew.fetch_add(365 * DAY, Relaxed);
+    sleep(seconds(10)).await;
+    rig.propose(Op::Table(TABLE, TableOp::Update(spec))).await.unwrap();
+    sleep(seconds(60)).await;
+    assert!(!rig.table().await.retained().contains(START - DAY));
+    assert!(rig.status().await.tables[0].problem.as_ref().is_some_and(|it| it.contains("baton table set-clock")));
+    skew_all(-365 * DAY);
+    sleep(seconds(10)).await;
+    assert!(rig.table().await.retained().contains(START - DAY) && rig.table().await.timeline.len() == 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
     let rig = Rig::new(|config| config.expiry_undo = seconds(60)).await;
     rig.load(3).await;

@@ -10,7 +10,9 @@ pub const CLOCKS: &str = "no clock destroys rows";
 /// What has become of one table's horizons. All times of the checker's own are true ones.
 #[derive(Default)]
 pub struct Horizons {
-    /// While the table has a clock: when it started, and what the cluster's clocks said then.
+    /// When the table was created, and what the cluster's clocks said then.
+    created: Option<(Millis, Millis)>,
+    /// While the table needs its clock: when that was started, and what the cluster's clocks said then.
     started: Option<(Millis, Millis)>,
     /// When the start of the visible time moved, and where to.
     visible_from: Vec<(Millis, Millis)>,
@@ -41,11 +43,15 @@ impl Horizons {
 
         self.check_closing(table, now)?;
 
-        let Some(clock) = expiry.clock else {
+        let clock = expiry.clock.ok_or(Violation { checker: CLOCKS, what: "the table has no clock".into() })?;
+        // No later start may believe the wall clock for what cannot be undone.
+        let (created_at, first_wall) = *self.created.get_or_insert((now, clock.irreversible_now()));
+        let (aged, age) = (clock.irreversible_now() - first_wall, now - created_at);
+        ensure!(aged <= age + age / 100, CLOCKS, "rows have aged by {aged} ms in the table's {age} ms");
+        if !table.spec.needs_clock() {
             self.started = None;
-            ensure!(!table.spec.needs_clock(), CLOCKS, "a retention or keep is not in force");
             return Ok(());
-        };
+        }
         if clock.measured() == 0 && self.started.is_none_or(|(_, wall)| wall < clock.reversible_now()) {
             self.started = Some((now, clock.reversible_now()));
         }
