@@ -35,3 +35,12 @@ These were reasoned about, not measured. The price is one command for each run o
 seals at once. Only files that the leader has itself failed to fetch and to write again can be given up.
 
 A wrong guess: the test first added a column, to keep the log from giving the same file again. A column that is all null is not stored, so every file was restored.
+
+## Cold files
+
+A server scrubs the files that it holds, so nobody looked at a cold file until a query needed it. That might be years later, when no backup has it any more.
+Servers have no catalog, so the leading coordinator walks the cold parts and has a server read each (`coordinator/src/cold_scrub.rs`).
+
+Asking the store for its own checksum would save the reading, but a directory has none, and S3's says what it received and not what it gives out now. A random
+starting place, as the servers' scrub has, would do for a round of hours. This one takes months, in which leaders come and go, so its position is committed every
+ten minutes, and so is each finding. These options were weighed on paper.

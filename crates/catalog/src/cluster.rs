@@ -34,6 +34,8 @@ pub struct Catalog {
     /// Asynchronous queries and exports, while they run and while their results are kept.
     #[serde(deserialize_with = "crate::codec::map")]
     pub long_queries: OrdMap<QueryId, Arc<LongQuery>>,
+    /// The part that the scrub of cold files checked last, as of some minutes ago.
+    pub cold_scrubbed: (TableId, FileId),
     /// The requests at or above the floor by stamp and id, and the version that carried each out: 0 if it was refused.
     #[serde(deserialize_with = "crate::codec::map")]
     pub(crate) requests: OrdMap<(Version, u64), Version>,

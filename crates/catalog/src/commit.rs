@@ -62,6 +62,8 @@ pub enum Op {
     /// every op that declares a table, so no version has a retention that is not yet in force.
     StartClocks(Millis),
     Query(QueryId, QueryOp),
+    /// The scrub of cold files has come as far as this part.
+    ColdScrubbed(TableId, FileId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,6 +198,11 @@ pub enum TableOp {
     MergeCheckpoints(Merge),
     /// Puts the table's clock forward to a time that an operator has stated.
     SetClock(Millis),
+    /// Notes why deep storage's copy of a part cannot be read, or that it can again. Only the status depends on it.
+    SetUnreadable {
+        part: FileId,
+        reason: Option<String>,
+    },
 }
 
 /// Why an op changed nothing.
@@ -345,6 +352,7 @@ impl Catalog {
                 }
             }
             Op::Query(id, op) => self.change_long_query(id, op)?,
+            Op::ColdScrubbed(table, part) => self.cold_scrubbed = (table, part),
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };

@@ -1,7 +1,7 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, Expiry, Mask, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
+    Closing, Expiry, Mask, Part, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
@@ -11,7 +11,10 @@ use baton_types::{
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
+
+/// Further unreadable parts are only logged. An operator who has so many will restore everything.
+const MAX_UNREADABLE: usize = 1_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
@@ -35,6 +38,8 @@ pub struct Table {
     pub rejected: u64,
     /// The newest of the `rejected`.
     pub rejects: Vector<Reject>,
+    /// The cold parts that the scrub could not read, with the reasons. Some may have left the timeline since.
+    pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
     pub(crate) rolled_back_at: Version,
     pub(crate) changes: Changes,
@@ -82,6 +87,7 @@ impl Table {
             too_old: 0,
             rejected: 0,
             rejects: Vector::new(),
+            unreadable: Arc::default(),
             rolled_back_at: Version::default(),
             changes: Changes::default(),
             ended_loads: RecentMap::default(),
@@ -135,6 +141,19 @@ impl Table {
         tails.chain(staged).map(|file| file.file)
     }
 
+    pub fn unreadable_parts(&self) -> impl Iterator<Item = (&Arc<Part>, &str)> {
+        self.unreadable.iter().filter_map(|(id, reason)| Some((self.timeline.get(*id)?, reason.as_str())))
+    }
+
+    fn set_unreadable(&mut self, part: FileId, reason: Option<String>) -> Result<(), Refusal> {
+        self.timeline.current(part)?;
+        let unreadable = Arc::make_mut(&mut self.unreadable);
+        unreadable.retain(|id, _| *id != part && self.timeline.get(*id).is_some());
+        unreadable.extend(reason.map(|reason| (part, reason)));
+        require!(unreadable.len() <= MAX_UNREADABLE, Invalid, "too many parts are unreadable");
+        Ok(())
+    }
+
     pub(crate) fn perform(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
         match op {
             TableOp::Update(spec) => {
@@ -183,6 +202,7 @@ impl Table {
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Tick(tick) => self.tick(tick, step),
             TableOp::SetClock(now) => self.set_clock(now, step),
+            TableOp::SetUnreadable { part, reason } => self.set_unreadable(part, reason),
             TableOp::Tidy => self.tidy(step),
             TableOp::Compact { read_at, inputs, outputs, shards } => {
                 self.compact(read_at, &inputs, outputs, shards, step)

@@ -11,7 +11,7 @@ use baton_types::{
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{ops::Bound, sync::Arc};
 
 pub type Holders = SmallVec<[NodeId; 4]>;
 
@@ -185,6 +185,11 @@ impl Timeline {
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Part>> {
         self.by_id.values()
+    }
+
+    /// The parts with a higher id than this, in the order of their ids.
+    pub fn after(&self, id: FileId) -> impl Iterator<Item = &Arc<Part>> {
+        self.by_id.range((Bound::Excluded(id), Bound::Unbounded)).map(|(_, part)| part)
     }
 
     /// The children of `parent`, or the roots, that touch `window`.

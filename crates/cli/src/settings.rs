@@ -196,6 +196,7 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "How long unused files stay; keep it above the longest query and job" garbage_grace: Span = garbage_grace,
     "How long a replacement can be undone" rollback_window: Span = rollback_window,
     "How long expired rows can be brought back, and how long a closed day waits for its roll-up" expiry_undo: Span = expiry_undo,
+    "The time in which every cold file is checked for damage once; less if there are few" cold_scrub_period: Span = cold_scrub_period,
     "A load that sends nothing for this long is abandoned" load_timeout: Span = load_timeout,
     "Commits between snapshots of the catalog" snapshot_every: Count = snapshot_every,
     "The most jobs at once on a server, which runs one for each four threads but at least two; 0 turns both off" job_slots: usize = job_slots,

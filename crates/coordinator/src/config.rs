@@ -23,6 +23,8 @@ pub struct Config {
     pub rollback_window: Duration,
     /// How long, in measured time, the rows that expiry has hidden can be brought back.
     pub expiry_undo: Duration,
+    /// The time in which every cold file is read and checked once. A cluster with few of them takes less.
+    pub cold_scrub_period: Duration,
     /// A load that stages nothing for this long is aborted.
     pub load_timeout: Duration,
     /// Commits between snapshots of a small catalog. A large one gets them less often.
@@ -45,6 +47,7 @@ impl Config {
             garbage_grace: Duration::from_secs(600),
             rollback_window: Duration::from_secs(3_600),
             expiry_undo: Duration::from_secs(24 * 3_600),
+            cold_scrub_period: Duration::from_secs(90 * 24 * 3_600),
             load_timeout: Duration::from_secs(600),
             snapshot_every: 2_000,
             job_slots: 8,

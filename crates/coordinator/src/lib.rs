@@ -7,6 +7,7 @@
 //!                                            ├─ loads        staged files ├─ copies ─► servers
 //!                                            ├─ jobs         outputs ────┘
 //!                                            ├─ repair       the moves that placement asks for
+//!                                            ├─ cold_scrub   damage to files that no server holds
 //!                                            ├─ retention    expiry, tidying, snapshots
 //!                                            └─ garbage      rule 7
 //!                                  all of them ─► commit ─► the sequence
@@ -15,6 +16,7 @@
 //! Nothing here but `commit`, `propose` and `garbage` can break a promise: the catalog checks every op, and a deposed leader
 //! cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
+mod cold_scrub;
 mod commit;
 mod config;
 mod copies;

@@ -34,6 +34,7 @@ pub(crate) async fn run(
         | Op::Never { .. }
         | Op::Receipt(_)
         | Op::StartClocks(_)
+        | Op::ColdScrubbed(..)
         | Op::Table(_, TableOp::Tick(_)) => {
             return Err(Refusal::Invalid("only a coordinator does that".into()).into());
         }

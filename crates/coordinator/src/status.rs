@@ -1,6 +1,7 @@
 //! What only the leader knows, for operators. The cost follows the number of nodes and partitions, not of parts.
 
 use crate::{
+    cold_scrub,
     members::{Member, Standing},
     placement::Holding,
     retention,
@@ -59,12 +60,13 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
             }
             report
         });
-        let problems = term.problems.lock();
+        let (problems, unreadable) = (term.problems.lock(), cold_scrub::problem(table));
         let problems: Vec<_> = problems
             .iter()
             .filter(|((id, _), _)| *id == table.id)
             .map(|(_, it)| &**it)
             .chain(jobs.set_aside(table.id))
+            .chain(unreadable.as_deref())
             .collect();
         TableStatus {
             id: table.id,

@@ -1,7 +1,7 @@
 //! One spell of leadership: its tasks and what they share. When it ends, all of it is dropped.
 
 use crate::{
-    Context,
+    Context, cold_scrub,
     commit::{self, Committer},
     garbage::{self, ReleasedPacks},
     handoff,
@@ -108,6 +108,8 @@ impl Term {
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
         term.spawn(mend::run(term.clone()));
+        term.spawn(cold_scrub::go_round(term.clone()));
+        term.spawn(cold_scrub::revisit(term.clone()));
         term.spawn(retention::expire(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
         term.spawn(garbage::sweep(term.clone()));

@@ -17,13 +17,13 @@ mod summarise;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
-use baton_holder::{Deep, Exchange, Wanted};
+use baton_holder::{Deep, Exchange, FetchError, Wanted};
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
-    AwaitRecheck, CallError, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request, RunJob, Transport,
-    answer,
+    AwaitRecheck, CallError, CheckOriginal, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request,
+    RunJob, Transport, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -206,6 +206,11 @@ impl Handler for Server {
                 let mend = |file| async move { self.shelf.mend(Wanted::Exactly(file)).await.map(drop) };
                 answer::<Mend>(for_all(files, mend).await?)
             }
+            Request::CheckOriginal(CheckOriginal { file }) => match self.shelf.check_original(file).await {
+                Ok(()) => answer::<CheckOriginal>(None),
+                Err(FetchError::Damaged(damage)) => answer::<CheckOriginal>(Some(damage)),
+                Err(FetchError::Unavailable(why)) => Err(CallError::Failed(why)),
+            },
             other => self.exchange.handle(other).await,
         }
     }

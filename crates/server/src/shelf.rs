@@ -343,6 +343,12 @@ impl Shelf {
         .map(|()| size)
     }
 
+    /// Checks a file in deep storage, whether or not this server holds it.
+    pub async fn check_original(&self, file: FileRef) -> Result<(), FetchError> {
+        let _memory = self.originals.reserve(file.bytes).await;
+        self.deep.fetch(Wanted::Exactly(file)).await.map(drop)
+    }
+
     /// `Ok` only if deep storage has a good copy afterwards.
     async fn back_up(&self, wanted: Wanted, ours: Segment) -> Result<(), String> {
         let (id, _memory) = (wanted.id(), self.originals.reserve(ours.decoded_bytes()).await);

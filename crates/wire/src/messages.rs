@@ -61,6 +61,7 @@ requests! {
     Release -> ();
     Inventory -> Vec<FileId>;
     Mend -> ();
+    CheckOriginal -> Option<String>;
     AwaitRecheck -> Rechecked;
     RunJob -> JobDone;
     // To the built-in log
@@ -419,6 +420,12 @@ pub struct Inventory {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mend {
     pub files: Vec<FileRef>,
+}
+
+/// Has any server read a file from deep storage and check every byte. The reply describes the damage, if there is any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckOriginal {
+    pub file: FileRef,
 }
 
 /// Writes new files to deep storage and describes them. Only the coordinator's commit makes them count.

@@ -82,3 +82,32 @@ fn a_lost_cold_file_is_named_and_never_read_as_empty() {
     let (code, answer) = site.ask("SELECT SUM(small) FROM t", Mode::ALL[3]);
     assert!(code == 503 && answer["missing"].as_array().is_some_and(|it| !it.is_empty()), "{answer}");
 }
+
+#[test]
+fn damage_to_a_cold_file_is_named_without_a_query_until_the_file_is_put_back() {
+    let flags = ["--cold-scrub-period", "1s"];
+    let mut site = Site::start(json!({"keep": {"local": "1d"}, "summaries": []}), &flags);
+    let rows = site.dice.rows(1_000, |dice| now() - 90 * DAY - dice.below(MINUTE));
+    site.load(&rows);
+    site.settle();
+    let folder = site.cluster.dir().join("deep").join(baton_types::FileId::FOLDER);
+    let paths = fs::read_dir(folder).unwrap().map(|file| file.unwrap().path());
+    let originals: Vec<_> = paths.map(|path| (fs::read(&path).unwrap(), path)).collect();
+    let is_named =
+        |site: &Site| status(site)["problem"].as_str().is_some_and(|it| it.contains("cold files are damaged"));
+    eventually("the damage is named", || {
+        // A server that has not yet deleted its copy mends the original, so the damage is done again.
+        for (bytes, path) in &originals {
+            let mut damaged = bytes.clone();
+            damaged[bytes.len() / 2] ^= 1;
+            fs::write(path, damaged).unwrap();
+        }
+        is_named(&site)
+    });
+    site.cluster.restart();
+    assert!(is_named(&site), "a new leader knows of it at once");
+
+    originals.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    eventually("the status is clean", || status(&site)["problem"].is_null());
+    site.agree();
+}

@@ -1,0 +1,152 @@
+//! Goes round the cold files, which no server's scrub covers, and has a server read each from deep storage.
+//!
+//! Nothing can mend the only copy of a file. The point is to tell the operator while a backup still has it. A round takes
+//! months, so its position and its findings are kept in the catalog.
+
+use crate::{members::Standing, term::Term};
+use baton_catalog::{Catalog, Op, Part, Role, Table, TableOp};
+use baton_types::{FileId, FileRef, TableId};
+use baton_wire::{CallError, CheckOriginal};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// However long a round may take, a file is checked this often, plus the time for its bytes at [`LEAST_BYTES_PER_SECOND`].
+/// That costs cents a month, and takes a small cluster round in hours.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+const LEAST_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A new leader repeats at most this much of the round.
+const RECORD_POSITION_EVERY: Duration = Duration::from_secs(600);
+/// A file counts as unreadable after so many failures in a row, since one may be a fault of the network.
+const ATTEMPTS: usize = 3;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(600);
+
+enum Finding {
+    Intact,
+    Damaged(String),
+    /// Deep storage does not give it out.
+    Unavailable(String),
+}
+
+/// The first cold part after `position`, going round.
+fn next_cold(catalog: &Catalog, position: (TableId, FileId)) -> Option<(TableId, &Arc<Part>)> {
+    let first_after = |(after_table, after_file): (TableId, FileId)| {
+        let mut tables = catalog.tables.range(after_table..).filter(|(_, table)| cold_bytes(table) > 0);
+        tables.find_map(|(id, table)| {
+            let after = if *id == after_table { after_file } else { FileId::default() };
+            Some((*id, table.timeline.after(after).find(|part| part.holders.is_empty())?))
+        })
+    };
+    first_after(position).or_else(|| first_after(Default::default()))
+}
+
+fn cold_bytes(table: &Table) -> u64 {
+    table.timeline.bytes() - table.timeline.local_bytes()
+}
+
+/// The time that the check of a file may take up: its share of the `period`, unless that is needlessly long.
+fn time_for(file_bytes: u64, all_bytes: u64, period: Duration) -> Duration {
+    let share = period.mul_f64(file_bytes as f64 / all_bytes.max(file_bytes).max(1) as f64);
+    share.min(LONGEST_PAUSE + Duration::from_secs(file_bytes / LEAST_BYTES_PER_SECOND))
+}
+
+pub(crate) async fn go_round(term: Arc<Term>) {
+    let period = term.config.cold_scrub_period;
+    let (mut position, mut next_recording) = (term.catalog().cold_scrubbed, Instant::now());
+    loop {
+        let (started, catalog) = (Instant::now(), term.catalog());
+        let Some((table, part)) = next_cold(&catalog, position).map(|(table, part)| (table, part.clone())) else {
+            sleep(LONGEST_PAUSE.min(period).max(RETRY_PAUSE)).await;
+            continue;
+        };
+        let all_bytes = catalog.tables.values().map(|table| cold_bytes(table)).sum();
+        drop(catalog);
+        check(&term, table, &part).await;
+        position = (table, part.id());
+        if started >= next_recording {
+            next_recording = started + RECORD_POSITION_EVERY;
+            _ = term.committer.commit(vec![Op::ColdScrubbed(table, part.id())]).await;
+        }
+        sleep_until(started + time_for(part.file.file.bytes, all_bytes, period)).await;
+    }
+}
+
+/// Looks again at the files that were unreadable, so that the status is clean soon after they have been put back.
+pub(crate) async fn revisit(term: Arc<Term>) {
+    loop {
+        sleep(RETRY_PAUSE).await;
+        let of_table =
+            |table: &Arc<Table>| table.unreadable_parts().map(|(part, _)| (table.id, part.clone())).collect();
+        let unreadable: Vec<Vec<_>> = term.catalog().tables.values().map(of_table).collect();
+        for (table, part) in unreadable.into_iter().flatten() {
+            check(&term, table, &part).await;
+            sleep(time_for(part.file.file.bytes, 0, term.config.cold_scrub_period)).await;
+        }
+    }
+}
+
+/// Commits what is new about the part. The commit is refused if the part has gone meanwhile.
+async fn check(term: &Term, table: TableId, part: &Part) {
+    let finding = read(term, part.file.file).await;
+    metrics::counter!("baton_cold_scrubbed_bytes_total").increment(part.file.file.bytes);
+    let was_unreadable = term.catalog().tables.get(&table).is_some_and(|it| it.unreadable.contains_key(&part.id()));
+    let op = match (finding, was_unreadable) {
+        (Finding::Intact, true) => TableOp::SetUnreadable { part: part.id(), reason: None },
+        (Finding::Damaged(_), _) if part.is_derived() => TableOp::Dissolve(part.id()),
+        (Finding::Damaged(reason) | Finding::Unavailable(reason), false) => {
+            tracing::error!(file = %part.id(), reason, "the only copy of a file cannot be read");
+            TableOp::SetUnreadable { part: part.id(), reason: Some(reason) }
+        }
+        _ => return,
+    };
+    _ = term.commit(table, vec![op]).await;
+}
+
+/// Asks the servers in turn, and waits for as long as none answers.
+async fn read(term: &Term, file: FileRef) -> Finding {
+    let (mut turn, mut failures) = (term.env.random() as usize, 0);
+    loop {
+        let mut servers = term.members(Role::Server);
+        servers.retain(|server| server.standing == Standing::Up);
+        turn = turn.wrapping_add(1);
+        let failure = match servers.get(turn % servers.len().max(1)) {
+            Some(server) => match term.call(server.id, CheckOriginal { file }, CHECK_TIMEOUT).await {
+                Ok(None) => return Finding::Intact,
+                Ok(Some(damage)) => Some(Finding::Damaged(damage)),
+                Err(CallError::Failed(reason)) => Some(Finding::Unavailable(reason)),
+                Err(_) => None,
+            },
+            None => None,
+        };
+        failures += usize::from(failure.is_some());
+        match failure {
+            Some(finding) if failures >= ATTEMPTS => return finding,
+            _ => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// What operators are told about the table's unreadable files.
+pub(crate) fn problem(table: &Table) -> Option<String> {
+    let (first, reason) = table.unreadable_parts().next()?;
+    Some(format!(
+        "{} cold files are damaged or unreadable in deep storage, such as {} with rows of {} ({reason}); queries that \
+         need them fail. Restore them from a backup, or replace their time with `baton load`",
+        table.unreadable_parts().count(),
+        first.id().path(),
+        first.file.spans.hull(),
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_takes_the_period_unless_there_is_little_to_check() {
+        let (period, file_bytes, files) = (Duration::from_secs(90 * 86_400), 256 << 20, 1 << 20);
+        let round = time_for(file_bytes, file_bytes * files, period) * files as u32;
+        assert_eq!(round.as_secs_f64().round(), period.as_secs_f64());
+        assert_eq!(time_for(1_000, 5_000, period), LONGEST_PAUSE);
+    }
+}
