@@ -17,12 +17,16 @@ The options below were weighed on paper, not built: they differ in what can go w
 | Question | Chosen | Turned down |
 |---|---|---|
 | Where is the id in the catalog? | In a key beside the commits | In the state machine: a replica starts from a snapshot in deep storage, so it would learn the id from the very place that is in doubt |
-| What tells a copy from the original? | etcd's own id and the prefix, and a version that coordinators note every 2 s | etcd's endpoints: they change when a member is replaced. etcd's id alone: it follows from the members' addresses and a token, so two default etcds on two machines have the same one |
+| What tells a copy from the original? | etcd's own id and the prefix, and pulses that coordinators leave in both places every 2 s | etcd's endpoints: they change when a member is replaced. etcd's id alone: it follows from the members' addresses and a token, so two default etcds on two machines have the same one |
 | Who wins when coordinators found a cluster together? | The first write to the catalog; only that node writes to deep storage | The first write to deep storage: with etcd, the store need not have conditional writes |
 | How is the former owner stopped? | It lists the owners before each deletion | A lease: a paused process cannot know that its lease has run out between the check and the act either, and a timer would carry correctness |
 | What becomes of the former owner's later snapshots? | The new owner gets a folder of its own | Deleting them: a paused coordinator can write one afterwards, and a replica would apply the new history's commits to the old history's state |
 
 The check before a deletion is a LIST and a GET, shared by the deletions that wait together. It is a listing because a store may remember a 404 for a name that is polled.
+
+At first coordinators noted the catalog's version instead of a pulse, and looked at it only when they started. The copy of an idle cluster is not behind, so it passed, and
+both then ran on one deep storage. A pulse is a count for each process, since two histories can reach the same version but never share a process. Committing nothing
+every 2 s would have moved the version too, but would not have told two such histories apart.
 
 **What remains.** A deletion that has passed its check can arrive after a takeover. No store offers a deletion that depends on another object, and announcing deletions first
 would only tell the new owner which files it is about to lose. They are files that the former owner had retired a grace period earlier, which it might as well have

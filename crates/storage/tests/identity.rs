@@ -95,3 +95,26 @@ async fn a_lost_or_damaged_record_stops_deletions_only_until_a_catalog_in_files_
     deep.delete("segments/1").await.unwrap();
     assert_eq!(join(&*store, &home, "b").await, Ok(identity));
 }
+
+#[tokio::test]
+async fn once_an_exact_copy_of_etcd_is_in_use_the_original_deletes_nothing_and_cannot_start() {
+    let (etcd, store) = (Etcd::start(), Arc::new(MemoryStore::default()));
+    let home = in_etcd(&etcd).await;
+    let CatalogHome::Etcd(sequence) = &home else { unreachable!() };
+    let identity = join(&*store, &home, "a").await.unwrap();
+    let folder = format!("cluster/pulses/{:016x}", identity.membership.token);
+    let guard = || GuardedStore::with_etcd(store.clone(), identity.clone(), Some(sequence.clone()));
+    let (paused, original) = (guard(), etcd.backup());
+    paused.create("segments/1", "x".into()).await.unwrap();
+
+    // One etcd plays both parts, so that they have the same id.
+    let copy = tokio::spawn(guard().keep_pulsing());
+    while store.list(&folder).await.unwrap().is_empty() {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
+    copy.abort();
+    etcd.restore(&original);
+    assert!(paused.delete("segments/1").await.is_err() && store.get("segments/1").await.is_ok());
+    assert_eq!(paused.taken_over().await, Mismatch::OldCopy);
+    assert_eq!(join(&*store, &home, "a").await, Err(Mismatch::OldCopy.into()));
+}

@@ -1,6 +1,6 @@
 //! What each role is made of.
 
-use super::{Args, admission::Admitted, storage};
+use super::{Args, admission::Admitted};
 use baton_api::{Door, Service};
 use baton_broker::Broker;
 use baton_catalog::{Node, Replica, Role, Snapshots};
@@ -10,7 +10,7 @@ use baton_log::{LogNode, Logs};
 use baton_scan::{Pool, partitioned::Spill};
 use baton_server::Server;
 use baton_sql::{Engine, Limits};
-use baton_storage::{CatalogHome, DirStore, Store};
+use baton_storage::{DirStore, Store};
 use baton_types::{Env, Millis, SystemEnv};
 use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
@@ -92,9 +92,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
         Role::Coordinator => {
             let config = settings.coordinator.apply(baton_coordinator::Config::new(node, coordinators), memory);
             let (replica, deep) = catalog(&env, admitted);
-            if let Some((home @ CatalogHome::Etcd(_), _)) = &admitted.storage().catalog {
-                env.spawn(storage::record_progress(home.clone(), admitted.storage().deep.clone()).boxed());
-            }
+            env.spawn(admitted.storage().deep.clone().keep_pulsing().boxed());
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
         }
         Role::Broker => {
@@ -114,7 +112,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
 
 fn catalog(env: &Arc<dyn Env>, admitted: &Admitted) -> (Arc<Replica>, Arc<dyn Store>) {
     let joined = admitted.storage();
-    let (_, sequence) = joined.catalog.clone().expect("coordinators and brokers open the catalog");
+    let sequence = joined.catalog.clone().expect("coordinators and brokers open the catalog");
     let snapshots = Snapshots::new(env.clone(), joined.deep.clone(), &joined.identity.snapshots);
     (Replica::start_with(&**env, sequence, snapshots), joined.deep.clone())
 }

@@ -6,7 +6,6 @@ use baton_storage::{
     Applicant, CatalogHome, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, Location, Mismatch, Sequence,
     Store, StoreError,
 };
-use baton_types::Version;
 use std::{path::Path, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,8 +16,6 @@ const FOUNDING_POLL: Duration = Duration::from_millis(100);
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An attempt to join that takes longer is made again, since a request to a store may hang for minutes.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often a coordinator notes the catalog's version in deep storage.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Where a cluster's data and catalog are. All its nodes must agree, for ever.
 #[derive(Clone, clap::Args)]
@@ -48,7 +45,7 @@ pub struct Joined {
     pub identity: Identity,
     pub deep: Arc<GuardedStore>,
     /// Unless the node does not use the catalog.
-    pub catalog: Option<(CatalogHome, Arc<dyn Sequence>)>,
+    pub catalog: Option<Arc<dyn Sequence>>,
 }
 
 impl Storage {
@@ -103,12 +100,15 @@ impl Storage {
             Applicant { folder: &folder, deep: &*deep, catalog: home.as_ref(), founder: founder.as_deref() };
         let identity = admit(&applicant, patience).await;
         let identity = identity.with_context(|| format!("cannot use {location} with the folder {}", dir.display()))?;
+        let etcd = match (&home, catalog_use) {
+            (Some(CatalogHome::Etcd(etcd)), CatalogUse::Write(_)) => Some(etcd.clone()),
+            _ => None,
+        };
         let mut catalog = None;
         if let Some(home) = home {
-            let sequence = self.open_sequence(&home, patience).await?;
-            catalog = Some((home, sequence));
+            catalog = Some(self.open_sequence(&home, patience).await?);
         }
-        Ok(Joined { deep: GuardedStore::new(deep, identity.clone()), identity, catalog })
+        Ok(Joined { deep: GuardedStore::with_etcd(deep, identity.clone(), etcd), identity, catalog })
     }
 
     /// For a node that has started on its folder's word: returns once deep storage is seen to have another owner.
@@ -131,24 +131,6 @@ async fn admit(applicant: &Applicant<'_>, patience: Duration) -> Result<Identity
             }
             outcome => return outcome,
         }
-    }
-}
-
-/// Keeps a recent version of a catalog in etcd on record in deep storage. Never returns.
-pub async fn record_progress(home: CatalogHome, deep: Arc<GuardedStore>) {
-    let mut recorded = Version::default();
-    loop {
-        let record = async {
-            let head = home.head(&*deep).await?;
-            if head > recorded {
-                deep.record_progress(head).await?;
-            }
-            Ok::<_, StoreError>(head)
-        };
-        if let Ok(Ok(head)) = timeout(JOIN_TIMEOUT, record).await {
-            recorded = recorded.max(head);
-        }
-        sleep(PROGRESS_INTERVAL).await;
     }
 }
 

@@ -4,6 +4,9 @@ use crate::*;
 use baton_testkit::{Etcd, Process, free_port};
 use std::{collections::BTreeSet, fs, path::Path};
 
+/// One pulse of each of two coordinators may have been on its way, and a change may be seen half done.
+const PULSES_TO_WAIT_FOR: usize = 6;
+
 fn text(path: &Path) -> String {
     path.display().to_string()
 }
@@ -122,10 +125,13 @@ fn an_old_copy_of_the_catalog_is_told_from_the_original_even_in_an_etcd_with_the
     let members = etcd.endpoints().join(",");
     let mut cluster = cluster(&["--etcd", &members, "--etcd-prefix", "p"]);
     let (keys, deep) = (etcd.backup(), cluster.dir().join("deep"));
-    baton(&cluster, &["load", "t", &file(&cluster, "a.ndjson", events(0..100))]);
-    let version = cluster.get("/v1/status").1["version"].as_u64().unwrap();
-    let is_recorded = |path: &String| fs::read_to_string(path).unwrap().parse::<u64>().unwrap() >= version;
-    wait_for("the version to be recorded", || files_in(&deep.join("cluster/progress")).into_iter().find(is_recorded));
+    // The cluster stays idle, so the copy is not behind in its commits.
+    let pulses = || files_in(&deep.join("cluster/pulses")).into_iter().filter_map(|path| fs::read(path).ok()).collect();
+    let mut seen = BTreeSet::<Vec<Vec<u8>>>::new();
+    wait_for("a pulse that began after the copy", || {
+        seen.insert(pulses());
+        (seen.len() > PULSES_TO_WAIT_FOR).then_some(())
+    });
     cluster.stop();
     etcd.restore(&keys);
     up_is_refused(&["--etcd", &members, "--etcd-prefix", "p", "--deep-storage", &text(&deep)], &["is an old copy"]);

@@ -4,10 +4,12 @@
 //! time, with a list of files to delete, finds the takeover before it acts. A new file harms nobody, so for those the
 //! guard goes by what it read last.
 
-use super::{Identity, Mismatch, Owner};
-use crate::{Store, StoreError, store::WRITE_ADVICE};
+use super::{
+    Identity, Mismatch, Owner,
+    pulse::{Pulse, Pulses},
+};
+use crate::{EtcdSequence, Store, StoreError, store::WRITE_ADVICE};
 use async_trait::async_trait;
-use baton_types::Version;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -24,21 +26,26 @@ use tokio::time::{Instant, sleep, timeout};
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
 /// Others wait for a read of the owner, so one that hangs is given up.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a coordinator leaves a pulse. A copy of etcd is recognised once it is this old.
+const PULSE_INTERVAL: Duration = Duration::from_secs(2);
+const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a failed write is reported, unless one succeeds. A node may have had nothing to write since.
 const WRITE_FAILURE_MEMORY: Duration = Duration::from_secs(15);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 enum Ownership {
     Ours,
     /// The record is gone, as when an empty mount point has taken the place of deep storage. It may come back.
     Missing,
     /// For good.
-    Lost,
+    Lost(Mismatch),
 }
 
 pub struct GuardedStore {
     inner: Arc<dyn Store>,
     identity: Identity,
+    /// The catalog, if it is in etcd and this node is a coordinator.
+    etcd: Option<Arc<EtcdSequence>>,
     ownership: Mutex<Ownership>,
     reads_begun: AtomicU64,
     /// The number of the last read of the owner that succeeded. It is locked during a read.
@@ -50,10 +57,16 @@ pub struct GuardedStore {
 
 impl GuardedStore {
     pub fn new(inner: Arc<dyn Store>, identity: Identity) -> Arc<Self> {
+        Self::with_etcd(inner, identity, None)
+    }
+
+    /// For a coordinator. Before it deletes, it also makes sure that no copy of its etcd has come into use.
+    pub fn with_etcd(inner: Arc<dyn Store>, identity: Identity, etcd: Option<Arc<EtcdSequence>>) -> Arc<Self> {
         let (reads_begun, last_read, failed_write, failed_deletion) = Default::default();
         Arc::new(Self {
             inner,
             identity,
+            etcd,
             ownership: Mutex::new(Ownership::Ours),
             reads_begun,
             last_read,
@@ -69,16 +82,35 @@ impl GuardedStore {
             if let Err(error) = self.read_owner().await {
                 tracing::debug!(%error, "cannot read who owns deep storage");
             }
-            if *self.ownership.lock() == Ownership::Lost {
-                return Mismatch::TakenOver;
+            if let Ownership::Lost(why) = &*self.ownership.lock() {
+                return why.clone();
             }
         }
     }
 
-    /// Notes that the catalog has reached `version`, by which an older copy of it can be told from the original.
-    pub async fn record_progress(&self, version: Version) -> Result<(), StoreError> {
-        self.require_ownership()?;
-        self.inner.restore(&self.identity.progress_path(), version.to_string().into()).await
+    /// Leaves pulses for as long as the process lives, if it has an etcd.
+    pub async fn keep_pulsing(self: Arc<Self>) {
+        let Some(etcd) = &self.etcd else { return };
+        let mut pulse = Pulse::new();
+        loop {
+            let beat = async {
+                let checked = self.require_original(etcd).await?;
+                pulse.beat(&*self.inner, etcd, &self.identity, checked).await
+            };
+            if let Ok(Err(error)) = timeout(PULSE_TIMEOUT, beat).await {
+                tracing::debug!(%error, "cannot leave a pulse");
+            }
+            sleep(PULSE_INTERVAL).await;
+        }
+    }
+
+    /// Returns the pulses in deep storage if `etcd` has them all, and otherwise gives up the ownership.
+    async fn require_original(&self, etcd: &EtcdSequence) -> Result<Pulses, StoreError> {
+        let pulses = Pulses::read(&*self.inner, &self.identity).await?;
+        if !pulses.are_in(etcd).await? {
+            *self.ownership.lock() = Ownership::Lost(Mismatch::OldCopy);
+        }
+        self.require_ownership().map(|()| pulses)
     }
 
     /// Updates `ownership` by a read that begins after this call does. Calls that wait together share one.
@@ -93,9 +125,10 @@ impl GuardedStore {
         let owner = owner.map_err(|_| StoreError::Failed("deep storage does not say who owns it".into()))??;
         let mut ownership = self.ownership.lock();
         *ownership = match owner.identity {
-            _ if *ownership == Ownership::Lost || owner.generation > self.identity.generation => Ownership::Lost,
+            _ if matches!(*ownership, Ownership::Lost(_)) => ownership.clone(),
+            _ if owner.generation > self.identity.generation => Ownership::Lost(Mismatch::TakenOver),
             _ if owner.generation < self.identity.generation => Ownership::Missing,
-            Some(other) if other != self.identity => Ownership::Lost,
+            Some(other) if other != self.identity => Ownership::Lost(Mismatch::TakenOver),
             // One damaged file must not stop a running cluster, and a takeover would have added a record.
             Some(_) | None => Ownership::Ours,
         };
@@ -104,13 +137,13 @@ impl GuardedStore {
     }
 
     fn require_ownership(&self) -> Result<(), StoreError> {
-        match *self.ownership.lock() {
+        match &*self.ownership.lock() {
             Ownership::Ours => Ok(()),
             Ownership::Missing => Err(StoreError::Failed(format!(
                 "--deep-storage no longer has {}, so nothing is written there; mount it again, or put that file back",
                 self.identity.owner_path()
             ))),
-            Ownership::Lost => Err(StoreError::Failed(Mismatch::TakenOver.to_string())),
+            Ownership::Lost(why) => Err(StoreError::Failed(why.to_string())),
         }
     }
 }
@@ -147,6 +180,9 @@ impl Store for GuardedStore {
     async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
         self.read_owner().await?;
         self.require_ownership()?;
+        if let Some(etcd) = &self.etcd {
+            self.require_original(etcd).await?;
+        }
         let deleted = self.inner.delete_many(paths).await;
         *self.failed_deletion.lock() = deleted.clone().err();
         deleted

@@ -1,11 +1,12 @@
 //! Founding a cluster, joining one, and handing its deep storage to another catalog.
 
 use super::{
-    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner,
+    CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, checked_line,
     judge::{CatalogFindings, Findings, Verdict, judge},
+    pulse::Pulses,
 };
 use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
-use baton_types::{ClusterId, FileId, Membership, Version};
+use baton_types::{ClusterId, FileId, Membership};
 
 /// A node that is starting, with the places that its settings name.
 pub struct Applicant<'a> {
@@ -42,19 +43,20 @@ impl Applicant<'_> {
     async fn survey(&self) -> Result<Findings, StoreError> {
         let owner = Owner::of(self.deep).await?;
         let mut found = Findings { folder: Identity::of_folder(self.folder).await?, ..Findings::default() };
-        match &owner.identity {
-            Some(identity) => found.reached = progress(self.deep, identity).await?,
-            None => {
-                found.owner_is_damaged = owner.generation > 0;
-                found.deep_is_used = found.owner_is_damaged
-                    || !self.deep.list(FIRST_SNAPSHOTS).await?.is_empty()
-                    || !self.deep.list(FileId::FOLDER).await?.is_empty();
-            }
+        if owner.identity.is_none() {
+            found.owner_is_damaged = owner.generation > 0;
+            found.deep_is_used = found.owner_is_damaged
+                || !self.deep.list(FIRST_SNAPSHOTS).await?.is_empty()
+                || !self.deep.list(FileId::FOLDER).await?.is_empty();
         }
         found.deep = owner.identity;
         if let Some(home) = self.catalog {
             let (identity, head) = (home.identity(self.deep).await?, home.head(self.deep).await?);
-            found.catalog = Some(CatalogFindings { address: home.address(), identity, head });
+            let lacks_pulses = match (home, &found.deep) {
+                (CatalogHome::Etcd(etcd), Some(owner)) => !Pulses::read(self.deep, owner).await?.are_in(etcd).await?,
+                _ => false,
+            };
+            found.catalog = Some(CatalogFindings { address: home.address(), identity, head, lacks_pulses });
         }
         Ok(found)
     }
@@ -71,7 +73,7 @@ impl Applicant<'_> {
             made_by: founder.into(),
         };
         match home {
-            CatalogHome::Etcd(etcd) => etcd.set_first_identity(identity.encode()).await,
+            CatalogHome::Etcd(etcd) => etcd.set_first_identity(checked_line(&identity)).await,
             CatalogHome::Files => {
                 require_atomic_create(self.deep).await?;
                 add_owner(self.deep, &identity).await
@@ -85,7 +87,7 @@ impl Applicant<'_> {
             CatalogAddress::Files if Owner::of(self.deep).await?.generation > identity.generation => {
                 return Err(Mismatch::UnknownOwner.into());
             }
-            CatalogAddress::Files => self.deep.restore(&identity.owner_path(), identity.encode()).await?,
+            CatalogAddress::Files => self.deep.restore(&identity.owner_path(), checked_line(identity)).await?,
         }
         // The record is read back in the next survey. On a store that does not list it yet, that must not spin.
         match Owner::of(self.deep).await?.identity {
@@ -97,7 +99,7 @@ impl Applicant<'_> {
     /// Writes the copies of the identity that are missing or old. A full disk must not keep a node from starting.
     async fn remember(&self, identity: &Identity, found: &Findings) {
         if found.folder.as_ref() != Some(identity)
-            && let Err(error) = self.folder.restore(IN_NODE_FOLDER, identity.encode()).await
+            && let Err(error) = self.folder.restore(IN_NODE_FOLDER, checked_line(identity)).await
         {
             tracing::warn!(%error, "cannot note the cluster's identity in this node's folder");
         }
@@ -110,23 +112,17 @@ impl Applicant<'_> {
     }
 }
 
-/// 0 if none is recorded, or the record is damaged.
-async fn progress(deep: &dyn Store, identity: &Identity) -> Result<Version, StoreError> {
-    let bytes = deep.get_if_exists(&identity.progress_path()).await?;
-    Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default())
-}
-
 /// Succeeds also if another record has this number, so the caller must read the owner afterwards.
 async fn add_owner(deep: &dyn Store, identity: &Identity) -> Result<(), StoreError> {
     let path = identity.owner_path();
     if deep.get_if_exists(&path).await?.is_some() {
         return Ok(());
     }
-    match deep.create(&path, identity.encode()).await {
+    match deep.create(&path, checked_line(identity)).await {
         Ok(()) | Err(StoreError::Exists(_)) => Ok(()),
         // With the catalog in etcd, the store need not have conditional writes.
         Err(_) if identity.catalog != CatalogAddress::Files && deep.get_if_exists(&path).await?.is_none() => {
-            deep.create_unique(&path, identity.encode()).await
+            deep.create_unique(&path, checked_line(identity)).await
         }
         Err(error) => Err(error),
     }

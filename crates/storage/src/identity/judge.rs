@@ -12,8 +12,6 @@ pub struct Findings {
     pub deep_is_used: bool,
     /// There is a record of its owner, but what was read of it is damaged.
     pub owner_is_damaged: bool,
-    /// A version that the owner of deep storage is known to have reached.
-    pub reached: Version,
     /// `None` for the roles that never open the catalog.
     pub catalog: Option<CatalogFindings>,
 }
@@ -22,8 +20,9 @@ pub struct Findings {
 pub struct CatalogFindings {
     pub address: CatalogAddress,
     pub identity: Option<Identity>,
-    /// Read after `reached`, so it is lower only in a copy.
     pub head: Version,
+    /// Deep storage has a pulse of its owner that this catalog does not know.
+    pub lacks_pulses: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -41,7 +40,7 @@ pub enum Verdict {
 pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatch> {
     let verdict = match (&found.deep, &found.catalog) {
         (Some(deep), Some(catalog)) => {
-            check_catalog(deep, catalog, found.reached)?;
+            check_catalog(deep, catalog)?;
             Verdict::Join(deep.clone())
         }
         (Some(deep), None) => Verdict::Join(deep.clone()),
@@ -59,7 +58,7 @@ pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatc
     }
 }
 
-fn check_catalog(deep: &Identity, catalog: &CatalogFindings, reached: Version) -> Result<(), Mismatch> {
+fn check_catalog(deep: &Identity, catalog: &CatalogFindings) -> Result<(), Mismatch> {
     let (cluster, owner) = (deep.membership.cluster, deep.catalog.clone());
     match &catalog.identity {
         // A catalog in files lies inside the deep storage that it owns, so it cannot be another's.
@@ -70,7 +69,7 @@ fn check_catalog(deep: &Identity, catalog: &CatalogFindings, reached: Version) -
         }
         Some(ours) if ours != deep || catalog.address != owner => Err(Mismatch::NotTheOwner { cluster, owner }),
         // etcd derives its id from its members' addresses, so a copy on another machine can have the same one.
-        Some(_) if catalog.head < reached => Err(Mismatch::OldCopy { head: catalog.head, reached }),
+        Some(_) if catalog.lacks_pulses => Err(Mismatch::OldCopy),
         Some(_) => Ok(()),
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
-//!                  cluster/progress/TOKEN   a version that this catalog has reached, if it is in etcd
+//!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
 //! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
 //! a node's folder  cluster
 //! ```
@@ -13,18 +13,19 @@
 pub mod guard;
 pub mod join;
 mod judge;
+mod pulse;
 
 use crate::{EtcdSequence, Store, StoreError};
 use baton_types::{ClusterId, Membership, Version};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{fmt, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The folder of the catalog's snapshots in deep storage, until another catalog takes over.
 pub const FIRST_SNAPSHOTS: &str = "catalog/snapshots";
 const OWNERS: &str = "cluster/owners";
-const PROGRESS: &str = "cluster/progress";
+const PULSES: &str = "cluster/pulses";
 const IN_FILE_CATALOG: &str = "sequence/cluster";
 const IN_NODE_FOLDER: &str = "cluster";
 
@@ -95,10 +96,10 @@ pub enum Mismatch {
     )]
     NotTheOwner { cluster: ClusterId, owner: CatalogAddress },
     #[error(
-        "the catalog at --etcd is an old copy: it ends at version {head}, and the one that owns --deep-storage has \
-         reached {reached}. Correct --etcd, or run `baton catalog take-over` if this one is to replace it"
+        "the catalog at --etcd is an old copy: another etcd with the same id has used --deep-storage since the two \
+         parted. Correct --etcd, or run `baton catalog take-over` if this one is to replace it"
     )]
-    OldCopy { head: Version, reached: Version },
+    OldCopy,
     #[error(
         "--deep-storage holds a cluster's files, but no intact record in {OWNERS} says whose; correct --deep-storage, \
          or run `baton catalog take-over` if they are this catalog's"
@@ -125,33 +126,33 @@ pub enum JoinError {
     Store(#[from] StoreError),
 }
 
+/// A line of JSON for people to read, and a line with its checksum.
+fn checked_line(value: &impl Serialize) -> Bytes {
+    let json = serde_json::to_string(value).expect("records are serialisable");
+    format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).into()
+}
+
+/// `None` if the bytes are damaged.
+fn read_checked_line<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (json, checksum) = str::from_utf8(bytes).ok()?.trim_end().split_once('\n')?;
+    if u64::from_str_radix(checksum, 16).ok()? != xxh3_64(json.as_bytes()) {
+        return None;
+    }
+    serde_json::from_str(json).ok()
+}
+
 impl Identity {
-    /// A line of JSON for people to read, and a line with its checksum.
-    fn encode(&self) -> Bytes {
-        let json = serde_json::to_string(self).expect("an identity is serialisable");
-        format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).into()
-    }
-
-    /// `None` if the bytes are damaged.
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let (json, checksum) = str::from_utf8(bytes).ok()?.trim_end().split_once('\n')?;
-        if u64::from_str_radix(checksum, 16).ok()? != xxh3_64(json.as_bytes()) {
-            return None;
-        }
-        serde_json::from_str(json).ok()
-    }
-
     /// What a node's folder remembers, unless that is missing or damaged.
     pub async fn of_folder(folder: &dyn Store) -> Result<Option<Self>, StoreError> {
-        Ok(folder.get_if_exists(IN_NODE_FOLDER).await?.and_then(|bytes| Self::decode(&bytes)))
+        Ok(folder.get_if_exists(IN_NODE_FOLDER).await?.and_then(|bytes| read_checked_line(&bytes)))
     }
 
     fn owner_path(&self) -> String {
         format!("{OWNERS}/{:010}", self.generation)
     }
 
-    fn progress_path(&self) -> String {
-        format!("{PROGRESS}/{:016x}", self.membership.token)
+    fn pulse_folder(&self) -> String {
+        format!("{PULSES}/{:016x}", self.membership.token)
     }
 }
 
@@ -169,7 +170,7 @@ impl Owner {
         let paths = deep.list(OWNERS).await?;
         let numbered = paths.iter().filter_map(|path| Some((path.rsplit('/').next()?.parse::<u64>().ok()?, path)));
         let Some((generation, path)) = numbered.max() else { return Ok(Self::default()) };
-        Ok(Self { generation, identity: Identity::decode(&deep.get(path).await?) })
+        Ok(Self { generation, identity: read_checked_line(&deep.get(path).await?) })
     }
 }
 
@@ -194,13 +195,13 @@ impl CatalogHome {
             Self::Files => deep.get_if_exists(IN_FILE_CATALOG).await?,
             Self::Etcd(etcd) => etcd.identity().await?,
         };
-        Ok(bytes.and_then(|bytes| Identity::decode(&bytes)))
+        Ok(bytes.and_then(|bytes| read_checked_line(&bytes)))
     }
 
     async fn set_identity(&self, deep: &dyn Store, identity: &Identity) -> Result<(), StoreError> {
         match self {
-            Self::Files => deep.restore(IN_FILE_CATALOG, identity.encode()).await,
-            Self::Etcd(etcd) => etcd.set_identity(identity.encode()).await,
+            Self::Files => deep.restore(IN_FILE_CATALOG, checked_line(identity)).await,
+            Self::Etcd(etcd) => etcd.set_identity(checked_line(identity)).await,
         }
     }
 

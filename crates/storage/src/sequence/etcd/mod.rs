@@ -3,6 +3,7 @@
 //! ```text
 //! PREFIX/head               the newest position. An append is a compare-and-swap on it, so no trim can fool a writer
 //! PREFIX/cluster            the identity of the cluster that this catalog belongs to
+//! PREFIX/pulses/PROCESS     a count by which a copy of this etcd is told from it. Each start of a coordinator adds one
 //! PREFIX/commits/N          a `Stored`, which holds the start of commit N
 //! PREFIX/parts/N/NONCE/I    the rest of a commit that is too large for one request, put before the swap
 //! ```
@@ -24,6 +25,8 @@ use tokio_rustls::rustls::ClientConfig;
 const PART_BYTES: usize = 256 << 10;
 /// So a response has at most 8 MiB.
 const READ_COMMITS: u64 = 32;
+/// An idle catalog is never trimmed, so etcd's history is also compacted after so many pulses, or about an hour.
+const PULSES_PER_COMPACTION: u64 = 2_000;
 
 pub struct EtcdSequence {
     members: Members,
@@ -77,6 +80,34 @@ impl EtcdSequence {
         self.members.call(Put { key: self.identity_key(), value }, HEAVY).await.map(drop)
     }
 
+    pub(crate) async fn pulse_count(&self, process: &str) -> Result<u64, StoreError> {
+        self.number(self.pulse_key(process)).await
+    }
+
+    /// Raises the count of a process, and returns it. A request that arrives late cannot lower it again.
+    pub(crate) async fn count_pulse(&self, process: &str) -> Result<u64, StoreError> {
+        let (key, count) = (self.pulse_key(process), self.pulse_count(process).await? + 1);
+        let then = vec![Operation { put: Some(Put { key: key.clone(), value: count.to_string().into() }) }];
+        // If the condition fails, another copy of this request has raised the count.
+        let response = self.members.call(Txn { condition: Some(has_number(key, count - 1)), then }, HEAVY).await?;
+        if count % PULSES_PER_COMPACTION == 0 {
+            self.compact(response.header.unwrap_or_default().revision).await?;
+        }
+        Ok(count)
+    }
+
+    /// etcd keeps what was deleted, and every old value of a key, until its own history is compacted.
+    async fn compact(&self, revision: i64) -> Result<(), StoreError> {
+        match self.members.call(Compact { revision }, HEAVY).await {
+            Err(error) if !error.to_string().contains("has been compacted") => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn pulse_key(&self, process: &str) -> String {
+        format!("{}/pulses/{process}", self.prefix)
+    }
+
     fn identity_key(&self) -> String {
         format!("{}/cluster", self.prefix)
     }
@@ -94,10 +125,15 @@ impl EtcdSequence {
     }
 
     pub(crate) async fn head(&self) -> Result<u64, StoreError> {
-        let response = self.members.call(Range { key: self.head_key(), end: String::new() }, QUICK).await?;
+        self.number(self.head_key()).await
+    }
+
+    /// 0 if the key is absent.
+    async fn number(&self, key: String) -> Result<u64, StoreError> {
+        let response = self.members.call(Range { key, end: String::new() }, QUICK).await?;
         let Some(entry) = response.entries.first() else { return Ok(0) };
-        let head = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
-        head.ok_or_else(|| damaged(&entry.key))
+        let number = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
+        number.ok_or_else(|| damaged(&entry.key))
     }
 
     async fn value(&self, key: String) -> Result<Option<Bytes>, StoreError> {
@@ -138,10 +174,7 @@ impl Sequence for EtcdSequence {
         }
 
         let (key, value) = (self.key("commits", position.0), Bytes::from(stored.encode_to_vec()));
-        let condition = match position.0 - 1 {
-            0 => Equals::absent(self.head_key()),
-            before => Equals::value(self.head_key(), before.to_string().into()),
-        };
+        let condition = has_number(self.head_key(), position.0 - 1);
         let puts = [(self.head_key(), position.to_string().into()), (key.clone(), value.clone())];
         let then = puts.map(|(key, value)| Operation { put: Some(Put { key, value }) }).into();
         if self.members.call(Txn { condition: Some(condition), then }, HEAVY).await?.succeeded {
@@ -183,12 +216,13 @@ impl Sequence for EtcdSequence {
             let range = DeleteRange { key: self.key(folder, 0), end: self.key(folder, through.0 + 1) };
             revision = self.members.call(range, HEAVY).await?.header.unwrap_or_default().revision;
         }
-        // etcd keeps what was deleted, and every old head, until its own history is compacted.
-        match self.members.call(Compact { revision }, HEAVY).await {
-            Err(error) if !error.to_string().contains("has been compacted") => Err(error),
-            _ => Ok(()),
-        }
+        self.compact(revision).await
     }
+}
+
+/// An absent key counts as 0.
+fn has_number(key: String, number: u64) -> Equals {
+    if number == 0 { Equals::absent(key) } else { Equals::value(key, number.to_string().into()) }
 }
 
 fn damaged(key: &str) -> StoreError {
