@@ -413,8 +413,7 @@ fn upload_key(key: RequestKey, file: &[u8]) -> RequestKey {
 /// The draws of a loaded file are the broker's, since a client's could bias every estimate. An upload that is sent again
 /// with its key gets the same draws, and equal files that are not one upload get independent ones.
 fn upload_drawer(load: LoadId, key: Option<RequestKey>, file: FileId) -> Drawer {
-    let upload = key.map_or(u128::from(file.nonce).to_le_bytes(), |key| key.0);
-    Drawer::of_seed(xxhash_rust::xxh3::xxh3_64_with_seed(&upload, load.0))
+    Drawer::of_upload(load, key.map_or(file.nonce.into(), |key| u128::from_le_bytes(key.0)))
 }
 
 /// Adds draws to a file from a client and describes it, if it is whole and has only the table's columns, with their types.

@@ -9,10 +9,10 @@ use crate::{
     trace::Trace,
     tuning::Recording,
 };
-use arrow_array::RecordBatch;
+use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Table};
+use baton_catalog::{Catalog, Sampler, Table};
 use baton_scan::{partitioned::Plan, run_stage, summary};
 use baton_types::{
     EnvExt, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
@@ -81,6 +81,14 @@ impl Pinned {
         let table = self.find(&scan.table).ok_or_else(unknown)?;
         let intervals = scan.intervals.intersect(&table.retained().into()).subtract(&self.without);
         Ok((Reader::new(&self.broker, &self.catalog, table, &scan.scan, self.options), intervals))
+    }
+
+    /// The one row of a scan of counts. Tuning does not hear of it, since no client asked for it.
+    async fn count(&self, scan: &TableScan) -> Result<Vec<i64>, QueryError> {
+        let (reader, intervals) = self.reader(scan)?;
+        let counts = reader.answer(&intervals).await?;
+        self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
+        Ok(counts.columns().iter().map(|column| column.as_primitive::<Int64Type>().value(0)).collect())
     }
 
     /// For a long query, which uses no cache and tells nothing of what dashboards ask.
@@ -194,7 +202,12 @@ impl Snapshot for Pinned {
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
         let (reader, intervals) = self.reader(scan)?;
         let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
-        Ok(reader.table.sampling(&scan.scan, &intervals, need, row_budget, answers))
+        let mut sampler = Sampler::new(reader.table, &scan.scan, &intervals, row_budget, &answers);
+        if let Some(pilot) = sampler.pilot() {
+            let pilot = TableScan { scan: Arc::new(pilot), stages: Vec::new(), ..scan.clone() };
+            sampler.learn_from_pilot(&self.count(&pilot).await?);
+        }
+        Ok(sampler.choose(need))
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

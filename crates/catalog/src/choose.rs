@@ -1,16 +1,17 @@
-//! Chooses, for each part of the forest, whether to read its summaries, its second copies, or what is below it.
+//! Chooses, for each part of the forest, whether to read its summaries, its second copies, its samples, or what is below it.
 //!
 //! All choices give the same answer. They are compared by an estimate of the rows that they read.
 
-use crate::{FilePiece, Part, PlannedPart, Table};
+use crate::{Cause, FilePiece, Mask, Part, PlannedPart, Table};
 use baton_types::{
     Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
+    sample::Sampling,
     scan::{Expr, Scan},
 };
 use std::{cell::OnceCell, sync::Arc};
 
 /// Opening a piece takes about as long as reading this many rows.
-const PIECE_ROWS: f64 = 2_000.0;
+pub(crate) const PIECE_ROWS: f64 = 2_000.0;
 /// What a comparison is charged for each part that it looks at, so that it ends even if all of them are pruned.
 const VISIT_ROWS: f64 = 20.0;
 /// A summary that costs less than this is taken without a comparison, which would cost more than it could save.
@@ -18,7 +19,7 @@ const CHEAP_ROWS: f64 = 4.0 * PIECE_ROWS;
 /// Rows are skipped in blocks of this many.
 const BLOCK_ROWS: f64 = 1_024.0;
 /// A row that an index leads to costs this many rows that are read in order.
-const INDEXED_ROW_COST: f64 = 20.0;
+pub(crate) const INDEXED_ROW_COST: f64 = 20.0;
 /// A comparison looks at most this many generations down. Upkeep builds forests that are shallower.
 const COMPARISON_DEPTH: u8 = 8;
 
@@ -27,19 +28,23 @@ pub(crate) struct Chooser<'a, 's, F> {
     scan: &'s Scan,
     window: Interval,
     answers: F,
+    /// The scan's filter keeps to a sample, so stored samples may answer it.
+    is_sampled: bool,
     usable: OnceCell<Usable>,
 }
 
 /// The summaries that can answer a scan, and the levels that its time buckets allow.
 struct Usable {
     summaries: Vec<Candidate>,
-    /// Coarsest first. `None` stands for second copies.
+    /// Coarsest first. `None` stands for second copies and samples.
     levels: Vec<Option<Level>>,
 }
 
 struct Candidate {
     id: SummaryId,
-    is_copy: bool,
+    /// It is a second copy or a sample.
+    has_rows: bool,
+    is_sample: bool,
     /// How many values of its first key the filter picks, if it picks any.
     picked: Option<usize>,
     /// The filter picks values of another column, by which raw rows or a copy can be searched.
@@ -59,19 +64,32 @@ struct Offer<'a> {
 
 impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     pub fn new(table: &'a Table, scan: &'s Scan, window: Interval, answers: F) -> Self {
-        Self { table, scan, window, answers, usable: OnceCell::new() }
+        Self { table, scan, window, answers, is_sampled: Sampling::restricts(&scan.filter), usable: OnceCell::new() }
     }
 
     /// The pieces for the rows within `wanted` that are in and below `tops`.
-    pub fn plan(&self, tops: impl Iterator<Item = &'a Arc<Part>>, wanted: &Intervals) -> Vec<PlannedPart<'a>> {
+    /// `None` as soon as one of them is not `accepted`.
+    pub fn plan_while(
+        &self,
+        tops: impl Iterator<Item = &'a Arc<Part>>,
+        wanted: &Intervals,
+        mut accepted: impl FnMut(&PlannedPart) -> bool,
+    ) -> Option<Vec<PlannedPart<'a>>> {
         let (mut planned, mut open) = (Vec::new(), Vec::new());
-        tops.for_each(|part| open.extend(self.visit(part, wanted, &mut planned)));
+        let mut visit = |part: &'a Part, wanted: &Intervals, open: &mut Vec<_>| {
+            let before = planned.len();
+            open.extend(self.visit(part, wanted, &mut planned));
+            planned[before..].iter().all(&mut accepted).then_some(())
+        };
+        for part in tops {
+            visit(part, wanted, &mut open)?;
+        }
         while let Some((parent, rest)) = open.pop() {
             for child in self.table.timeline.children(Some(parent.id()), rest.hull()) {
-                open.extend(self.visit(child, &rest, &mut planned));
+                visit(child, &rest, &mut open)?;
             }
         }
-        planned
+        Some(planned)
     }
 
     /// Plans what the part itself supplies. Returns the time that its children must, if it has any.
@@ -111,7 +129,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     /// Takes whole buckets, coarsest first, each level from the section that costs least.
     fn offer(&self, part: &'a Part, wanted: &Intervals) -> Offer<'a> {
         let (table, spans) = (self.table, &part.file.spans);
-        if !part.is_summary() && !table.physical.summaries.iter().any(|it| it.definition.is_copy()) {
+        let has_copies = || table.physical.summaries.iter().any(|it| it.definition.is_copy());
+        if !part.is_summary() && !self.is_sampled && !has_copies() {
             return Offer::default();
         }
         let usable = self.usable.get_or_init(|| self.usable());
@@ -125,7 +144,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if sections.is_empty() {
             return Offer::default();
         }
-        let is_absent = |it: &Candidate| !it.is_copy && sections.iter().all(|(.., present)| present.id != it.id);
+        let is_absent = |it: &Candidate| !it.has_rows && sections.iter().all(|(.., present)| present.id != it.id);
         // A summary that is absent here may be below, since a parent keeps only the levels that shrink its children's.
         let has_rival = usable.summaries.iter().any(is_absent);
         let mut offer = Offer { rest: spans.intersect(wanted), has_rival, ..Offer::default() };
@@ -136,8 +155,10 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
             let cheapest = at_level.min_by_key(|(_, _, section, it)| section_cost(section, it.picked, share) as u64);
             let Some(&(file, position, section, candidate)) = cheapest else { continue };
+            // A sample has all columns, so it can leave deleted rows out. It lacks the offsets that a replacement's fence needs.
+            let is_applied = |mask: &Mask| candidate.is_sample && mask.cause == Cause::Deleted;
             if stale_file.replace(file.id()) != Some(file.id()) {
-                let masks = table.masks.iter().filter(|mask| mask.over(file).is_some());
+                let masks = table.masks.iter().filter(|mask| !is_applied(mask) && mask.over(file).is_some());
                 stale = masks.flat_map(|mask| mask.reach.times.iter()).collect();
             }
             let fresh = offer.rest.subtract(&stale);
@@ -150,8 +171,12 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
                 offer.rest = offer.rest.subtract(&intervals);
                 offer.cost += section_cost(section, candidate.picked, time_share(spans, &intervals));
                 offer.has_rival |= candidate.has_rival;
-                let (offsets, hidden) = (None, Vec::new());
-                let piece = FilePiece { file: file.file.file, section: position, intervals, offsets, hidden };
+                let (intervals, hidden) = if candidate.is_sample {
+                    table.unmasked(&intervals, |mask| mask.over_during(file, &intervals).filter(|_| is_applied(mask)))
+                } else {
+                    (intervals, Vec::new())
+                };
+                let piece = FilePiece { file: file.file.file, section: position, intervals, offsets: None, hidden };
                 offer.pieces.push(PlannedPart { part: file, piece });
             }
             if offer.rest.is_empty() {
@@ -203,19 +228,6 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if supplied > limit { supplied } else { supplied + self.cost_below(part, &offer.rest, limit - supplied, depth) }
     }
 
-    /// About how many rows a piece reads.
-    pub fn rows_read(&self, planned: &PlannedPart) -> f64 {
-        let share = time_share(&planned.part.file.spans, &planned.piece.intervals);
-        let cost = match planned.summary() {
-            Some(section) => {
-                let definition = self.table.definition_of(section.summary);
-                section_cost(section, definition.and_then(|it| it.values_picked_by(&self.scan.filter)), share)
-            }
-            None => self.raw_cost(planned.part, share),
-        };
-        cost - PIECE_ROWS
-    }
-
     fn raw_cost(&self, part: &Part, time_share: f64) -> f64 {
         let Content::Rows { rows, layout: file, .. } = &part.file.content else { return f64::INFINITY };
         let Some(layout) = self.table.physical.layout(file.id) else { return PIECE_ROWS + *rows as f64 * time_share };
@@ -233,17 +245,21 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
 
     fn usable(&self) -> Usable {
         let (physical, filter) = (&self.table.physical, &self.scan.filter);
-        let answering: Vec<_> = physical.summaries.iter().filter(|it| (self.answers)(&it.definition)).collect();
+        let samples = physical.known_samples().take_while(|_| self.is_sampled);
+        let answering: Vec<_> =
+            physical.summaries.iter().chain(samples).filter(|it| (self.answers)(&it.definition)).collect();
         if answering.is_empty() {
             return Usable { summaries: Vec::new(), levels: Vec::new() };
         }
+        let has_rows = |summary: &Summary| summary.is_copy() || summary.sample_level().is_some();
         let of_copies =
-            answering.iter().filter(|it| it.definition.is_copy()).flat_map(|it| it.definition.sort_column());
+            answering.iter().filter(|it| has_rows(&it.definition)).flat_map(|it| it.definition.sort_column());
         let seekable = physical.current_layout().1.seekable_columns().map(String::as_str).chain(of_copies);
         let sought: Vec<_> = seekable.filter(|name| filter.values_of(name).is_some()).collect();
         let summaries = answering.iter().map(|kept| Candidate {
             id: kept.id,
-            is_copy: kept.definition.is_copy(),
+            has_rows: has_rows(&kept.definition),
+            is_sample: kept.definition.sample_level().is_some(),
             picked: kept.definition.values_picked_by(filter),
             has_rival: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),
         });
@@ -268,7 +284,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
 }
 
 /// The share of a file's time that is wanted.
-fn time_share(spans: &Intervals, wanted: &Intervals) -> f64 {
+pub(crate) fn time_share(spans: &Intervals, wanted: &Intervals) -> f64 {
     spans.intersect(wanted).length() as f64 / spans.length().max(1) as f64
 }
 
@@ -277,7 +293,7 @@ fn section_cost(section: &SummarySection, picked: Option<usize>, time_share: f64
 }
 
 /// Of rows that are sorted by a key and then by time. Time prunes only where a value has several blocks of rows.
-fn sorted_rows_read(rows: u64, rows_per_value: u32, picked: Option<usize>, time_share: f64) -> f64 {
+pub(crate) fn sorted_rows_read(rows: u64, rows_per_value: u32, picked: Option<usize>, time_share: f64) -> f64 {
     let (rows, per_value) = (rows as f64, f64::from(rows_per_value.max(1)));
     let of_values = picked.map_or(rows, |values| rows.min(values as f64 * per_value));
     of_values * (time_share + BLOCK_ROWS / per_value).min(1.0)

@@ -28,7 +28,7 @@ impl Table {
 
     /// Also of a summary that only closed days still keep.
     pub fn definition_of(&self, id: SummaryId) -> Option<&Summary> {
-        let kept = self.physical.summary(id).or_else(|| self.closing.summaries().find(|it| it.id == id));
+        let kept = self.physical.summaries_and_samples().chain(self.closing.summaries()).find(|it| it.id == id);
         kept.map(|it| &*it.definition)
     }
 

@@ -45,6 +45,7 @@ pub use physical::{Coverage, KeptSummary, Physical};
 pub use plan::{FilePiece, Plan, PlannedPart, TailPiece};
 pub use receipt::{Receipt, RequestKey};
 pub use replica::{CatalogError, Replica};
+pub use sampling::Sampler;
 pub use snapshots::Snapshots;
 pub use sound::filter as check_stored_filter;
 pub use table::{Load, Table};

@@ -9,6 +9,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 /// A file whose layout is older than so many changes is planned as if it were neither sorted nor indexed.
 const LAYOUTS_KEPT: usize = 64;
+/// The files of older samples than these are dropped at once. This is room for two or three large ladders.
+const FORMER_SAMPLES_KEPT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Physical {
@@ -21,6 +23,10 @@ pub struct Physical {
     pub summaries: Vec<KeptSummary>,
     /// The declared samples, with the chosen ones added.
     pub ladder: Ladder,
+    /// Those of the ladder, in the order of [`Ladder::samples`].
+    pub samples: Vec<KeptSummary>,
+    /// Those of earlier ladders, newest first. Their files serve until the current samples have been built, often from them.
+    pub former_samples: Vec<KeptSummary>,
     /// The layouts that files may have, oldest first. The last is the current one.
     pub layouts: Arc<[(LayoutId, Layout)]>,
 }
@@ -38,8 +44,9 @@ fn invalid(error: SpecError) -> Refusal {
 
 impl Physical {
     pub(crate) fn of(declared: &Arc<TableSpec>) -> Result<Self, Refusal> {
-        let (choices, summaries, ladder, layouts) = Default::default();
-        Self { revision: 0, choices, spec: declared.clone(), summaries, ladder, layouts }.redeclared(declared)
+        let (choices, summaries, ladder, samples, former_samples, layouts) = Default::default();
+        Self { revision: 0, choices, spec: declared.clone(), summaries, ladder, samples, former_samples, layouts }
+            .redeclared(declared)
     }
 
     pub(crate) fn redeclared(&self, declared: &TableSpec) -> Result<Self, Refusal> {
@@ -71,6 +78,11 @@ impl Physical {
         let ladder = declared.samples.extended_by(&choices.samples);
         let layout = declared.layout().extended_by(&choices.layout);
         let spec = declared.with_layout(layout.clone());
+        let is_declared = !declared.samples.is_empty();
+        let kept = |sample: Summary| KeptSummary { id: sample.id(), definition: Arc::new(sample), is_declared };
+        let samples: Vec<_> = ladder.samples(&spec).into_iter().map(kept).collect();
+        let former = self.known_samples().filter(|known| samples.iter().all(|it| it.id != known.id));
+        let former_samples = former.take(FORMER_SAMPLES_KEPT).cloned().collect();
         let mut layouts: Vec<_> = self.layouts.iter().filter(|(_, earlier)| *earlier != layout).cloned().collect();
         layouts.push((layout.id(), layout));
         layouts.drain(..layouts.len().saturating_sub(LAYOUTS_KEPT));
@@ -82,12 +94,27 @@ impl Physical {
             spec,
             summaries,
             ladder,
+            samples,
+            former_samples,
             layouts: layouts.into(),
         })
     }
 
     pub fn summary(&self, id: SummaryId) -> Option<&KeptSummary> {
         self.summaries.iter().find(|summary| summary.id == id)
+    }
+
+    pub fn sample(&self, id: SummaryId) -> Option<&KeptSummary> {
+        self.samples.iter().find(|sample| sample.id == id)
+    }
+
+    /// The current samples, and then the former ones.
+    pub fn known_samples(&self) -> impl Iterator<Item = &KeptSummary> {
+        self.samples.iter().chain(&self.former_samples)
+    }
+
+    pub fn summaries_and_samples(&self) -> impl Iterator<Item = &KeptSummary> {
+        self.summaries.iter().chain(self.known_samples())
     }
 
     pub fn current_layout(&self) -> &(LayoutId, Layout) {

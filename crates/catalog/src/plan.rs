@@ -82,16 +82,29 @@ impl Plan<'_> {
 impl Table {
     /// The pieces for a scan over `intervals`. It uses the summaries for which `answers` holds.
     pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Plan<'_> {
+        self.plan_while(scan, intervals, answers, |_| true).expect("every piece is accepted")
+    }
+
+    /// Likewise, but `None` as soon as a piece of a file is not `accepted`.
+    pub(crate) fn plan_while(
+        &self,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+        mut accepted: impl FnMut(&PlannedPart) -> bool,
+    ) -> Option<Plan<'_>> {
         let wanted = intervals.intersect(&self.retained().into());
         let roots = self.timeline.children(None, wanted.hull()).filter(|part| !part.is_rolled_up());
-        let mut plan = Plan { parts: self.plan_parts(roots, scan, &wanted, &answers), ..Plan::default() };
+        let chooser = Chooser::new(self, scan, wanted.hull(), &answers);
+        let parts = chooser.plan_while(roots, &wanted.intersect(&self.kept().into()), &mut accepted)?;
+        let (in_forest, mut plan) = (parts.len(), Plan { parts, ..Plan::default() });
         for leaf in self.leaves(wanted.hull()) {
             self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
         }
         for (partition, tail) in self.partitions() {
             plan.tails.extend(tail.touching(&wanted).map(|offsets| self.tail_piece(partition, offsets, &wanted)));
         }
-        plan
+        plan.parts[in_forest..].iter().all(accepted).then_some(plan)
     }
 
     /// The pieces for the rows in and below `tops`, none of which may be below another or a rolled-up leaf. Jobs plan
@@ -103,10 +116,11 @@ impl Table {
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
     ) -> Vec<PlannedPart<'a>> {
-        Chooser::new(self, scan, intervals.hull(), answers).plan(tops, &intervals.intersect(&self.kept().into()))
+        let chooser = Chooser::new(self, scan, intervals.hull(), answers);
+        chooser.plan_while(tops, &intervals.intersect(&self.kept().into()), |_| true).expect("every piece is accepted")
     }
 
-    /// The same rows as a piece of a summary or of a second copy stands for, from what that was derived from.
+    /// The same rows as a piece of a summary, a second copy or a sample stands for, from what that was derived from.
     pub fn plan_below<'a>(
         &'a self,
         part: &'a Part,
@@ -130,7 +144,11 @@ impl Table {
     }
 
     /// Masks that hide all of an interval shorten `wanted`. The others must be applied row by row.
-    fn unmasked(&self, wanted: &Intervals, over: impl Fn(&Mask) -> Option<Hidden>) -> (Intervals, Vec<Hidden>) {
+    pub(crate) fn unmasked(
+        &self,
+        wanted: &Intervals,
+        over: impl Fn(&Mask) -> Option<Hidden>,
+    ) -> (Intervals, Vec<Hidden>) {
         let (mut intervals, mut by_row) = (wanted.clone(), Vec::new());
         for hidden in self.masks.iter().filter(|mask| wanted.overlaps(mask.interval)).filter_map(|mask| over(mask)) {
             if hidden.below.is_none() && hidden.filter.is_true() {

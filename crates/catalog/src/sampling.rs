@@ -1,47 +1,246 @@
-//! Chooses the sample that an estimate reads, from the scan and one version of the table alone.
+//! Chooses the sample that an estimate reads, from the scan and one version of the table alone. See docs/samples.md.
 
-use crate::{Plan, Table, choose::Chooser};
+use crate::{KeptSummary, PlannedPart, Table, TailPiece, choose};
 use baton_types::{
-    Intervals, Summary,
-    sample::{self, Ladder, Method, Need, Sampling},
-    scan::Scan,
+    Content, Interval, Intervals, Layout, Millis, Summary, SummaryShape,
+    sample::{self, FIRST_LEVEL, LEVEL_STEP, Ladder, Method, Need, Sampling},
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 
+/// The first so many pieces of a plan do not count towards its budget, so that a small budget goes to rows.
+const FREE_PIECES: usize = 256;
+/// A method is given up for a better stored one if its filter would be tried on over so many times the budget.
+const MOST_FILTERED_BUDGETS: f64 = 32.0;
+/// A pilot reads at most this share of the budget.
+const PILOT_SHARE_OF_BUDGET: f64 = 1.0 / 8.0;
+/// Added to what a pilot counts, so that a value which it missed by chance is not taken to have no rows.
+const PILOT_PADDING_ROWS: f64 = 2.0;
+/// A file that is one range of the sort key has up to this many times its share of a value's rows.
+const SHARD_CONCENTRATION: f64 = 16.0;
+
 impl Table {
-    /// See [`baton_types::Snapshot::sampling`]. `answers` says whether a summary answers a scan.
-    pub fn sampling(
-        &self,
-        scan: &Scan,
-        intervals: &Intervals,
-        need: &Need,
+    /// Samples at this level are not kept for rows before this time. The densest level goes when raw rows leave the
+    /// servers. The next has an eighth of its rows, and stays eight times as long. All others stay.
+    pub fn sample_kept_from(&self, level: u8) -> Millis {
+        const SECOND_LEVEL: u8 = FIRST_LEVEL + LEVEL_STEP;
+        let (local_from, local) = (self.expiry.local_from, self.spec.keep.local.map_or(0, |span| span.0));
+        match level {
+            FIRST_LEVEL => local_from,
+            SECOND_LEVEL => local_from.saturating_sub(local.saturating_mul((1 << LEVEL_STEP) - 1)),
+            _ => Interval::ALL.from,
+        }
+    }
+}
+
+/// The choice of a sample for one exact scan. See [`baton_types::Snapshot::sampling`].
+///
+/// One value of a column can have ten thousand times the rows of another, and the catalog does not know which. So where the
+/// scan picks values by which files can be searched, the caller first runs a [`Self::pilot`] that counts their rows.
+pub struct Sampler<'a> {
+    table: &'a Table,
+    scan: &'a Scan,
+    intervals: &'a Intervals,
+    row_budget: f64,
+    /// Whether a summary answers a scan.
+    answers: &'a (dyn Fn(&Summary, &Scan) -> bool + Sync),
+    /// The share of the rows that have the values which the scan picks of a column. Without an entry, it is all of them.
+    shares: Vec<(&'a str, f64)>,
+}
+
+/// How a plan compares with a budget.
+#[derive(Clone, Copy)]
+enum Verdict {
+    /// With the rows of files that the filter of its sample is tried on.
+    Fits {
+        filtered_rows: f64,
+    },
+    TooLarge,
+    /// It needs rows that have been rolled up.
+    Gone,
+}
+
+impl Verdict {
+    fn fits(self) -> bool {
+        matches!(self, Self::Fits { .. })
+    }
+}
+
+impl<'a> Sampler<'a> {
+    pub fn new(
+        table: &'a Table,
+        scan: &'a Scan,
+        intervals: &'a Intervals,
         row_budget: u64,
-        answers: impl Fn(&Summary, &Scan) -> bool,
-    ) -> Option<Sampling> {
-        let exact = self.plan(scan, intervals, |summary| answers(summary, scan));
-        if self.rows_read(scan, &exact) <= row_budget as f64 {
+        answers: &'a (dyn Fn(&Summary, &Scan) -> bool + Sync),
+    ) -> Self {
+        Self { table, scan, intervals, row_budget: row_budget as f64, answers, shares: Vec::new() }
+    }
+
+    /// A small scan whose one row of counts belongs in [`Self::learn_from_pilot`], if that could change the choice.
+    pub fn pilot(&self) -> Option<Scan> {
+        let conditions = self.prunable_conditions();
+        if conditions.is_empty() || self.judge(self.scan, None, self.row_budget).fits() {
             return None;
         }
-        let method = self.method_for(need)?;
-        let rows = self.rows_read(scan, &self.plan(scan, intervals, |_| false));
-        let fits = |level: &u8| rows / sample::inverse_probability(*level, 0) <= row_budget as f64;
-        Some(Sampling { method, level: sample::levels().find(fits).unwrap_or(sample::LAST_LEVEL) })
+        let count = |filter| Aggregate { function: Function::Rows, filter };
+        let filters = [Filter::TRUE].into_iter().chain(conditions.into_iter().map(|(_, condition)| condition.clone()));
+        let output = Output::Groups { keys: Vec::new(), aggregates: filters.map(count).collect() };
+        let counts = Scan { output, ..Scan::count(Filter::TRUE) };
+        let (sampling, _) =
+            self.densest_within(&counts, Method::UNWEIGHTED, self.row_budget * PILOT_SHARE_OF_BUDGET)?;
+        Some(sampled(&counts, &sampling))
     }
 
-    fn method_for(&self, need: &Need) -> Option<Method> {
-        match need {
-            Need::Rows => self.physical.ladder.methods(&self.spec).into_iter().next(),
-            Need::Values(column) => {
-                Ladder::can_sample_values_of(column.kind).then(|| Method::Values { column: column.clone() })
+    pub fn learn_from_pilot(&mut self, counts: &[i64]) {
+        let Some((&all, picked)) = counts.split_first() else { return };
+        let share = |count: i64| ((count as f64 + PILOT_PADDING_ROWS) / all as f64).min(1.0);
+        let columns = self.prunable_conditions().into_iter().map(|(column, _)| column);
+        self.shares = columns.zip(picked.iter().copied().map(share)).collect();
+    }
+
+    pub fn choose(&self, need: &Need) -> Option<Sampling> {
+        if self.judge(self.scan, None, self.row_budget).fits() {
+            return None;
+        }
+        let mut choices = Vec::new();
+        for method in self.methods(need) {
+            match self.densest_within(self.scan, method, self.row_budget) {
+                Some((sampling, filtered)) if filtered <= MOST_FILTERED_BUDGETS * self.row_budget => {
+                    return Some(sampling);
+                }
+                choice => choices.extend(choice),
             }
+        }
+        choices.into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|(sampling, _)| sampling)
+    }
+
+    /// The methods that can serve, the best first. While new weights are being built, it is faster to do without any,
+    /// since every sample of rows holds the unweighted one.
+    fn methods(&self, need: &Need) -> Vec<Method> {
+        let mut methods = match need {
+            Need::Rows => {
+                let current = self.table.physical.ladder.methods(&self.table.spec).into_iter().take(1);
+                current.chain([Method::UNWEIGHTED]).collect()
+            }
+            Need::Values(column) if Ladder::can_sample_values_of(column.kind) => {
+                vec![Method::Values { column: column.clone() }]
+            }
+            Need::Values(_) => Vec::new(),
+        };
+        methods.dedup();
+        methods
+    }
+
+    /// With the rows that its filter is tried on. If no level is within the budget, it is the sparsest.
+    fn densest_within(&self, scan: &Scan, method: Method, row_budget: f64) -> Option<(Sampling, f64)> {
+        let mut sparsest = None;
+        for level in sample::levels() {
+            let sampling = Sampling { method: method.clone(), level };
+            match self.judge(&sampled(scan, &sampling), Some(level), row_budget) {
+                Verdict::Fits { filtered_rows } => return Some((sampling, filtered_rows)),
+                Verdict::TooLarge => sparsest = Some((sampling, f64::INFINITY)),
+                Verdict::Gone => sparsest = None,
+            }
+        }
+        sparsest
+    }
+
+    /// It stops planning once the budget is spent, so the time that it takes follows the budget and not the window.
+    fn judge(&self, scan: &Scan, level: Option<u8>, row_budget: f64) -> Verdict {
+        let (mut rows, mut filtered_rows, mut pieces) = (0.0, 0.0, 0);
+        let is_affordable = |planned: &PlannedPart| {
+            let (kept, read) = (self.share_kept(planned, level), self.rows_read(planned));
+            filtered_rows += read;
+            pieces += 1;
+            // A sparser level makes fewer pieces only once samples have been built, so those without them count for less.
+            let opening = choose::PIECE_ROWS * (kept * sample::inverse_probability(LEVEL_STEP, 0)).min(1.0);
+            rows += kept * read + if pieces > FREE_PIECES { opening } else { 0.0 };
+            rows <= row_budget
+        };
+        let answers = |summary: &Summary| (self.answers)(summary, scan);
+        let Some(plan) = self.table.plan_while(scan, self.intervals, answers, is_affordable) else {
+            return Verdict::TooLarge;
+        };
+        let in_tails: f64 = plan.tails.iter().map(|piece| self.rows_read_in_tail(piece)).sum();
+        if !plan.gone.is_empty() {
+            Verdict::Gone
+        } else if rows + in_tails / sample::inverse_probability(level.unwrap_or(0), 0) <= row_budget {
+            Verdict::Fits { filtered_rows }
+        } else {
+            Verdict::TooLarge
         }
     }
 
-    fn rows_read(&self, scan: &Scan, plan: &Plan) -> f64 {
-        let chooser = Chooser::new(self, scan, baton_types::Interval::ALL, |_| false);
-        let in_tails = plan.tails.iter().map(|piece| {
-            let stretches = self.tails[piece.partition.0 as usize].stretches_in(&piece.offsets);
-            stretches.iter().flat_map(|stretch| &stretch.files).map(|file| file.rows()).sum::<u64>()
-        });
-        plan.parts.iter().map(|planned| chooser.rows_read(planned)).sum::<f64>() + in_tails.sum::<u64>() as f64
+    /// The share of a piece's rows that pass the filter of a sample at `level`. Only those count towards a budget, since
+    /// that filter is cheap. Rows that this level has aged out for all count, since they may be in deep storage alone.
+    fn share_kept(&self, planned: &PlannedPart, level: Option<u8>) -> f64 {
+        let Some(level) = level else { return 1.0 };
+        let stored_level = self.definition(planned).and_then(Summary::sample_level);
+        if stored_level.is_none() && planned.part.file.spans.hull().to <= self.table.sample_kept_from(level) {
+            return 1.0;
+        }
+        sample::inverse_probability(stored_level.unwrap_or(0), 0) / sample::inverse_probability(level, 0)
     }
+
+    fn definition(&self, planned: &PlannedPart) -> Option<&'a Summary> {
+        self.table.definition_of(planned.summary()?.summary)
+    }
+
+    /// About how many rows of a piece are left after pruning by time, by its order and by its indexes.
+    fn rows_read(&self, planned: &PlannedPart) -> f64 {
+        let PlannedPart { part, piece } = planned;
+        let time_share = choose::time_share(&part.file.spans, &piece.intervals);
+        let Some((section, definition)) = planned.summary().zip(self.definition(planned)) else {
+            let Content::Rows { rows, layout, .. } = &part.file.content else { return 0.0 };
+            let share = self.table.physical.layout(layout.id).map_or(1.0, |layout| self.share_sought(layout));
+            let concentration = if part.is_shard() { SHARD_CONCENTRATION } else { 1.0 };
+            return *rows as f64 * time_share * (share * concentration).min(1.0);
+        };
+        let share = match &definition.shape {
+            SummaryShape::Sample { layout, .. } => self.share_sought(layout),
+            SummaryShape::Copy { .. } => self.share_of(definition.sort_column()),
+            SummaryShape::Groups { .. } => {
+                let picked = definition.values_picked_by(&self.scan.filter);
+                return choose::sorted_rows_read(section.rows, section.rows_per_value, picked, time_share);
+            }
+        };
+        section.rows as f64 * time_share * share
+    }
+
+    fn rows_read_in_tail(&self, piece: &TailPiece) -> f64 {
+        let stretches = self.table.tails[piece.partition.0 as usize].stretches_in(&piece.offsets);
+        let files = stretches.iter().flat_map(|stretch| &stretch.files);
+        let rows: f64 = files.map(|file| file.rows() as f64 * choose::time_share(&file.spans, &piece.intervals)).sum();
+        rows * self.share_sought(&self.table.physical.current_layout().1)
+    }
+
+    /// The share of the rows that finding the picked values in this layout is as costly as.
+    fn share_sought(&self, layout: &Layout) -> f64 {
+        let by_index = layout.indexes.iter().map(|name| self.share_of(Some(name)) * choose::INDEXED_ROW_COST);
+        by_index.fold(self.share_of(layout.sort_by.first().map(String::as_str)), f64::min)
+    }
+
+    fn share_of(&self, column: Option<&str>) -> f64 {
+        self.shares.iter().find(|(name, _)| Some(*name) == column).map_or(1.0, |(_, share)| *share)
+    }
+
+    /// The scan's conditions that list values of a column by which some of the table's files can be searched.
+    fn prunable_conditions(&self) -> Vec<(&'a str, &'a Filter)> {
+        let physical = &self.table.physical;
+        let is_sorted_by = |name: &str, kept: &KeptSummary| kept.definition.sort_column() == Some(name);
+        let is_seekable = |name: &str| {
+            let mut layouts = physical.ladder.orders.iter().chain([&physical.current_layout().1]);
+            layouts.any(|layout| layout.seekable_columns().any(|it| it == name))
+                || physical.summaries.iter().any(|kept| kept.definition.is_copy() && is_sorted_by(name, kept))
+        };
+        let prunable = |condition: &'a Filter| match condition {
+            Filter::In(Expr::Column(column), _) if is_seekable(&column.name) => Some((column.name.as_str(), condition)),
+            _ => None,
+        };
+        self.scan.filter.conjuncts().into_iter().filter_map(prunable).collect()
+    }
+}
+
+fn sampled(scan: &Scan, sampling: &Sampling) -> Scan {
+    Scan { filter: Filter::All(vec![sampling.filter(), scan.filter.clone()]), ..scan.clone() }
 }

@@ -21,7 +21,7 @@ impl Table {
 
     /// Those of `tried` that have no section. Summaries that the table has dropped are forgotten.
     fn unprofitable(&self, tried: &[SummaryId], built: &[SummarySection]) -> Box<[SummaryId]> {
-        let kept = self.physical.summaries.iter().map(|summary| summary.id);
+        let kept = self.physical.summaries_and_samples().map(|summary| summary.id);
         kept.filter(|id| tried.contains(id) && built.iter().all(|section| section.summary != *id)).collect()
     }
 
@@ -65,7 +65,7 @@ impl Table {
         let built = file.as_ref().map_or(Ok(&[][..]), require_summaries)?;
         // The planner checks time zones only for the time that summary parts cover.
         let has_buckets = built.iter().any(|section| section.level.is_some());
-        require!(host.is_summary() || !has_buckets, Invalid, "only copies can be attached to raw rows");
+        require!(host.is_summary() || !has_buckets, Invalid, "only copies and samples can be attached to raw rows");
         let unprofitable = self.unprofitable(&[tried, &host.unprofitable].concat(), built);
         self.timeline.change(host.id(), |host| host.unprofitable = unprofitable)?;
         let Some(mut file) = file else { return Ok(()) };

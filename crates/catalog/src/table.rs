@@ -111,13 +111,14 @@ impl Table {
     }
 
     /// Whether the file belongs in deep storage alone: it has raw rows or a second copy of them, and all are older than
-    /// `keep.local`. Summaries stay on servers.
+    /// `keep.local`. Summaries and samples stay on servers.
     pub fn is_cold(&self, file: &PartFile) -> bool {
-        let has_rows = match &file.content {
+        let is_sample = |id| self.definition_of(id).is_some_and(|it| it.sample_level().is_some());
+        let has_rows = || match &file.content {
             Content::Rows { .. } => true,
-            Content::Summaries(sections) => sections.iter().any(|section| section.level.is_none()),
+            Content::Summaries(sections) => sections.iter().any(|it| it.level.is_none() && !is_sample(it.summary)),
         };
-        has_rows && file.spans.hull().to <= self.expiry.local_from
+        file.spans.hull().to <= self.expiry.local_from && has_rows()
     }
 
     /// How many servers should hold the file.

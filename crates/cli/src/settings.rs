@@ -207,6 +207,7 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "And of up to this size in memory; both are lowered to fit the least --job-memory of any server" file_bytes: Size = policy.file.bytes,
     "How many files of like size are merged at once" fan_in: Count = policy.fan_in,
     "Fewer rows than this are not summarised on their own" summary_rows: Count = policy.summary_rows,
+    "A table with fewer rows has samples only if it asks for some" sample_rows: Count = policy.sample_rows,
 });
 
 role_settings!(Broker, "Brokers", baton_broker::Config {

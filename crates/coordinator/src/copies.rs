@@ -99,13 +99,13 @@ pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(
     held
 }
 
-/// Has `files` loaded, and then commits `op` together with where they are.
+/// Has `files` loaded, and then commits `ops` together with where they are.
 pub(crate) async fn load_and_commit(
     term: &Arc<Term>,
     table: TableId,
     files: &[PartFile],
-    op: TableOp,
+    ops: Vec<TableOp>,
 ) -> Result<(), CallError> {
     let copies = futures::future::try_join_all(files.iter().map(|file| Copies::make(term, table, file))).await?;
-    term.commit(table, [op].into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
+    term.commit(table, ops.into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
 }

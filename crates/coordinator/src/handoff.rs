@@ -37,7 +37,7 @@ async fn hand_off(term: &Arc<Term>, table: TableId, partition: Partition, tail: 
         let seals = &seals[..seals.len().min(count)];
         let to = seals.last().expect("a seal is waiting").offsets.end;
         let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
-        load_and_commit(term, table, &files, TableOp::Handoff { partition, to }).await
+        load_and_commit(term, table, &files, vec![TableOp::Handoff { partition, to }]).await
     };
     // A seal with a damaged file must get to the front, which is where ingesters look for one to repair.
     let outcome = match first(SEALS_AT_ONCE).await {

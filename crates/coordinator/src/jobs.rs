@@ -268,7 +268,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     let mut jobs = term.jobs.lock();
     for (mut job, task) in starting {
         let failed_on = jobs.tables[&id].failures.get(&task.locks[0]).map(|(_, server)| *server);
-        let reads: BTreeSet<_> = job.iter().flat_map(|it| it.job.inputs()).map(|piece| piece.file.id).collect();
+        let reads: BTreeSet<_> = job.iter().flat_map(|it| it.inputs()).map(|piece| piece.file.id).collect();
         let held = bytes_held(&table, &reads);
         let vacancies = jobs.vacancies(&servers, term.config.job_slots).into_values();
         let fitness =
@@ -330,8 +330,8 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
             }
             outputs = done?.files;
         }
-        let (op, files) = task.conclude(outputs);
-        load_and_commit(&term, table, &files, op).await
+        let (ops, files) = task.conclude(outputs);
+        load_and_commit(&term, table, &files, ops).await
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {

@@ -1,10 +1,11 @@
 //! The policy for compaction and summaries, run for days of table time with jobs that only make up their files.
 
-use baton_catalog::{Catalog, Checkpoint, Draft, LogIdentity, Op, Table, TableOp};
-use baton_coordinator::upkeep::{self, Policy};
+use baton_catalog::{Catalog, Checkpoint, Draft, FilePiece, LogIdentity, Op, Sampler, Table, TableOp};
+use baton_coordinator::upkeep::{self, Policy, Task};
 use baton_types::{
-    Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Layout, Level, Millis,
-    Offset, PartFile, Partition, Summary, SummarySection, TableId, TableSpec, Value,
+    Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Keep, Layout, Level,
+    Millis, Offset, PartFile, Partition, Span, Summary, SummarySection, TableId, TableSpec, Value,
+    sample::{Ladder, Method, Need, Sampling, WeightedColumn},
     scan::Expr,
     scan::{Filter, Output, Scan},
     time::{DAY, MINUTE},
@@ -20,6 +21,7 @@ struct World {
     files: u64,
     rows: u64,
     row_bytes: u64,
+    rows_read_for_samples: u64,
     /// The kind of each task so far, whether it was paced, and where its time ends.
     tasks: Vec<(&'static str, bool, Millis)>,
 }
@@ -28,7 +30,14 @@ impl World {
     fn new() -> Self {
         let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long"}],
             "summaries": [{"aggregates": ["COUNT(*)"]}]}"#;
-        let mut world = Self { catalog: Catalog::default(), files: 0, rows: 0, row_bytes: 1, tasks: Vec::new() };
+        let mut world = Self {
+            catalog: Catalog::default(),
+            files: 0,
+            rows: 0,
+            row_bytes: 1,
+            rows_read_for_samples: 0,
+            tasks: Vec::new(),
+        };
         world.commit([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]);
         world
     }
@@ -82,6 +91,10 @@ impl World {
         self.rows += rows;
     }
 
+    fn conclude(&mut self, task: &Task, outputs: Vec<PartFile>) {
+        self.commit(task.conclude(outputs).0.into_iter().map(|op| Op::Table(TABLE, op)));
+    }
+
     fn settle(&mut self, now: Millis) {
         for _round in 0..20 {
             let table = self.table();
@@ -92,11 +105,12 @@ impl World {
             }
             for task in due {
                 self.tasks.push((task.kind, task.is_paced, task.interval.to));
-                let Some(RunJob { job, limits, spec, .. }) = task.job(&table) else {
-                    self.commit([Op::Table(TABLE, task.conclude(Vec::new()).0)]);
+                let Some(RunJob { job, limits, spec, samples, .. }) = task.job(&table) else {
+                    self.conclude(&task, Vec::new());
                     continue;
                 };
-                let outputs = match job {
+                let mut outputs = match job {
+                    Job::OnlySamples => Vec::new(),
                     Job::Compact { .. } => {
                         assert!(task.rows * self.row_bytes <= 3 * limits.bytes, "a merge of {} rows", task.rows);
                         let file_rows = limits.rows_like(task.rows, task.rows * self.row_bytes);
@@ -126,7 +140,19 @@ impl World {
                         vec![self.file(spans, Content::Summaries(sections.collect()))]
                     }
                 };
-                self.commit([Op::Table(TABLE, task.conclude(outputs).0)]);
+                for source in samples {
+                    let rows_in = |piece: &FilePiece| {
+                        let part = table.timeline.get(piece.file.id).unwrap();
+                        part.sections().first().map_or(part.rows(), |section| section.rows)
+                    };
+                    self.rows_read_for_samples += source.inputs.iter().map(rows_in).sum::<u64>();
+                    for sample in source.samples {
+                        let rows = task.rows >> sample.sample_level().unwrap();
+                        let content = Content::Rows { rows, key: None, layout: FileLayout::default() };
+                        outputs.push(self.file(task.interval.into(), content).into_section_of(sample.id()));
+                    }
+                }
+                self.conclude(&task, outputs);
             }
         }
         panic!("the work never ends");
@@ -195,6 +221,7 @@ impl World {
         let revision = self.table().physical.revision;
         self.commit([Op::Table(TABLE, TableOp::Tune { revision, choices: choices.into() })]);
         self.tasks.clear();
+        self.rows_read_for_samples = 0;
         self.settle(LATER);
     }
 
@@ -264,7 +291,9 @@ fn a_chosen_order_reaches_old_files_only_where_it_is_asked_for() {
     let mut world = World::with_history();
     let layout = Layout { sort_by: vec!["n".into()], indexes: Vec::new() };
     world.tune(Choices { layout: layout.clone(), ..Choices::default() });
-    assert_eq!(world.tasks, []);
+    // Samples follow the new order, and are sorted from their own rows.
+    assert!(world.tasks.iter().all(|(kind, ..)| ["sample", "drop sample"].contains(kind)), "{:?}", world.tasks);
+    assert!(world.rows_read_for_samples <= world.rows / 64);
     world.tune(Choices { layout, rewrite: Interval::new(START + 80 * DAY, LATER).into(), ..Choices::default() });
     assert_eq!(
         world.tasks.iter().map(|(kind, is_paced, _)| (*kind, *is_paced)).collect::<Vec<_>>(),
@@ -283,7 +312,7 @@ fn the_planner_takes_what_reads_the_fewest_rows() {
         TableOp::Tune { revision: world.table().physical.revision, choices: choices.into() },
     )]);
     // Each month gets a summary of a million rows, and each file a copy in which a value has a thousand.
-    for host in world.table().timeline.iter() {
+    for host in world.table().timeline.iter().filter(|part| !part.is_attachment()) {
         let (summary, level, rows) = match host.is_summary() {
             true => (by_other_key.id(), Some(Level::Month), 1_000_000),
             false => (copy.id(), None, host.rows()),
@@ -302,4 +331,83 @@ fn the_planner_takes_what_reads_the_fewest_rows() {
     assert_eq!(read(n_is(1), &[&by_other_key, &copy]), [Some(copy.id())]);
     assert_eq!(read(many_values, &[&by_other_key, &copy]), [Some(by_other_key.id())]);
     assert_eq!(read(Filter::TRUE, &[&copy]), [None]);
+}
+
+impl World {
+    /// Settled days with so many full files each, which end where the table's clock starts.
+    fn with_dense_history(days: i64, files_a_day: i64, change: impl FnOnce(&mut TableSpec)) -> Self {
+        let mut world = Self::new();
+        let mut spec = TableSpec { summaries: Vec::new(), ..TableSpec::clone(&world.table().spec) };
+        change(&mut spec);
+        world.commit([Op::Table(TABLE, TableOp::Update(spec.into())), Op::StartClocks(LATER)]);
+        for from in (LATER - days * DAY..LATER).step_by((DAY / files_a_day) as usize) {
+            world.hand_off(Partition(0), Interval::new(from, from + DAY / files_a_day), 8_000_000);
+        }
+        world.settle(LATER);
+        world
+    }
+
+    /// The sample that an estimate of the last so many days gets, the pieces of its plan, and their rows.
+    fn estimate(&self, days: i64, row_budget: u64) -> (Sampling, usize, u64) {
+        let (table, window) = (self.table(), Intervals::from(Interval::new(LATER - days * DAY, LATER)));
+        let answers = |it: &Summary, scan: &Scan| it.sample_level().is_some() && scan.filter.implies(&it.filter);
+        let exact = Scan::count(Filter::TRUE);
+        let sampling = Sampler::new(&table, &exact, &window, row_budget, &answers).choose(&Need::Rows).unwrap();
+        let scan = Scan::count(sampling.filter());
+        let plan = table.plan(&scan, &window, |it| answers(it, &scan));
+        let rows = plan.parts.iter().map(|it| it.summary().map_or(it.part.rows(), |section| section.rows)).sum();
+        (sampling, plan.len(), rows)
+    }
+
+    /// The raw rows that the stored samples of a level stand for together.
+    fn rows_sampled_at(&self, level: u8) -> u64 {
+        let table = self.table();
+        let is_at_level = |it: &SummarySection| table.definition_of(it.summary).unwrap().sample_level() == Some(level);
+        table.timeline.iter().filter(|part| part.sections().iter().any(is_at_level)).map(|part| part.rows()).sum()
+    }
+}
+
+fn weighted_by_n() -> Ladder {
+    Ladder { weights: vec![WeightedColumn { column: "n".into(), scale: 10.0 }], ..Ladder::default() }
+}
+
+#[test]
+fn an_estimate_costs_no_more_for_a_year_than_for_a_week_and_each_level_is_stored_once() {
+    let world = World::with_dense_history(360, 24, |_| ());
+    for days in [7, 30, 90, 360] {
+        let (sampling, pieces, rows) = world.estimate(days, 50_000_000);
+        let are_pieces_large = rows / pieces as u64 >= 100_000;
+        assert!(are_pieces_large && rows <= 50_000_000, "{days} days take {pieces} pieces, {rows} rows of {sampling}");
+    }
+    // The newest rows are too few for the sparser levels.
+    let percent_sampled = [3, 6, 9, 12, 15].map(|level| (100 * world.rows_sampled_at(level)).div_ceil(world.rows));
+    assert_eq!(percent_sampled, [0, 100, 100, 100, 100]);
+    assert!(world.rows_read_for_samples <= world.rows + world.rows / 10, "raw rows are read for samples only once");
+}
+
+#[test]
+fn dense_levels_age_first_and_the_others_stay_on_servers() {
+    let world = World::with_dense_history(120, 8, |spec| {
+        (spec.keep, spec.samples) = (Keep { local: Some(Span(8 * DAY)), ..Keep::default() }, weighted_by_n());
+    });
+    let days_sampled = [3, 6, 9].map(|level| world.rows_sampled_at(level) / (world.rows / 120));
+    assert!(matches!(days_sampled, [8, 64..=70, 120]), "{days_sampled:?}");
+    let table = world.table();
+    assert!(table.timeline.iter().filter(|part| part.is_attachment()).all(|part| !table.is_cold(&part.file)));
+    // The budget would allow the densest level for all of these, but that would read cold rows.
+    assert_eq!([20, 120].map(|days| world.estimate(days, 500_000_000).0.level), [6, 9]);
+}
+
+#[test]
+fn the_old_samples_serve_until_those_with_new_weights_are_built() {
+    let mut world = World::with_dense_history(60, 8, |_| ());
+    let (revision, choices) =
+        (world.table().physical.revision, Choices { samples: weighted_by_n(), ..Choices::default() });
+    world.commit([Op::Table(TABLE, TableOp::Tune { revision, choices: choices.into() })]);
+    let (sampling, _, rows) = world.estimate(60, 10_000_000);
+    assert!(sampling.method == Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
+    world.settle(LATER);
+    let (sampling, _, rows) = world.estimate(60, 10_000_000);
+    assert!(sampling.method != Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
+    assert_eq!(world.rows_sampled_at(9), world.rows);
 }

@@ -40,7 +40,7 @@ struct Selected {
 }
 
 /// The rows to be written, numbered through the inputs.
-struct Selection {
+pub(crate) struct Selection {
     inputs: Vec<Selected>,
     /// From the inputs' first time to their last.
     hull: Interval,
@@ -68,12 +68,20 @@ impl Server {
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
             let selection = self.step(run, selecting, move || Selection::of(&inputs)).await?.0.map_err(failed)?;
-            files.extend(self.write_slices(run, Arc::new(selection), cut).await?);
+            files.extend(self.write_slices(run, spec, Arc::new(selection), cut, |_| ()).await?);
         }
         Ok(files)
     }
 
-    async fn write_slices(&self, run: &Run, selection: Arc<Selection>, cut: Cut) -> Result<Vec<PartFile>, CallError> {
+    /// Stores the selected rows in the layout of `spec`, and shows each file to `written`.
+    pub(crate) async fn write_slices(
+        &self,
+        run: &Run,
+        spec: &Arc<TableSpec>,
+        selection: Arc<Selection>,
+        cut: Cut,
+        mut written: impl FnMut(&Segment),
+    ) -> Result<Vec<PartFile>, CallError> {
         let all = 0..selection.inputs.iter().map(|input| input.count).sum();
         if all.is_empty() {
             return Ok(Vec::new());
@@ -88,9 +96,12 @@ impl Server {
             let guess = selection.expected(&slice).writing_memory().max(LEAST_SLICE_BYTES);
             let memory = if outgrew_guess { run.memory } else { guess.min(run.memory) };
             let (selected, rows) = (selection.clone(), slice.clone());
-            let (spec, limits, split) = (run.spec.clone(), run.limits, split.clone());
+            let (spec, limits, split) = (spec.clone(), run.limits, split.clone());
             match self.step(run, memory, move || selected.write(&spec, rows, limits, split, memory)).await? {
-                (Ok(segments), _until_stored) => files.extend(self.store(run.read_at, segments).await?),
+                (Ok(segments), _until_stored) => {
+                    segments.iter().for_each(&mut written);
+                    files.extend(self.store(run.read_at, segments).await?);
+                }
                 (Err(Error::TooLarge), _) if memory < run.memory => {
                     outgrew_guess = true;
                     slices.push(slice);
@@ -111,7 +122,7 @@ fn cut_evenly(rows: Range<u64>, count: u64) -> impl DoubleEndedIterator<Item = R
 }
 
 impl Selection {
-    fn of(inputs: &[Input]) -> Result<Self, ScanError> {
+    pub(crate) fn of(inputs: &[Input]) -> Result<Self, ScanError> {
         let mut selection = Self { inputs: Vec::new(), hull: Interval::new(Millis::MAX, Millis::MIN) };
         for input in inputs {
             let view = private(input);

@@ -29,7 +29,7 @@ pub fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
 }
 
-fn largest_bytes<'a>(inputs: impl IntoIterator<Item = &'a Input>) -> u64 {
+pub(crate) fn largest_bytes<'a>(inputs: impl IntoIterator<Item = &'a Input>) -> u64 {
     inputs.into_iter().map(|input| input.segment.decoded_bytes()).max().unwrap_or(0)
 }
 
@@ -59,11 +59,12 @@ pub struct Run {
 
 impl Server {
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
-        let RunJob { limits, memory_bytes, read_at, spec, job } = request;
-        let opened = self.open_for_job(job.inputs()).await?;
+        let opened = self.open_for_job(request.inputs()).await?;
+        let RunJob { limits, memory_bytes, read_at, spec, job, samples } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let run = Run { read_at, spec, opened, limits: limits.within(memory), memory, cpu: Mutex::default() };
-        let outputs = match &job {
+        let mut outputs = match &job {
+            Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
             Job::Summarise { sections, spans } => {
                 let summarised = self.summarise(&run, sections, spans.clone());
@@ -74,6 +75,10 @@ impl Server {
                 self.repack(&run, sections, spans.clone()).and_then(|segment| self.store(read_at, vec![segment])).await
             }
         };
+        for source in &samples {
+            let Ok(files) = outputs else { break };
+            outputs = self.write_samples(&run, source).await.map(|sampled| [files, sampled].concat());
+        }
         // A file that changed under the job can have caused any result, and any error.
         for (file, source) in &run.opened.files {
             if !self.is_intact(source) || outputs.is_err() && self.is_damaged(source).await {

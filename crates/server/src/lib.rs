@@ -10,6 +10,7 @@ mod job;
 mod ranges;
 mod read_through;
 mod recheck;
+mod sample;
 mod scrub;
 mod shelf;
 mod source;

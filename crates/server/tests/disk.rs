@@ -209,7 +209,7 @@ impl Rig {
 
     async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<PartFile>, CallError> {
         let limits = FileLimits { rows: u64::MAX, bytes: u64::MAX };
-        self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job })
+        self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job, samples: Vec::new() })
             .await
             .map(|done| done.files)
     }

@@ -35,7 +35,7 @@ pub fn nodes_killed_by_a_deadly_scan(seed: u64) -> u64 {
                 sleep(ms(10)).await;
             }
             cluster.network.make_scans_deadly();
-            ask(cluster.clone(), Shape::Totals, Interval::ALL, QueryOptions::new(QueryId(0))).await;
+            ask(cluster.clone(), Shape::Totals, None, Interval::ALL, QueryOptions::new(QueryId(0))).await;
             stop.cancel();
         };
         tokio::join!(biased; deadly, events::produce(cluster, &stop));

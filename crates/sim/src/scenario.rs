@@ -70,10 +70,15 @@ pub struct Scenario {
     pub cold_rows: bool,
     /// The table has `keep.raw`, and one summary that it never drops.
     pub rolls_up: bool,
+    /// The table keeps samples, however few rows it has, and most queries read one.
+    pub samples: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
 pub const FIRST_ROLL_UP_SEED: u64 = 1_000_000;
+
+/// From this seed on, tables keep samples. Every third of them rolls up its raw rows.
+pub const FIRST_SAMPLE_SEED: u64 = 2_000_000;
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
@@ -131,6 +136,7 @@ impl Scenario {
             garbage_grace: dice.duration(2_000, 6_000),
             cold_rows: false,
             rolls_up: false,
+            samples: false,
         }
     }
 
@@ -191,6 +197,9 @@ impl Scenario {
         config.policy.file.rows = dice.spread(100, 2_000);
         config.policy.fan_in = dice.one_of([3, 4, 10]);
         config.policy.summary_rows = dice.spread(30, 300);
+        if self.samples {
+            config.policy.sample_rows = 1;
+        }
         config
     }
 

@@ -1,4 +1,4 @@
-use baton_sim::{FIRST_ROLL_UP_SEED, run, run_all};
+use baton_sim::{FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, run, run_all};
 use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
@@ -50,6 +50,14 @@ const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
     "queries whose rows were gone",
 ];
 
+const SAMPLE_SEEDS: u64 = 200;
+
+const MUST_HAPPEN_TO_SAMPLES: [&str; 3] = [
+    "answers from a sample that the broker chose",
+    "answers that used a sample of raw files",
+    "answers that used a sample of summaries",
+];
+
 #[test]
 fn the_promises_hold_for_a_thousand_seeds() {
     assert_promises_hold(0..SEEDS, &MUST_HAPPEN, 21);
@@ -58,6 +66,11 @@ fn the_promises_hold_for_a_thousand_seeds() {
 #[test]
 fn the_promises_hold_when_raw_rows_are_rolled_up() {
     assert_promises_hold(FIRST_ROLL_UP_SEED..FIRST_ROLL_UP_SEED + ROLL_UP_SEEDS, &MUST_HAPPEN_IN_CLOSED_DAYS, 4);
+}
+
+#[test]
+fn estimates_read_exactly_the_rows_of_their_samples() {
+    assert_promises_hold(FIRST_SAMPLE_SEED..FIRST_SAMPLE_SEED + SAMPLE_SEEDS, &MUST_HAPPEN_TO_SAMPLES, 4);
 }
 
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {

@@ -155,6 +155,7 @@ impl Pricing<'_> {
                 };
                 (levels.bytes(summary, workload.eras, self.statistics), self.effects(effect))
             }
+            SummaryShape::Sample { .. } => return None,
             SummaryShape::Copy { columns, sort_by } => {
                 let layout = Layout { sort_by: sort_by.clone(), indexes: Vec::new() };
                 let share = self.statistics.groups(&summary.filter, &[]).map(|sizes| sizes.selectivity());

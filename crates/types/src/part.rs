@@ -53,6 +53,14 @@ pub struct PartFile {
 impl PartFile {
     pub const MAX_SPANS: usize = 16;
 
+    /// What the catalog is told of a file in the format of raw rows that holds a second copy or a sample.
+    pub fn into_section_of(self, summary: SummaryId) -> Self {
+        let Content::Rows { rows, layout, .. } = &self.content else { return self };
+        let rows_per_value = layout.rows_per_value.first().copied().unwrap_or(*rows as u32);
+        let section = SummarySection { summary, level: None, rows: *rows, bytes: self.file.bytes, rows_per_value };
+        Self { content: Content::Summaries([section].into()), ..self }
+    }
+
     /// Its raw rows; none for summaries.
     pub fn rows(&self) -> u64 {
         match self.content {
@@ -138,7 +146,7 @@ pub struct KeyRange {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SummarySection {
     pub summary: SummaryId,
-    /// Its `__time` column holds the start of each row's bucket. `None` in a second copy, whose rows keep their times.
+    /// Its `__time` column holds the start of each row's bucket. `None` in a second copy or a sample, whose rows keep their times.
     pub level: Option<Level>,
     pub rows: u64,
     pub bytes: u64,

@@ -439,6 +439,23 @@ pub struct RunJob {
     pub read_at: Version,
     pub spec: Arc<TableSpec>,
     pub job: Job,
+    /// It writes these too. Their files follow those of `job`.
+    pub samples: Vec<SampleSource>,
+}
+
+impl RunJob {
+    pub fn inputs(&self) -> Vec<&FilePiece> {
+        self.job.inputs().into_iter().chain(self.samples.iter().flat_map(|source| &source.inputs)).collect()
+    }
+}
+
+/// Where the rows for some samples come from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SampleSource {
+    /// Each holds all the rows of the next.
+    pub samples: Vec<Arc<Summary>>,
+    /// They hold all the rows of the first sample.
+    pub inputs: Vec<FilePiece>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -452,11 +469,14 @@ pub enum Job {
     /// Writes a leaf with all these summaries, whether or not they pay, or fails. It writes none if they have no rows.
     /// The rows of `stay_raw` are rewritten as in a compaction.
     RollUp { summaries: Vec<LeafSource>, spans: Intervals, stay_raw: Vec<FilePiece> },
+    /// Writes nothing but [`RunJob::samples`].
+    OnlySamples,
 }
 
 impl Job {
-    pub fn inputs(&self) -> Vec<&FilePiece> {
+    fn inputs(&self) -> Vec<&FilePiece> {
         match self {
+            Self::OnlySamples => Vec::new(),
             Self::Compact { inputs, .. } | Self::Repack { sections: inputs, .. } => inputs.iter().collect(),
             Self::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
             Self::RollUp { summaries, stay_raw, .. } => {

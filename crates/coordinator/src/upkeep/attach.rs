@@ -1,13 +1,13 @@
 //! Brings a part's files in line with the summaries that its table has now, without recomputing those that it has.
 //!
-//! A new summary or second copy goes into a file of its own, which is attached to the part. A dropped one is cut out of
+//! A new summary, second copy or sample goes into a file of its own, which is attached to the part. A dropped one is cut out of
 //! its file by copying the other sections.
 
-use super::{Task, View, Work, summarise::is_stale};
+use super::{Task, View, Work, sample, summarise::is_stale};
 use baton_catalog::{FilePiece, Part, Table};
 use baton_types::{
-    Content, FileId, Hidden, Interval, Intervals, PartFile, Summary, SummaryId, SummarySection, SummaryShape, TIME,
-    TableSpec, scan::Filter,
+    FileId, Hidden, Interval, Intervals, Summary, SummaryId, SummarySection, SummaryShape, TIME, TableSpec,
+    scan::Filter,
 };
 
 /// A part's small attachments are repacked into one when it has more than this many.
@@ -17,7 +17,8 @@ const MOST_ATTACHMENTS: usize = 4;
 pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task> {
     let View { table, policy, .. } = *view;
     let task = |kind, work| Task { is_paced: true, ..view.task(kind, &[host], work) };
-    let is_dropped = |section: &SummarySection| table.physical.summary(section.summary).is_none();
+    let is_dropped =
+        |section: &SummarySection| table.physical.summaries_and_samples().all(|it| it.id != section.summary);
     let is_masked = |part: &Part| table.masks.iter().any(|mask| mask.over(part).is_some());
     let attachments: Vec<_> = table.timeline.attachments(host.id()).collect();
 
@@ -25,6 +26,9 @@ pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task>
     let is_useless = |part: &Part| part.sections().iter().all(is_dropped) || is_masked(part) && !is_masked(host);
     if let Some(useless) = attachments.iter().find(|part| is_useless(part)) {
         return Some(view.task("drop summary", &[host], Work::Dissolve(useless.id())));
+    }
+    if let Some(superfluous) = attachments.iter().find(|part| sample::is_superfluous(view, host, part)) {
+        return Some(view.task("drop sample", &[host], Work::Dissolve(superfluous.id())));
     }
     if is_masked(host) {
         return None;
@@ -35,8 +39,11 @@ pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task>
 
     let mut missing = table.physical.summaries.iter().filter(|summary| !table.has_tried(host, summary.id));
     if !host.is_summary() {
-        let copy = missing.find(|summary| summary.definition.is_copy())?;
-        return (!may_be_merged && host.rows() >= policy.summary_rows).then(|| task("copy", Work::Copy(copy.id)));
+        if may_be_merged {
+            return None;
+        }
+        let copy = missing.find(|summary| summary.definition.is_copy() && host.rows() >= policy.summary_rows);
+        return copy.map(|copy| task("copy", Work::Copy(copy.id))).or_else(|| sample::due(view, host));
     }
     // Children first, since a parent is cheap to build from theirs.
     let is_ready = |id: &SummaryId| {
@@ -47,8 +54,12 @@ pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task>
     if !ready.is_empty() {
         return Some(task("add summary", Work::Attach(ready)));
     }
+    if let Some(task) = sample::due(view, host) {
+        return Some(task);
+    }
     let small_bytes = policy.file.bytes / 2 / (MOST_ATTACHMENTS as u64 + 1);
-    let small = attachments.iter().filter(|part| part.file.decoded_bytes <= small_bytes);
+    let small =
+        attachments.iter().filter(|part| part.file.decoded_bytes <= small_bytes && !sample::is_sample(table, part));
     let small: Vec<_> = small.map(|part| part.id()).take(MOST_ATTACHMENTS + 1).collect();
     (small.len() > MOST_ATTACHMENTS).then(|| task("repack", Work::Repack(small)))
 }
@@ -80,13 +91,4 @@ pub(super) fn copy_as_compaction(table: &Table, host: &Part, copy: &Summary) -> 
         input.hidden.push(Hidden { interval: Interval::ALL, below: None, filter });
     }
     (spec, input.into_iter().collect())
-}
-
-/// What the catalog is told of such a compaction's output. A copy that does not fit one file is not kept.
-pub(super) fn as_copy(summary: SummaryId, outputs: Vec<PartFile>) -> Option<PartFile> {
-    let [file] = <[PartFile; 1]>::try_from(outputs).ok()?;
-    let Content::Rows { rows, layout, .. } = &file.content else { return None };
-    let rows_per_value = layout.rows_per_value.first().copied().unwrap_or(*rows as u32);
-    let section = SummarySection { summary, level: None, rows: *rows, bytes: file.file.bytes, rows_per_value };
-    Some(PartFile { content: Content::Summaries([section].into()), ..file })
 }

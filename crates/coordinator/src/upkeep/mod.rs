@@ -8,6 +8,7 @@ mod compact;
 mod erase;
 mod home;
 mod roll_up;
+mod sample;
 mod summarise;
 
 use crate::members::{Member, Standing};
@@ -27,12 +28,14 @@ pub struct Policy {
     pub fan_in: usize,
     /// Fewer rows than this are quick to read raw, and are not summarised on their own.
     pub summary_rows: u64,
+    /// A table with fewer rows has samples only if its table file or tuning asks for some.
+    pub sample_rows: u64,
 }
 
 impl Default for Policy {
     fn default() -> Self {
         let file = FileLimits { rows: 8_000_000, bytes: 512 << 20 };
-        Self { compaction: true, file, fan_in: 10, summary_rows: 200_000 }
+        Self { compaction: true, file, fan_in: 10, summary_rows: 200_000, sample_rows: 4_000_000 }
     }
 }
 
@@ -69,6 +72,10 @@ pub struct Task {
     read_at: Version,
     limits: FileLimits,
     work: Work,
+    /// The samples that it attaches to the summary that it makes, or else to the part that it locks.
+    samples: Vec<SummaryId>,
+    /// The attachments that those samples replace.
+    replaced_samples: Vec<(SummaryId, FileId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,9 +91,10 @@ enum Work {
     RollUp {
         days: Interval,
     },
-    /// These four are about the files of the one part that is locked.
+    /// These five are about the files of the one part that is locked.
     Attach(Vec<SummaryId>),
     Copy(SummaryId),
+    Sample,
     Repack(Vec<FileId>),
     Dissolve(FileId),
 }
@@ -113,6 +121,8 @@ impl View<'_> {
             read_at: self.version,
             limits: self.policy.file,
             work,
+            samples: Vec::new(),
+            replaced_samples: Vec::new(),
         }
     }
 }
@@ -203,15 +213,28 @@ impl Task {
             }
             Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
             &Work::RollUp { days } => roll_up::job(table, &parts, days),
+            Work::Sample => Job::OnlySamples,
             Work::Dissolve(_) => return None,
         };
-        Some(RunJob { limits, memory_bytes: u64::MAX, read_at: self.read_at, spec, job })
+        let samples = sample::sources(table, &self.samples, &parts);
+        Some(RunJob { limits, memory_bytes: u64::MAX, read_at: self.read_at, spec, job, samples })
     }
 
     /// What to commit once the job has written `outputs`, and the files that servers must load first.
-    pub fn conclude(&self, mut outputs: Vec<PartFile>) -> (TableOp, Vec<PartFile>) {
+    pub fn conclude(&self, mut outputs: Vec<PartFile>) -> (Vec<TableOp>, Vec<PartFile>) {
+        let built = sample::take_files(&self.samples, &mut outputs);
+        let host = outputs.first().map_or(self.locks[0], |summary| summary.file.id);
+        let mut ops = Vec::from_iter(self.main_op(&mut outputs));
+        ops.extend(sample::attach(self.read_at, host, &built, &self.replaced_samples));
+        outputs.extend(built.into_iter().filter_map(|(_, file)| file));
+        (ops, outputs)
+    }
+
+    /// What to commit for all but the samples. It takes out of `outputs` the files that are not to be kept.
+    fn main_op(&self, outputs: &mut Vec<PartFile>) -> Option<TableOp> {
         let (read_at, inputs, host) = (self.read_at, self.locks.clone(), self.locks[0]);
-        let op = match (self.work.clone(), outputs.first().cloned()) {
+        Some(match (self.work.clone(), outputs.first().cloned()) {
+            (Work::Sample, _) => return None,
             (Work::Compact { cut }, _) => {
                 TableOp::Compact { read_at, inputs, outputs: outputs.clone(), shards: cut == Cut::Key }
             }
@@ -223,7 +246,9 @@ impl Task {
                 TableOp::Attach { read_at, host, tried, file: outputs.first().cloned() }
             }
             (Work::Copy(id), _) => {
-                outputs = attach::as_copy(id, outputs).into_iter().collect();
+                // A copy that does not fit one file is not kept.
+                let whole = <[PartFile; 1]>::try_from(std::mem::take(outputs));
+                outputs.extend(whole.map(|[file]| file.into_section_of(id)));
                 TableOp::Attach { read_at, host, tried: vec![id], file: outputs.first().cloned() }
             }
             (Work::Repack(inputs), Some(file)) => TableOp::Repack { inputs, file },
@@ -233,8 +258,7 @@ impl Task {
             (Work::Summarise { .. } | Work::Repack(_), None) => {
                 TableOp::Compact { read_at, inputs: Vec::new(), outputs: Vec::new(), shards: false }
             }
-        };
-        (op, outputs)
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! When summaries are built, merged and brought up to date, and what they are built from.
 
-use super::{Task, View, Work, erase, home::Home, is_seal, runs, tier};
+use super::{Task, View, Work, erase, home::Home, is_seal, runs, sample, tier};
 use baton_catalog::{KeptSummary, Part, PlannedPart, Table};
 use baton_types::{
     FileId, Interval, Intervals, Level, Millis, SummaryId,
@@ -28,7 +28,10 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
         // A summary that the parts do not have yet is attached later, at the pace of such work.
         let is_known = |id: &SummaryId| parts.iter().all(|part| !part.is_summary() || table.has_tried(part, *id));
         let summaries = grouped().map(|summary| summary.id).filter(is_known).collect();
-        view.task(kind, parts, Work::Summarise { summaries, absorbs })
+        let samples = sample::of_new_summary(view, parts);
+        // An absorbed summary's attachments go with it.
+        let replaced_samples = if absorb { Vec::new() } else { sample::held_by_any(table, &samples, parts) };
+        Task { samples, replaced_samples, ..view.task(kind, parts, Work::Summarise { summaries, absorbs }) }
     };
     let (summaries, mut raw): (Vec<&Part>, Vec<&Part>) = siblings.iter().partition(|part| part.is_summary());
     let (stale, fresh): (Vec<&Part>, Vec<&Part>) = summaries.iter().partition(|part| is_stale(table, part));
@@ -38,7 +41,9 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
     let renew = |part| Task { is_deferred: erase::may_wait(view, part), ..task("renew summary", &[part], true) };
     let mut tasks: Vec<_> = ready.map(renew).collect();
-    if settling && !home.is_open() || matches!(home, Home::Under(_)) || grouped().next().is_none() {
+    // Samples are attached to summaries, so a table that has only samples gets summaries without any section.
+    let needs_parents = grouped().next().is_some() || sample::are_built(view);
+    if settling && !home.is_open() || matches!(home, Home::Under(_)) || !needs_parents {
         return tasks;
     }
 
@@ -62,9 +67,9 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     });
     for run in merged.chunks(64).filter(|run| run.len() > 1) {
         // Summaries that fill over half a file together stay as they are, under a parent with coarser levels only.
-        let bytes: u64 =
-            run.iter().flat_map(|part| table.timeline.with_attachments(part)).map(|it| it.file.decoded_bytes).sum();
-        tasks.push(task("merge summaries", run, bytes <= policy.file.bytes / 2));
+        let files = run.iter().flat_map(|part| table.timeline.with_attachments(part));
+        let bytes: u64 = files.filter(|it| !sample::is_sample(table, it)).map(|it| it.file.decoded_bytes).sum();
+        tasks.push(task("merge summaries", run, bytes <= policy.file.bytes / 2 && sample::can_be_absorbed(view, run)));
     }
     tasks
 }

@@ -78,6 +78,7 @@ pub fn answers(summary: &Summary, scan: &Scan) -> bool {
             scan.for_each_input(&mut |input| has_columns &= input.as_column().is_none_or(is_kept));
             has_columns && scan.filter.implies(&summary.filter)
         }
+        SummaryShape::Sample { .. } => scan.filter.implies(&summary.filter),
         SummaryShape::Groups { keys, .. } => {
             // Every query is compared with every summary. Most lack a column of its filter, which is cheap to see.
             scan.filter.for_each_input(&mut |input| {

@@ -12,10 +12,11 @@ pub use ledger::Ledger;
 use crate::clients::{
     events::Row,
     queries::{Lines, Shape},
+    samples::Sample,
 };
 use baton_broker::QueryOptions;
 use baton_catalog::Op;
-use baton_types::{Interval, Intervals, Offset, Partition, QueryError, Version};
+use baton_types::{Interval, Intervals, Offset, Partition, QueryError, Version, sample::Sampling};
 use std::{collections::BTreeMap, time::Duration};
 
 #[derive(Clone, Debug)]
@@ -66,6 +67,7 @@ pub struct Logged {
 
 pub struct Asked {
     pub shape: Shape,
+    pub sample: Option<Sample>,
     pub window: Interval,
     pub options: QueryOptions,
     pub at: Duration,
@@ -80,6 +82,8 @@ pub struct Answered {
     pub version: Version,
     pub offsets: Vec<Offset>,
     pub missing: Intervals,
+    /// The sample that it read in place of all rows.
+    pub sampling: Option<Sampling>,
     pub lines: Lines,
     pub explained: Vec<String>,
 }

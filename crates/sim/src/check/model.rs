@@ -3,9 +3,9 @@
 //! It knows nothing of files, seals, handoffs, compaction or summaries.
 
 use super::{History, Logged};
-use crate::clients::{TABLE_ID, events::Row, queries::key_is};
+use crate::clients::{TABLE, TABLE_ID, events::Row, queries::key_is};
 use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, Op, TableOp};
-use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version};
+use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::Drawer};
 use std::collections::BTreeMap;
 
 const NEVER: Version = Version(u64::MAX);
@@ -103,7 +103,9 @@ impl Model {
                 for index in read_by(checkpoint, log, has_diverged, in_log(new.start)..in_log(new.end)) {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
                     let logged = &log[index];
-                    let row = logged.row.map(|row| Row { extra: row.extra.filter(|_| self.has_extra), ..row });
+                    let offset = logged.offset.0.saturating_add_signed(shift);
+                    let draw = Drawer::of_partition(TABLE, checkpoint.partition).draw(offset);
+                    let row = logged.row.map(|row| Row { extra: row.extra.filter(|_| self.has_extra), draw, ..row });
                     self.rejected += u64::from(row.is_none());
                     let accepted = row.filter(|row| row.time >= checkpoint.accepted_from.min(self.accepted_from));
                     self.too_old += u64::from(row.is_some() && accepted.is_none());

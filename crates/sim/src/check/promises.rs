@@ -1,7 +1,7 @@
 //! Holds the history against the promises. Promise 4 needs a node to be lost, and is in `settling`.
 
 use super::{Answered, Asked, History, Violation, ensure, model::Model};
-use crate::{cluster::Cluster, world::ms};
+use crate::{clients::samples::keeps, cluster::Cluster, world::ms};
 use baton_catalog::{Commit, Op, TableOp};
 use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError};
 use std::{collections::BTreeMap, time::Duration};
@@ -12,6 +12,7 @@ const FRESH: &str = "promise 3: events become visible";
 const HONEST: &str = "promise 5: never silently incomplete";
 const FORWARDS: &str = "promise 6: answers never go backwards";
 const ACCOUNTED: &str = "promise 7: every record is stored or counted";
+const SAMPLED: &str = "promise 9: an estimate reads exactly the rows of its sample";
 const OUTLIVES: &str = "summaries outlive the raw rows";
 const AVAILABLE: &str = "answers are complete when there is no excuse";
 const REQUESTS: &str = "a request is carried out at most once, and surely if acknowledged";
@@ -28,8 +29,11 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     let model = Model::new(&history, &commits);
     for asked in &history.queries {
         let in_context = |Violation { checker, what }| {
-            let Asked { shape, window, options, at, .. } = asked;
-            Violation { checker, what: format!("{what}\n  asked at {at:?}: {shape:?} of {window}, {options:?}") }
+            let Asked { shape, sample, window, options, at, .. } = asked;
+            Violation {
+                checker,
+                what: format!("{what}\n  asked at {at:?}: {shape:?} of {window}, {sample:?}, {options:?}"),
+            }
         };
         let checks = || {
             is_honest(&model, asked)?;
@@ -65,9 +69,9 @@ fn rolled_up(model: &Model, window: Interval) -> Intervals {
 }
 
 /// The time for which a query may be told that its rows are gone.
-fn may_be_gone(model: &Model, Asked { shape, window, options, .. }: &Asked) -> Intervals {
+fn may_be_gone(model: &Model, Asked { shape, sample, window, options, .. }: &Asked) -> Intervals {
     let rolled_up = rolled_up(model, *window);
-    if !(options.summaries && shape.outlives_raw_rows()) {
+    if !(options.summaries && shape.outlives_raw_rows()) || sample.is_some() {
         return rolled_up;
     }
     let cut_hours = Intervals::all().subtract(&(*window).into()).widen(&Level::Hour.grain());
@@ -106,13 +110,14 @@ fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Resul
 
 /// One comparison keeps three promises. What differs says which is broken.
 fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
-    let Answered { version, offsets, missing, lines, explained } = answered;
+    let Answered { version, offsets, missing, sampling, lines, explained } = answered;
     for (partition, offset) in (0..).map(Partition).zip(offsets) {
         let saved = model.saved(partition, *version);
         ensure!(*offset == saved, EXACTLY_ONCE, "it claims offset {offset} of partition {partition}, not {saved}");
     }
     let wanted = Intervals::from(asked.window).subtract(missing);
-    let expected = asked.shape.expected(model.rows_at(*version).filter(|row| wanted.contains(row.time)));
+    let rows = model.rows_at(*version).filter(|row| wanted.contains(row.time));
+    let expected = asked.shape.expected(rows.filter(|row| sampling.iter().all(|sampling| keeps(sampling, row))));
     if *lines == expected {
         return Ok(());
     }
@@ -122,6 +127,8 @@ fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Resu
     let replaced = model.replaced.iter().any(|(since, interval)| since <= version && wanted.overlaps(*interval));
     let checker = if !missing.is_empty() {
         HONEST
+    } else if sampling.is_some() {
+        SAMPLED
     } else if replaced {
         ONE_VERSION
     } else {

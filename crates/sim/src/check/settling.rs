@@ -117,7 +117,7 @@ pub async fn lose_a_node(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     let options = QueryOptions { cache: false, ..QueryOptions::new(QueryId(0)) };
     let raw_time = Interval::new(cluster.table().closing.end(), Interval::ALL.to);
     for (shape, window) in [(Shape::EveryRow, raw_time), (Shape::ByKey, Interval::ALL)] {
-        ask(cluster.clone(), shape, window, options).await;
+        ask(cluster.clone(), shape, None, window, options).await;
         let error = cluster.history.lock().queries.last().and_then(|asked| asked.outcome.as_ref().err().cloned());
         ensure!(error.is_none(), TWO_COPIES, "without {}: {error:?}", victim.name);
     }

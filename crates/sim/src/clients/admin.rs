@@ -4,13 +4,15 @@ use super::{
     TABLE, TABLE_ID,
     events::{HAUNT_LENGTH, HAUNTS, KEYS},
     queries::key_is,
+    samples::any_ladder,
 };
 use crate::{cluster::Cluster, scenario::Change, world::ms};
 use baton_catalog::{FilePiece, Op, Role, TableOp};
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
-    Column, ColumnType, DeclaredSummary, EnvExt, Interval, Level, LoadId, Millis, Offset, Span, TableSpec,
+    Column, ColumnType, DeclaredSummary, EnvExt, FileId, Interval, Level, LoadId, Millis, Offset, Span, TableSpec,
+    sample::Drawer,
     scan::Filter,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -40,6 +42,9 @@ pub async fn create_table(cluster: &Cluster) {
         spec["keep"]["raw"] = json!(dice.one_of(["1s", "1d"]));
         spec["retention"] = json!(dice.one_of([None, Some("100d")]));
         spec["summaries"] = json!([summary(&["key", "origin"], "value")]);
+    }
+    if scenario.samples && dice.chance(0.6) {
+        spec["samples"] = json!(any_ladder(dice));
     }
     let spec = Arc::new(TableSpec::from_json(&spec.to_string()).expect("the table is valid"));
     while cluster.ledger.catalog().tables.is_empty() {
@@ -197,6 +202,7 @@ impl Cluster {
         });
         self.alter(TableOp::BeginLoad { load, replace: replaces.then_some(interval) }).await?;
         let files = dice.below(3) + u64::from(!replaces);
+        let mut staged = Vec::new();
         for _ in 0..files {
             sleep(dice.duration(10, 3_000)).await;
             let mut file = Rows::new(&spec);
@@ -206,10 +212,26 @@ impl Cluster {
                 file.push_json(&row.json(), Offset::default()).expect("the row is valid");
                 self.history.lock().loads[load.0 as usize - 1].push(row);
             }
-            let bytes = file.write(&Split::default()).expect("the rows are valid")[0].bytes().clone();
+            let segment = file.write(&Split::default()).expect("the rows are valid").remove(0);
+            let bytes = segment.bytes().clone();
             self.on_broker(|broker| async move { broker.stage(TABLE_ID, load, bytes, None).await.ok() }).await??;
+            if self.scenario.samples {
+                let id = *self.table().loads.get(&load)?.files.keys().find(|id| !staged.contains(*id))?;
+                staged.push(id);
+                self.note_draws(load, id, &segment);
+            }
         }
         self.alter(if dice.chance(0.1) { TableOp::AbortLoad(load) } else { TableOp::FinishLoad { load, files } }).await
+    }
+
+    /// Gives the rows of a file that was staged the draws that follow from their positions in it.
+    fn note_draws(&self, load: LoadId, id: FileId, uploaded: &Segment) {
+        let (section, drawer) = (&uploaded.sections()[0], Drawer::of_upload(load, id.nonce.into()));
+        let values = section.column("value").ok().flatten().expect("every row has a value");
+        for row in self.history.lock().loads[load.0 as usize - 1].iter_mut().rev().take(section.rows()) {
+            let position = (0..section.rows()).position(|it| values.get(it) == Some(row.value));
+            row.draw = drawer.draw(position.expect("the row is in the file") as u64);
+        }
     }
 
     async fn compact(&self) -> Option<()> {

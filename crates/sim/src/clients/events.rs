@@ -26,11 +26,13 @@ pub struct Row {
     pub value: i64,
     /// For a column that the table gains later.
     pub extra: Option<i64>,
+    /// It is known only once the row has an offset, or a place in a loaded file.
+    pub draw: i64,
 }
 
 impl Row {
     pub fn json(&self) -> Bytes {
-        let Self { time, origin, key, value, extra } = self;
+        let Self { time, origin, key, value, extra, .. } = self;
         let extra = extra.map_or("null".into(), |extra| extra.to_string());
         format!(r#"{{"__time":{time},"origin":{origin},"key":"{key}","value":{value},"extra":{extra}}}"#).into()
     }
@@ -39,7 +41,14 @@ impl Row {
 impl Cluster {
     pub fn row(&self, time: Millis, origin: i64) -> Row {
         let (dice, random) = (&self.world.dice, || self.world.dice.below(1 << 40) as i64);
-        Row { time, origin, key: dice.below(KEYS) as i64, value: random(), extra: dice.chance(0.8).then(random) }
+        Row {
+            time,
+            origin,
+            key: dice.below(KEYS) as i64,
+            value: random(),
+            extra: dice.chance(0.8).then(random),
+            draw: 0,
+        }
     }
 
     /// A record, and its row unless it is to be rejected.

@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod events;
 pub mod queries;
+pub mod samples;
 pub mod tuning;
 
 use crate::cluster::Cluster;
@@ -10,7 +11,7 @@ use baton_catalog::Table;
 use baton_types::TableId;
 use std::sync::Arc;
 
-const TABLE: &str = "events";
+pub const TABLE: &str = "events";
 pub const TABLE_ID: TableId = TableId(1);
 
 impl Cluster {

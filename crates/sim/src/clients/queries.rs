@@ -3,6 +3,7 @@
 use super::{
     TABLE, TABLE_ID,
     events::{HAUNT_LENGTH, HAUNTS, Row},
+    samples::{Sample, any_sample},
 };
 use crate::{
     check::{Answered, Asked},
@@ -14,6 +15,7 @@ use baton_broker::{Answer, Broker, Lease, QueryOptions};
 use baton_catalog::{Op, QueryOp, QueryOwner};
 use baton_types::{
     Column, ColumnType, Grain, Interval, Intervals, Millis, QueryError, QueryId, Snapshot, TIME, TableScan, Value,
+    sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -204,32 +206,49 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
         let (shape, window) =
             (if dice.chance(0.04) { Shape::EveryRow } else { *dice.pick(&shapes) }, Window::draw(world));
         let (cache, summaries) = (dice.chance(0.5), dice.chance(0.7));
+        let physical = cluster.table().physical.clone();
+        let is_sampled = cluster.scenario.samples && dice.chance(0.7);
+        let sample = is_sampled.then(|| any_sample(dice, &physical.spec, &physical.ladder));
         // As a dashboard does, which is what uses the cache.
         for _ in 0..if cache { dice.spread(1, 10) } else { 1 } {
             sleep(dice.duration(4, 1_500)).await;
             let (timeout, allow_partial) = (ms(dice.one_of([2_000, 10_000])), dice.chance(0.5));
             let options =
                 QueryOptions { timeout, allow_partial, cache, summaries, ..QueryOptions::new(QueryId(dice.word())) };
-            world.start(ask(cluster.clone(), shape, window.at(world.now()), options));
+            world.start(ask(cluster.clone(), shape, sample.clone(), window.at(world.now()), options));
             if options.id.0.is_multiple_of(LONG_QUERY_EVERY) {
                 let (id, timeout) = (QueryId(!options.id.0), timeout + ms(LONG_QUERY_MAX_WAIT_MS));
                 let options = QueryOptions { id, timeout, is_long: true, allow_partial: false, ..options };
                 let shape = if id.0 % 5 == 0 { Shape::EveryRow } else { shape };
-                world.start(ask(cluster.clone(), shape, window.at(world.now()), options));
+                world.start(ask(cluster.clone(), shape, sample.clone(), window.at(world.now()), options));
             }
         }
     }
 }
 
-/// The rows, and how they were read.
-type Read = (Lines, Vec<String>);
+/// The rows, the sample that they are from, and how they were read.
+type Read = (Lines, Option<Sampling>, Vec<String>);
 
-async fn read(snapshot: Arc<dyn Snapshot>, scan: TableScan, options: QueryOptions) -> Result<Read, QueryError> {
+async fn read(
+    snapshot: Arc<dyn Snapshot>,
+    mut scan: TableScan,
+    sample: Option<Sample>,
+    options: QueryOptions,
+) -> Result<Read, QueryError> {
     if options.is_long {
         sleep(ms(options.id.0 % LONG_QUERY_MAX_WAIT_MS)).await;
     }
+    let sampling = match sample {
+        None => None,
+        Some(Sample::Given(sampling)) => Some(sampling),
+        Some(Sample::Chosen { need, row_budget }) => snapshot.sampling(&scan, &need, row_budget).await?,
+    };
+    if let Some(sampling) = &sampling {
+        let filter = &mut Arc::make_mut(&mut scan.scan).filter;
+        *filter = Filter::All(vec![filter.clone(), sampling.filter()]);
+    }
     if !(options.is_long && scan.is_plain_rows()) {
-        return Ok((lines(&snapshot.scan(&scan).await?), snapshot.explain(&scan)));
+        return Ok((lines(&snapshot.scan(&scan).await?), sampling, snapshot.explain(&scan)));
     }
     let ((to, mut arriving), mut all) = (mpsc::channel(1), Lines::new());
     let collect = async {
@@ -239,12 +258,17 @@ async fn read(snapshot: Arc<dyn Snapshot>, scan: TableScan, options: QueryOption
     };
     tokio::join!(biased; snapshot.scan_in_shares(&scan, to), collect).0?;
     all.sort();
-    Ok((all, snapshot.explain(&scan)))
+    Ok((all, sampling, snapshot.explain(&scan)))
 }
 
 /// As the API does, it takes a lease for a long query, and gives that back at the end.
-async fn run(broker: Arc<Broker>, scan: TableScan, options: QueryOptions) -> Result<Answer<Read>, QueryError> {
-    let query = |snapshot| read(snapshot, scan.clone(), options);
+async fn run(
+    broker: Arc<Broker>,
+    scan: TableScan,
+    sample: Option<Sample>,
+    options: QueryOptions,
+) -> Result<Answer<Read>, QueryError> {
+    let query = |snapshot| read(snapshot, scan.clone(), sample.clone(), options);
     if !options.is_long {
         return broker.query(options, query).await;
     }
@@ -257,7 +281,7 @@ async fn run(broker: Arc<Broker>, scan: TableScan, options: QueryOptions) -> Res
     answer
 }
 
-pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options: QueryOptions) {
+pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, window: Interval, options: QueryOptions) {
     let (world, head) = (&cluster.world, cluster.ledger.catalog().version);
     let (at, answers_before) = (world.elapsed(), cluster.history.lock().queries.len());
     let scan = TableScan {
@@ -266,11 +290,14 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
         scan: Arc::new(shape.scan()),
         stages: shape.stages(),
     };
-    let Some(answer) = cluster.on_broker(|broker| run(broker, scan, options)).await else {
+    let Some(answer) = cluster.on_broker(|broker| run(broker, scan, sample.clone(), options)).await else {
         return;
     };
     let outcome = answer.map(|answer| {
-        let (lines, explained) = answer.value;
+        let (lines, sampling, explained) = answer.value;
+        if sampling.is_some() && matches!(sample, Some(Sample::Chosen { .. })) {
+            world.count("answers from a sample that the broker chose");
+        }
         if options.is_long {
             world.count("answers of long queries");
         }
@@ -280,6 +307,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
             ("partitioned:", "answers that were partitioned"),
             ("copy sorted by", "answers that used a second copy"),
             ("summary by (CASE", "answers that used a computed key"),
+            ("sample of 1 in 8 ", "answers that used a sample of raw files"),
+            ("sample of 1 in 64 ", "answers that used a sample of summaries"),
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
@@ -295,6 +324,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
             version: answer.as_of.catalog.version,
             offsets: answer.as_of.catalog.tables[&TABLE_ID].tails.iter().map(|tail| tail.saved).collect(),
             missing,
+            sampling,
             lines,
             explained,
         }
@@ -305,5 +335,5 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, window: Interval, options:
         Err(QueryError::RowsGone(_)) => "queries whose rows were gone",
         Err(_) => "errors",
     });
-    cluster.history.lock().queries.push(Asked { shape, window, options, at, head, answers_before, outcome });
+    cluster.history.lock().queries.push(Asked { shape, sample, window, options, at, head, answers_before, outcome });
 }

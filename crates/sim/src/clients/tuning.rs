@@ -3,6 +3,7 @@
 use super::{
     TABLE_ID,
     queries::{SERIES_KEY, column, key_is},
+    samples::any_ladder,
 };
 use crate::{cluster::Cluster, world::Dice};
 use baton_catalog::{Op, TableOp};
@@ -21,7 +22,11 @@ pub async fn keep_choosing(cluster: &Arc<Cluster>) {
         sleep(dice.duration(500, 6_000)).await;
         if dice.chance(eagerness) {
             let physical = cluster.table().physical.clone();
-            let choices = Arc::new(changed(&physical.choices, dice, cluster.world.now()));
+            let mut choices = changed(&physical.choices, dice, cluster.world.now());
+            if cluster.scenario.samples && dice.chance(0.15) {
+                choices.samples = any_ladder(dice);
+            }
+            let choices = Arc::new(choices);
             cluster.propose(Op::Table(TABLE_ID, TableOp::Tune { revision: physical.revision, choices })).await;
         }
     }

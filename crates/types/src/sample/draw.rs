@@ -1,7 +1,7 @@
 //! The random numbers that decide which samples keep a row. docs/samples.md specifies them, so they must never change.
 
 use super::FIRST_LEVEL;
-use crate::{Column, ColumnType, DRAW, Partition};
+use crate::{Column, ColumnType, DRAW, LoadId, Partition};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Sets the hashes of sampled values apart from those that sketches of distinct values use.
@@ -34,6 +34,11 @@ impl Drawer {
     /// Rows are numbered by their offsets, so a checkpoint that is built again from the log has the same draws.
     pub fn of_partition(table: &str, partition: Partition) -> Self {
         Self::of_seed(split_mix(xxh3_64(table.as_bytes()), partition.0.into()))
+    }
+
+    /// Rows are numbered by their positions in the file. `upload` tells it from the load's other files.
+    pub fn of_upload(load: LoadId, upload: u128) -> Self {
+        Self::of_seed(xxh3_64_with_seed(&upload.to_le_bytes(), load.0))
     }
 
     /// At least `k` with the probability 2^-k, for `k` from [`FIRST_LEVEL`] up. A lower draw is 0.

@@ -1,7 +1,7 @@
 //! Which samples a table keeps.
 
-use super::{Method, Weight};
-use crate::{ColumnType, Layout, SpecError, TableSpec, table::require};
+use super::{FIRST_LEVEL, Method, Sampling, Weight};
+use crate::{ColumnType, Layout, SpecError, Summary, TableSpec, table::require};
 use serde::{Deserialize, Serialize};
 
 /// The samples that a table file declares, or that tuning has chosen. Each is kept at every level that has enough rows.
@@ -57,6 +57,20 @@ impl Ladder {
         weights.sort_by(|a, b| a.column.name.cmp(&b.column.name));
         let distinct = self.distinct.iter().filter_map(|name| table.column(name).cloned());
         [Method::Rows { weights }].into_iter().chain(distinct.map(|column| Method::Values { column })).collect()
+    }
+
+    /// The definitions of all its samples, by method and then from dense to sparse. `table` has the layout of raw rows.
+    /// An empty ladder lacks the densest level, which alone would add an eighth to the table's bytes.
+    pub fn samples(&self, table: &TableSpec) -> Vec<Summary> {
+        let orders = if self.orders.is_empty() { vec![table.layout()] } else { self.orders.clone() };
+        let mut samples = Vec::new();
+        for method in self.methods(table) {
+            for level in super::levels().filter(|level| *level > FIRST_LEVEL || !self.is_empty()) {
+                let sampling = Sampling { method: method.clone(), level };
+                samples.extend(orders.iter().map(|layout| Summary::sample(&sampling, layout.clone())));
+            }
+        }
+        samples
     }
 
     pub fn validate(&self, table: &TableSpec) -> Result<(), SpecError> {

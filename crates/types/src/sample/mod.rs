@@ -88,14 +88,6 @@ pub fn inverse_probability(level: u8, weight: i64) -> f64 {
 impl Method {
     pub const UNWEIGHTED: Self = Self::Rows { weights: Vec::new() };
 
-    pub fn serves(&self, need: &Need) -> bool {
-        match (self, need) {
-            (Self::Rows { .. }, Need::Rows) => true,
-            (Self::Values { column }, Need::Values(wanted)) => column == wanted,
-            _ => false,
-        }
-    }
-
     /// For each row, the highest level that keeps it.
     fn highest_level(&self) -> Expr {
         let draw = Expr::Column(draw_column());
@@ -160,6 +152,14 @@ impl Sampling {
             conditions.iter().enumerate().find_map(|(position, it)| Some((position, Self::of_condition(it)?)))?;
         conditions.remove(position);
         Some((sampling, Filter::All(conditions.into_iter().cloned().collect())))
+    }
+
+    /// Whether [`Self::of`] finds a sample in the filter. Every plan asks this, so it allocates nothing for an exact scan.
+    pub fn restricts(filter: &Filter) -> bool {
+        match filter {
+            Filter::All(conditions) => conditions.iter().any(Self::restricts),
+            condition => Self::of_condition(condition).is_some(),
+        }
     }
 
     /// The inverse of [`Self::filter`].

@@ -43,6 +43,9 @@ impl DeclaredSummary {
                 let aggregates = ["COUNT(*)".to_owned()].into_iter().chain(aggregates.iter().map(aggregate)).collect();
                 Self { by: keys.iter().map(key).collect(), aggregates, condition, ..Self::default() }
             }
+            SummaryShape::Sample { layout, .. } => {
+                Self { sort_by: layout.sort_by.clone(), condition, ..Self::default() }
+            }
             SummaryShape::Copy { columns, sort_by } => {
                 let columns = columns.iter().map(|column| column.name.clone()).collect();
                 Self { sort_by: sort_by.clone(), columns, condition, ..Self::default() }

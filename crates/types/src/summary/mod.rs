@@ -5,7 +5,8 @@ mod declared;
 pub use declared::DeclaredSummary;
 
 use crate::{
-    Column, ColumnType, SpecError, SummaryId, TIME, TableSpec,
+    Column, ColumnType, Layout, SpecError, SummaryId, TIME, TableSpec,
+    sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function},
     table::require,
 };
@@ -28,6 +29,8 @@ pub enum SummaryShape {
     /// A second copy of some columns, and of `__time`, in an order of its own. It has no time buckets, so it serves any
     /// window. `columns` includes those of `sort_by` and of the filter.
     Copy { columns: Vec<Column>, sort_by: Vec<String> },
+    /// All the columns of the rows that a sample keeps. The filter is that sample's, and `level` its level.
+    Sample { level: u8, layout: Layout },
 }
 
 impl Summary {
@@ -57,6 +60,15 @@ impl Summary {
         Self { filter, shape: SummaryShape::Copy { columns, sort_by } }
     }
 
+    pub fn sample(sampling: &Sampling, layout: Layout) -> Self {
+        Self { filter: sampling.filter(), shape: SummaryShape::Sample { level: sampling.level, layout } }
+    }
+
+    /// `None` unless it is a sample.
+    pub fn sample_level(&self) -> Option<u8> {
+        if let SummaryShape::Sample { level, .. } = self.shape { Some(level) } else { None }
+    }
+
     /// The function whose state serves `function`. A sum serves averages, and one sketch serves every quantile.
     pub fn stored_form(function: &Function) -> Function {
         const MEDIAN_MILLIONTHS: u32 = 500_000;
@@ -79,19 +91,19 @@ impl Summary {
         matches!(self.shape, SummaryShape::Copy { .. })
     }
 
-    /// Empty for a copy.
+    /// Empty for a copy or a sample.
     pub fn keys(&self) -> &[Expr] {
         match &self.shape {
             SummaryShape::Groups { keys, .. } => keys,
-            SummaryShape::Copy { .. } => &[],
+            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => &[],
         }
     }
 
-    /// Empty for a copy.
+    /// Empty for a copy or a sample.
     pub fn aggregates(&self) -> &[Aggregate] {
         match &self.shape {
             SummaryShape::Groups { aggregates, .. } => aggregates,
-            SummaryShape::Copy { .. } => &[],
+            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => &[],
         }
     }
 
@@ -100,6 +112,7 @@ impl Summary {
         match &self.shape {
             SummaryShape::Groups { keys, .. } => Some(&keys.first()?.as_column()?.name),
             SummaryShape::Copy { sort_by, .. } => sort_by.first().map(String::as_str),
+            SummaryShape::Sample { layout, .. } => layout.sort_by.first().map(String::as_str),
         }
     }
 
@@ -107,7 +120,7 @@ impl Summary {
     pub fn values_picked_by(&self, filter: &Filter) -> Option<usize> {
         let values = match &self.shape {
             SummaryShape::Groups { keys, .. } => filter.values_of_expr(keys.first()?),
-            SummaryShape::Copy { sort_by, .. } => filter.values_of(sort_by.first()?),
+            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => filter.values_of(self.sort_column()?),
         };
         values.map(<[_]>::len)
     }
@@ -145,6 +158,7 @@ impl Summary {
                 }
                 used.extend(columns);
             }
+            SummaryShape::Sample { .. } => require!(false, "it is a sample; list it under samples"),
         }
         for Column { name, kind } in used {
             let is_known = table.column(name).is_some_and(|column| column.kind == *kind);
@@ -188,6 +202,10 @@ impl fmt::Display for Summary {
                 write!(f, "summary by ({})", keys.iter().map(Expr::to_string).collect::<Vec<_>>().join(", "))?;
             }
             SummaryShape::Copy { sort_by, .. } => write!(f, "copy sorted by ({})", sort_by.join(", "))?,
+            SummaryShape::Sample { layout, .. } => {
+                let kept = Sampling::of_condition(&self.filter).map(|it| it.to_string()).unwrap_or_default();
+                return write!(f, "sample of {kept}, sorted by ({})", layout.sort_by.join(", "));
+            }
         }
         if self.filter.is_true() { Ok(()) } else { write!(f, " where {}", self.filter) }
     }

@@ -1,0 +1,181 @@
+//! Where in the forest each sample is kept, and what it is built from. See docs/samples.md.
+//!
+//! A sample is an attachment of the highest part whose sampled rows fit one file. So it is stored once, in files of like
+//! size, and the sparser a level is, the fewer pieces a year of it has. The densest level is attached to raw files, since
+//! writing it again whenever summaries merge would cost too much.
+
+use super::{Task, View, Work, summarise::is_stale};
+use baton_catalog::{KeptSummary, Part, Table, TableOp};
+use baton_types::{
+    Content, FileId, Interval, Intervals, Millis, PartFile, Summary, SummaryId, Version,
+    sample::{FIRST_LEVEL, LEVEL_STEP},
+    scan::Scan,
+};
+use baton_wire::SampleSource;
+use std::sync::Arc;
+
+/// A part that samples can be attached to, or a summary that is about to be made.
+struct Host<'a> {
+    rows: u64,
+    /// The end of its time.
+    end: Millis,
+    is_raw: bool,
+    /// A part that has the same ancestors.
+    sibling: &'a Part,
+}
+
+impl<'a> Host<'a> {
+    fn of(part: &'a Part) -> Self {
+        Self { rows: part.rows(), end: part.file.spans.hull().to, is_raw: !part.is_summary(), sibling: part }
+    }
+
+    fn above(covers: &[&'a Part]) -> Self {
+        let end = covers.iter().map(|part| part.file.spans.hull().to).max().unwrap_or(Millis::MIN);
+        Self { rows: covers.iter().map(|part| part.rows()).sum(), end, is_raw: false, sibling: covers[0] }
+    }
+}
+
+/// A table that has asked for no samples gets them once it is too large to be read raw quickly.
+pub(super) fn are_built(View { table, policy, .. }: &View) -> bool {
+    !table.physical.ladder.is_empty() || table.timeline.rows() >= policy.sample_rows
+}
+
+fn level_of(sample: &KeptSummary) -> u8 {
+    sample.definition.sample_level().expect("it is one of the table's samples")
+}
+
+/// The current or former sample that a file holds, if it holds one.
+fn held_by<'a>(table: &'a Table, part: &Part) -> Option<&'a KeptSummary> {
+    let id = part.sections().first()?.summary;
+    table.physical.known_samples().find(|sample| sample.id == id)
+}
+
+pub(super) fn is_sample(table: &Table, part: &Part) -> bool {
+    held_by(table, part).is_some()
+}
+
+/// Whether a sample of so many rows is expected to fill at most half a file. The rest is room for what weights add.
+fn fits(View { table, policy, .. }: &View, rows: u64, level: u8) -> bool {
+    rows >> level <= policy.file.rows_like(table.timeline.rows(), table.timeline.bytes()) / 2
+}
+
+fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
+    let (View { table, policy, .. }, level) = (view, level_of(sample));
+    if host.end <= table.sample_kept_from(level) {
+        return false;
+    }
+    if level == FIRST_LEVEL {
+        return host.is_raw && host.rows >= policy.summary_rows;
+    }
+    // The smallest summary has the second level. No level is kept with fewer rows than that has.
+    let least_rows = (policy.summary_rows >> (FIRST_LEVEL + LEVEL_STEP)).max(1);
+    let takes_it = |above: &Arc<Part>| {
+        fits(view, above.rows(), level) && !above.unprofitable.contains(&sample.id)
+            || table.timeline.has_section(above, sample.id)
+    };
+    let will_get_a_parent = host.is_raw && host.sibling.parent.is_none();
+    host.rows >> level >= least_rows
+        && !will_get_a_parent
+        && fits(view, host.rows, level)
+        && !table.timeline.ancestors(host.sibling).any(takes_it)
+}
+
+fn missing<'a>(view: &'a View, part: &'a Part) -> impl Iterator<Item = &'a KeptSummary> {
+    let (table, host) = (view.table, Host::of(part));
+    let samples = table.physical.samples.iter().take_while(|_| are_built(view));
+    samples.filter(move |sample| belongs_at(view, &host, sample) && !table.has_tried(part, sample.id))
+}
+
+/// Whether the part and all below it have the samples that sparser ones are built from.
+fn is_complete(view: &View, part: &Part) -> bool {
+    missing(view, part).all(|sample| level_of(sample) == FIRST_LEVEL) && are_children_complete(view, part)
+}
+
+fn are_children_complete(view: &View, part: &Part) -> bool {
+    view.table.timeline.children(Some(part.id()), Interval::ALL).all(|child| is_complete(view, child))
+}
+
+/// Builds the samples that a part lacks. Children go first, since a sparse level is cheap to build from their dense ones.
+pub(super) fn due(view: &View, host: &Part) -> Option<Task> {
+    let samples: Vec<_> = missing(view, host).map(|sample| sample.id).collect();
+    let children = || view.table.timeline.children(Some(host.id()), Interval::ALL);
+    let is_ready =
+        !samples.is_empty() && are_children_complete(view, host) && !children().any(|it| is_stale(view.table, it));
+    is_ready.then(|| Task { is_paced: true, samples, ..view.task("sample", &[host], Work::Sample) })
+}
+
+/// Whether an attachment is a sample that has aged out, that a part above its host has too, or that is from an earlier
+/// ladder and has been replaced.
+pub(super) fn is_superfluous(view: &View, host: &Part, attachment: &Part) -> bool {
+    let table = view.table;
+    let has_current_samples = || {
+        let mut upwards = std::iter::once(host).chain(table.timeline.ancestors(host).map(Arc::as_ref));
+        upwards.all(|part| missing(view, part).next().is_none())
+    };
+    held_by(table, attachment).is_some_and(|sample| {
+        host.file.spans.hull().to <= table.sample_kept_from(level_of(sample))
+            || table.timeline.ancestors(host).any(|above| table.timeline.has_section(above, sample.id))
+            || table.physical.sample(sample.id).is_none() && has_current_samples()
+    })
+}
+
+/// The samples that a new summary above `covers` is made with. If most of its rows still wait for theirs, these are
+/// attached later, at the pace of such work.
+pub(super) fn of_new_summary(view: &View, covers: &[&Part]) -> Vec<SummaryId> {
+    let host = Host::above(covers);
+    let is_ready = |part: &&&Part| !part.is_summary() || is_complete(view, part);
+    if !are_built(view) || 2 * covers.iter().filter(is_ready).map(|part| part.rows()).sum::<u64>() < host.rows {
+        return Vec::new();
+    }
+    view.table.physical.samples.iter().filter(|sample| belongs_at(view, &host, sample)).map(|it| it.id).collect()
+}
+
+/// Whether one summary could take over all the samples that these have now.
+pub(super) fn can_be_absorbed(view: &View, summaries: &[&Part]) -> bool {
+    let (table, rows) = (view.table, Host::above(summaries).rows);
+    let attachments = summaries.iter().flat_map(|part| table.timeline.attachments(part.id()));
+    attachments.filter_map(|part| held_by(table, part)).all(|sample| fits(view, rows, level_of(sample)))
+}
+
+/// Chains the samples, which are in the table's order, so that each method reads the rows in and below `tops` once.
+pub(super) fn sources(table: &Table, samples: &[SummaryId], tops: &[&Arc<Part>]) -> Vec<SampleSource> {
+    let samples: Vec<_> =
+        samples.iter().map(|id| table.physical.sample(*id).expect("planned").definition.clone()).collect();
+    let source = |chain: &[Arc<Summary>]| {
+        let scan = Scan::count(chain[0].filter.clone());
+        let holds_it = |other: &Summary| other.sample_level().is_some() && scan.filter.implies(&other.filter);
+        let planned = table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), holds_it);
+        SampleSource { samples: chain.to_vec(), inputs: planned.into_iter().map(|it| it.piece).collect() }
+    };
+    samples.chunk_by(|denser, next| next.filter.implies(&denser.filter)).map(source).collect()
+}
+
+/// The attachments of `covers` that hold one of the samples.
+pub(super) fn held_by_any(table: &Table, samples: &[SummaryId], covers: &[&Part]) -> Vec<(SummaryId, FileId)> {
+    let attachments = covers.iter().flat_map(|part| table.timeline.attachments(part.id()));
+    let held = attachments.filter_map(|part| Some((held_by(table, part)?.id, part.id())));
+    held.filter(|(sample, _)| samples.contains(sample)).collect()
+}
+
+/// Takes the files of `samples` out of a job's outputs. A sample that did not come out as exactly one file has none.
+pub(super) fn take_files(samples: &[SummaryId], outputs: &mut Vec<PartFile>) -> Vec<(SummaryId, Option<PartFile>)> {
+    let take = |&id: &SummaryId| {
+        let holds_it = |file: &mut PartFile| matches!(&file.content, Content::Summaries(sections) if sections.iter().any(|it| it.summary == id));
+        let files: Vec<_> = outputs.extract_if(.., holds_it).collect();
+        (id, <[PartFile; 1]>::try_from(files).ok().map(|[file]| file))
+    };
+    samples.iter().map(take).collect()
+}
+
+/// Attaches the samples that were built to `host`, and drops those of `replaced` that were built.
+pub(super) fn attach(
+    read_at: Version,
+    host: FileId,
+    built: &[(SummaryId, Option<PartFile>)],
+    replaced: &[(SummaryId, FileId)],
+) -> Vec<TableOp> {
+    let is_built = |id: &SummaryId| built.iter().any(|(sample, file)| sample == id && file.is_some());
+    let attached =
+        built.iter().map(|(id, file)| TableOp::Attach { read_at, host, tried: vec![*id], file: file.clone() });
+    attached.chain(replaced.iter().filter(|(id, _)| is_built(id)).map(|(_, file)| TableOp::Dissolve(*file))).collect()
+}
