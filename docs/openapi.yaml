@@ -26,6 +26,8 @@ paths:
                 timeout_ms: {type: integer, default: 30000}
                 cache: {type: boolean, default: true}
                 summaries: {type: boolean, default: true}
+                estimate: {type: boolean, default: false, description: "Allows an estimate, as estimates.md describes. An export refuses it"}
+                estimate_rows: {type: integer, minimum: 1, description: About the most rows that a query may read if it allows an estimate}
                 time_zone: {type: string}
                 label: {type: string}
       responses:
@@ -358,11 +360,35 @@ components:
         properties: {name: *string, type: {enum: [timestamp, string, long, double, boolean]}}
     Answer:
       type: object
-      required: [columns, rows, complete, missing, as_of, stats, query_id]
+      required: [columns, rows, exact, complete, missing, as_of, stats, query_id]
       properties:
         columns: {$ref: "#/components/schemas/Columns"}
         rows: {type: array, items: {type: array, items: {}}}
         complete: &boolean {type: boolean}
+        exact: {type: boolean, description: "If it is false, the answer has confidence, bounds and estimate"}
+        not_estimated: {type: string, description: Why the answer is exact although an estimate was allowed and may have been cheaper}
+        confidence: {type: number}
+        bounds:
+          description: "In the shape of rows, with [low, high] for each estimated cell and null for the others"
+          type: array
+          items: {type: array, items: &ends {type: [array, "null"], items: {type: [integer, number]}}}
+        estimate:
+          type: object
+          required: [row_budget, samples, unseen, certain_rows]
+          properties:
+            row_budget: *integer
+            samples:
+              type: array
+              items:
+                type: object
+                required: [method, level]
+                properties:
+                  method: {enum: [rows, values]}
+                  level: *integer
+                  column: *string
+                  weights: {type: array, items: {type: object, properties: {column: *string, scale_log2: *integer}}}
+            unseen: {description: The bounds for any group that the samples missed, type: [array, "null"], items: *ends}
+            certain_rows: {description: So many of a top-N's first rows are in the true one, type: [integer, "null"]}
         missing: {$ref: "#/components/schemas/Missing"}
         as_of:
           type: object
@@ -392,6 +418,12 @@ components:
         summaries:
           type: array
           items: {type: object, properties: {by: *strings, aggregates: *strings, sort_by: *strings, columns: *strings, where: *string}}
+        samples:
+          type: object
+          properties:
+            weights: {type: array, items: {type: object, properties: {column: *string, scale: {type: [integer, number]}}}}
+            orders: {type: array, items: {type: object, properties: {sort_by: *strings, indexes: *strings}}}
+            distinct: *strings
         rewrite: *string
         tuning: {enum: [auto, "off"], default: auto}
     Grant:

@@ -11,7 +11,7 @@ use arrow_array::{
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
 use arrow_schema::DataType;
-use baton_sql::Rows;
+use baton_sql::{Estimate, Rows};
 use baton_types::{ColumnType, Interval, Millis, in_flight::Reservation, time};
 use bytes::Bytes;
 use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
@@ -111,6 +111,34 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
             out.push(layout.separator);
         }
     }
+    Ok(())
+}
+
+/// A JSON list in the shape of the rows, with `[low, high]` for each estimated value and null for the others.
+pub fn bounds(rows: &Rows, estimate: &Estimate, out: &mut ReplyBuffer) -> Result<(), ApiError> {
+    let layout = Layout { shape: Shape::Array, separator: b',', zone: None };
+    let column =
+        |place| estimate.ends_of(place).map(|[low, high]| Ok((low, [Values::of(low)?, Values::of(high)?]))).transpose();
+    let columns = (0..rows.schema.fields().len()).map(column).collect::<Result<Vec<_>, ApiError>>()?;
+    out.push(b'[');
+    for row in 0..rows.count() {
+        out.push(b'[');
+        for column in &columns {
+            let Some((_, ends)) = column.as_ref().filter(|(low, _)| low.is_valid(row)) else {
+                out.extend_from_slice(b"null,");
+                continue;
+            };
+            for (opening, end) in [b'[', b','].into_iter().zip(ends) {
+                out.push(opening);
+                end.write(row, &layout, out);
+            }
+            out.extend_from_slice(b"],");
+        }
+        close(b']', out);
+        out.push(b',');
+        out.check()?;
+    }
+    close(b']', out);
     Ok(())
 }
 

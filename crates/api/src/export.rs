@@ -82,7 +82,7 @@ pub fn json_lines(rows: RecordBatch) -> Result<Bytes, ApiError> {
 }
 
 fn lines(rows: RecordBatch, shape: Shape) -> Result<Bytes, ApiError> {
-    let (rows, mut out) = (Rows { schema: rows.schema(), batches: vec![rows] }, ReplyBuffer::default());
+    let (rows, mut out) = (Rows::exact(rows.schema(), vec![rows]), ReplyBuffer::default());
     encode::rows(&rows, &Layout { shape, separator: b'\n', zone: None }, &mut out)?;
     out.finish()
 }

@@ -13,6 +13,7 @@ use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
 use chrono_tz::Tz;
 use futures::future::{Abortable, Either};
 use std::{
+    num::NonZeroU64,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -25,6 +26,8 @@ use tokio::sync::mpsc::Sender;
 const SLOW: Duration = Duration::from_secs(2);
 /// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
 const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
+const ESTIMATE_ADVICE: &str =
+    ". Counts, sums and averages can be estimated from a sample: send \"estimate\": true, or write ESTIMATE(...)";
 const ASYNC_ADVICE: &str = ". It may take hours as an asynchronous query: POST /v1/queries, or `baton sql --async`";
 const EXPORT_ADVICE: &str = ". For a result of very many rows, without ORDER BY, use `baton export`";
 
@@ -46,6 +49,9 @@ pub struct Query<'a> {
     /// The client's own name for it, by which it can be cancelled.
     pub label: Option<&'a str>,
     pub time_zone: Option<Tz>,
+    /// See [`baton_sql::Options`] for these two.
+    pub estimate: bool,
+    pub estimate_rows: Option<NonZeroU64>,
     pub options: QueryOptions,
     /// Set for an asynchronous query or an export.
     pub lease: Option<Arc<Lease>>,
@@ -58,13 +64,29 @@ impl<'a> Query<'a> {
             text,
             label: None,
             time_zone: None,
+            estimate: false,
+            estimate_rows: None,
             lease: None,
             options: QueryOptions::new(QueryId(SystemEnv.random())),
         }
     }
 
-    fn sql_options(&self) -> baton_sql::Options {
-        baton_sql::Options { time_zone: self.time_zone, plan_cache: self.options.cache }
+    pub(crate) fn sql_options(&self) -> baton_sql::Options {
+        let (estimate, estimate_rows) = (self.estimate, self.estimate_rows.map(NonZeroU64::get));
+        baton_sql::Options { time_zone: self.time_zone, plan_cache: self.options.cache, estimate, estimate_rows }
+    }
+
+    /// Adds to an error what else its client could try.
+    fn advise(&self, error: QueryError) -> ApiError {
+        let mut error = ApiError::from(error);
+        let is_interactive = self.lease.is_none();
+        let advice = [
+            (ESTIMATE_ADVICE, !self.estimate && matches!(error.code, Code::Deadline | Code::TooLarge | Code::RowsGone)),
+            (ASYNC_ADVICE, is_interactive && matches!(error.code, Code::Deadline | Code::TooLarge)),
+            (EXPORT_ADVICE, is_interactive && error.code == Code::TooLarge),
+        ];
+        error.message.extend(advice.into_iter().filter(|(_, applies)| *applies).map(|(text, _)| text));
+        error
     }
 }
 
@@ -143,11 +165,7 @@ impl Service {
             Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), work), cancelled).await;
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
             QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
-            QueryError::Deadline if query.lease.is_none() => Code::Deadline.because(format!("{error}{ASYNC_ADVICE}")),
-            QueryError::TooLarge(_) if query.lease.is_none() => {
-                Code::TooLarge.because(format!("{error}{EXPORT_ADVICE}"))
-            }
-            other => other.into(),
+            other => query.advise(other),
         });
         let rows_read = answer.as_ref().ok().and_then(|answer| answer.stats).map(|stats| stats.rows_read);
         if let Ok(answer) = &mut answer

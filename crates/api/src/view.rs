@@ -15,7 +15,8 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    Millis, QueryError, Snapshot, TableScan, TableSpec,
+    EstimateBasis, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    sample::{Need, Sampling},
     scan::{Filter, Scan},
 };
 use std::{
@@ -70,6 +71,15 @@ impl Snapshot for View {
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
         self.pinned.scan_in_shares(&*self.restrict(scan)?, to).await
+    }
+
+    async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
+        if self.caller.reads_whole(&scan.table) { self.pinned.sampling(scan, need, row_budget).await } else { Ok(None) }
+    }
+
+    /// A sample's level follows from the number of all rows, and its bounds from their greatest values.
+    fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {
+        if self.caller.reads_whole(table) { self.pinned.estimate_basis(table) } else { None }
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

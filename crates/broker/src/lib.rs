@@ -437,7 +437,7 @@ fn check_upload(
         Some((name, _)) => Err(baton_segment::Error::Input(format!("the table has no column {name:?} of that type"))),
         None => {
             let drawn = segment.with_draws(drawer)?;
-            Ok((drawn.describe(id)?, drawn.bytes().clone()))
+            Ok((drawn.describe_new(id)?, drawn.bytes().clone()))
         }
     }
 }

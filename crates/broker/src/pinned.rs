@@ -12,10 +12,10 @@ use crate::{
 use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Sampler, Table};
+use baton_catalog::{Catalog, Role, Sampler, Table};
 use baton_scan::{partitioned::Plan, run_stage, summary};
 use baton_types::{
-    EnvExt, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
+    EnvExt, EstimateBasis, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
     sample::{Need, Sampling},
     scan::{Output, Scan},
 };
@@ -25,6 +25,15 @@ use tokio::sync::mpsc::Sender;
 
 /// A later stage runs on the thread that answers requests if it can take at most this long, in nanoseconds.
 const QUICK_STAGE_NANOS: usize = 500_000;
+
+/// An estimate's default budget reaches this many rows in a cluster of this many servers.
+const FULL_ROW_BUDGET: f64 = 50e6;
+const FULL_BUDGET_SERVERS: usize = 120;
+
+/// A smaller cluster gets less, but not in proportion: errors depend on the rows that are read, whatever reads them.
+fn default_row_budget(servers: usize) -> u64 {
+    (FULL_ROW_BUDGET * (servers.clamp(1, FULL_BUDGET_SERVERS) as f64 / FULL_BUDGET_SERVERS as f64).sqrt()) as u64
+}
 
 pub(crate) struct Pinned {
     broker: Arc<Broker>,
@@ -208,6 +217,12 @@ impl Snapshot for Pinned {
             sampler.learn_from_pilot(&self.count(&pilot).await?);
         }
         Ok(sampler.choose(need))
+    }
+
+    fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {
+        // A server stays registered while it is down, so the budget is the same whichever of them are up.
+        let servers = self.catalog.nodes.values().filter(|node| node.role == Role::Server).count();
+        Some(EstimateBasis { default_rows: default_row_budget(servers), ranges: self.find(table)?.ranges.clone() })
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

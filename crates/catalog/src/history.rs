@@ -76,12 +76,13 @@ impl Table {
         Ok(())
     }
 
-    pub(crate) fn stage(&mut self, id: LoadId, files: Vec<PartFile>, step: &Step) -> Result<(), Refusal> {
+    pub(crate) fn stage(&mut self, id: LoadId, mut files: Vec<PartFile>, step: &Step) -> Result<(), Refusal> {
         step.admit(&files)?;
         // Promise 7: a load is not told that rows were taken which no query would show.
         if let Some(file) = files.iter().find(|file| file.spans.hull().from < self.expiry.visible_from) {
             return Err(self.too_old_to_load(file));
         }
+        files.iter_mut().filter_map(|file| file.ranges.take()).for_each(|ranges| self.ranges.include(&ranges));
         let load = self.open_load(id)?;
         load.at = step.at;
         for file in files {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 /// Of a file's bytes or rows. It keeps sums over millions of files from overflowing.
 const MAX_SIZE: u64 = 1 << 40;
 
-pub(crate) fn file(PartFile { file, decoded_bytes, spans, content }: &PartFile) -> Result<(), Refusal> {
+pub(crate) fn file(PartFile { file, decoded_bytes, spans, content, .. }: &PartFile) -> Result<(), Refusal> {
     require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
     let rows = match content {
         Content::Rows { rows, .. } => *rows,

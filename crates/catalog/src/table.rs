@@ -7,7 +7,7 @@ use crate::{
 };
 use baton_types::{
     Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject,
-    TableId, TableSpec, Version,
+    TableId, TableSpec, Version, sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub struct Table {
     pub loads: OrdMap<LoadId, Load>,
     pub expiry: Expiry,
     pub closing: Arc<Closing>,
+    /// Hold every value that was ever saved or staged. They never shrink, so they hold after a rollback too.
+    pub ranges: ValueRanges,
     /// The events that were not stored because they were older than the retention when they were read.
     pub too_old: u64,
     pub rejected: u64,
@@ -84,6 +86,7 @@ impl Table {
             loads: OrdMap::new(),
             expiry: Expiry::default(),
             closing: Arc::default(),
+            ranges: ValueRanges::default(),
             too_old: 0,
             rejected: 0,
             rejects: Vector::new(),

@@ -293,7 +293,7 @@ impl Table {
             partition,
             epoch,
             offsets,
-            file,
+            mut file,
             log,
             bookmarks,
             columns,
@@ -316,6 +316,7 @@ impl Table {
         step.admit_checkpoint(file.as_ref())?;
         raw_rows(&file)?;
         let spans = file.as_ref().map(|file| file.spans.clone());
+        let ranges = file.as_mut().and_then(|file| file.ranges.take());
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
         tail.extend(offsets.end, file, Vec::from_iter(cutoff), step.at);
         tail.log = Some(log);
@@ -326,6 +327,7 @@ impl Table {
         if let Some(spans) = spans {
             self.changes.appended(step.version, spans, partition, offsets);
         }
+        ranges.iter().for_each(|ranges| self.ranges.include(ranges));
         self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
         self.rejects.extend(rejects.into_iter().take(Checkpoint::MAX_REJECTS));

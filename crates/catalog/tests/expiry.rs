@@ -23,6 +23,7 @@ fn file(time: Millis) -> PartFile {
         decoded_bytes: 1,
         spans: Interval::new(time, time + 1).into(),
         content: Content::Rows { rows: 1, key: None, layout: Default::default() },
+        ranges: None,
     }
 }
 

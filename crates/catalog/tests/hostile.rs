@@ -21,6 +21,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         decoded_bytes: file.bytes,
         spans: Interval::new(0, 1).into(),
         content: Content::Rows { rows, key: None, layout: Default::default() },
+        ranges: None,
     };
     TableOp::Checkpoint(Checkpoint {
         partition: PARTITION,

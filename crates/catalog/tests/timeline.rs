@@ -98,7 +98,13 @@ impl World {
             Content::Summaries,
         );
         self.files.insert(id, rows);
-        PartFile { file: FileRef { id, bytes: 1, checksum: 0, packed: None }, decoded_bytes: 1, spans, content }
+        PartFile {
+            file: FileRef { id, bytes: 1, checksum: 0, packed: None },
+            decoded_bytes: 1,
+            spans,
+            content,
+            ranges: None,
+        }
     }
 
     /// A summary's rows are kept one by one, and picked by the start of their bucket.

@@ -5,6 +5,7 @@ mod allocator;
 mod catalog;
 mod client;
 mod demo;
+mod estimate;
 mod export;
 mod load;
 mod machine;

@@ -2,7 +2,7 @@
 
 use crate::{
     client::{Client, Connection},
-    machine, terminal,
+    estimate, machine, terminal,
 };
 use anyhow::Context;
 use baton_types::Span;
@@ -36,6 +36,12 @@ pub struct Args {
     /// Run it as an asynchronous query, which may take hours and gives way to others, and show its progress
     #[arg(long = "async", conflicts_with = "allow_partial")]
     is_async: bool,
+    /// Allow an estimate from a sample, with its bounds, if the exact answer is not cheap
+    #[arg(long)]
+    estimate: bool,
+    /// About the most rows that an estimate may read [default: by the size of the cluster]
+    #[arg(long, value_name = "ROWS")]
+    estimate_rows: Option<u64>,
     /// Use no cache
     #[arg(long)]
     no_cache: bool,
@@ -129,6 +135,8 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
         "query": query,
         "allow_partial": args.allow_partial,
         "timeout_ms": args.timeout.map(|timeout| timeout.0),
+        "estimate": args.estimate,
+        "estimate_rows": args.estimate_rows,
         "cache": !args.no_cache,
         "summaries": !args.no_summaries,
     });
@@ -152,13 +160,15 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
             );
         }
         Format::Table => {
-            let rows: Vec<_> = rows(terminal::cell).collect();
+            let mut rows: Vec<Vec<_>> = rows(terminal::cell).collect();
+            estimate::show_bounds(&answer, &mut rows);
             terminal::print(&terminal::table(&names, &rows));
             let read = answer["stats"]["rows_read"].as_u64();
             let read = read.map(|rows| format!("; {} read", terminal::count(rows, "row"))).unwrap_or_default();
             eprintln!("({} in {elapsed:.1?}{read})", terminal::count(rows.len() as u64, "row"));
         }
     }
+    estimate::notes(&answer).iter().for_each(|note| eprintln!("{note}"));
     for gap in items(&answer["missing"]) {
         let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
         eprintln!("PARTIAL: {from}/{to} is left out: {reason}");

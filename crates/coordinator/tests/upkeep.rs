@@ -61,7 +61,7 @@ impl World {
             packed: None,
         };
         let decoded_bytes = if let Content::Rows { rows, .. } = content { rows * self.row_bytes } else { 1 };
-        PartFile { file, decoded_bytes, spans: spans.coarsen(PartFile::MAX_SPANS), content }
+        PartFile { file, decoded_bytes, spans: spans.coarsen(PartFile::MAX_SPANS), content, ranges: None }
     }
 
     fn hand_off(&mut self, partition: Partition, span: Interval, rows: u64) {

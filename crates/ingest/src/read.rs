@@ -207,7 +207,7 @@ impl Ingester {
             let (_until_encoded, mut rows) = ((memory, thread), Rows::of_partition(&spec, partition));
             let rejected = write::parse(&mut rows, partition, &records, &[cutoff]);
             drop(records);
-            let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
+            let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
             let mut segments = write::encode(&rows, Kind::Checkpoint)?;
             assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
             Ok((segments.pop().map(described).transpose()?, rejected))

@@ -101,7 +101,10 @@ async fn main() {
                 let to = time::format(1_800_000_000_000 + i * 1_000)[..19].replace('T', " ");
                 let sql = query.replace("{window}", WINDOW).replace("{to}", &to).replace("{tenant}", &format!("t{i}"));
                 let start = Instant::now();
-                engine.run(&sql, &[], Options { time_zone: None, plan_cache }, snapshot.clone()).await.unwrap();
+                engine
+                    .run(&sql, &[], Options { time_zone: None, plan_cache, ..Options::default() }, snapshot.clone())
+                    .await
+                    .unwrap();
                 times.push(start.elapsed());
             }
             times.sort();

@@ -33,9 +33,10 @@ impl Bound {
         Ok(Self { plan, scans, steps: before - work_budget::left() })
     }
 
-    /// The scans that running it reads.
+    /// The scans that running it is sure to read.
     pub fn scans_to_run(&self) -> Vec<TableScan> {
-        if self.plan.mode == Mode::Explain { Vec::new() } else { self.scans.iter().flatten().cloned().collect() }
+        let is_sure = self.plan.mode != Mode::Explain && self.plan.estimable.is_none();
+        self.scans.iter().flatten().filter(|_| is_sure).cloned().collect()
     }
 }
 
@@ -98,7 +99,8 @@ impl PlanCache {
     /// Plans the client's own text, with every value in view.
     pub fn afresh(&self, statement: &Statement, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Bound> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
-        let query = Shape { text: statement.sql.to_string(), parameters, zone: statement.options.time_zone };
+        let (zone, allows_estimate) = (statement.options.time_zone, statement.options.estimate);
+        let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate };
         let before = work_budget::left();
         let bound = Bound::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])?;
         Ok(Bound { steps: before - work_budget::left(), ..bound })
@@ -119,7 +121,7 @@ impl PlanCache {
         for lift in [Lift::Values, Lift::Times] {
             let mut slots = Vec::with_capacity(parameters.len() + 8);
             slots.extend(parameters.iter().map(Parameter::value));
-            let shape = shape::of(sql, parameters, options.time_zone, lift, &mut slots)?;
+            let shape = shape::of(sql, parameters, *options, lift, &mut slots)?;
             slots.push(Value::Long(snapshot.now()));
             let entry = match self.entries.get(&shape).filter(is_usable) {
                 Some(entry) => entry,

@@ -6,7 +6,7 @@ use crate::{
     information::View,
     template::Template,
 };
-use baton_types::{Snapshot, TableSpec};
+use baton_types::{Snapshot, TableSpec, sample::draw_column};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, SchemaRef},
@@ -55,6 +55,8 @@ pub struct Names<'a> {
     pub options: &'a ConfigOptions,
     pub zone: Option<Tz>,
     pub snapshot: Option<&'a dyn Snapshot>,
+    /// Whether tables have their hidden column of draws, which they do only for a query that names it.
+    pub shows_draws: bool,
     /// The definitions that the plan relies on.
     pub used: RefCell<Vec<Arc<TableSpec>>>,
 }
@@ -64,8 +66,11 @@ impl Names<'_> {
         let snapshot = self.snapshot.filter(|_| name.catalog().is_none_or(|catalog| catalog == TABLES))?;
         match name.schema().unwrap_or(TABLES) {
             TABLES => {
-                let table = snapshot.table(name.table())?;
+                let mut table = snapshot.table(name.table())?;
                 self.used.borrow_mut().push(table.clone());
+                if self.shows_draws {
+                    Arc::make_mut(&mut table).columns.push(draw_column());
+                }
                 Some(Source { schema: table.arrow_schema().into(), origin: Origin::Table(table) })
             }
             SYSTEM => {

@@ -9,10 +9,11 @@
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
-    Description, Limits, Options, Parameter, Rows, Statement,
+    Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
     cache::{Bound, PlanCache},
     catalog::{Origin, Source},
     error,
+    estimate::{self, Decision, Reading},
     execute::{self, Input},
     explain,
     parse::Mode,
@@ -121,14 +122,64 @@ impl Engine {
         if bound.plan.mode != Mode::Run {
             return Box::pin(self.explain(&statement, bound, snapshot)).await;
         }
-        match self.execute(&statement, &bound, &snapshot).await {
+        if bound.plan.estimable.is_none() {
+            return self.run_exactly(&statement, &bound, &snapshot).await;
+        }
+        let decision = Box::pin(estimate::decide(&bound, options.estimate_rows, &*snapshot)).await?;
+        Box::pin(self.run_as_decided(&statement, &bound, &decision, &snapshot)).await
+    }
+
+    async fn run_exactly(
+        &self,
+        statement: &Statement<'_>,
+        bound: &Bound,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        match self.execute(statement, bound, snapshot).await {
             Err(QueryError::Invalid(message)) if bound.plan.regroups && message.contains("overflows") => {
-                match Box::pin(self.run_without_regrouping(&statement, &snapshot)).await {
+                match Box::pin(self.run_without_regrouping(statement, snapshot)).await {
                     Err(QueryError::TooLarge(_)) => Err(QueryError::Invalid(message)),
                     from_rows => from_rows,
                 }
             }
             result => result,
+        }
+    }
+
+    async fn run_as_decided(
+        &self,
+        statement: &Statement<'_>,
+        bound: &Bound,
+        decision: &Decision,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        let accuracy = match decision {
+            Decision::Estimated(reading) => return self.estimate(statement, reading, bound, snapshot).await,
+            Decision::NotEstimated(obstacle) => Accuracy::NotEstimated(obstacle.to_string()),
+            Decision::Exact => Accuracy::Exact,
+        };
+        Ok(Rows { accuracy, ..self.run_exactly(statement, bound, snapshot).await? })
+    }
+
+    async fn estimate(
+        &self,
+        statement: &Statement<'_>,
+        reading: &Arc<Reading>,
+        bound: &Bound,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Rows, QueryError> {
+        let scans = || reading.scans.iter().map(|(scan, _)| scan);
+        let (fetched, _held) = self.fetch(scans().map(|scan| (snapshot.scan(scan), None)).collect()).await?;
+        let results: Vec<_> = fetched.iter().filter_map(Fetched::whole).cloned().collect();
+        let steps = reading.query.cost.steps(results.iter(), OPERATOR_STEPS);
+        match (&self.processes, steps.and_then(|steps| Reservation::new(steps as usize).ok())) {
+            (Some(processes), None) => {
+                processes.run(statement, &prefetched(scans().map(Some), fetched), snapshot).await
+            }
+            (_, _working_memory) => {
+                let (reading, schema) = (reading.clone(), bound.plan.schema.clone());
+                self.workers.plan(move || estimate::finish(&reading, &results, schema)).await
+            }
         }
     }
 
@@ -140,7 +191,7 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Description, QueryError> {
         if let Some(processes) = &self.processes {
-            let key = self.rehearsed.key(Purpose::Describe, sql, &[], None);
+            let key = self.rehearsed.key(Purpose::Describe, sql, &[], Options::default());
             if !self.rehearsed.contains(key) {
                 let (description, took) = processes.describe(sql, known, &snapshot).await?;
                 self.rehearsed.record(key, took);
@@ -189,7 +240,7 @@ impl Engine {
         };
         let Statement { sql, parameters, options } = statement;
         let purpose = if options.plan_cache { Purpose::PlanShape } else { Purpose::PlanText };
-        let key = self.rehearsed.key(purpose, sql, parameters, options.time_zone);
+        let key = self.rehearsed.key(purpose, sql, parameters, *options);
         let mut scans = None;
         if !self.rehearsed.contains(key) {
             let (found, took) = processes.rehearse(statement, snapshot).await?;
@@ -241,11 +292,12 @@ impl Engine {
         if self.processes.is_some() {
             return self.run_in_process(statement, bound.scans_to_run(), &snapshot).await;
         }
+        let decision = estimate::decide(&bound, statement.options.estimate_rows, &*snapshot).await?;
         let result = match bound.plan.mode {
-            Mode::ExplainAnalyze => Some(self.execute(statement, &bound, &snapshot).await?),
+            Mode::ExplainAnalyze => Some(self.run_as_decided(statement, &bound, &decision, &snapshot).await?),
             Mode::Explain | Mode::Run => None,
         };
-        self.workers.plan(move || explain::rows(&bound.plan, &bound.scans, &*snapshot, result.as_ref())).await
+        self.workers.plan(move || explain::rows(&bound, &decision, &*snapshot, result.as_ref())).await
     }
 
     /// Runs the reads, each of which is of the scan beside it if it is of one. Their rows count until the reservation is dropped.
@@ -288,7 +340,7 @@ impl Engine {
             if !direct.computes() || plan.cost.steps([&rows].into_iter(), CALLER_STEPS).is_some() {
                 let apply = AssertUnwindSafe(|| direct.apply(rows, &plan.schema));
                 let batch = catch_unwind(apply).map_err(error::panicked)?.map_err(error::classify)?;
-                return Ok(Rows { schema: plan.schema.clone(), batches: vec![batch] });
+                return Ok(Rows::exact(plan.schema.clone(), vec![batch]));
             }
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
@@ -352,7 +404,7 @@ impl Engine {
             Some((scan, to)) => try_join(snapshot.scan_in_shares(&scan, to), compute).await?.1,
             None => compute.await?,
         };
-        Ok(Rows { schema, batches })
+        Ok(Rows::exact(schema, batches))
     }
 }
 

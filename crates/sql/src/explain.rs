@@ -1,6 +1,6 @@
 //! `EXPLAIN`: the operators, each scan, and what the snapshot says about it.
 
-use crate::{Rows, catalog::Source, plan::Plan};
+use crate::{Rows, cache::Bound, catalog::Source, estimate::Decision};
 use baton_types::{
     Intervals, Snapshot, TableScan,
     scan::{Aggregate, Expr, Filter, Output, Scan},
@@ -20,19 +20,33 @@ pub fn schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("PLAN", DataType::Utf8, true)]))
 }
 
-/// A row for each line. `scans` go with `plan.sources`, and `result` is there if the query was run.
-pub fn rows(plan: &Plan, scans: &[Option<TableScan>], snapshot: &dyn Snapshot, result: Option<&Rows>) -> Result<Rows> {
-    let mut lines = Vec::new();
-    let describe = |source: &Arc<Source>| {
-        let scan = scans[plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?].as_ref()?;
-        Some([scan_lines(scan), snapshot.explain(scan)].concat())
-    };
-    operator(&plan.logical, 0, &describe, &mut lines)?;
+/// A row for each line. `result` is there if the query was run.
+pub fn rows(
+    Bound { plan, scans, .. }: &Bound,
+    decision: &Decision,
+    snapshot: &dyn Snapshot,
+    result: Option<&Rows>,
+) -> Result<Rows> {
+    let details = |scan: &TableScan| [scan_lines(scan), snapshot.explain(scan)].concat();
+    let mut lines = Vec::from_iter(match decision {
+        Decision::Exact => plan.estimable.is_some().then(|| "Exact: there is no need for an estimate".into()),
+        Decision::NotEstimated(obstacle) => Some(format!("Exact: {obstacle}")),
+        Decision::Estimated(reading) => Some(format!("Estimate: within about {} rows", reading.row_budget)),
+    });
+    if let Decision::Estimated(reading) = decision {
+        for (scan, sampling) in &reading.scans {
+            let rows = sampling.as_ref().map_or("all rows".into(), ToString::to_string);
+            lines.push(format!("  Scan: {}, {rows}", scan.table));
+            lines.extend(details(scan).iter().map(|line| format!("    {line}")));
+        }
+    } else {
+        let describe = |source: &Arc<Source>| {
+            scans[plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?].as_ref().map(details)
+        };
+        operator(&plan.logical, 0, &describe, &mut lines)?;
+    }
     lines.extend(result.map(|it| format!("Result: {} rows", it.count())));
-    Ok(Rows {
-        schema: schema(),
-        batches: vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?],
-    })
+    Ok(Rows::exact(schema(), vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?]))
 }
 
 type Describe<'a> = &'a dyn Fn(&Arc<Source>) -> Option<Vec<String>>;

@@ -8,6 +8,7 @@
 //!
 //! A plan is a few scan [`template`]s, and whatever must be computed from their results. Most often that is nothing.
 //! [`engine`] says which of these steps run in a worker [`process`], where they can be stopped.
+//! A query that allows an [`estimate`] may read samples in place of its scans.
 
 mod bounds;
 mod buckets;
@@ -17,6 +18,7 @@ mod cost;
 mod decimals;
 mod engine;
 mod error;
+mod estimate;
 mod exact;
 mod execute;
 mod explain;
@@ -40,6 +42,7 @@ mod windows;
 mod workers;
 
 pub use engine::Engine;
+pub use estimate::{Accuracy, CONFIDENCE, Estimate};
 pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::install_functions,
@@ -70,11 +73,15 @@ pub struct Options {
     /// For times written without a zone, and for the calendar. `None` is UTC.
     pub time_zone: Option<Tz>,
     pub plan_cache: bool,
+    /// Whether any aggregate may be estimated. Those inside `ESTIMATE(...)` always may.
+    pub estimate: bool,
+    /// About the most rows that a query may read if it allows an estimate. `None` leaves that to the cluster.
+    pub estimate_rows: Option<u64>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { time_zone: None, plan_cache: true }
+        Self { time_zone: None, plan_cache: true, estimate: false, estimate_rows: None }
     }
 }
 
@@ -112,16 +119,22 @@ impl Statement<'_> {
 pub struct Rows {
     pub schema: SchemaRef,
     pub batches: Vec<RecordBatch>,
+    pub accuracy: Accuracy,
 }
 
 impl Rows {
+    pub fn exact(schema: SchemaRef, batches: Vec<RecordBatch>) -> Self {
+        Self { schema, batches, accuracy: Accuracy::Exact }
+    }
+
     pub fn count(&self) -> usize {
         self.batches.iter().map(RecordBatch::num_rows).sum()
     }
 
     /// What the values take. Columns that share their memory count once each.
     pub fn bytes(&self) -> usize {
-        self.batches.iter().map(execute::bytes).sum()
+        let ends = self.accuracy.estimate().map_or(0, |estimate| estimate.ends.len());
+        self.batches.iter().map(execute::bytes).sum::<usize>() + ends * self.count() * size_of::<f64>()
     }
 
     /// The most bytes that the strings of one row can have.

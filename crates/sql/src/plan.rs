@@ -5,6 +5,7 @@ use crate::{
     catalog::{Names, Source},
     cost::Cost,
     error::{invalid, unsupported},
+    estimate::{Estimable, Obstacle, marks},
     exact,
     execute::Direct,
     functions::Library,
@@ -15,7 +16,7 @@ use crate::{
     shape::{Argument, Shape},
     subqueries, values,
 };
-use baton_types::{ColumnType, Millis, Snapshot, TableSpec, scan::Filter};
+use baton_types::{ColumnType, DRAW, Millis, Snapshot, TableSpec, scan::Filter};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, Field, Schema, SchemaRef},
@@ -68,6 +69,8 @@ pub struct Plan {
     pub cost: Cost,
     /// Whether it adds up the aggregates of finer groups. One of those may overflow although the total would not.
     pub regroups: bool,
+    /// Set if the query allows an estimate. All else here is the plan of the exact answer.
+    pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
     /// It is valid for as long as these definitions are.
     pub tables: Vec<Arc<TableSpec>>,
 }
@@ -122,21 +125,22 @@ impl Planner {
 
     /// Plans a client's text, with every value in view.
     pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Plan> {
-        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query.zone, may_regroup)?;
+        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_regroup)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
 
     /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
     /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<Plan>> {
-        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape.zone, true)?;
+        let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }
 
     pub fn describe(&self, text: String, known: &[Option<ColumnType>], snapshot: &dyn Snapshot) -> Result<Description> {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
-        let mut query = Shape { text, parameters: (0..count).map(known).map(Argument::Slot).collect(), zone: None };
+        let parameters = (0..count).map(known).map(Argument::Slot).collect();
+        let mut query = Shape { text, parameters, zone: None, allows_estimate: false };
         let inferred = self.resolve(&query, Some(0), snapshot)?.logical.get_parameter_types()?;
         let kind =
             |number| inferred.get(&format!("${number}"))?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
@@ -170,7 +174,8 @@ impl Planner {
     }
 
     fn names<'a>(&'a self, zone: Option<Tz>, snapshot: Option<&'a dyn Snapshot>) -> Names<'a> {
-        Names { library: &self.library, options: self.state.config_options(), zone, snapshot, used: Default::default() }
+        let (library, options) = (&self.library, self.state.config_options());
+        Names { library, options, zone, snapshot, shows_draws: false, used: Default::default() }
     }
 
     /// Without `now`, the text is a shape's.
@@ -185,7 +190,7 @@ impl Planner {
         let slots: Vec<_> = kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", kind.arrow(), true)))).collect();
         rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known))?;
         let is_plain = parse::is_plain(&parsed.query);
-        let names = self.names(query.zone, Some(snapshot));
+        let names = Names { shows_draws: query.text.contains(DRAW), ..self.names(query.zone, Some(snapshot)) };
         let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
         let logical =
             SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
@@ -219,12 +224,18 @@ impl Planner {
     fn finish(
         &self,
         Resolved { mode, is_plain, logical, tables }: Resolved,
-        zone: Option<Tz>,
+        query: &Shape,
         may_regroup: bool,
     ) -> Result<Plan> {
-        let logical = self.analyze(logical, zone)?;
+        let logical = self.analyze(logical, query.zone)?;
         let schema = result_schema(logical.schema());
         let logical = with_types(logical, &schema)?;
+        let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
+            let marked = self.optimizer.optimize(logical.clone(), &self.context(), |_, _| {})?;
+            (marks::remove(logical)?, Some(Estimable::of(&marked, query.allows_estimate).map(Arc::new)))
+        } else {
+            (logical, None)
+        };
         let (logical, direct, regroups) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
             Some((logical, direct)) => (logical, Some(direct), false),
             None => {
@@ -243,7 +254,18 @@ impl Planner {
             Ok(TreeNodeRecursion::Continue)
         })?;
         let row_bytes = bounds::row_bytes(&logical)?;
-        Ok(Plan { mode, schema, direct, row_bytes, cost: Cost::of(&logical)?, logical, sources, regroups, tables })
+        Ok(Plan {
+            mode,
+            schema,
+            direct,
+            row_bytes,
+            cost: Cost::of(&logical)?,
+            logical,
+            sources,
+            regroups,
+            estimable,
+            tables,
+        })
     }
 }
 

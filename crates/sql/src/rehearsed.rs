@@ -6,10 +6,9 @@
 //! clause, since what functions make of those is bounded by a [`budget`](baton_types::work_budget).
 
 use crate::{
-    Parameter,
+    Options, Parameter,
     shape::{self, Lift},
 };
-use chrono_tz::Tz;
 use quick_cache::sync::Cache;
 use std::{
     hash::{BuildHasher, RandomState},
@@ -45,11 +44,11 @@ impl Rehearsed {
         Self { quick: Cache::new(KEPT_VERDICTS), hasher: RandomState::new() }
     }
 
-    pub fn key(&self, purpose: Purpose, sql: &str, parameters: &[Parameter], zone: Option<Tz>) -> Key {
-        let shape = shape::of(sql, parameters, zone, Lift::Values, &mut Vec::new())?;
+    pub fn key(&self, purpose: Purpose, sql: &str, parameters: &[Parameter], options: Options) -> Key {
+        let shape = shape::of(sql, parameters, options, Lift::Values, &mut Vec::new())?;
         let lower_case = shape.text.to_ascii_lowercase();
         if VALUE_DEPENDENT.iter().any(|word| lower_case.contains(word)) {
-            return Some(self.hasher.hash_one((purpose, sql, parameters, zone)));
+            return Some(self.hasher.hash_one((purpose, sql, parameters, shape.zone, shape.allows_estimate)));
         }
         // Planning may copy a value many times, so the verdict holds only for values of about the same size.
         let bytes = shape::text_bytes(sql, parameters);

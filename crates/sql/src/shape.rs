@@ -6,7 +6,7 @@
 //! it gives up on any text where they might not.
 
 use crate::{
-    Parameter,
+    Options, Parameter,
     decimals::{self, Neighbours},
     functions::calendar,
 };
@@ -29,6 +29,8 @@ pub struct Shape {
     pub text: String,
     pub parameters: Vec<Argument>,
     pub zone: Option<Tz>,
+    /// See [`crate::Options::estimate`].
+    pub allows_estimate: bool,
 }
 
 /// What planning is told about a parameter.
@@ -53,7 +55,8 @@ pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
 }
 
 /// Appends the lifted literals to `slots`.
-pub fn of(sql: &str, parameters: &[Parameter], zone: Option<Tz>, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
+pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
+    let (zone, allows_estimate) = (options.time_zone, options.estimate);
     if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
         return None;
     }
@@ -65,7 +68,7 @@ pub fn of(sql: &str, parameters: &[Parameter], zone: Option<Tz>, lift: Lift, slo
         _ => Argument::Known(parameter.clone()),
     };
     let lexer = Lexer { sql, zone, lift, slots, text: String::with_capacity(sql.len()), copied: 0 };
-    Some(Shape { text: lexer.run()?, parameters: parameters.iter().map(argument).collect(), zone })
+    Some(Shape { text: lexer.run()?, parameters: parameters.iter().map(argument).collect(), zone, allows_estimate })
 }
 
 /// The token before this one, as far as it matters.

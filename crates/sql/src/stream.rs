@@ -31,7 +31,11 @@ impl Bound {
         bounds::for_each_term(&self.plan.logical, |term| has_subquery |= is_subquery(term)).ok()?;
         let reads_all = matches!(node, LogicalPlan::TableScan(scan) if scan.fetch.is_none());
         match &self.scans[..] {
-            [Some(scan)] if reads_all && !has_subquery && self.plan.mode == Mode::Run => Some(scan.clone()),
+            [Some(scan)]
+                if reads_all && !has_subquery && self.plan.mode == Mode::Run && self.plan.estimable.is_none() =>
+            {
+                Some(scan.clone())
+            }
             _ => None,
         }
     }

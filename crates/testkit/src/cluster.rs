@@ -169,6 +169,12 @@ impl Cluster {
     pub fn post(&self, target: &str, body: &str) -> (u16, Value) {
         json(self.request("POST", target, &[], body.as_bytes()))
     }
+
+    /// One header of the reply, from the first broker.
+    pub fn header_of_post(&self, path: &str, body: &str, name: &str) -> Option<String> {
+        let reply = self.agent.post(format!("{}{path}", self.url)).send(body).unwrap();
+        reply.headers().get(name).map(|value| value.to_str().unwrap().to_owned())
+    }
 }
 
 /// What is not JSON becomes a string.

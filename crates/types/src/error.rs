@@ -37,6 +37,9 @@ pub enum QueryError {
     /// It needs raw rows in these intervals, which have been rolled up. Never empty. Asking again will not help.
     #[error("the query needs raw rows that keep.raw has deleted, in {}", describe(.0))]
     RowsGone(Vec<Missing>),
+    /// It limits the rows that it may read, and there is neither an exact answer nor an estimate within that limit.
+    #[error("{0}")]
+    NotEstimable(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub use layout::{Choices, Layout, TuningMode};
 pub use part::{
     Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PackSlot, PartFile, Reject, SummarySection,
 };
-pub use snapshot::{Snapshot, TableScan};
+pub use snapshot::{EstimateBasis, Snapshot, TableScan};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
 pub use table::{Column, ColumnType, Keep, Source, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};

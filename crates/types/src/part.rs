@@ -1,6 +1,9 @@
 //! What is known about a file without opening it.
 
-use crate::{FileId, Interval, Intervals, LayoutId, Level, Offset, Partition, SummaryId, Value, scan::Filter};
+use crate::{
+    FileId, Interval, Intervals, LayoutId, Level, Offset, Partition, SummaryId, Value, sample::ValueRanges,
+    scan::Filter,
+};
 use serde::{Deserialize, Serialize};
 
 /// Enough to fetch a file and to know that it is the right one, whole.
@@ -48,6 +51,8 @@ pub struct PartFile {
     /// Holds the time of every row, in at most [`Self::MAX_SPANS`] intervals. For summaries, of every row summarised.
     pub spans: Intervals,
     pub content: Content,
+    /// Set in a checkpoint or an upload, whose rows are new to the table. The catalog moves them into the table's own.
+    pub ranges: Option<ValueRanges>,
 }
 
 impl PartFile {

@@ -2,7 +2,7 @@
 
 use crate::{
     Intervals, Millis, QueryError, TableSpec,
-    sample::{Need, Sampling},
+    sample::{Need, Sampling, ValueRanges},
     scan::{Output, Scan},
 };
 use arrow_array::RecordBatch;
@@ -39,6 +39,15 @@ impl TableScan {
     }
 }
 
+/// What an estimate needs to know of a table and its cluster, beside a [`Sampling`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EstimateBasis {
+    /// The row budget of a query that sets none.
+    pub default_rows: u64,
+    /// Hold every value that the table has.
+    pub ranges: ValueRanges,
+}
+
 /// The tables as of one catalog version. Every scan of one query goes through the same snapshot.
 #[async_trait]
 pub trait Snapshot: Send + Sync {
@@ -64,6 +73,11 @@ pub trait Snapshot: Send + Sync {
     /// within it already, or if no sample can serve. It depends on nothing but its arguments and this snapshot's version.
     async fn sampling(&self, _: &TableScan, _: &Need, _row_budget: u64) -> Result<Option<Sampling>, QueryError> {
         Ok(None)
+    }
+
+    /// `None` if this snapshot gives no estimates of the table.
+    fn estimate_basis(&self, _table: &str) -> Option<EstimateBasis> {
+        None
     }
 
     /// Lines that say how the scan would be answered or, if this snapshot has run it, how it was.

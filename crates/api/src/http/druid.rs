@@ -27,6 +27,8 @@ use std::{borrow::Cow, time::Duration};
 const DRUID_VERSION: &str = "33.0.0";
 const QUERY_ID: HeaderName = HeaderName::from_static("x-druid-sql-query-id");
 const NATIVE_QUERY_ID: HeaderName = HeaderName::from_static("x-druid-query-id");
+/// Druid's replies have no place to say that they are estimates.
+const EXACT: HeaderName = HeaderName::from_static("x-baton-exact");
 const HEADER_INCLUDED: HeaderName = HeaderName::from_static("x-druid-sql-header-included");
 
 /// Unknown fields are ignored, as Druid ignores them: clients send some.
@@ -62,6 +64,9 @@ pub struct Context {
     use_cache: Option<Json>,
     use_summaries: Option<Json>,
     timeout: Option<Json>,
+    estimate: Option<Json>,
+    #[serde(alias = "estimate_rows")]
+    estimate_rows: Option<Json>,
     sql_time_zone: Option<String>,
     #[serde(alias = "queryId")]
     sql_query_id: Option<String>,
@@ -75,6 +80,8 @@ impl Context {
             Some(0) => Duration::MAX,
             given => given.map_or(query.options.timeout, Duration::from_millis),
         };
+        query.estimate = setting("estimate", &self.estimate)?.unwrap_or(false);
+        query.estimate_rows = setting("estimateRows", &self.estimate_rows)?;
         query.time_zone = self.sql_time_zone.as_deref().map(parse_zone).transpose()?.flatten();
         query.label = self.sql_query_id.as_deref();
         Ok(())
@@ -213,9 +220,10 @@ async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, 
     let parameters =
         parameters.map(|(i, typed)| parameter(i, typed, query.time_zone)).collect::<Result<Vec<_>, _>>()?;
     let (rows, zone) = (service.sql(&query, &parameters).await?.value, query.time_zone);
+    let is_exact = rows.accuracy.estimate().is_none();
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
 
-    let mut response = with_id(message::respond(format.content_type(), body), QUERY_ID, &query);
+    let mut response = with_headers(message::respond(format.content_type(), body), QUERY_ID, &query, is_exact);
     if format.header {
         response.headers_mut().insert(HEADER_INCLUDED, HeaderValue::from_static("yes"));
     }
@@ -231,15 +239,16 @@ pub async fn native(asker: Result<Asker, ApiError>, body: Body) -> Response {
         let context = Option::<Context>::deserialize(&request["context"]).map_err(|it| Code::BadRequest.because(it))?;
         let (context, mut query) = (context.unwrap_or_default(), Query::new(&credential, &text));
         context.apply(&mut query)?;
-        let body = native::Request::read(request, held)?.answer(&service, &query).await?;
-        Ok(with_id(message::respond("application/json", body), NATIVE_QUERY_ID, &query))
+        let (body, is_exact) = native::Request::read(request, held)?.answer(&service, &query).await?;
+        Ok(with_headers(message::respond("application/json", body), NATIVE_QUERY_ID, &query, is_exact))
     };
     answer.await.unwrap_or_else(failure)
 }
 
-fn with_id(mut response: Response, header: HeaderName, query: &Query) -> Response {
+fn with_headers(mut response: Response, id_header: HeaderName, query: &Query, is_exact: bool) -> Response {
+    response.headers_mut().insert(EXACT, HeaderValue::from_static(if is_exact { "true" } else { "false" }));
     let label = query.label.and_then(|label| HeaderValue::from_str(label).ok());
-    response.headers_mut().insert(header, label.unwrap_or_else(|| query.options.id.0.into()));
+    response.headers_mut().insert(id_header, label.unwrap_or_else(|| query.options.id.0.into()));
     response
 }
 
@@ -249,7 +258,9 @@ pub fn failure(error: ApiError) -> Response {
         Code::Syntax => ("SQL parse failed", "sql.SqlPlanningException", "INVALID_INPUT"),
         Code::InvalidQuery => ("Plan validation failed", "sql.SqlPlanningException", "INVALID_INPUT"),
         Code::Unsupported => ("Unsupported operation", "query.QueryUnsupportedException", "UNSUPPORTED"),
-        Code::TooLarge => ("Resource limit exceeded", "query.ResourceLimitExceededException", "INVALID_INPUT"),
+        Code::TooLarge | Code::NotEstimable => {
+            ("Resource limit exceeded", "query.ResourceLimitExceededException", "INVALID_INPUT")
+        }
         Code::Cancelled => ("Query cancelled", "query.QueryInterruptedException", "CANCELED"),
         Code::Overloaded => ("Query capacity exceeded", "query.QueryCapacityExceededException", "CAPACITY_EXCEEDED"),
         Code::Deadline => ("Query timeout", "query.QueryTimeoutException", "TIMEOUT"),

@@ -37,6 +37,10 @@ pub async fn export(by: Known, body: Body) -> Result<Response, ApiError> {
     tokio::spawn(async move {
         let prepare = async {
             let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
+            if request.estimate {
+                return Err(Code::BadRequest
+                    .because("an export has no place for bounds; write ESTIMATE(...) in the query instead"));
+            }
             let parameters = request.parameters()?;
             Ok::<_, ApiError>((request, held, parameters, long_queries::begin(&by).await?.0))
         };

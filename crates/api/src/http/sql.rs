@@ -6,16 +6,21 @@ use super::{
 };
 use crate::{
     ApiError, Code, Credential, Query,
+    buffer::ReplyBuffer,
     encode::{self, Layout, Shape},
 };
 use axum::{body::Body, http::StatusCode, response::Response};
 use baton_broker::{Answer, AsOf, Lease, QueryOptions, Stats};
-use baton_sql::{Parameter, Rows};
-use baton_types::{QueryId, Value};
+use baton_sql::{Accuracy, CONFIDENCE, Estimate, Parameter, Rows};
+use baton_types::{
+    QueryId, Value,
+    sample::{Method, Sampling, Weight},
+};
 use bytes::Bytes;
 use chrono_tz::Tz;
 use serde::Deserialize;
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use serde_json::{Value as Json, json};
+use std::{borrow::Cow, num::NonZeroU64, sync::Arc, time::Duration};
 
 /// A query's text and parameters are copied for the engine, and again on the way to a worker process.
 pub const QUERY_COPIES: usize = 3;
@@ -27,12 +32,15 @@ pub struct Request<'a> {
     #[serde(borrow)]
     query: Cow<'a, str>,
     #[serde(default)]
-    parameters: Vec<serde_json::Value>,
+    parameters: Vec<Json>,
     #[serde(default)]
     allow_partial: bool,
     timeout_ms: Option<u64>,
     cache: Option<bool>,
     summaries: Option<bool>,
+    #[serde(default)]
+    pub estimate: bool,
+    estimate_rows: Option<NonZeroU64>,
     time_zone: Option<Tz>,
     label: Option<String>,
 }
@@ -41,6 +49,7 @@ impl Request<'_> {
     fn query<'a>(&'a self, by: &'a Credential) -> Query<'a> {
         let mut query = Query::new(by, &self.query);
         (query.label, query.time_zone) = (self.label.as_deref(), self.time_zone);
+        (query.estimate, query.estimate_rows) = (self.estimate, self.estimate_rows);
         query.options.allow_partial = self.allow_partial;
         query.options.timeout = self.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
         query.options.cache = self.cache.unwrap_or(true);
@@ -81,6 +90,7 @@ pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, Ap
         out.extend_from_slice(br#","rows":["#);
         encode::rows(rows, &Layout { shape: Shape::Array, separator: b',', zone: None }, out)?;
         encode::close(b']', out);
+        write_accuracy(rows, out)?;
         let (complete, missing) = (missing.is_empty(), message::missing(&missing));
         encode::formatted(format_args!(r#","complete":{complete},"missing":{missing},"as_of":"#), out);
         write_as_of(&as_of, out);
@@ -89,6 +99,47 @@ pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, Ap
         Ok(())
     });
     body.await
+}
+
+fn write_accuracy(rows: &Rows, out: &mut ReplyBuffer) -> Result<(), ApiError> {
+    match &rows.accuracy {
+        Accuracy::Exact => out.extend_from_slice(br#","exact":true"#),
+        Accuracy::NotEstimated(reason) => {
+            out.extend_from_slice(br#","exact":true,"not_estimated":"#);
+            encode::json_string(reason, out);
+        }
+        Accuracy::Estimated(estimate) => {
+            let about = describe_estimate(estimate);
+            encode::formatted(
+                format_args!(r#","exact":false,"confidence":{CONFIDENCE},"estimate":{about},"bounds":"#),
+                out,
+            );
+            encode::bounds(rows, estimate, out)?;
+        }
+    }
+    Ok(())
+}
+
+fn describe_estimate(Estimate { row_budget, samples, unseen, certain_rows, .. }: &Estimate) -> Json {
+    let weight = |it: &Weight| json!({"column": it.column.name, "scale_log2": it.scale_log2});
+    let sample = |Sampling { method, level }: &Sampling| match method {
+        Method::Rows { weights } => {
+            json!({"method": "rows", "level": level, "weights": weights.iter().map(weight).collect::<Json>()})
+        }
+        Method::Values { column } => json!({"method": "values", "level": level, "column": column.name}),
+    };
+    let number = |end: &Value| match end {
+        Value::Long(long) => json!(long),
+        Value::Double(double) => json!(double),
+        _ => Json::Null,
+    };
+    let cell = |ends: &Option<[Value; 2]>| json!(ends.as_ref().map(|ends| ends.each_ref().map(number)));
+    json!({
+        "row_budget": row_budget,
+        "samples": samples.iter().map(sample).collect::<Json>(),
+        "unseen": unseen.as_ref().map(|cells| cells.iter().map(cell).collect::<Json>()),
+        "certain_rows": certain_rows,
+    })
 }
 
 fn write_stats(stats: Option<Stats>, out: &mut Vec<u8>) {
@@ -124,13 +175,13 @@ fn write_as_of(AsOf { now, catalog, tables }: &AsOf, out: &mut Vec<u8>) {
     out.push(b'}');
 }
 
-pub fn parameter(value: &serde_json::Value) -> Result<Parameter, ApiError> {
+pub fn parameter(value: &Json) -> Result<Parameter, ApiError> {
     let value = match value {
-        serde_json::Value::Null => Some(Value::Null),
-        serde_json::Value::Bool(value) => Some(Value::Boolean(*value)),
-        serde_json::Value::Number(number) if number.is_f64() => number.as_f64().map(Value::Double),
-        serde_json::Value::Number(number) => number.as_i64().map(Value::Long),
-        serde_json::Value::String(text) => Some(Value::String(text.clone())),
+        Json::Null => Some(Value::Null),
+        Json::Bool(value) => Some(Value::Boolean(*value)),
+        Json::Number(number) if number.is_f64() => number.as_f64().map(Value::Double),
+        Json::Number(number) => number.as_i64().map(Value::Long),
+        Json::String(text) => Some(Value::String(text.clone())),
         _ => None,
     };
     let refusal = || Code::BadRequest.because("a parameter must be null, a boolean, a string, a long or a double");

@@ -181,9 +181,15 @@ impl Request {
         }
     }
 
-    /// The whole reply.
-    pub async fn answer(&self, service: &Service, query: &Query<'_>) -> std::result::Result<bytes::Bytes, ApiError> {
-        let options = Options { time_zone: None, plan_cache: query.options.cache };
+    /// The whole reply, and whether it is exact.
+    pub async fn answer(
+        &self,
+        service: &Service,
+        query: &Query<'_>,
+    ) -> std::result::Result<(bytes::Bytes, bool), ApiError> {
+        // The others list values or describe the table, and a sample would leave some out.
+        let estimate = query.estimate && matches!(self.kind, Kind::Timeseries(_) | Kind::TopN(_) | Kind::GroupBy(_));
+        let options = Options { time_zone: None, estimate, ..query.sql_options() };
         let work = |snapshot: Arc<dyn Snapshot>| async move {
             let name = self.common.table()?;
             let table = snapshot.table(name).ok_or_else(|| invalid(format!("there is no table {name:?}")))?;
@@ -198,6 +204,7 @@ impl Request {
             Ok((translation, results, held))
         };
         let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = service.run(query, work).await?.value;
+        let is_exact = results.iter().all(|rows| rows.accuracy.estimate().is_none());
         let expected = |rows: &Rows| encode::expected_bytes(rows) + rows.count() * name_bytes;
         // Two rows can have any number of buckets between them.
         let gap_bytes = if fills_gaps { INLINE_BYTES } else { 0 };
@@ -212,7 +219,7 @@ impl Request {
             serde_json::to_writer(&mut *out, &reply)
                 .map_err(|error| out.check().err().unwrap_or_else(|| Code::Overloaded.because(error)))
         };
-        encode::write_reply(expected_bytes, write).await
+        Ok((encode::write_reply(expected_bytes, write).await?, is_exact))
     }
 }
 

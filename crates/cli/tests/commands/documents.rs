@@ -121,6 +121,11 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
         json!({"query": "SELECT COUNT(*), MAX(x), ? FROM t", "parameters": ["a"], "cache": false}),
         200,
     );
+    let top = "SELECT s, SUM(n), APPROX_COUNT_DISTINCT(n) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 2";
+    assert_eq!(
+        call("post /v1/sql", "", json!({"query": top, "estimate": true, "estimate_rows": 500}), 200)["exact"],
+        false
+    );
     call("delete /v1/queries/{id}", "", none(), 404);
     call("post /v1/export", "", json!({"query": "SELECT 1", "time_zone": "nowhere"}), 400);
     let started = call("post /v1/queries", "", json!({"query": "SELECT COUNT(*) FROM t"}), 202);

@@ -255,6 +255,12 @@ fn replies_tell_nothing_of_hidden_rows_or_tables() {
         });
         assert_eq!(hidden, absent);
     }
+    // A level would tell how many rows there are, and a bound how large their values get.
+    let estimate = |token| {
+        let words = ["sql", "--format", "json", "--estimate", "--estimate-rows", "9", "SELECT SUM(n) FROM t"];
+        serde_json::from_str::<Value>(&run(it.by(token), &words, "").unwrap()).unwrap()["exact"].take()
+    };
+    assert_eq!([&tenant, &it.admin].map(|token| estimate(token)), [true, false]);
     assert_eq!(ask("SELECT COUNT(*) FROM sys.queries WHERE rows_read > 0")["rows"], json!([[0]]));
     assert_eq!(ask("WITH u AS (SELECT 1) SELECT * FROM u")["as_of"]["offsets"], json!({}));
 

@@ -6,6 +6,7 @@ mod bench;
 mod bounds;
 mod cold;
 mod erasure;
+mod estimates;
 mod files;
 mod history;
 mod illness;

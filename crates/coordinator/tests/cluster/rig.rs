@@ -165,6 +165,7 @@ async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval
         decoded_bytes: rows,
         spans: span.into(),
         content,
+        ranges: None,
     }
 }
 

@@ -54,6 +54,7 @@ pub fn file(number: u64) -> PartFile {
         file: FileRef { id, bytes, checksum: mix(bytes), packed: None },
         spans: Interval::new(from, from + 10 * MINUTE).into(),
         content,
+        ranges: None,
     }
 }
 

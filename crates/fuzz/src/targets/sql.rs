@@ -91,7 +91,11 @@ impl Target for Queries {
     fn run(&self, input: &[u8]) -> Result<()> {
         let sql = str::from_utf8(input)?;
         let time_zone = baton_sql::parse_zone(if input.len().is_multiple_of(4) { "America/New_York" } else { "UTC" });
-        let options = Options { time_zone: time_zone.expect("it exists"), plan_cache: input.len().is_multiple_of(3) };
+        let options = Options {
+            time_zone: time_zone.expect("it exists"),
+            plan_cache: input.len().is_multiple_of(3),
+            ..Options::default()
+        };
         let run = |sql| self.engine.run(sql, &[], options, self.snapshot.clone());
         self.runtime.block_on(async {
             match timeout(DEADLINE, run(sql)).await {

@@ -6,8 +6,8 @@ use crate::{
     format::{Holds, SectionEntry},
 };
 use baton_types::{
-    Content, FileId, FileLayout, Interval, Intervals, KeyRange, PartFile, Summary, SummarySection, TIME, TableSpec,
-    Value, time::SECOND,
+    Content, DRAW, FileId, FileLayout, Interval, Intervals, KeyRange, OFFSET, PartFile, Summary, SummarySection, TIME,
+    TableSpec, Value, sample::ValueRanges, time::SECOND,
 };
 
 /// Longer strings would bloat the catalog.
@@ -33,7 +33,23 @@ impl Segment {
             }
         };
         let spans = spans.coarsen(PartFile::MAX_SPANS);
-        Ok(PartFile { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content })
+        Ok(PartFile { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content, ranges: None })
+    }
+
+    /// As [`Self::describe`], for raw rows that are new to their table.
+    pub fn describe_new(&self, id: FileId) -> Result<PartFile> {
+        let mut ranges = ValueRanges::default();
+        for section in self.sections() {
+            let is_measure = |(name, kind): &(&str, Kind)| {
+                matches!(kind, Kind::Long | Kind::Double) && ![TIME, OFFSET, DRAW].contains(name)
+            };
+            for (name, kind) in section.columns().filter(is_measure) {
+                let Some(column) = section.column(name)? else { continue };
+                let number = |key: i64| if kind == Kind::Double { column.double(key) } else { key as f64 };
+                ranges.widen(name, number(column.min()), number(column.max()));
+            }
+        }
+        Ok(PartFile { ranges: Some(ranges), ..self.describe(id)? })
     }
 
     /// What the file can take in memory: its own bytes, its metadata, and its compressed dictionaries' values. Queries

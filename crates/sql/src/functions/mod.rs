@@ -17,7 +17,7 @@ pub use numeric::CHECKED;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::GROWING;
 
-use crate::error::unsupported;
+use crate::{error::unsupported, estimate::marks::MARKS};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::DataType,
@@ -47,6 +47,8 @@ const AGGREGATES: &str = "approx_percentile_cont avg bit_and bit_or bit_xor bool
 pub const APPROX_DISTINCT: &str = "approx_count_distinct";
 /// Given only a long, these give it back.
 pub const WHOLE: [&str; 4] = ["floor", "ceil", "round", "trunc"];
+/// DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for `SUM(CAST(x AS DOUBLE))`. A call of
+/// this keeps the names apart until they are fixed.
 pub const NAMED: &str = "named";
 
 pub struct Library {
@@ -72,11 +74,14 @@ impl Library {
         let listed = |list: &str, name: &str| list.split(' ').any(|it| it == name);
         let scalars = SessionStateDefaults::default_scalar_functions().into_iter();
         let scalars = scalars.filter(|it| listed(SCALARS, it.name())).map(keeping_longs);
-        let named = Arc::new(ScalarUDF::from(Named(Signature::any(2, Volatility::Immutable))));
+        let first = |(name, arguments)| {
+            Arc::new(ScalarUDF::from(FirstArgument(name, Signature::any(arguments, Volatility::Immutable))))
+        };
+        let labels = MARKS.iter().map(|(name, _)| (*name, 1)).chain([(NAMED, 2)]).map(first);
         let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter();
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
         Self {
-            scalars: by_name!(scalars.chain(rounding::functions()).chain([named])),
+            scalars: by_name!(scalars.chain(rounding::functions()).chain(labels)),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
             planners: SessionStateDefaults::default_expr_planners(),
@@ -136,18 +141,17 @@ fn keeping_longs(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     Arc::new(Whole(function, Signature::one_of(forms.into(), Volatility::Immutable)).into())
 }
 
-/// Its first argument. DataFusion leaves casts and brackets out of names, and so would mistake `SUM(x)` for
-/// `SUM(CAST(x AS DOUBLE))`. This keeps the names apart until they are fixed.
+/// Gives its first argument. It only tells the planner something, which then takes it out.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Named(Signature);
+struct FirstArgument(&'static str, Signature);
 
-impl ScalarUDFImpl for Named {
+impl ScalarUDFImpl for FirstArgument {
     fn name(&self) -> &str {
-        NAMED
+        self.0
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.1
     }
 
     fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {

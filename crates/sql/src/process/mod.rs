@@ -131,7 +131,7 @@ impl Pool {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         match self.perform(Task::Run(statement.borrowed()), prefetched, Some(snapshot)).await? {
-            (Outcome::Ran, Some(rows)) => Ok(rows),
+            (Outcome::Ran(accuracy), Some(rows)) => protocol::unpack(accuracy, rows),
             _ => Err(unexpected()),
         }
     }
@@ -272,10 +272,14 @@ impl Host<'_> {
                 Request::Done(outcome) => return Ok(outcome.map(|outcome| (outcome, rows))),
                 Request::Tables => pipes.send(&self.snapshot()?.tables(), None).await?,
                 Request::Table(name) => pipes.send(&self.snapshot()?.table(&name), None).await?,
+                Request::Sampling(scan, need, row_budget) => {
+                    pipes.send(&self.snapshot()?.sampling(&scan, &need, row_budget).await, None).await?;
+                }
+                Request::EstimateBasis(table) => pipes.send(&self.snapshot()?.estimate_basis(&table), None).await?,
                 Request::Explain(scan) => pipes.send(&self.snapshot()?.explain(&scan), None).await?,
                 Request::SystemSchema(place) => {
                     let (name, schema) = self.snapshot()?.system_tables().into_iter().nth(place).unzip();
-                    pipes.send(&name, schema.map(|schema| Rows { schema, batches: Vec::new() }).as_ref()).await?;
+                    pipes.send(&name, schema.map(|schema| Rows::exact(schema, Vec::new())).as_ref()).await?;
                 }
                 Request::SystemTable(name) => {
                     send_rows(pipes, self.snapshot()?.system_table(&name).await.map(Some)).await?;
@@ -317,7 +321,7 @@ impl Host<'_> {
 async fn send_rows(pipes: &mut Pipes, rows: Result<Option<RecordBatch>, QueryError>) -> Result<(), Failure> {
     match rows {
         Ok(batch) => {
-            let rows = batch.map(|batch| Rows { schema: batch.schema(), batches: vec![batch] });
+            let rows = batch.map(|batch| Rows::exact(batch.schema(), vec![batch]));
             pipes.send(&RowsAnswer::Ok(()), rows.as_ref()).await
         }
         Err(error) => pipes.send(&RowsAnswer::Err(error), None).await,

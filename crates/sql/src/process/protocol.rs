@@ -5,9 +5,10 @@
 //!
 //! A frame is two lengths, a message in postcard's format, and perhaps rows as an Arrow IPC stream.
 
-use crate::{Rows, Statement};
-use baton_types::{ColumnType, Millis, QueryError, TableScan, TableSpec, scan::Filter};
+use crate::{Accuracy, Rows, Statement};
+use baton_types::{ColumnType, Millis, QueryError, TableScan, TableSpec, sample::Need, scan::Filter};
 use datafusion::arrow::{
+    array::RecordBatch,
     buffer::Buffer,
     error::ArrowError,
     ipc::{reader::StreamDecoder, writer::StreamEncoder},
@@ -47,8 +48,8 @@ pub enum Task<'a> {
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
     Rehearsed(Vec<TableScan>, Duration),
-    /// The frame has the result.
-    Ran,
+    /// The frame has the result, with the ends of its bounds as further columns.
+    Ran(Accuracy),
     FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the types of the parameters.
     Described(Vec<Option<ColumnType>>, Duration),
@@ -68,6 +69,10 @@ pub enum Request {
     FirstShare(TableScan),
     /// The same, with the next share.
     NextShare,
+    /// `Result<Option<Sampling>, QueryError>`
+    Sampling(TableScan, Need, u64),
+    /// `Option<EstimateBasis>`
+    EstimateBasis(String),
     /// `Vec<String>`
     Explain(TableScan),
     /// `Option<String>`: the name of the system table at this place in their list. The frame has its schema.
@@ -115,7 +120,31 @@ pub fn decode_rows(bytes: Vec<u8>) -> Result<Option<Rows>, QueryError> {
     while !rest.is_empty() {
         batches.extend(decoder.decode(&mut rest).map_err(broken)?);
     }
-    Ok(decoder.schema().map(|schema| Rows { schema, batches }))
+    Ok(decoder.schema().map(|schema| Rows::exact(schema, batches)))
+}
+
+/// A result as [`Outcome::Ran`] has it.
+pub fn pack(mut rows: Rows) -> Result<(Outcome, Option<Rows>), QueryError> {
+    let accuracy = std::mem::take(&mut rows.accuracy);
+    if let (Some(estimate), [batch]) = (accuracy.estimate(), &rows.batches[..]) {
+        let columns = batch.columns().iter().chain(&estimate.ends);
+        let names = rows.schema.fields().iter().map(|field| field.name().as_str()).chain(std::iter::repeat(""));
+        let columns = names.zip(columns).map(|(name, column)| (name, column.clone(), true));
+        let batch = RecordBatch::try_from_iter_with_nullable(columns).map_err(broken)?;
+        rows = Rows::exact(batch.schema(), vec![batch]);
+    }
+    Ok((Outcome::Ran(accuracy), Some(rows)))
+}
+
+/// The inverse of [`pack`].
+pub fn unpack(mut accuracy: Accuracy, mut rows: Rows) -> Result<Rows, QueryError> {
+    if let (Accuracy::Estimated(estimate), [batch]) = (&mut accuracy, &rows.batches[..]) {
+        let shown = batch.num_columns().saturating_sub(2 * estimate.estimated_columns.len());
+        estimate.ends = batch.columns()[shown..].to_vec();
+        let batch = batch.project(&Vec::from_iter(0..shown)).map_err(broken)?;
+        rows = Rows::exact(batch.schema(), vec![batch]);
+    }
+    Ok(Rows { accuracy, ..rows })
 }
 
 pub fn broken(cause: impl std::fmt::Display) -> QueryError {

@@ -3,7 +3,10 @@
 use super::protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Task};
 use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
-use baton_types::{Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage};
+use baton_types::{
+    EstimateBasis, Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage,
+    sample::{Need, Sampling},
+};
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -75,14 +78,14 @@ async fn perform(
             (Outcome::Rehearsed(bound.scans_to_run(), took()), None)
         }
         Task::Run(statement) => {
-            (Outcome::Ran, Some(engine.run(&statement.sql, &statement.parameters, statement.options, snapshot).await?))
+            protocol::pack(engine.run(&statement.sql, &statement.parameters, statement.options, snapshot).await?)?
         }
         Task::FindRowWiseScan(statement) => {
             (Outcome::FoundRowWiseScan(engine.row_wise_scan(&statement, &snapshot).await?), None)
         }
         Task::Describe(sql, known) => {
             let description = engine.describe(&sql, &known, snapshot).await?;
-            let schema = Rows { schema: description.schema, batches: Vec::new() };
+            let schema = Rows::exact(description.schema, Vec::new());
             (Outcome::Described(description.parameters, took()), Some(schema))
         }
         Task::Filter(text, table) => (Outcome::Filtered(engine.filter(&text, &table)?), None),
@@ -173,6 +176,14 @@ impl Snapshot for BrokerSnapshot {
             request = Request::NextShare;
         }
         Ok(())
+    }
+
+    async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
+        self.ask(Request::Sampling(scan.clone(), need.clone(), row_budget)).0
+    }
+
+    fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {
+        self.ask(Request::EstimateBasis(table.into())).0
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

@@ -42,6 +42,21 @@ pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
     Some(())
 }
 
+/// The keys and aggregates of a `GROUP BY`, one for each of its columns, if a single scan can compute them as they are.
+pub fn grouping(aggregate: &Aggregate) -> Option<(Vec<scan::Expr>, Vec<scan::Aggregate>)> {
+    let access =
+        Access::of(&aggregate.input).filter(|it| it.is_rows() && it.earlier.is_empty() && it.residual.is_empty())?;
+    let (table, schema) = (Translator(&access.table), aggregate.input.schema());
+    let key = |key| table.value(&access.inline(key, schema)?);
+    let call = |call| {
+        let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };
+        translate(&call, table).map(|(function, filter)| scan::Aggregate { function, filter })
+    };
+    let keys: Vec<_> = aggregate.group_expr.iter().map(key).collect::<Option<_>>()?;
+    let calls: Vec<_> = aggregate.aggr_expr.iter().map(call).collect::<Option<_>>()?;
+    (keys.len() + calls.len() == aggregate.schema.fields().len()).then_some((keys, calls))
+}
+
 pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Function, Filter)> {
     let (name, call) = (call.func.name(), &call.params);
     let filter = call.filter.as_ref().map_or(Some(Filter::TRUE), |filter| table.filter(filter))?;

@@ -7,6 +7,7 @@ mod aggregate;
 mod regroup;
 mod translate;
 
+pub use aggregate::grouping;
 pub use translate::Translator;
 
 use crate::{
@@ -86,7 +87,7 @@ fn column(name: impl Into<String>) -> Expr {
 }
 
 /// A column of the scan's result.
-fn output(place: usize) -> Expr {
+pub fn output(place: usize) -> Expr {
     column(format!("c{place}"))
 }
 
@@ -130,7 +131,7 @@ impl Outputs {
     }
 }
 
-fn substitute(expr: Expr, with: impl Fn(&Column) -> Result<Expr>) -> Result<Expr> {
+pub fn substitute(expr: Expr, with: impl Fn(&Column) -> Result<Expr>) -> Result<Expr> {
     expr.transform_up(|expr| match expr {
         Expr::Column(column) => with(&column).map(Transformed::yes),
         Expr::Alias(alias) => Ok(Transformed::yes(*alias.expr)),

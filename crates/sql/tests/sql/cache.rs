@@ -10,7 +10,7 @@ async fn ask(fixture: &Arc<Fixture>, sql: &str, fillings: &[&[&str]]) {
     for filling in fillings {
         let sql = filling.iter().fold(sql.to_owned(), |sql, text| sql.replacen('@', text, 1));
         let answer = async |plan_cache| {
-            let rows = fixture.run(&sql, &[], Options { time_zone: None, plan_cache }).await;
+            let rows = fixture.run(&sql, &[], Options { time_zone: None, plan_cache, ..Options::default() }).await;
             rows.map(|rows| (lines(&rows), rows.schema))
         };
         assert_eq!(answer(true).await, answer(false).await, "{sql}");

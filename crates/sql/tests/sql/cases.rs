@@ -9,7 +9,7 @@ use std::{fs, path::Path};
 
 async fn answer(case: &str, sql: &str, plan_cache: bool) -> String {
     let time_zone = case.lines().find_map(|line| parse_zone(line.strip_prefix("# zone ")?).unwrap());
-    match Fixture::sample().run(sql, &[], Options { time_zone, plan_cache }).await {
+    match Fixture::sample().run(sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await {
         Ok(rows) => {
             let names: Vec<_> =
                 rows.schema.fields().iter().map(|it| format!("{}: {}", it.name(), it.data_type())).collect();

@@ -35,7 +35,9 @@ async fn parameters_work_anywhere() {
     for (sql, parameters, expected) in cases {
         let parameters: Vec<_> = parameters.into_iter().cloned().collect();
         for plan_cache in [true, true, false] {
-            let rows = Fixture::sample().run(sql, &parameters, Options { time_zone: None, plan_cache }).await;
+            let rows = Fixture::sample()
+                .run(sql, &parameters, Options { time_zone: None, plan_cache, ..Options::default() })
+                .await;
             assert_eq!(rows.map(|rows| lines(&rows).join(", ")).as_deref(), Ok(expected), "{sql}");
         }
     }

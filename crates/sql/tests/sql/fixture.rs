@@ -11,8 +11,9 @@ use baton_scan::{
 use baton_segment::{Segment, Split};
 use baton_sql::{Engine, Limits, Options, Parameter, Rows};
 use baton_types::{
-    Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
-    scan::{Expr, Filter, Grouping, Output, Scan},
+    EstimateBasis, FileId, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    sample::{Drawer, Method, Need, Sampling, ValueRanges},
+    scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
     time,
 };
 use datafusion::{
@@ -40,6 +41,8 @@ pub struct Fixture {
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
     pub shares: Mutex<Shares>,
+    /// What a scan of more rows than its budget is given. `MIN` and `MAX` of `cost` are taken to be summarised.
+    sampling: Option<Sampling>,
     segments: Vec<Segment>,
 }
 
@@ -63,9 +66,20 @@ impl Fixture {
             events.iter().for_each(|event| rows.push_json(event.as_bytes(), Default::default()).unwrap());
             rows.write(&Split::default()).unwrap()
         };
+        Self::of_segments(events.chunks(events.len().div_ceil(3)).flat_map(write).collect(), None)
+    }
+
+    /// The same rows, with the draws that `seed` gives them.
+    pub fn sampled(&self, seed: u64, sampling: Sampling) -> Arc<Self> {
+        let drawn = |(segment, nth): (&Segment, u64)| segment.with_draws(Drawer::of_seed(seed * 100 + nth)).unwrap();
+        Self::of_segments(self.segments.iter().zip(0..).map(drawn).collect(), Some(sampling))
+    }
+
+    fn of_segments(segments: Vec<Segment>, sampling: Option<Sampling>) -> Arc<Self> {
         Arc::new(Self {
-            segments: events.chunks(events.len().div_ceil(3)).flat_map(write).collect(),
-            spec: Mutex::new(Arc::new(spec)),
+            segments,
+            sampling,
+            spec: Mutex::new(Arc::new(TableSpec::from_json(SPEC).unwrap())),
             now: Mutex::new(time::parse("2026-11-01T07:00").unwrap()),
             scans: Mutex::default(),
             failure: Mutex::default(),
@@ -156,6 +170,28 @@ impl Snapshot for Fixture {
             _ = to.send(share).await;
         }
         Ok(())
+    }
+
+    async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
+        let Output::Groups { aggregates, .. } = &scan.scan.output else { return Ok(None) };
+        let is_summarised = |it: &Aggregate| matches!(&it.function, Function::Min(Expr::Column(column)) | Function::Max(Expr::Column(column)) if column.name == "cost");
+        let rows: usize = self.segments.iter().map(|segment| segment.sections()[0].rows()).sum();
+        let sampling = self
+            .sampling
+            .clone()
+            .filter(|_| rows as u64 > row_budget && (aggregates.is_empty() || !aggregates.iter().all(is_summarised)));
+        Ok(sampling.map(|sampling| match need {
+            Need::Rows => sampling,
+            Need::Values(column) => Sampling { method: Method::Values { column: column.clone() }, ..sampling },
+        }))
+    }
+
+    fn estimate_basis(&self, _: &str) -> Option<EstimateBasis> {
+        let mut ranges = ValueRanges::default();
+        for segment in &self.segments {
+            ranges.include(&segment.describe_new(FileId::default()).unwrap().ranges?);
+        }
+        Some(EstimateBasis { default_rows: 1, ranges })
     }
 
     fn explain(&self, scan: &TableScan) -> Vec<String> {

@@ -230,7 +230,8 @@ async fn queries_agree_with_and_without_pushdown_and_cache() {
                     .unwrap();
             *fixture.now.lock() = instant(&mut random);
             let answer = async |sql: &str, plan_cache| {
-                let mut lines = lines(&fixture.run(sql, &[], Options { time_zone, plan_cache }).await?);
+                let mut lines =
+                    lines(&fixture.run(sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await?);
                 if !sql.rsplit(')').next().unwrap().contains("ORDER BY") {
                     lines.sort();
                 }

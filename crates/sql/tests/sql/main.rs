@@ -3,6 +3,7 @@
 mod cache;
 mod cases;
 mod engine;
+mod estimates;
 mod fixture;
 mod functions;
 mod generated;

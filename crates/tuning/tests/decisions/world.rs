@@ -131,7 +131,7 @@ impl World {
                 };
                 let spans = Interval::new(START - days * DAY, START - (days - 1) * DAY).into();
                 let content = Content::Rows { rows: ROWS_A_DAY, key: None, layout: Default::default() };
-                PartFile { file, decoded_bytes: file.bytes, spans, content }
+                PartFile { file, decoded_bytes: file.bytes, spans, content, ranges: None }
             })
             .collect();
         let mut draft = Draft::new(&Catalog::default(), 0, 0);

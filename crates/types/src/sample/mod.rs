@@ -5,9 +5,11 @@
 
 mod draw;
 mod ladder;
+mod ranges;
 
 pub use draw::{Drawer, draw_column, level_of_long, level_of_text};
 pub use ladder::{Ladder, WeightedColumn};
+pub use ranges::ValueRanges;
 
 use crate::{
     Column, ColumnType, DRAW, Value,

@@ -1,0 +1,131 @@
+//! Estimates on every protocol, over rows that are loaded, streamed and compacted.
+
+use crate::support::{
+    Site,
+    rows::{MINUTE, NEW_YEAR},
+};
+use serde_json::{Value, json};
+
+const ROW_BUDGET: u64 = 1_000;
+const BY_TENANT: &str = "SELECT tenant, COUNT(*) AS n, SUM(small) FROM t WHERE id >= 0 GROUP BY 1 ORDER BY 1";
+
+fn stocked_site() -> Site {
+    let mut site = Site::start(json!({}), &[]);
+    let [loaded, streamed] = [20_000, 4_000].map(|count| site.dice.rows(count, |dice| NEW_YEAR + dice.below(MINUTE)));
+    site.load(&loaded);
+    site.append(0, &streamed);
+    site.catch_up();
+    site
+}
+
+fn ask(site: &Site, sql: &str, row_budget: Option<u64>) -> (u16, Value) {
+    let request = json!({"query": sql, "estimate": true, "estimate_rows": row_budget, "timeout_ms": 120_000});
+    site.cluster.post("/v1/sql", &request.to_string())
+}
+
+#[track_caller]
+fn estimate(site: &Site, sql: &str) -> Value {
+    let (status, answer) = ask(site, sql, Some(ROW_BUDGET));
+    assert_eq!((status, &answer["exact"], &answer["confidence"]), (200, &json!(false), &json!(0.95)), "{answer}");
+    answer
+}
+
+/// An estimate must be the same computation on the sample that it names, and its bounds must hold it.
+#[track_caller]
+fn check_by_tenant(site: &Site) {
+    let answer = estimate(site, BY_TENANT);
+    let level = answer["estimate"]["samples"][0]["level"].as_u64().unwrap();
+    let by_hand = format!(
+        "SELECT tenant, COUNT(*) * {0}, SUM(small) * {0} FROM t WHERE id >= 0 AND __draw >= {level} GROUP BY 1 ORDER BY 1",
+        1 << level
+    );
+    assert_eq!(answer["rows"], json!(site.rows(&by_hand)));
+    for (row, bounds) in answer["rows"].as_array().unwrap().iter().zip(answer["bounds"].as_array().unwrap()) {
+        assert!(
+            bounds[0].is_null() && bounds[1][0].as_i64() <= row[1].as_i64() && row[1].as_i64() < bounds[1][1].as_i64(),
+            "{answer}"
+        );
+    }
+    assert!(answer["estimate"]["unseen"][1][1].as_u64() > Some(1 << level), "{answer}");
+}
+
+#[test]
+fn an_estimate_is_its_sample_scaled_wherever_the_rows_are() {
+    let mut site = stocked_site();
+    check_by_tenant(&site);
+    site.settle();
+    check_by_tenant(&site);
+
+    let (_, cheap) = ask(&site, BY_TENANT, None);
+    assert_eq!(
+        (&cheap["exact"], cheap.get("bounds"), &cheap["rows"]),
+        (&json!(true), None, &json!(site.rows(BY_TENANT)))
+    );
+    let (status, refused) = ask(&site, "SELECT COUNT(*), MIN(id) FROM t WHERE id >= 0", Some(ROW_BUDGET));
+    assert_eq!((status, &refused["code"]), (400, &json!("not_estimable")), "{refused}");
+
+    // The pattern sends the last step to a worker process.
+    let apart = estimate(
+        &site,
+        &BY_TENANT
+            .replace("SELECT tenant,", "SELECT REGEXP_REPLACE(tenant, 'nothing', ''),")
+            .replace("GROUP BY 1 ORDER BY 1", "GROUP BY tenant ORDER BY tenant"),
+    );
+    let here = estimate(&site, BY_TENANT);
+    assert!(["rows", "bounds", "estimate"].iter().all(|field| apart[field] == here[field]), "{apart} is not {here}");
+}
+
+#[test]
+fn bounds_allow_for_a_large_value_that_the_sample_missed() {
+    let mut site = stocked_site();
+    for (nth, whale) in [1_000_000_000_i64, -1_000_000_000_000].into_iter().enumerate() {
+        let mut rows = site.dice.rows(1, |_| NEW_YEAR);
+        rows[0]["small"] = json!(whale);
+        if nth == 0 {
+            site.load(&rows)
+        } else {
+            site.append(1, &rows)
+        }
+        site.catch_up();
+        let sql = "SELECT SUM(small) FROM t WHERE id >= 0";
+        let (bounds, truth) = (&estimate(&site, sql)["bounds"][0][0], Some(site.number(sql)));
+        assert!(bounds[0].as_i64() <= truth && truth <= bounds[1].as_i64(), "{bounds} misses {truth:?}");
+    }
+}
+
+#[test]
+fn every_protocol_marks_an_estimate() {
+    let site = stocked_site();
+    let sql = "SELECT COUNT(*) AS n FROM t WHERE id >= 0";
+    let answer = estimate(&site, sql);
+    let (count, bounds) = (&answer["rows"][0][0], &answer["bounds"][0][0]);
+
+    let marked = "SELECT ESTIMATE(COUNT(*)), ESTIMATE_LOW(COUNT(*)), ESTIMATE_HIGH(COUNT(*)) FROM t WHERE id >= 0";
+    let request = json!({"query": marked, "resultFormat": "array", "context": {"estimateRows": ROW_BUDGET}});
+    assert_eq!(site.cluster.post("/druid/v2/sql", &request.to_string()).1, json!([[count, bounds[0], bounds[1]]]));
+
+    let context = json!({"estimate": true, "estimateRows": ROW_BUDGET});
+    let native = json!({
+        "queryType": "timeseries", "dataSource": "t", "intervals": ["2000/3000"], "granularity": "all", "context": context,
+        "filter": {"type": "range", "column": "id", "matchValueType": "LONG", "lower": 0}, "aggregations": [{"type": "count", "name": "n"}],
+    });
+    let requests = [
+        ("/druid/v2/sql", json!({"query": sql, "context": context}), "false"),
+        ("/druid/v2", native, "false"),
+        ("/druid/v2/sql", json!({"query": sql}), "true"),
+    ];
+    for (path, request, exact) in requests {
+        assert_eq!(
+            site.cluster.header_of_post(path, &request.to_string(), "x-baton-exact").as_deref(),
+            Some(exact),
+            "{request}"
+        );
+    }
+
+    let shown = site.run(&["sql", "--estimate", "--estimate-rows", &ROW_BUDGET.to_string(), sql]);
+    let (table, notes) = (String::from_utf8_lossy(&shown.stdout), String::from_utf8_lossy(&shown.stderr));
+    assert!(
+        table.replace(',', "").contains(&format!("{count} ±")) && notes.contains("ESTIMATE: from 1 in"),
+        "{table}{notes}"
+    );
+}
