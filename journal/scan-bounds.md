@@ -44,3 +44,10 @@ were compressed: each probe of a search decodes a value, and a long `IN` over va
 after its query had ended. Now every probe is charged to the thread's work budget. In a lane, binding stops when nobody waits for it. On the caller's thread
 and in the estimate of a scan's cost, work that passes a small budget is dropped and left to the lanes. An `IN` whose searches would take over 20 ms
 is tested row by row instead.
+
+## Regular expressions have threads of their own
+
+One step of a runaway regular expression keeps its thread for up to 0.4 s, whatever was planned. We first counted such scans as costing at least 16 ms,
+which kept them off the threads of cheap scans. That moved the harm to every scan of over 8 ms. It also left a gap: a scan with the shape of a dashboard's
+panel is cheap up to 32 ms. Scans that call a function which may overrun are now a tier of their own, so the kernel takes the core from them like
+from any other thread. They can still delay each other, and a dashboard that uses a regular expression runs at the priority of expensive scans.

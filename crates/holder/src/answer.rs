@@ -1,7 +1,7 @@
 //! The reply to a scan, while it is put together.
 
 use crate::Exchange;
-use baton_scan::{Input, Limits, Partial, Pool, ScanError, Stats};
+use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
 use baton_wire::{CallError, RecheckId, RowsRead, RunScan, Scanned};
 use bytes::Bytes;
@@ -15,7 +15,8 @@ pub struct Answer {
     asked: usize,
     limits: Limits,
     verify: bool,
-    partial: Option<Partial>,
+    /// What the rounds so far have given. It counts in the pool's memory while the next ones wait or run.
+    partial: Option<(Partial, Held)>,
     stats: Stats,
     declined: Vec<(u32, String)>,
 }
@@ -51,28 +52,33 @@ impl Answer {
 
     /// The result counts only once it is given to [`Self::add`].
     pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
-        let scanned = pool.run(self.scan.clone(), inputs, self.limits).await;
+        let limits = self.partial.as_ref().map_or(self.limits, |(_, held)| pool.limits_beside(held, self.limits));
+        let scanned = pool.run(self.scan.clone(), inputs, limits).await;
         scanned.inspect_err(|error| tracing::debug!(query = %self.query, %error, "a scan failed"))
     }
 
-    pub async fn add(&mut self, env: &dyn Env, (mut partial, stats): (Partial, Stats)) {
+    /// Fails if the rounds together are too large. The answer must then be dropped.
+    pub async fn add(&mut self, env: &dyn Env, pool: &Pool, scanned: (Partial, Stats)) -> Result<(), CallError> {
+        let (mut partial, stats) = scanned;
         self.stats += stats;
         self.limits.standing = self.limits.standing.continued();
-        if let Some(earlier) = self.partial.take() {
-            let scan = self.scan.clone();
+        if let Some((earlier, held)) = self.partial.take() {
+            let (pool, scan, limits) = (pool.clone(), self.scan.clone(), self.limits);
             let merge = move || {
-                partial.absorb(&scan, earlier);
-                partial
+                let _both = (held, pool.hold(partial.heap_bytes()));
+                pool.merge_rounds(&scan, partial, earlier, limits)
             };
-            partial = env.compute(merge).await;
+            partial = env.compute(merge).await.map_err(refusal)?;
         }
-        self.partial = Some(partial);
+        let held = pool.hold(partial.heap_bytes());
+        self.partial = Some((partial, held));
+        Ok(())
     }
 
     /// The encoded reply. See [`Scanned::recheck`].
     pub async fn finish(self, exchange: &Arc<Exchange>, recheck: Option<RecheckId>) -> Result<Bytes, CallError> {
         let Self { query, scan, asked, limits, partial, stats, mut declined, .. } = self;
-        let partial = partial.unwrap_or_else(|| Partial::empty(&scan));
+        let partial = partial.map_or_else(|| Partial::empty(&scan), |(partial, _)| partial);
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;

@@ -28,7 +28,7 @@ impl Ingester {
             }
         }
         let scanned = answer.scan(&self.pool, inputs.finish()).await.map_err(refusal)?;
-        answer.add(&*self.env, scanned).await;
+        answer.add(&*self.env, &self.pool, scanned).await?;
         answer.finish(&self.exchange, None).await
     }
 

@@ -118,7 +118,7 @@ impl Server {
             }
             let spoilt = match judge(scanned, changed)? {
                 Verdict::Sound(scanned) => {
-                    answer.add(&*self.env, scanned).await;
+                    answer.add(&*self.env, &self.pool, scanned).await?;
                     break;
                 }
                 Verdict::Spoilt(inputs) => inputs,

@@ -9,7 +9,7 @@ use baton_server::{Config, Server};
 use baton_storage::{DirStore, MemoryStore, Store};
 use baton_types::{
     Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, Hidden, Interval, Intervals, Level, Offset,
-    PartFile, QueryId, SystemEnv, TableSpec, Value, Version,
+    PartFile, QueryError, QueryId, SystemEnv, TableSpec, Value, Version,
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
@@ -71,6 +71,20 @@ fn spec() -> TableSpec {
 
 fn piece(&file: &FileRef) -> FilePiece {
     FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] }
+}
+
+fn request(scan: Arc<Scan>, pieces: Vec<FilePiece>) -> RunScan {
+    RunScan {
+        query: QueryId(0),
+        scan,
+        pieces: pieces.into_iter().map(Piece::File).collect(),
+        read_through: true,
+        memory_bytes: u64::MAX,
+        trial: None,
+        grouping: Grouping::Whole { most_groups: u64::MAX },
+        standing: Default::default(),
+        verify: false,
+    }
 }
 
 fn segment(salt: i64) -> Segment {
@@ -170,21 +184,8 @@ impl Rig {
         let output =
             Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function, filter: Filter::TRUE }] };
         let scan = Arc::new(Scan { filter, output, top: None, sieve: None });
-        let (asked, pieces) = (pieces.len(), pieces.into_iter().map(Piece::File).collect());
-        let reply = self
-            .call(RunScan {
-                query: QueryId(0),
-                scan: scan.clone(),
-                pieces,
-                read_through,
-                memory_bytes: u64::MAX,
-                trial: None,
-                grouping: Grouping::Whole { most_groups: u64::MAX },
-                standing: Default::default(),
-                verify,
-            })
-            .await
-            .unwrap();
+        let asked = pieces.len();
+        let reply = self.call(RunScan { read_through, verify, ..request(scan.clone(), pieces) }).await.unwrap();
         assert_eq!(reply.covered as usize + reply.declined.len(), asked);
         (scan, reply)
     }
@@ -510,4 +511,19 @@ async fn ranges_are_cached_on_disk_and_checked_when_they_are_read_again() {
     }
     store.restore(&file.id.path(), deep).await.unwrap();
     assert_eq!(rig.sum(&[file], true).await, Some((0..LARGE_ROWS).map(|row| value(row, 0)).sum()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rounds_that_each_fit_are_too_large_together() {
+    let (rig, mut pieces) = (Rig::new(), Vec::new());
+    for salt in 0..60 {
+        pieces.push(piece(&rig.publish(salt * 7_919).await));
+    }
+    let keys = vec![Expr::Column(Column { name: "v".into(), kind: ColumnType::Long })];
+    let output = Output::Groups { keys, aggregates: Vec::new() };
+    let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None });
+    let within_a_megabyte = |pieces| RunScan { memory_bytes: 1 << 20, ..request(scan.clone(), pieces) };
+    assert_eq!(rig.call(within_a_megabyte(pieces[..3].to_vec())).await.unwrap().covered, 3);
+    let refusal = rig.call(within_a_megabyte(pieces)).await.err();
+    assert!(matches!(refusal, Some(CallError::Query(QueryError::TooLarge(_)))), "{refusal:?}");
 }

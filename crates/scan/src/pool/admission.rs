@@ -4,7 +4,7 @@
 //! that stays behind may hold only as much as it has lately finished within its aim. Both are counted in estimated
 //! cost, so the estimates' error cancels out.
 
-use super::class::{CHEAP, Class};
+use super::class::{CHEAP, Class, Kind};
 use crate::ScanError;
 use baton_types::scan::Standing;
 use parking_lot::Mutex;
@@ -65,10 +65,10 @@ impl Line {
         now - since >= GRACE || self.scans.len() >= BURST
     }
 
-    fn enter(&mut self, standing: Standing, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
-        let class = Class::of(standing, cost);
+    fn enter(&mut self, kind: Kind, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
+        let class = Class::of(kind, cost);
         let most = if class.terms().most_cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT };
-        let is_behind = standing != Standing::Continued && self.stays_behind(class.terms().aim, threads, now);
+        let is_behind = kind.standing != Standing::Continued && self.stays_behind(class.terms().aim, threads, now);
         if is_behind || self.cost > most * threads {
             return None;
         }
@@ -99,9 +99,10 @@ pub(super) struct Admitted<'a> {
 }
 
 impl Backlog {
-    pub fn admit(&self, standing: Standing, cost: Duration, threads: usize) -> Result<Admitted<'_>, ScanError> {
-        let line = &self.0[Class::of(standing, cost).0];
-        let ticket = line.lock().enter(standing, cost, threads as u32, Instant::now());
+    pub fn admit(&self, kind: impl Into<Kind>, cost: Duration, threads: usize) -> Result<Admitted<'_>, ScanError> {
+        let kind = kind.into();
+        let line = &self.0[Class::of(kind, cost).0];
+        let ticket = line.lock().enter(kind, cost, threads as u32, Instant::now());
         let refusal = || ScanError::Overloaded("a node is behind with scans of this size; try again".into());
         Ok(Admitted { line, ticket: ticket.ok_or_else(refusal)?, has_ended: false })
     }
@@ -163,7 +164,7 @@ mod tests {
                 let now = start + (second * 1_000 + milli) * MS;
                 if (milli + 1) * rate / 1_000 > milli * rate / 1_000 {
                     // By the estimates alone, 64 threads would have room for 25 s of these.
-                    match line.enter(standing, 100 * MS, 64, now) {
+                    match line.enter(standing.into(), 100 * MS, 64, now) {
                         Some(ticket) => queue.push_back(ticket),
                         None => refused += 1,
                     }

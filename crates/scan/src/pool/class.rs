@@ -12,13 +12,39 @@ pub(super) enum Tier {
     Refresh,
     Cheap,
     Expensive,
+    /// For scans with a function that may overrun, such as a regular expression. One step of those can keep its thread
+    /// for hundreds of milliseconds however few the rows are, so no other scan may depend on that thread.
+    Overrunning,
 }
 
 impl Tier {
     /// With their threads' names and niceness. Cheap scans are level with seals and jobs, and expensive ones below:
     /// those are few, and if they starve, every query has more raw rows to read.
-    pub const ALL: [(Self, &str, i32); 3] =
-        [(Self::Refresh, "scan-refresh", 0), (Self::Cheap, "scan-cheap", 5), (Self::Expensive, "scan-expensive", 12)];
+    pub const ALL: [(Self, &str, i32); 4] = [
+        (Self::Refresh, "scan-refresh", 0),
+        (Self::Cheap, "scan-cheap", 5),
+        (Self::Expensive, "scan-expensive", 12),
+        (Self::Overrunning, "scan-overrun", 12),
+    ];
+
+    /// Whether its threads stand back while the disk is slow.
+    pub fn yields_to_disk(self) -> bool {
+        matches!(self, Self::Expensive | Self::Overrunning)
+    }
+}
+
+/// What decides the class of some work, besides its cost.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Kind {
+    pub standing: Standing,
+    /// See [`Tier::Overrunning`].
+    pub may_overrun: bool,
+}
+
+impl From<Standing> for Kind {
+    fn from(standing: Standing) -> Self {
+        Self { standing, may_overrun: false }
+    }
 }
 
 pub(super) struct Terms {
@@ -43,7 +69,7 @@ const fn terms(only_for: Option<Standing>, most_cost: Duration, tier: Tier, weig
 const PROTECTED_WEIGHT: u32 = 16;
 
 /// A scan is in the first that fits it. A protected scan never shares a class with others, whatever it costs.
-const CLASSES: [Terms; 15] = [
+const CLASSES: [Terms; 20] = [
     terms(Some(Refresh), ms(32), Tier::Refresh, 1, ms(1_000)),
     terms(Some(Refresh), ms(2_000), Tier::Expensive, PROTECTED_WEIGHT, ms(1_000)),
     terms(Some(Refresh), Duration::MAX, Tier::Expensive, 2, ms(2_000)),
@@ -60,6 +86,12 @@ const CLASSES: [Terms; 15] = [
     terms(None, ms(2_000), Tier::Expensive, 1, ms(2_000)),
     terms(None, ms(16_000), Tier::Expensive, 1, ms(2_000)),
     terms(None, Duration::MAX, Tier::Expensive, 1, ms(2_000)),
+    // Scans that may overrun are only ever in these.
+    terms(Some(Refresh), Duration::MAX, Tier::Overrunning, PROTECTED_WEIGHT, ms(1_000)),
+    terms(Some(Dashboard), Duration::MAX, Tier::Overrunning, PROTECTED_WEIGHT, ms(2_000)),
+    terms(None, ms(32), Tier::Overrunning, 2, ms(500)),
+    terms(None, ms(2_000), Tier::Overrunning, 1, ms(2_000)),
+    terms(None, Duration::MAX, Tier::Overrunning, 1, ms(2_000)),
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,9 +100,14 @@ pub(super) struct Class(pub usize);
 impl Class {
     pub const COUNT: usize = CLASSES.len();
 
-    pub fn of(standing: Standing, cost: Duration) -> Self {
-        let fits = |it: &Terms| cost <= it.most_cost && it.only_for.is_none_or(|only| only == standing);
-        Self(CLASSES.iter().position(fits).expect("the last class takes all"))
+    pub fn of(kind: impl Into<Kind>, cost: Duration) -> Self {
+        let Kind { standing, may_overrun } = kind.into();
+        let fits = |it: &Terms| {
+            cost <= it.most_cost
+                && it.only_for.is_none_or(|only| only == standing)
+                && may_overrun == (it.tier == Tier::Overrunning)
+        };
+        Self(CLASSES.iter().position(fits).expect("each kind has a class for any cost"))
     }
 
     pub fn terms(self) -> &'static Terms {

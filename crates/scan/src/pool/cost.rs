@@ -1,6 +1,6 @@
 //! What a scan will cost, from its inputs' bounds and a small sample. Only the order of work depends on it.
 
-use super::class::CHEAP;
+use super::class::Kind;
 use crate::{
     Input, Stats,
     error::Result,
@@ -10,7 +10,7 @@ use crate::{
 use baton_segment::{BLOCK, Column, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
-    scan::{Expr, Filter, Function, Output, Scan},
+    scan::{Expr, Filter, Function, Output, Scan, Standing},
     work_budget,
 };
 use std::time::Duration;
@@ -131,10 +131,8 @@ impl<'a> Tariff<'a> {
         inputs as f64 * self.per_input + blocks * self.per_block + selected * self.per_row
     }
 
-    /// The least that the queue must take the scan to cost. One step of a runaway function keeps its thread for
-    /// hundreds of milliseconds, however few the rows are, so it must not get a thread of the cheap scans.
-    pub fn least_cost(&self) -> Duration {
-        if self.may_overrun { 2 * CHEAP } else { Duration::ZERO }
+    pub fn kind(&self, standing: Standing) -> Kind {
+        Kind { standing, may_overrun: self.may_overrun }
     }
 
     pub fn spent(&self, inputs: usize, stats: &Stats) -> Duration {

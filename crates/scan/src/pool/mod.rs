@@ -65,6 +65,8 @@ const TABLES_IN_POOL: usize = 3;
 const MAX_TABLE_BYTES: usize = 128 << 20;
 /// The runs of all partitioned scans may keep this part of as much memory again. Further ones go to disk.
 const RUNS_IN_POOL: usize = 2;
+/// What the codes of files stand for is remembered in this part of as much memory again.
+const VOCABULARIES_IN_POOL: usize = 2;
 /// Merging and finishing takes about a nanosecond for so many bytes of runs, and a lane gets at least the second amount.
 const REDUCED_BYTES_PER_NANO: f64 = 0.7;
 const LANE_RUN_BYTES: u64 = 256 << 10;
@@ -171,10 +173,9 @@ struct Threads {
 }
 
 impl Pool {
-    /// Starts `threads` for each of three priorities: refreshes, cheap scans and expensive ones. Their partials share
-    /// `memory_bytes`, half as much again goes to remembering what the codes of files stand for, and as much to runs.
-    /// While tables
-    /// double and lanes merge, they hold up to twice their share.
+    /// Starts `threads` for each of four tiers: refreshes, cheap scans, expensive ones, and those that may overrun.
+    /// Their partials share `memory_bytes`, and hold up to twice that while tables double and lanes merge. Half as much
+    /// again goes to remembering what the codes of files stand for, and as much to runs.
     pub fn new(threads: usize, memory_bytes: usize) -> Self {
         Self::with_spill(threads, memory_bytes, None)
     }
@@ -184,8 +185,13 @@ impl Pool {
         let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
         let (count, memory) = (threads.max(1), Arc::new(Memory { budget: memory_bytes, used: AtomicUsize::new(0) }));
         let disk = Arc::new(Disk::new(count));
-        let (queue, vocabularies) = (Queue::new(count, &disk), Vocabularies::new(memory_bytes / 2));
+        let (queue, vocabularies) = (Queue::new(count, &disk), Vocabularies::new(memory_bytes / VOCABULARIES_IN_POOL));
         Self(Some(Arc::new(Threads { count, queue, backlog: Backlog::default(), disk, memory, vocabularies, storage })))
+    }
+
+    /// The most that a pool of `memory_bytes` holds in all. [`Self::new`] says for what.
+    pub fn peak_bytes(memory_bytes: usize) -> usize {
+        2 * memory_bytes + memory_bytes / VOCABULARIES_IN_POOL + memory_bytes / RUNS_IN_POOL
     }
 
     /// Runs every scan on its caller, with no thread and no clock: for the simulation and tests.
@@ -199,6 +205,20 @@ impl Pool {
             threads.memory.used.fetch_add(bytes, Relaxed);
             (threads.memory.clone(), bytes)
         }))
+    }
+
+    /// The limits for a further round of a scan, whose earlier rounds are `held`. So a scan that fills the pool by
+    /// itself is too large, and is not told to try again.
+    pub fn limits_beside(&self, held: &Held, limits: Limits) -> Limits {
+        let Some((memory, bytes)) = &held.0 else { return limits };
+        Limits { memory_bytes: limits.memory_bytes.min(memory.budget.saturating_sub(*bytes)), ..limits }
+    }
+
+    /// Merges, on this thread, the partials of two rounds of a scan. Together they have the limit of one.
+    pub fn merge_rounds(&self, scan: &Scan, mut partial: Partial, other: Partial, limits: Limits) -> Result<Partial> {
+        partial.absorb(scan, other);
+        let limits = self.0.as_ref().map_or(limits, |threads| threads.fitted(limits));
+        conclude(scan, (partial, Stats::default()), limits).map(|(partial, _)| partial)
     }
 
     /// Folds all of `inputs` into one partial, or fails. Dropping the future stops the work within a slice.
@@ -240,11 +260,12 @@ impl Pool {
         };
         let (limits, bytes) = (threads.fitted(limits), reduction.runs.bytes(&reduction.partitions));
         let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
-        let admitted = threads.backlog.admit(limits.standing, cost, threads.count)?;
+        let kind = Tariff::new(&reduction.next).kind(limits.standing);
+        let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
         let (sizes, memory) = ((threads.step(limits), threads.table_bytes()), Some(threads.memory.clone()));
         let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.clone(), memory);
-        threads.queue.submit(limits.standing, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
+        threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
@@ -277,7 +298,7 @@ impl Pool {
         let admitted = threads.backlog.admit(standing, ON_CALLER, threads.count)?;
         let (done, outcome) = oneshot::channel();
         let work = Box::pin(async move { _ = done.send(contained(work)) });
-        threads.queue.submit(standing, ON_CALLER, std::iter::once(work as _));
+        threads.queue.submit(standing.into(), ON_CALLER, std::iter::once(work as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
@@ -297,20 +318,19 @@ impl Pool {
                 let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
                 let (first, mut done) = started.unwrap_or_else(|_| start_on(&[]))?;
                 done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
-                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default(), tariff.least_cost()))
+                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default(), tariff.kind(limits.standing)))
             }
         };
-        let (first, done, estimate, least_cost) = self.briefly(limits.standing, begin).await?;
+        let (first, done, estimate, kind) = self.briefly(limits.standing, begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
         let estimate = if limits.is_partitioned() { estimate.partitioned() } else { estimate };
         // A scan for a few rows usually ends early. If not, the queue sees what it has cost so far.
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
-        let cost = cost.max(least_cost);
         // With so few rows, two more passes would cost more than the groups.
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
-        let admitted = threads.backlog.admit(limits.standing, cost, threads.count)?;
+        let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let turn = (cost > disk::LONG).then(|| disk.turn()).transpose()?;
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned();
@@ -335,7 +355,7 @@ impl Pool {
             lanes,
         };
         let (job, outcome) = Job::new(plan, stats, threads.memory.clone(), disk, turn);
-        threads.queue.submit(limits.standing, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
+        threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 }

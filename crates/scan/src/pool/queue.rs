@@ -4,11 +4,11 @@
 //! shortly before it, and nothing waits for ever. Work that outgrows its estimate moves on to the class that it has earned.
 
 use super::{
-    class::{CHEAP, Class, Tier},
+    class::{CHEAP, Class, Kind, Tier},
     disk::{Disk, LONG},
     order::Order,
 };
-use baton_types::{ThreadUsage, lower_priority, scan::Standing};
+use baton_types::{ThreadUsage, lower_priority};
 use parking_lot::{Condvar, Mutex};
 use std::{
     future::poll_fn,
@@ -50,7 +50,7 @@ impl Slice {
 
 struct Task {
     work: Work,
-    standing: Standing,
+    kind: Kind,
     arrived: Instant,
     estimate: Duration,
     served: Duration,
@@ -86,7 +86,7 @@ impl Tiers {
     fn push(&self, task: Task, patience: u32) -> Tier {
         // A slow disk leaves few expensive threads, and makes a dashboard's few pages take longer than `CHEAP`.
         let is_excused = (CHEAP..=LONG).contains(&task.cost()) && self.1.is_slow();
-        let class = Class::of(task.standing, if is_excused { CHEAP } else { task.cost() });
+        let class = Class::of(task.kind, if is_excused { CHEAP } else { task.cost() });
         let (tier, due) = (class.terms().tier, task.arrived + task.cost() * patience);
         self.crew(tier).waiting.lock().tasks.push(class, due, task);
         tier
@@ -124,7 +124,7 @@ impl Tiers {
                     self.crew(next).filled.notify_one();
                 }
             }
-            while tier == Tier::Expensive && disk.room(Instant::now()).is_some_and(|threads| nth >= threads) {
+            while tier.yields_to_disk() && disk.room(Instant::now()).is_some_and(|threads| nth >= threads) {
                 self.crew(tier).filled.notify_one();
                 std::thread::sleep(BENCHED);
             }
@@ -153,10 +153,10 @@ impl Queue {
 
     /// Queues the lanes of one scan. Each starts less eagerly than the one before: a further lane shortens the wait but
     /// adds work, which pays only while threads are idle.
-    pub fn submit(&self, standing: Standing, estimate: Duration, lanes: impl Iterator<Item = Work>) {
+    pub fn submit(&self, kind: Kind, estimate: Duration, lanes: impl Iterator<Item = Work>) {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {
-            let tier = self.0.push(Task { work, standing, arrived, estimate, served: Duration::ZERO }, PATIENCE * nth);
+            let tier = self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, PATIENCE * nth);
             self.0.crew(tier).filled.notify_one();
         }
     }
