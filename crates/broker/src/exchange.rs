@@ -239,7 +239,7 @@ impl GroupBy<'_> {
             };
             let peer = &involved[&node];
             async move {
-                match broker.peers.call(peer, request).await {
+                match reader.call(peer, request).await {
                     Ok(produced) => Ok(reader.accept(node, peer, produced, grouping)?),
                     Err(CallError::Query(error)) => Err(Failure::Query(error)),
                     Err(error) => Err(Failure::Lost(format!("{}: {error}", peer.name))),

@@ -27,7 +27,7 @@ use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
     scan::{Grouping, Scan, Standing},
 };
-use baton_wire::{CallError, Piece, Ping, RunScan, Scanned};
+use baton_wire::{Call, CallError, Piece, Ping, RunScan, Scanned};
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -136,6 +136,14 @@ impl<'a> Reader<'a> {
 
     pub fn reserve(&self, bytes: usize) -> Result<(), QueryError> {
         self.reserved.0.grow(bytes)
+    }
+
+    /// Asks a node for a partial. A large reply counts in this scan's memory from before its first byte is received.
+    pub async fn call<C: Call>(&self, peer: &Peer, call: C) -> Result<C::Reply, CallError> {
+        let arriving = self.reserved.0.temporary();
+        // The reply's bytes, and the copy that decoding it makes.
+        let admit = |bytes: usize| Ok(arriving.grow(bytes.saturating_mul(2))?);
+        self.broker.peers.call_admitting(peer, call, &admit).await
     }
 
     pub fn reservation(&self) -> Arc<Reservation> {
@@ -410,7 +418,7 @@ impl<'a> Round<'_, 'a> {
         if is_suspect {
             peers.call(peer, Ping).await?;
         }
-        let reply = peers.call(peer, request).await;
+        let reply = self.reader.call(peer, request).await;
         if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
             return Err(self.reader.broker.quarantine.add(self.reader.affinity).into());
         }

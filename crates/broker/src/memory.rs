@@ -62,6 +62,34 @@ impl Reservation {
         self.bytes.fetch_add(bytes, Relaxed);
         Ok(())
     }
+
+    pub fn temporary(&self) -> Temporary<'_> {
+        Temporary { whole: self, bytes: AtomicU64::new(0) }
+    }
+}
+
+/// A part of a scan's reservation that is given back when it is dropped.
+pub(crate) struct Temporary<'a> {
+    whole: &'a Reservation,
+    bytes: AtomicU64,
+}
+
+impl Temporary<'_> {
+    pub fn grow(&self, bytes: usize) -> Result<(), QueryError> {
+        self.whole.grow(bytes)?;
+        self.bytes.fetch_add(bytes as u64, Relaxed);
+        Ok(())
+    }
+}
+
+impl Drop for Temporary<'_> {
+    fn drop(&mut self) {
+        let bytes = *self.bytes.get_mut();
+        if bytes > 0 {
+            self.whole.bytes.fetch_sub(bytes, Relaxed);
+            self.whole.memory.used.fetch_sub(bytes, Relaxed);
+        }
+    }
 }
 
 impl Drop for Reservation {
@@ -112,5 +140,17 @@ mod tests {
         assert!(second.0.grow(1).is_err());
         drop(merging);
         second.0.grow(20 * MIB).unwrap();
+    }
+
+    #[test]
+    fn replies_that_are_arriving_count_as_their_scans_own_until_they_have_arrived() {
+        let memory = MergeMemory::new(100 << 20);
+        let scan = OwnedReservation::new(&memory);
+        let (first, second) = (scan.0.temporary(), scan.0.temporary());
+        first.grow(40 * MIB).unwrap();
+        assert!(matches!(second.grow(40 * MIB), Err(QueryError::TooLarge(_))));
+        drop((first, second));
+        assert_eq!(memory.used.load(Relaxed), 0);
+        scan.0.grow(50 * MIB).unwrap();
     }
 }

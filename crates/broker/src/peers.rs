@@ -3,7 +3,7 @@
 use crate::QueryOptions;
 use baton_catalog::Catalog;
 use baton_types::{Env, EnvExt, NodeId};
-use baton_wire::{Call, CallError, Ping, Transport, TransportExt};
+use baton_wire::{AdmitReply, Call, CallError, Ping, Transport, TransportExt};
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeMap,
@@ -75,7 +75,16 @@ impl Peers {
 
     /// Makes a call on behalf of a query, and notes whether the node could be reached.
     pub async fn call<C: Call>(&self, peer: &Peer, call: C) -> Result<C::Reply, CallError> {
-        let reply = self.transport.call(&peer.address, call, QueryOptions::LONGEST).await;
+        self.call_admitting(peer, call, &|_| Ok(())).await
+    }
+
+    pub async fn call_admitting<C: Call>(
+        &self,
+        peer: &Peer,
+        call: C,
+        admit: AdmitReply<'_>,
+    ) -> Result<C::Reply, CallError> {
+        let reply = self.transport.call_admitting(&peer.address, call, QueryOptions::LONGEST, admit).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.health.lock().failed = true;
         } else {

@@ -27,10 +27,19 @@ pub enum CallError {
     Failed(String),
 }
 
+/// Is told the size of a large reply before any of it is received, and may refuse it.
+pub type AdmitReply<'a> = &'a (dyn Fn(usize) -> Result<(), CallError> + Sync);
+
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
     /// Delivers a reply whole or not at all. May wait for ever; dropping the call cancels the work on the other side.
     async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError>;
+
+    /// Like [`Self::exchange`], for a caller that must count the memory of replies. A transport within one process
+    /// has nothing to receive, so it need not ask.
+    async fn exchange_admitting(&self, address: &str, request: Bytes, _: AdmitReply<'_>) -> Result<Bytes, CallError> {
+        self.exchange(address, request).await
+    }
 }
 
 /// The listening side of a node. Its future may be dropped at any await, when the caller leaves.
@@ -75,8 +84,20 @@ pub trait TransportExt: Transport {
         call: C,
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + Send {
+        self.call_admitting(address, call, patience, &|_| Ok(()))
+    }
+
+    /// While it is decoded, a reply takes twice the bytes that `admit` was told.
+    fn call_admitting<C: Call>(
+        &self,
+        address: &str,
+        call: C,
+        patience: Duration,
+        admit: AdmitReply<'_>,
+    ) -> impl Future<Output = Result<C::Reply, CallError>> + Send {
         async move {
-            let reply = tokio::time::timeout(patience, self.exchange(address, encode(&call.into()))).await;
+            let exchange = self.exchange_admitting(address, encode(&call.into()), admit);
+            let reply = tokio::time::timeout(patience, exchange).await;
             let reply = reply.map_err(|_| CallError::Unreachable(format!("{address} did not answer in time")))??;
             postcard::from_bytes(&reply)
                 .map_err(|error| CallError::Unreachable(format!("{address} gave an unreadable reply: {error}")))?

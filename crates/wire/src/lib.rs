@@ -9,7 +9,7 @@ mod log_messages;
 mod messages;
 mod tcp;
 
-pub use call::{Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
+pub use call::{AdmitReply, Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
 pub use exchange_messages::*;
 pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;

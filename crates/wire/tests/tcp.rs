@@ -106,6 +106,18 @@ async fn every_caller_gets_its_own_reply_while_others_leave() {
 }
 
 #[tokio::test]
+async fn a_large_reply_is_received_only_if_its_caller_admits_its_size() {
+    let ((_, address, _), transport) = (start().await, TcpTransport::default());
+    let refusal = CallError::Failed("no room".into());
+    let admit = |bytes| if bytes > 2_000_000 { Err(refusal.clone()) } else { Ok(()) };
+    assert_eq!(
+        transport.call_admitting(&address, fetch(3_000_000), PATIENCE, &admit).await.err(),
+        Some(refusal.clone())
+    );
+    assert!(transport.call_admitting(&address, fetch(1_500_000), PATIENCE, &admit).await.is_ok());
+}
+
+#[tokio::test]
 async fn work_is_cancelled_when_its_caller_leaves() {
     let ((node, address, _), transport) = (start().await, TcpTransport::default());
     tokio::select! {

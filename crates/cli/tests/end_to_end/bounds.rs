@@ -10,7 +10,11 @@ const MEMORY_KIB: u64 = 1 << 20;
 const ROWS: usize = 40_000;
 
 fn start() -> (Site, u64) {
-    let mut site = Site::start(json!({}), &["--memory", "1GiB", "--threads", "2", "--no-restart"]);
+    start_with(&[])
+}
+
+fn start_with(flags: &[&str]) -> (Site, u64) {
+    let mut site = Site::start(json!({}), &[&["--memory", "1GiB", "--threads", "2", "--no-restart"], flags].concat());
     let rows = site.dice.rows(ROWS, |dice| dice.time());
     site.load(&rows);
     let broker = site.cluster.node("broker-0")["pid"].as_u64().unwrap();
@@ -87,6 +91,20 @@ fn a_runaway_function_in_a_scan_is_stopped_long_before_its_deadline() {
         assert_eq!(answer["code"], "too_large", "{too_large}: {answer}");
     }
     assert!(nodes.into_iter().all(|node| peak_kib(node) < MEMORY_KIB));
+}
+
+/// Found by the hostile audit: replies counted only once they had arrived, and a few at once took a broker past its memory.
+#[test]
+fn a_broker_does_not_receive_a_reply_that_it_has_no_room_for() {
+    const REPLY_KIB: u64 = 150 << 10;
+    let (site, broker) = start_with(&["--merge-memory", "16MiB", "--scan-memory", "2GiB"]);
+    let ask_for = |copies| ask(&site.cluster, &format!("SELECT REPEAT(id || '', {copies}) FROM t"), 120_000);
+    assert_eq!(ask_for(1).0, 200);
+    let before = peak_kib(broker);
+    // An id has four or five digits.
+    let (_, answer) = ask_for((REPLY_KIB << 10) / ROWS as u64 / 5);
+    assert_eq!(answer["code"], "too_large", "{answer}");
+    assert!(peak_kib(broker) < before + REPLY_KIB / 3, "{} KiB, after {before}", peak_kib(broker));
 }
 
 #[test]

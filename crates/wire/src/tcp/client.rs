@@ -7,7 +7,7 @@ use super::{
     link::Link,
     socket,
 };
-use crate::{CallError, Transport};
+use crate::{AdmitReply, CallError, Transport};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -93,6 +93,15 @@ impl TcpTransport {
 #[async_trait]
 impl Transport for TcpTransport {
     async fn exchange(&self, address: &str, request: Bytes) -> Result<Bytes, CallError> {
+        self.exchange_admitting(address, request, &|_| Ok(())).await
+    }
+
+    async fn exchange_admitting(
+        &self,
+        address: &str,
+        request: Bytes,
+        admit: AdmitReply<'_>,
+    ) -> Result<Bytes, CallError> {
         if request.len() > MESSAGE_BYTES {
             return Err(CallError::Failed(format!("a request of {} bytes is too large to send", request.len())));
         }
@@ -109,6 +118,7 @@ impl Transport for TcpTransport {
                 return Ok(reply);
             }
         };
+        admit(bytes)?;
         let pull = |expected| {
             let (listener, replied) = oneshot::channel();
             _ = peer.orders.send(Order::Pull(call, listener));
