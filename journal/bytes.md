@@ -66,6 +66,29 @@ of its files open, and every file that had been scanned then waited up to 2 s fo
 Now a scan with that much metadata reads its files in rounds, under a budget, and the recheck comes early when its list is full. On that table, under the same attackers, a server's
 peak fell from over 1,150 MiB to about 600.
 
+## The sum of the budgets
+
+Each budget held, but nobody had added them up. With what a pool of scans keeps beside its partials, and the allocator's spare mappings, the
+shares came to 113% of a small server, 108% of an ingester and 107% of a broker, before stacks and sockets.
+
+| Option | |
+|---|---|
+| Smaller fixed shares | Every new budget would mean new numbers for all, and large nodes, whose caps already leave room, would lose too |
+| One pool for the node, from which all budgets draw | It wastes least. But work that holds one reservation waits for another, as a job does for a fetch, so a common pool can deadlock |
+| Refusing scans while the resident size is high | It sees everything, but late, and a fragmented heap would refuse queries for good |
+| **Lowering all defaults alike until the sum fits** | `cli/src/node/memory.rs` has the sum, and a test holds it against the memory for each role and size |
+
+Only the last was built. Jobs keep their quarter, because it sets the size of every file in the cluster. The price is on small nodes: at 1 GiB, a
+server's scans have 115 MiB for their partials, where they had 154.
+
+Two things were outside every budget:
+
+- **A scan that reads its files in rounds** checked each round's partial, but not their merger, and the pool did not count it between rounds.
+- **Replies on their way into a broker** counted only once they had arrived. The transport had room for four at once, of any size, and decoding copies each.
+  Four nodes that each had 150 MiB of long strings to send took brokers of 1 GiB to 1,159 MiB (`audit/run --hostile --seed 803`, at 437 s). A large reply is
+  offered before it is sent, so its scan now reserves for it then. It is charged to the scan's own reservation and not to a common one, so that a
+  group-by that is too large by itself is partitioned, and is not told to try again.
+
 ## Large summaries are now built one at a time
 
 This is an open regression. After a load of 300 million rows of `adx`, 465df4a had its summaries in 21 s. This code had none after 140 s, and had done 7 of its 13 jobs after 270 s.

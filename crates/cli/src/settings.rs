@@ -21,7 +21,7 @@ pub struct Settings {
     /// The cores that a node plans to use [default: all that it may run on; `up` shares them out]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<usize>>,
-    /// Lowers the defaults of a node's memory limits so that they fit [default: the machine's; `up` shares it out]
+    /// Lowers the defaults of a node's memory limits so that all fit together, if need be below the shares that are given here [default: the machine's; `up` shares it out]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Size>,
     /// Which lines to log, such as `debug` or `info,baton_ingest=debug`
@@ -30,7 +30,7 @@ pub struct Settings {
     /// `text` or `json`
     #[arg(long, value_enum, default_value = "text")]
     pub log_format: LogFormat,
-    /// What all scans on an ingester or server may use together [default: 8GiB, or 30% of --memory]
+    /// What all scans on an ingester or server may use together; their dictionaries and partitioned groups take half as much again [default: 8GiB, or 30% of --memory]
     #[arg(long, value_name = "SIZE")]
     scan_memory: Option<Size>,
     /// What an ingester may fetch ahead from Kafka; partitions with a backlog take turns beyond it [default: 10% of --memory]
@@ -69,12 +69,14 @@ impl Settings {
         self.memory.unwrap_or_else(machine::memory).0
     }
 
-    pub fn scan_memory(&self) -> usize {
-        self.scan_memory.map_or((8 << 30).min(self.memory() / 10 * 3), |size| size.0)
+    /// The default is a share of `memory`.
+    pub fn scan_memory(&self, memory: usize) -> usize {
+        self.scan_memory.map_or((8 << 30).min(memory / 10 * 3), |size| size.0)
     }
 
-    pub fn kafka_memory(&self) -> usize {
-        self.kafka_memory.map_or(self.memory() / 10, |size| size.0)
+    /// The default is a share of `memory`.
+    pub fn kafka_memory(&self, memory: usize) -> usize {
+        self.kafka_memory.map_or(memory / 10, |size| size.0)
     }
 
     pub fn query_memory(&self) -> usize {
@@ -137,7 +139,7 @@ macro_rules! role_settings {
         )*}
 
         impl $name {
-            fn defaults() -> $config {
+            pub fn defaults() -> $config {
                 let node = Node { name: String::new(), role: Role::$name, address: String::new(), zone: String::new() };
                 <$config>::new(node, Vec::new())
             }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod drain;
+mod memory;
 mod observe;
 #[cfg(target_os = "linux")]
 mod pressure;

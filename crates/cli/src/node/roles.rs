@@ -1,6 +1,6 @@
 //! What each role is made of.
 
-use super::{Args, admission::Admitted};
+use super::{Args, admission::Admitted, memory::MemoryPlan};
 use baton_api::{Door, Service};
 use baton_broker::Broker;
 use baton_catalog::{Node, Replica, Role, Snapshots};
@@ -20,14 +20,8 @@ use std::{panic::AssertUnwindSafe, sync::Arc};
 const DISK_CAPACITY_PERCENT: u64 = 80;
 /// The most of its disk that the cache of cold ranges may take.
 const DISK_CACHE_PERCENT: u64 = 10;
-/// The shares of a broker's `--memory` that have no setting of their own. docs/sql.md lists them all.
-const IN_FLIGHT_PERCENT: usize = 20;
-const SQL_WORKERS_PERCENT: usize = 30;
 /// Nothing counts the few megabytes that a thread takes while it plans, so a small broker has few such threads.
 const MEMORY_PER_SQL_THREAD: usize = 256 << 20;
-/// The allocator keeps at most this part of `--memory` for later use.
-#[cfg(target_os = "linux")]
-const SPARE_PERCENT: usize = 3;
 
 pub struct Started {
     pub handler: Arc<dyn Handler>,
@@ -45,18 +39,20 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(credentials));
     let (settings, coordinators) = (&args.settings, args.coordinators.clone());
     let (threads, memory) = (settings.threads(), settings.memory());
+    let plan = MemoryPlan::new(settings, node.role);
     #[cfg(target_os = "linux")]
-    crate::allocator::limit_spares(memory / 100 * SPARE_PERCENT);
+    crate::allocator::limit_spares(plan.spare_bytes());
     #[cfg(target_os = "linux")]
-    if matches!(node.role, Role::Ingester | Role::Server | Role::Log) {
-        super::pressure::watch(memory);
+    match node.role {
+        Role::Ingester | Role::Server | Role::Log => super::pressure::watch(memory),
+        Role::Broker => super::pressure::watch(memory - plan.sql_worker_bytes()),
+        Role::Coordinator => {}
     }
     let kafka = settings.security.kafka()?;
     let logs = Logs::new(transport.clone(), args.log.clone());
-    let log = || Arc::new(logs.with_kafka(kafka).with_kafka_memory(settings.kafka_memory() as u64));
-    // The other half is for tables that double, and for merges.
+    let log = || Arc::new(logs.with_kafka(kafka).with_kafka_memory(plan.kafka_bytes() as u64));
     let spill = Spill { folder: args.dir.clone(), bytes: settings.spill_disk.0 as u64 };
-    let pool = || Pool::with_spill(threads, settings.scan_memory() / 2, Some(spill));
+    let pool = || Pool::with_spill(threads, plan.pool_bytes(), Some(spill));
     let disk = args.dir.join("data");
     Ok(match node.role {
         Role::Log => {
@@ -67,15 +63,14 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             started(log, |_| true)
         }
         Role::Ingester => {
-            let config = settings.ingester.apply(baton_ingest::Config::new(node, coordinators), memory);
+            let config = plan.ingester(baton_ingest::Config::new(node, coordinators));
             let ingester =
                 Ingester::start(env, config, transport.clone(), admitted.storage().deep.clone(), log(), pool().into());
             started(ingester, Ingester::is_ready)
         }
         Role::Server => {
-            let mut config = settings
-                .server
-                .apply(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) }, memory);
+            let mut config =
+                plan.server(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) });
             let disk = Arc::new(DirStore::mapped(disk)?);
             if let Some(disk_bytes) = disk.disk_bytes() {
                 if config.capacity_bytes == 0 {
@@ -96,12 +91,12 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
         }
         Role::Broker => {
-            let config = settings.broker.apply(baton_broker::Config::new(node, coordinators), memory);
+            let config = plan.broker(baton_broker::Config::new(node, coordinators));
             let (replica, deep) = catalog(&env, admitted);
             let broker = Broker::start(env, config, transport.clone(), replica, deep);
-            baton_types::in_flight::set_limit(memory / 100 * IN_FLIGHT_PERCENT);
+            baton_types::in_flight::set_limit(plan.in_flight_bytes());
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
-            let workers = crate::sql_worker::config(memory / 100 * SQL_WORKERS_PERCENT)?;
+            let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;
             let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
             let door = Door::new(settings.security.admin_token()?.as_deref());
             let service = Some(Service::new(broker.clone(), engine, log(), door));
