@@ -1,9 +1,10 @@
 //! A store in a directory. A file is written under `.tmp/`, synced, given its name unless that is taken, and then its
 //! folder is synced.
 
-use super::mapped;
+use super::{deletion_pace::DeletionPace, mapped};
 use crate::{Store, StoreError};
 use async_trait::async_trait;
+use baton_types::ThreadUsage;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -18,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tempfile::NamedTempFile;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time};
 
 const TEMP_FOLDER: &str = ".tmp";
 /// A temporary file this old is taken for a dead writer's. If the writer was only paused, its write fails.
@@ -31,6 +32,8 @@ pub struct DirStore {
     dir: Arc<Dir>,
     readers: Arc<Semaphore>,
     writers: Arc<Semaphore>,
+    /// It is locked during a deletion. The kernel makes those of one folder take turns anyway.
+    deletions: Arc<tokio::sync::Mutex<DeletionPace>>,
 }
 
 /// The blocking half.
@@ -73,7 +76,7 @@ impl DirStore {
         let dir = Dir { root, own, durable_folders: Mutex::default(), swept: Mutex::new(Instant::now()) };
         dir.sweep(if own { Duration::ZERO } else { TEMP_STALE });
         let threads = || Arc::new(Semaphore::new(THREADS));
-        Ok(Self { dir: Arc::new(dir), readers: threads(), writers: threads() })
+        Ok(Self { dir: Arc::new(dir), readers: threads(), writers: threads(), deletions: Arc::default() })
     }
 
     pub(crate) async fn reading<T: Send + 'static>(&self, work: impl FnOnce(&Dir) -> T + Send + 'static) -> T {
@@ -127,11 +130,18 @@ impl Store for DirStore {
 
     async fn delete(&self, path: &str) -> Result<(), StoreError> {
         let path = inside(path)?;
-        self.writing(move |dir| match fs::remove_file(dir.root.join(&path)) {
-            Err(error) if !dir.is_absence(&error) => Err(dir.error("delete", &path, error)),
-            _ => Ok(()),
-        })
-        .await
+        let mut pace = self.deletions.lock().await;
+        let pause = pace.pause(time::Instant::now());
+        if !pause.is_zero() {
+            time::sleep(pause).await;
+        }
+        let delete = move |dir: &Dir| {
+            let cpu_before = ThreadUsage::cpu_time();
+            (dir.delete(&path), ThreadUsage::cpu_time() - cpu_before)
+        };
+        let (deleted, cpu) = self.writing(delete).await;
+        pace.charge(cpu, time::Instant::now());
+        deleted
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
@@ -148,6 +158,13 @@ impl Store for DirStore {
 }
 
 impl Dir {
+    fn delete(&self, path: &str) -> Result<(), StoreError> {
+        match fs::remove_file(self.root.join(path)) {
+            Err(error) if !self.is_absence(&error) => Err(self.error("delete", path, error)),
+            _ => Ok(()),
+        }
+    }
+
     fn restore(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
         let target = self.root.join(path);
         let folder = target.parent().unwrap_or(&self.root);

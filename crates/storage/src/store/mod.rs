@@ -1,6 +1,7 @@
 //! Write-once files, named by paths with `/` in them.
 
 pub mod bucket;
+mod deletion_pace;
 pub mod dir;
 mod mapped;
 pub mod memory;

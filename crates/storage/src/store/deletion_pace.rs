@@ -1,0 +1,61 @@
+//! Spreads a directory's deletions out in time.
+//!
+//! Deletions come in bursts: a table is dropped, or the catalog is trimmed of thousands of commits. The kernel frees a
+//! file's cached pages on the thread that deletes it, so a burst would take whole cores from queries and ingestion, for
+//! work that nobody waits for. See journal/hostile-audit.md.
+
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Deletions take about one part in so many of a core. That is some 800 small files a second, or 500 MB of cached pages.
+const CORE_SHARE: u32 = 10;
+/// What a deletion costs besides its system call, in hand-overs between threads and in its caller's checks.
+const OVERHEAD: Duration = Duration::from_micros(100);
+/// A few deletions need not wait at all.
+const BURST: Duration = Duration::from_millis(50);
+/// Even a huge file holds up the next deletion for no longer than this, since its caller may have a deadline.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct DeletionPace {
+    /// When the deletions so far will have been paid for.
+    paid_at: Option<Instant>,
+}
+
+impl DeletionPace {
+    /// How long the next deletion must wait.
+    pub fn pause(&self, now: Instant) -> Duration {
+        self.paid_at.map_or(Duration::ZERO, |paid_at| paid_at.saturating_duration_since(now + BURST))
+    }
+
+    pub fn charge(&mut self, cpu: Duration, now: Instant) {
+        let price = ((cpu + OVERHEAD) * CORE_SHARE).min(LONGEST_PAUSE);
+        self.paid_at = Some(self.paid_at.map_or(now, |paid_at| paid_at.max(now)) + price);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many deletions of so much CPU time each are begun in half a second.
+    fn deletions_in_half_a_second(cpu: Duration) -> u32 {
+        let (start, mut pace) = (Instant::now(), DeletionPace::default());
+        let (mut now, mut count) = (start, 0);
+        while now < start + Duration::from_millis(500) {
+            count += 1;
+            now += cpu;
+            pace.charge(cpu, now);
+            now += pace.pause(now);
+        }
+        count
+    }
+
+    #[test]
+    fn a_burst_of_small_or_large_files_takes_about_a_tenth_of_a_core() {
+        for cpu in [20, 1_000, 10_000].map(Duration::from_micros) {
+            let used = (cpu + OVERHEAD) * deletions_in_half_a_second(cpu);
+            assert!((45..=65).contains(&used.as_millis()), "{used:?} for files of {cpu:?}");
+        }
+    }
+}
