@@ -39,12 +39,36 @@ That costs it a sync when it falls between a writer's two steps; the effect on l
 | Three `stat`s and a listing of the floor, on a blocking thread | 84 µs |
 | Three lookups with `openat2(RESOLVE_CACHED)`, on the caller's thread | **2.2 µs** |
 | etcd, our side only | 150 to 280 µs (0.75 to 1.1 ms of waiting) |
-| S3 on loopback, both sides | 1.4 to 1.8 ms |
+| S3 on loopback, both sides, when it took five requests | 1.4 to 1.8 ms |
 
 We had guessed 15 µs for the visit to another thread. At 84 µs, and reads back to back, it would take most of a core of a busy
 broker. Plain `stat`s on the caller's thread would stop the whole broker when storage hangs. `RESOLVE_CACHED` fails rather than
 waits, and then we take the slow way. There is no such call for listing the floor, so the short cut needs another argument
 (`witness.rs`): trims delete in ascending order, so while the very inode of the last commit is in place, the next was not trimmed.
+
+## The head in an object store
+
+`audit/run --seed 704 --seconds 600 --s3 --s3-faults 8` never ended. Its S3 was saturated by listings of 5,776 commit files, where
+snapshots should have left under 1,000. There were three causes, and a real S3 has the first two in worse form:
+
+- A trim deleted its files one at a time, and was given up after 2 s like any call to the sequence. With a round trip of 50 ms that
+  is 40 files, of the 4,000 between two snapshots. It now deletes them in batches, and has the snapshot's two minutes.
+- A reader fetched up to 256 commits one at a time within those same 2 s, and kept none if it ran out. So with that round trip, a node that started more
+  than 40 commits after a snapshot could not catch up. It now fetches 64 at once.
+- A read of nothing new made five requests in a row.
+
+| For a read of nothing new | Requests | At Amazon's list prices, for a million | |
+|---|---|---|---|
+| As it was | 3 GETs, 2 LISTs | $11.20 | |
+| GETs alone | 2 or 3 GETs | $1 | A passing 404 would make an answer go backwards. No |
+| A `head` object that each commit replaces with `If-Match` | 1 GET | $0.40 | It adds a PUT to each commit and one more demand on the store, and a coordinator of an older version would leave it stale. Not built |
+| **One listing, from the reader's last commit on** | 1 LIST | $5 | No change to the files |
+
+That listing needs no look at the floor. A trim never deletes the newest commit, so a listing in the order of names always has the
+newest commit ahead of it, or has already passed it on. If it shows nothing after the reader's last commit, there has been nothing. Whatever a
+reader *fetches* may still be a ghost, so the floor is read after that, as before.
+
+An idle broker or coordinator reads four times a second, which is about $52 a month at those prices, and a busy broker reads back to back. So etcd remains the choice for a cluster that stays up.
 
 ## etcd
 

@@ -175,12 +175,14 @@ impl Replica {
         }
     }
 
-    /// Stores a snapshot of a committed version, and trims what older snapshots cover. Returns its size.
+    /// Stores a snapshot of a committed version, and trims what older snapshots cover. Returns its size. It may
+    /// hang, so the caller sets a deadline.
     pub async fn snapshot(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
         let size = self.snapshots.store(catalog).await?;
         let versions = self.snapshots().await?;
         if let Some(oldest_kept) = versions.len().checked_sub(SNAPSHOTS_KEPT) {
-            patiently(self.sequence.trim(versions[oldest_kept])).await?;
+            // A trim may delete thousands of files, so it gets far longer than one call to the sequence.
+            self.sequence.trim(versions[oldest_kept]).await?;
             for version in &versions[..oldest_kept] {
                 self.snapshots.delete(*version).await?;
             }

@@ -8,8 +8,9 @@
 //!
 //! - Readers look for `.commit`, so they see only what is durable and seldom wait for a sync. A claim without it is an
 //!   append under way, or one whose copy has been lost. Nobody can tell which, so whoever finds it completes it.
-//! - An object store may answer 404 for a moment although it has the object. So there, a position is the head only if a
-//!   listing shows nothing from it on either.
+//! - An object store may answer 404 for a moment although it has the object. So there the head is found by a listing,
+//!   which starts at the reader's last commit. A trim never deletes the newest commit, so a listing that shows nothing
+//!   newer proves the head by itself, whatever has been trimmed.
 //! - A trim raises the floor *before* it deletes. Everybody looks at the floor *after* touching a position, and
 //!   disregards what they found or made at or below it. So a file that a paused writer re-creates there fools nobody,
 //!   and neither does the absence of one.
@@ -22,6 +23,7 @@ use crate::{
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::RwLock;
 use std::{
     path::Path,
@@ -35,10 +37,12 @@ const COMMITS: &str = "sequence/commits";
 const FLOOR: &str = "sequence/floor";
 /// A listing that races with a trim may miss the marker that is being made, so the ones before it stay.
 const FLOORS_KEPT: usize = 8;
+/// One read of an object store fetches at most this many commits, all at once. So it takes a few round trips at most.
+const FETCHES_AT_ONCE: usize = 64;
 
 pub struct FileSequence {
     store: Arc<dyn Store>,
-    /// The same store, if it is a directory. It allows two short cuts.
+    /// The same store, if it is a directory. That needs no listing to find the head, and allows two short cuts.
     dir: Option<DirStore>,
     /// Every position up to this one has been claimed, so a file that is missing there is not the head.
     claimed: AtomicU64,
@@ -91,15 +95,11 @@ impl FileSequence {
 
     /// For a position whose second copy was not found.
     async fn is_empty(&self, position: Version) -> Result<bool, StoreError> {
-        if self.dir.is_some() {
-            return Ok(!self.was_passed(position).await? && self.file(&claim_path(position)).await?.is_none());
-        }
-        Ok(!self.is_claimed(position)
-            && self.file(&claim_path(position)).await?.is_none()
-            && highest(&self.store.list_after(COMMITS, &format!("{COMMITS}/{:016}", position.0)).await?) < position)
+        Ok(!self.was_passed(position).await? && self.file(&claim_path(position)).await?.is_none())
     }
 
-    /// The commit at `position`, or `None` at the head. Neither means anything at or below the floor.
+    /// The commit at `position`, or `None` at the head. Neither means anything at or below the floor. In an object
+    /// store the position must be known to be claimed, since a 404 proves nothing there.
     async fn commit(&self, position: Version) -> Result<Option<Bytes>, StoreError> {
         let published = self.file(&commit_path(position)).await?;
         if let Some(commit) = published.as_ref().and_then(|stored| checksum::verify(position, stored)) {
@@ -141,7 +141,32 @@ impl FileSequence {
         dir.reading(find).await.map(|witness| *self.witness.write() = Some(witness)).is_some()
     }
 
-    /// Reads without regard to the floor.
+    /// Reads an object store without regard to the floor.
+    async fn listed_commits(&self, from: Version) -> Result<Read, StoreError> {
+        // A reader that knows itself to be far behind needs no listing to tell it so.
+        if !self.is_claimed(Version(from.0 + FETCHES_AT_ONCE as u64)) {
+            let last_read = Version(from.0.saturating_sub(1));
+            let listed = highest(&self.store.list_after(COMMITS, &format!("{COMMITS}/{:016}", last_read.0)).await?);
+            if listed < last_read {
+                return Err(super::ends_before(from));
+            }
+            self.note_claimed(listed);
+        }
+        let positions = from.0..self.claimed.load(Ordering::Relaxed) + 1;
+        let fetches = positions.clone().take(FETCHES_AT_ONCE).map(|position| self.commit(Version(position)));
+        let mut commits = Vec::new();
+        for fetched in join_all(fetches).await {
+            match fetched {
+                Ok(commit) => commits.push(commit.expect("a claimed position is not the head")),
+                Err(error) if commits.is_empty() => return Err(error),
+                // The next read starts at the commit that failed.
+                Err(_) => break,
+            }
+        }
+        Ok(Read::Commits { head: from.0 + commits.len() as u64 >= positions.end, commits })
+    }
+
+    /// Reads a directory without regard to the floor.
     async fn commits(&self, from: Version) -> Result<Read, StoreError> {
         let mut commits = Vec::new();
         for position in (from.0..).map(Version).take(READ_COMMITS) {
@@ -184,7 +209,10 @@ impl Sequence for FileSequence {
         if self.is_surely_head(from).await {
             return Ok(Read::Commits { commits: Vec::new(), head: true });
         }
-        let read = self.commits(from).await;
+        let read = if self.dir.is_some() { self.commits(from).await } else { self.listed_commits(from).await };
+        if self.dir.is_none() && matches!(&read, Ok(Read::Commits { commits, .. }) if commits.is_empty()) {
+            return read;
+        }
         if from <= self.floor().await? { Ok(Read::Trimmed) } else { read }
     }
 
@@ -192,9 +220,14 @@ impl Sequence for FileSequence {
         created(self.store.create(&format!("{FLOOR}/{:016}", through.0), Bytes::new()).await)?;
         let floors = self.store.list(FLOOR).await?;
         let commits = self.store.list(COMMITS).await?;
-        // `through` itself stays, so that a sequence that was ever used is never empty. Witnesses rely on the order.
+        // `through` itself stays, so that a sequence that was ever used is never empty.
         let trimmed = commits.iter().filter(|path| position_of(path).is_some_and(|position| position < through));
-        for path in trimmed.chain(&floors[..floors.len().saturating_sub(FLOORS_KEPT)]) {
+        let paths: Vec<_> = trimmed.chain(&floors[..floors.len().saturating_sub(FLOORS_KEPT)]).cloned().collect();
+        if self.dir.is_none() {
+            return self.store.delete_many(&paths).await;
+        }
+        // A directory's witnesses rely on the order.
+        for path in &paths {
             self.store.delete(path).await?;
         }
         Ok(())

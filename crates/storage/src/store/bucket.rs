@@ -5,12 +5,17 @@
 use crate::{Store, StoreError};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use object_store::{
-    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder,
-    azure::MicrosoftAzureBuilder, gcp::GoogleCloudStorageBuilder, path::Path, prefix::PrefixStore,
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    aws::AmazonS3Builder,
+    azure::MicrosoftAzureBuilder,
+    gcp::GoogleCloudStorageBuilder,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+    prefix::PrefixStore,
 };
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// Callers have shorter deadlines of their own, which follow the size of the file.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -43,7 +48,7 @@ impl Provider {
         }
     }
 
-    fn connect(self, bucket: &str, variables: &[(String, String)]) -> Result<Box<dyn ObjectStore>, Error> {
+    fn connect(self, bucket: &str, variables: &[(String, String)]) -> Result<Arc<dyn Bucket>, Error> {
         // The three builders have the same methods, and no trait in common.
         macro_rules! build {
             ($builder:expr, $prefix:literal, $with_bucket:ident) => {{
@@ -58,7 +63,7 @@ impl Provider {
                         builder = builder.with_config(key, value);
                     }
                 }
-                Box::new(builder.$with_bucket(bucket).build()?)
+                Arc::new(builder.$with_bucket(bucket).build()?)
             }};
         }
         Ok(match self {
@@ -69,8 +74,15 @@ impl Provider {
     }
 }
 
+trait Bucket: ObjectStore + PaginatedListStore {}
+
+impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
+
 pub struct BucketStore {
-    objects: PrefixStore<Box<dyn ObjectStore>>,
+    objects: PrefixStore<Arc<dyn ObjectStore>>,
+    /// The same bucket without the prefix, for listings that `objects` cannot make.
+    bucket: Arc<dyn Bucket>,
+    prefix: Path,
     name: String,
 }
 
@@ -86,9 +98,10 @@ impl BucketStore {
         let unusable = |error| {
             StoreError::Failed(format!("cannot use {name}: {error}; check that the bucket exists, and {usual}"))
         };
-        let objects = PrefixStore::new(provider.connect(bucket, &variables).map_err(unusable)?, prefix);
+        let bucket = provider.connect(bucket, &variables).map_err(unusable)?;
+        let objects = PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix);
         objects.list_with_delimiter(Some(&"probe".into())).await.map_err(unusable)?;
-        Ok(Self { objects, name })
+        Ok(Self { objects, bucket, prefix: prefix.into(), name })
     }
 
     fn failed(&self, verb: &str, path: &str, error: Error) -> StoreError {
@@ -147,9 +160,21 @@ impl Store for BucketStore {
     }
 
     async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
-        let objects = self.objects.list_with_offset(Some(&folder.into()), &after.into());
-        let paths = objects.map_ok(|object| String::from(object.location)).try_collect::<Vec<_>>().await;
-        let mut paths = paths.map_err(|error| self.failed("list", folder, error))?;
+        let key = |path: &str| String::from(Path::from_iter(self.prefix.parts().chain(Path::from(path).parts())));
+        // Without the delimiter, a store that keeps its objects in directories may walk the whole bucket.
+        let mut options =
+            PaginatedListOptions { offset: Some(key(after)), delimiter: Some("/".into()), ..Default::default() };
+        let (folder_key, mut paths) = (key(folder) + "/", Vec::new());
+        loop {
+            let page = self.bucket.list_paginated(Some(&folder_key), options.clone()).await;
+            let page = page.map_err(|error| self.failed("list", folder, error))?;
+            let names = page.result.objects.iter().filter_map(|object| object.location.filename());
+            paths.extend(names.map(|name| format!("{folder}/{name}")));
+            options.page_token = page.page_token;
+            if options.page_token.is_none() {
+                break;
+            }
+        }
         // Some stores ignore where a listing is to start.
         paths.retain(|path| path.as_str() > after);
         paths.sort_unstable();

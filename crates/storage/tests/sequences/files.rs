@@ -37,6 +37,18 @@ async fn a_passing_404_is_not_taken_for_the_head() {
     assert_eq!(reader.read(Version(1)).await, Ok(at_head([commit(1)])));
 }
 
+#[test]
+fn a_read_of_nothing_new_is_one_request_and_a_long_way_takes_few_round_trips() {
+    let store = Arc::new(MemoryStore::default());
+    let open = || finish(FileSequence::in_store(Arc::new(Stepped(store.clone()))));
+    let (reader, writer) = (open(), open());
+    (1..=20).for_each(|at| assert_eq!(finish(writer.append(Version(at), commit(at))), Appended::Yes));
+    // Requests that are made together share a step, and the last step has none.
+    let within = |round_trips: usize, from| advance(&mut reader.read(Version(from)), round_trips + 1);
+    assert_eq!(within(3, 1), Some(Ok(at_head((1..=20).map(commit)))));
+    assert_eq!(within(1, 21), Some(Ok(at_head([]))));
+}
+
 #[tokio::test]
 async fn a_ghost_in_place_of_the_commit_that_a_reader_saw_last_does_not_fool_it() {
     let dir = tempdir().unwrap();

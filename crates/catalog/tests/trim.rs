@@ -1,0 +1,64 @@
+//! Snapshots keep the sequence short, in a store that is as slow as a distant S3.
+
+use async_trait::async_trait;
+use baton_catalog::{Draft, Replica};
+use baton_storage::{FileSequence, MemoryStore, Store, StoreError};
+use baton_types::SystemEnv;
+use bytes::Bytes;
+use std::{sync::Arc, time::Duration};
+
+const ROUND_TRIP: Duration = Duration::from_millis(50);
+/// The default of `--snapshot-every`.
+const SNAPSHOT_EVERY: usize = 2_000;
+
+/// Reads and deletions take a round trip.
+#[derive(Default)]
+struct Distant(MemoryStore);
+
+#[async_trait]
+impl Store for Distant {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.create(path, bytes).await
+    }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.restore(path, bytes).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        tokio::time::sleep(ROUND_TRIP).await;
+        self.0.get(path).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        tokio::time::sleep(ROUND_TRIP).await;
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        tokio::time::sleep(ROUND_TRIP).await;
+        self.0.delete(path).await
+    }
+}
+
+async fn replica(store: &Arc<Distant>) -> Arc<Replica> {
+    let sequence = Arc::new(FileSequence::in_store(store.clone()).await.unwrap());
+    Replica::start(Arc::new(SystemEnv), sequence, store.clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trim_and_a_new_replica_get_through_all_the_commits_between_two_snapshots() {
+    let store = Arc::new(Distant::default());
+    let leader = replica(&store).await;
+    for _ in 0..SNAPSHOT_EVERY {
+        leader.commit(Draft::new(&leader.newest(), 0, 0)).await.unwrap();
+    }
+    assert_eq!(replica(&store).await.head().await.unwrap().version, leader.newest().version);
+
+    for _ in 0..2 {
+        let catalog = leader.commit(Draft::new(&leader.newest(), 0, 0)).await.unwrap();
+        leader.snapshot(catalog).await.unwrap();
+    }
+    // Each of the last two commits has two files.
+    assert_eq!(store.list("sequence/commits").await.unwrap().len(), 4);
+}
