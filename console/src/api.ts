@@ -6,9 +6,24 @@ export type Column = { name: string; type: ColumnType };
 export type Value = string | number | boolean | null;
 export type Missing = { from: string; to: string; reason: string; table: string };
 
+/** The lowest and the highest that an estimated cell's true value is likely to be. */
+export type Bounds = [low: number | string, high: number | string];
+
+/** An end that nothing bounds comes as the largest long or double. This makes it infinite. */
+export function ends(bounds: Bounds) {
+  const isOpen = (end: number) => Math.abs(end) === 2 ** 63 || Math.abs(end) === Number.MAX_VALUE;
+  return bounds.map(Number).map((end) => (isOpen(end) ? end * Infinity : end));
+}
+
 export type Answer = {
   columns: Column[];
   rows: Value[][];
+  exact: boolean;
+  /** An estimate has these. `bounds` has the shape of `rows`, with null for each cell that is not estimated. */
+  bounds?: (Bounds | null)[][];
+  confidence?: number;
+  /** `unseen` bounds any group that is not in `rows`. The first `certain_rows` of a top-N are in the true one. */
+  estimate?: { unseen: (Bounds | null)[] | null; certain_rows: number | null };
   complete: boolean;
   missing: Missing[];
   as_of: { version: number; now: string; offsets: Record<string, Record<string, number>> };
@@ -142,7 +157,10 @@ export async function change<T>(method: string, path: string, body?: unknown): P
 
 export const get = <T>(path: string, signal?: AbortSignal) => call<T>("GET", path, undefined, signal);
 
-type Options = { parameters?: Value[]; allow_partial?: boolean; cache?: boolean; summaries?: boolean; label?: string };
+type Options = Partial<Record<"allow_partial" | "cache" | "summaries" | "estimate", boolean>> & {
+  parameters?: Value[];
+  label?: string;
+};
 
 export const sql = (query: string, options: Options, signal?: AbortSignal) =>
   call<Answer>("POST", "sql", { query, label: "console", ...options }, signal);
@@ -151,8 +169,13 @@ type QueryStatus = { state: "running" | "done" | "failed"; progress?: number };
 const POLL_INTERVAL_MS = 500;
 
 /** Runs an asynchronous query. Aborting cancels it, and a result is removed once it has been fetched. */
-export async function longSql(query: string, onProgress: (share: number) => void, signal: AbortSignal) {
-  const { id } = await change<{ id: string }>("POST", "queries", { query, label: "console" });
+export async function longSql(
+  query: string,
+  options: Options,
+  onProgress: (share: number) => void,
+  signal: AbortSignal,
+) {
+  const { id } = await change<{ id: string }>("POST", "queries", { query, label: "console", ...options });
   const path = `queries/${id}`;
   try {
     for (;;) {

@@ -12,11 +12,11 @@ function ndjson({ columns, rows }: Answer) {
   return rows.map((row) => `{${row.map(member).join(",")}}\n`);
 }
 
-/** Neither format has room for the mark of a partial answer, so the file's name carries it. */
+/** Neither format has room for the mark of a partial answer or of an estimate, so the file's name carries it. */
 export function download(answer: Answer, format: "csv" | "ndjson") {
   const link = document.createElement("a");
   link.href = URL.createObjectURL(new Blob({ csv, ndjson }[format](answer)));
-  link.download = `${answer.complete ? "answer" : "partial-answer"}.${format}`;
+  link.download = `${answer.complete ? "" : "partial-"}${answer.exact ? "answer" : "estimate"}.${format}`;
   link.click();
   URL.revokeObjectURL(link.href);
 }

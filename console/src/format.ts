@@ -1,4 +1,4 @@
-import type { Value } from "./api";
+import { ends, type Bounds, type Value } from "./api";
 import { DAY, HOUR, MINUTE, SECOND, iso, parseInterval, type Interval } from "./time";
 
 const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 2 });
@@ -9,6 +9,18 @@ export const number = (value: Value) =>
 export const lag = (offsets: number | null) => (offsets === null ? "unknown" : number(offsets));
 export const compact = (value: number) => short.format(value);
 export const count = (n: number, thing: string) => `${number(n)} ${thing}${n === 1 ? "" : "s"}`;
+
+/** How far the bounds reach from an estimate: "±4%" if the farther one is within its size, and else both of them. */
+export function margin(estimate: Value, bounds: Bounds) {
+  const reach = Math.max(...ends(bounds).map((end) => Math.abs(end - Number(estimate))));
+  const percent = reach && (100 * reach) / Math.abs(Number(estimate));
+  if (!(percent < 100)) return `(${range(bounds)})`;
+  // It is rounded up, so that it never claims more than the bounds do.
+  const digits = percent >= 1 ? 0 : percent >= 0.1 ? 1 : 2;
+  return `±${Math.ceil(percent * 10 ** digits) / 10 ** digits}%`;
+}
+
+export const range = (bounds: Bounds) => ends(bounds).map(number).join(" to ");
 
 export function bytes(size: number) {
   const power = Math.min(Math.floor(Math.log2(size || 1) / 10), 5);

@@ -1,4 +1,4 @@
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { get, type ApiError, type Table } from "./api";
 
 /** `stale`: the value is from before a failure, or answers an earlier question. */
@@ -29,6 +29,28 @@ export function useLoad<T>(load: (signal: AbortSignal) => Promise<T>, key: unkno
     return () => (stop.abort(), clearTimeout(timer));
   }, [JSON.stringify(key), every]);
   return state;
+}
+
+type Exact<T> = { value?: T; error?: ApiError; progress?: number };
+
+/** Seeks the exact answer to an estimate once `start` is called. Another `key` cancels that, and forgets its outcome. */
+export function useExact<T>(key: unknown) {
+  const [state, setState] = useState<Exact<T> & { key?: unknown }>({});
+  const running = useRef<AbortController | null>(null);
+  const cancel = () => (running.current?.abort(), setState({}));
+  useEffect(() => cancel, [key]);
+  async function start(load: (onProgress: (share: number) => void, signal: AbortSignal) => Promise<T>) {
+    running.current?.abort();
+    const { signal } = (running.current = new AbortController());
+    const show = (next: Exact<T>) => void (signal.aborted || setState({ ...next, key }));
+    show({ progress: 0 });
+    await load((progress) => show({ progress }), signal).then(
+      (value) => show({ value }),
+      (error) => show({ error }),
+    );
+  }
+  const current: Exact<T> = state.key === key ? state : {};
+  return { ...current, start, cancel };
 }
 
 export const useTables = () => useLoad((signal) => get<Table[]>("tables", signal), [], 10_000);

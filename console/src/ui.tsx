@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import type { ApiError, Missing, Table } from "./api";
+import type { Answer, ApiError, Missing, Table } from "./api";
 import * as format from "./format";
 import { link, useAddress, useTables } from "./hooks";
 
@@ -75,6 +75,41 @@ export function Partial({ missing }: { missing: Missing[] }) {
     <div class="notice warn" role="alert">
       <b>Partial.</b> The rows of these intervals are left out:
       <Gaps missing={missing} />
+    </div>
+  );
+}
+
+/** Whether an answer is partial, an estimate, both or neither. */
+export function Quality({ complete, exact }: Pick<Answer, "complete" | "exact">) {
+  return (
+    <span>
+      <Badge tone={complete ? "good" : "warn"}>{complete ? "Complete" : "Partial"}</Badge>
+      {!exact && <Badge tone="warn">Estimate</Badge>}
+    </span>
+  );
+}
+
+/** Says what an estimate's margins mean, and offers the exact answer. `progress` is that answer's, while it is sought. */
+export function Estimated(
+  props: Parent & { confidence?: number; progress?: number; onExact: () => void; onCancel: () => void },
+) {
+  const { confidence, progress, onExact, onCancel, children } = props;
+  return (
+    <div class="notice warn toolbar" role="group" aria-label="Estimate">
+      <span class="grow">
+        <b>An estimate, from a sample of the rows.</b> Each margin holds the true value with{" "}
+        {Math.round(100 * (confidence ?? 0))}% confidence. {children}
+      </span>
+      <span class="toolbar end">
+        {progress === undefined ? (
+          <button onClick={onExact}>Get the exact answer</button>
+        ) : (
+          <>
+            <progress aria-label="Progress of the exact answer" value={progress} />
+            <button onClick={onCancel}>Keep the estimate</button>
+          </>
+        )}
+      </span>
     </div>
   );
 }

@@ -8,6 +8,7 @@ import { chromium } from "playwright-core";
 import { PATIENCE, startCluster, until } from "./cluster.js";
 
 const [ROWS, HUGE, MARKUP] = [3_000, "9007199254740993", "<img src=x onerror=alert(1)>"];
+const [LARGE_ROWS, ESTIMATE_ROWS] = [36_000, 10_000];
 const DAY_ONE = Date.parse("2020-01-01T00:00:00Z");
 const lines = (count, event) => Array.from({ length: count }, (_, n) => JSON.stringify(event(n))).join("\n");
 
@@ -18,14 +19,16 @@ const complaints = [];
 before(async () => {
   cluster = await startCluster();
   const columns = Object.entries({ __time: "timestamp", colour: "string", shape: "string", n: "long" });
-  await cluster.call("tables", { name: "t", columns: columns.map(([name, type]) => ({ name, type })) });
   const event = (n) => ({
     __time: DAY_ONE + n * 1_000,
     colour: ["red", "it's", null][n % 3],
     shape: n % 2 ? "box" : MARKUP,
     n,
   });
-  cluster.run(["load", "t", cluster.file("t.ndjson", lines(ROWS, event))]);
+  for (const [name, rows] of Object.entries({ t: ROWS, large: LARGE_ROWS })) {
+    await cluster.call("tables", { name, columns: columns.map(([name, type]) => ({ name, type })) });
+    cluster.run(["load", name, cluster.file(`${name}.ndjson`, lines(rows, event))]);
+  }
 
   const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
   browser = await chromium.launch({ executablePath, timeout: PATIENCE });
@@ -80,16 +83,12 @@ test("a query that may take hours shows its progress, and then its answer or its
   await see("total", card("Answer"));
   await run("SELECT nothing FROM t");
   await page.getByRole("alert").getByText("nothing").first().waitFor();
-  await page.route("**/v1/queries/*", (route) =>
-    route.request().method() === "GET"
-      ? route.fulfill({ json: { state: "running", progress: 0.4 } })
-      : route.continue(),
-  );
-  await run("SELECT 1");
-  await page.locator("progress[value='0.4']").waitFor();
-  await button("Cancel").click();
-  await see("The query was cancelled.");
-  await page.unroute("**/v1/queries/*");
+  await whileHalfDone(async () => {
+    await run("SELECT 1");
+    await page.locator("progress[value='0.5']").waitFor();
+    await button("Cancel").click();
+    await see("The query was cancelled.");
+  });
   await page.reload();
 });
 
@@ -139,6 +138,68 @@ test("Explore filters by a click or a key, and follows the stream", async () => 
   );
   await total("507");
 });
+
+/** Gives the console's queries so small a budget that the table is too large for them. */
+async function withEstimates(work) {
+  await page.route("**/v1/sql", (route) => {
+    const body = route.request().postDataJSON();
+    return route.continue({ postData: body.estimate ? { ...body, estimate_rows: ESTIMATE_ROWS } : body });
+  });
+  await work().finally(() => page.unroute("**/v1/sql"));
+}
+
+/** Holds asynchronous queries at a progress of 0.5 while `work` runs. */
+async function whileHalfDone(work) {
+  await page.route("**/v1/queries/*", (route) =>
+    route.request().method() === "GET"
+      ? route.fulfill({ json: { state: "running", progress: 0.5 } })
+      : route.continue(),
+  );
+  await work().finally(() => page.unroute("**/v1/queries/*"));
+}
+
+test("Query shows an estimate with its margins, and then the exact answer with its progress", () =>
+  withEstimates(async () => {
+    await open("query");
+    await run("SELECT FLOOR(__time TO HOUR), COUNT(*) AS n FROM large GROUP BY 1");
+    await page
+      .getByRole("cell", { name: /^\d+ ±\d+%$/ })
+      .first()
+      .waitFor();
+    await see("95% confidence", card("Answer"));
+    assert.equal((await exported("Export CSV"))[0], "estimate.csv");
+    await button("Chart").click();
+    await page.getByRole("img", { name: "n over time, estimated, with bounds" }).waitFor();
+    await button("Table").click();
+
+    await whileHalfDone(async () => {
+      await button("Get the exact answer").click();
+      await page.locator("progress[value='0.5']").waitFor();
+      await button("Keep the estimate").click();
+    });
+    await button("Get the exact answer").click();
+    await page.getByRole("cell", { name: "3600", exact: true }).first().waitFor();
+    await page.getByRole("group", { name: "Estimate" }).waitFor({ state: "detached" });
+    assert.equal((await exported("Export CSV"))[0], "answer.csv");
+
+    await page.getByLabel("Allow an estimate").uncheck();
+    await run("SELECT COUNT(*) FROM large");
+    await page.getByRole("cell", { name: String(LARGE_ROWS), exact: true }).waitFor();
+  }));
+
+test("Explore draws an estimate with its band, and stops for the exact answer", () =>
+  withEstimates(async () => {
+    await open("explore?table=large&range=All");
+    await page.locator(".total", { hasText: /^[\d,]+ ±\d+%$/ }).waitFor();
+    await page.getByRole("img", { name: "Events over time, estimated, with bounds" }).waitFor();
+    await button(/red [\d,]+ ±\d+%/, card("colour")).waitFor();
+    await button("Get the exact answer").click();
+    await page.locator(".total", { hasText: /^36,000$/ }).waitFor();
+    await button("red 12,000", card("colour")).waitFor();
+    assert.equal(await page.getByLabel("Live").isChecked(), false);
+    await page.getByLabel("Live").check();
+    await button("Get the exact answer").waitFor();
+  }));
 
 test("Timeline shows files, versions and offsets", async () => {
   const fixed = cluster.file(

@@ -2,10 +2,10 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { quoted, sql, type Answer, type ApiError, type Table, type Value } from "../api";
-import { Ranking, Shown, TimeChart } from "../charts";
+import { longSql, quoted, sql, type Answer, type ApiError, type Table, type Value } from "../api";
+import { Margin, Ranking, Shown, TimeChart } from "../charts";
 import * as format from "../format";
-import { useAddress, useLoad } from "../hooks";
+import { useAddress, useExact, useLoad } from "../hooks";
 import {
   SECOND,
   condition,
@@ -16,10 +16,12 @@ import {
   widen,
   type Interval,
 } from "../time";
-import { Badge, Card, Check, Empty, OnTable, Partial, Problem, Select, Switch } from "../ui";
+import { Card, Check, Empty, Estimated, OnTable, Partial, Problem, Quality, Select, Switch } from "../ui";
 
 const RANGES = ["5m", "1h", "6h", "1d", "7d", "30d", "All"];
 const [BUCKETS, TOP, LISTS] = [120, 8, 8];
+/** How many asynchronous queries seek the exact answer at a time. A token may have 16. */
+const EXACT_AT_ONCE = 4;
 
 /** `adds`: no rows means zero. */
 type Measure = { name: string; sql: string; adds?: boolean };
@@ -52,14 +54,33 @@ async function windowOf({ table, range }: Question, signal: AbortSignal): Promis
   return { from: to - parseDuration(range === "All" ? RANGES[0] : range), to };
 }
 
-async function ask(question: Question, signal: AbortSignal) {
+type Run = (query: string, parameters: Value[]) => Promise<Answer>;
+
+/** Runs so many queries as asynchronous ones, a few at a time, and reports the progress of them all. */
+function exactly(count: number, onProgress: (share: number) => void, signal: AbortSignal): Run {
+  const [shares, asked]: [number[], Promise<Answer>[]] = [[], []];
+  return (query, parameters) => {
+    const position = asked.length;
+    const advance = (share: number) => {
+      shares[position] = share;
+      onProgress(shares.reduce((sum, it) => sum + it) / count);
+    };
+    const run = async () => {
+      await asked[position - EXACT_AT_ONCE]?.catch(() => {});
+      signal.throwIfAborted();
+      return longSql(query, { parameters }, advance, signal).finally(() => advance(1));
+    };
+    return (asked[position] = run());
+  };
+}
+
+async function ask(question: Question, window: Interval, runWith: Run) {
   const { table, measure, filters } = question;
-  const window = await windowOf(question, signal);
   const step = roundStep(window, BUCKETS);
   const tests = filters.map(([column, value]) => `${quoted(column)} ${value === null ? "IS NULL" : "= ?"}`);
   const from = `${measure.sql} FROM ${quoted(table)} WHERE ${[condition(window), ...tests].join(" AND ")}`;
   const parameters = filters.map(([, value]) => value).filter((value) => value !== null);
-  const run = (query: string) => sql(query, { parameters, allow_partial: true }, signal);
+  const run = (query: string) => runWith(query, parameters);
   const list = (column: string): Promise<{ column: string; answer?: Answer; error?: ApiError }> =>
     run(`SELECT ${quoted(column)}, ${from} GROUP BY 1 ORDER BY 2 DESC LIMIT ${TOP}`).then(
       (answer) => ({ column, answer }),
@@ -71,15 +92,20 @@ async function ask(question: Question, signal: AbortSignal) {
     ...question.lists.map(list),
   ]);
 
-  const found = new Map(buckets.rows.map(([time, value]) => [Date.parse(time as string), value]));
+  const found = new Map(buckets.rows.map(([time], row) => [Date.parse(time as string), row]));
   const axis = widen(window, step);
   const times = Array.from({ length: (axis.to - axis.from) / step }, (_, i) => axis.from + i * step);
+  // A bucket that a sample has no row of need not be empty.
   const unknown = (at: number) =>
-    buckets.missing.some((it) => Date.parse(it.from) < at + step && at < Date.parse(it.to));
-  const values = times.map((at) => Number(found.get(at) ?? (measure.adds && !unknown(at) ? 0 : NaN)));
-  const series = [{ name: measure.name, values: values.map((value) => (isFinite(value) ? value : null)) }];
-  const missing = [buckets, total, ...lists.map((it) => it.answer)].find((it) => it?.missing.length)?.missing ?? [];
-  return { window, step, times, series, total: total.rows[0][0], lists, missing };
+    !buckets.exact || buckets.missing.some((it) => Date.parse(it.from) < at + step && at < Date.parse(it.to));
+  const values = times.map((at) =>
+    Number(buckets.rows[found.get(at) ?? -1]?.[1] ?? (measure.adds && !unknown(at) ? 0 : NaN)),
+  );
+  const bounds = times.map((at) => buckets.bounds?.[found.get(at) ?? -1]?.[1] ?? null);
+  const series = [{ name: measure.name, values: values.map((value) => (isFinite(value) ? value : null)), bounds }];
+  const answers = [buckets, total, ...lists.flatMap((it) => it.answer ?? [])];
+  const missing = answers.find((it) => it.missing.length)?.missing ?? [];
+  return { window, step, times, series, total, lists, missing, estimate: answers.find((it) => !it.exact) };
 }
 
 export const Explore = () => (
@@ -111,7 +137,20 @@ function Dashboard({ table, chooser }: { table: Table; chooser: ComponentChildre
     });
 
   const question = { table: table.name, range, measure, filters, lists };
-  const { value, error, stale } = useLoad((signal) => ask(question, signal), [question], live ? 2_000 : undefined);
+  const askAtOnce = async (signal: AbortSignal) =>
+    ask(question, await windowOf(question, signal), (query, parameters) =>
+      sql(query, { parameters, allow_partial: true, estimate: true }, signal),
+    );
+  const quick = useLoad(askAtOnce, [question], live ? 2_000 : undefined);
+  // The exact answer is for one window, so asking for it stops the refreshes, and going live again drops it.
+  const exact = useExact<Awaited<ReturnType<typeof ask>>>(JSON.stringify(question));
+  const askExactly = () => {
+    setLive(false);
+    exact.start(async (onProgress, signal) =>
+      ask(question, await windowOf(question, signal), exactly(2 + lists.length, onProgress, signal)),
+    );
+  };
+  const { value, error, stale }: typeof quick = exact.value ? { value: exact.value } : quick;
   const unlisted = dimensions.map((it) => it.name).filter((name) => !lists.includes(name));
   return (
     <div class="stack">
@@ -130,26 +169,35 @@ function Dashboard({ table, chooser }: { table: Table; chooser: ComponentChildre
           </button>
         ))}
         <span class="toolbar end">
-          <Check label="Live" value={live} onChange={setLive} />
+          <Check label="Live" value={live} onChange={(on) => (setLive(on), exact.cancel())} />
         </span>
       </div>
-      <Problem error={error} />
+      <Problem error={error ?? exact.error} />
       {value && (
         <>
           <Partial missing={value.missing} />
+          {value.estimate && (
+            <Estimated
+              confidence={value.estimate.confidence}
+              progress={exact.progress}
+              onExact={askExactly}
+              onCancel={exact.cancel}
+            />
+          )}
           <Card
             title={value.series[0].name}
             stale={stale}
             aside={
               <>
                 {format.interval(value.window)}, per {format.duration(value.step)}. Drag to zoom.
-                <Badge tone={value.missing.length ? "warn" : "good"}>
-                  {value.missing.length ? "Partial" : "Complete"}
-                </Badge>
+                <Quality complete={!value.missing.length} exact={!value.estimate} />
               </>
             }
           >
-            <p class="total">{format.number(value.total)}</p>
+            <p class="total">
+              {format.number(value.total.rows[0][0])}
+              <Margin of={value.total.rows[0][0]} bounds={value.total.bounds?.[0][0]} />
+            </p>
             <TimeChart {...value} height={190} onSelect={(it) => change({ range: intervalText(widen(it, SECOND)) })} />
           </Card>
           <div class="lists">
@@ -169,9 +217,20 @@ function Dashboard({ table, chooser }: { table: Table; chooser: ComponentChildre
                 }
               >
                 <Problem error={error} />
-                {answer && <Ranking rows={answer.rows} onPick={(value) => filter(column, value)} />}
+                {answer && (
+                  <Ranking
+                    rows={answer.rows.map(([name, amount], i) => ({ name, amount, bounds: answer.bounds?.[i][1] }))}
+                    onPick={(value) => filter(column, value)}
+                  />
+                )}
                 {answer?.rows.length === 0 && (
-                  <Empty>{answer.complete ? "No events in this range." : "No events could be read."}</Empty>
+                  <Empty>
+                    {!answer.complete
+                      ? "No events could be read."
+                      : answer.exact
+                        ? "No events in this range."
+                        : "The sample has no events."}
+                  </Empty>
                 )}
               </Card>
             ))}

@@ -2,13 +2,22 @@
 
 import type { EditorView } from "@codemirror/view";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { longSql, sql, type Answer, type ApiError, type Column, type ColumnType, type Value } from "../api";
-import { MAX_SERIES, Ranking, Shown, TimeChart, type Series } from "../charts";
+import {
+  longSql,
+  sql,
+  type Answer,
+  type ApiError,
+  type Bounds,
+  type Column,
+  type ColumnType,
+  type Value,
+} from "../api";
+import { MAX_SERIES, Margin, Ranking, Shown, TimeChart, type Series } from "../charts";
 import { createEditor, identifier, markError, type Relation } from "../editor";
 import { download } from "../export";
 import * as format from "../format";
-import { useLoad } from "../hooks";
-import { Badge, Check, Empty, Grid, Partial, Problem, Switch, type GridColumn } from "../ui";
+import { useExact, useLoad } from "../hooks";
+import { Check, Empty, Estimated, Grid, Partial, Problem, Quality, Switch, type GridColumn } from "../ui";
 
 type Result = { text: string; answer: Answer; ms: number };
 const VIEWS = ["Table", "Chart", "Plan", "Offsets"] as const;
@@ -44,6 +53,7 @@ export function Query() {
   const [outcome, setOutcome] = useState<{ result?: Result; error?: ApiError }>({});
   const [running, setRunning] = useState<AbortController>();
   const [partial, setPartial] = useState(false);
+  const [estimate, setEstimate] = useState(true);
   const [cache, setCache] = useState(true);
   const [long, setLong] = useState(false);
   const [progress, setProgress] = useState<number>();
@@ -57,8 +67,8 @@ export function Query() {
     markError(editor.current);
     setProgress(long ? 0 : undefined);
     const asked = long
-      ? longSql(text, setProgress, stop.signal)
-      : sql(text, { allow_partial: partial, cache }, stop.signal);
+      ? longSql(text, {}, setProgress, stop.signal)
+      : sql(text, { allow_partial: partial, cache, estimate }, stop.signal);
     const next: typeof outcome = await asked.then(
       (answer) => ({ result: { text, answer, ms: performance.now() - started } }),
       (error) => ({ error }),
@@ -96,6 +106,7 @@ export function Query() {
             <button class="primary" onClick={run}>
               Run <kbd>{navigator.userAgent.includes("Mac") ? "⌘" : "Ctrl"} ↵</kbd>
             </button>
+            <Check label="Allow an estimate" value={estimate} onChange={setEstimate} />
             <Check label="Allow a partial answer" value={partial} onChange={setPartial} />
             <Check label="Use caches" value={cache} onChange={setCache} />
             <Check label="Let it take hours" value={long} onChange={setLong} />
@@ -109,7 +120,7 @@ export function Query() {
         </section>
         <Problem error={outcome.error ?? schema.error} />
         {outcome.result ? (
-          <Answered {...outcome.result} stale={!!running} />
+          <Answered first={outcome.result} stale={!!running} />
         ) : (
           !outcome.error && (
             <Empty>{running ? "Running…" : "Run a query to see its answer. Ctrl+Space completes a name."}</Empty>
@@ -150,12 +161,36 @@ function Schema({ relations, onPick }: { relations: Relation[]; onPick: (name: s
 
 const isNumber = ({ type }: Column) => type === "long" || type === "double";
 
-function Answered({ text, answer, ms, stale }: Result & { stale: boolean }) {
+/** What an estimate says of the groups that it may lack. */
+function caveats({ columns, rows, estimate }: Answer) {
+  const certain = estimate?.certain_rows;
+  if (certain != null)
+    return `The first ${format.number(certain)} of ${format.count(rows.length, "row")} are certain to belong.`;
+  const unseen = estimate?.unseen?.flatMap((bounds, i) =>
+    bounds ? `${columns[i].name} from ${format.range(bounds)}` : [],
+  );
+  return unseen && `Rare groups may be missing${unseen.length ? `, each with ${unseen.join(" and ")}` : ""}.`;
+}
+
+/** If the `first` result is an estimate, the exact one takes its place once that has been asked for and has come. */
+function Answered({ first, stale }: { first: Result; stale: boolean }) {
+  const exact = useExact<Result>(first);
+  const { text, answer, ms } = exact.value ?? first;
+  const askExactly = () =>
+    exact.start(async (onProgress, signal) => {
+      const started = performance.now();
+      return { text, answer: await longSql(text, {}, onProgress, signal), ms: performance.now() - started };
+    });
   const [view, setView] = useState<(typeof VIEWS)[number]>("Table");
   const { columns, rows, stats, as_of } = answer;
-  const cells = columns.map((column, i): GridColumn<Value[]> => [
+  const cells = columns.map((column, i): GridColumn<number> => [
     column.name,
-    (row) => <Shown value={row[i]} />,
+    (row) => (
+      <>
+        <Shown value={rows[row][i]} />
+        <Margin of={rows[row][i]} bounds={answer.bounds?.[row][i]} />
+      </>
+    ),
     isNumber(column) ? "number" : "verbatim",
   ]);
   return (
@@ -168,7 +203,7 @@ function Answered({ text, answer, ms, stale }: Result & { stale: boolean }) {
         </div>
       </header>
       <p class="facts" role="status">
-        <Badge tone={answer.complete ? "good" : "warn"}>{answer.complete ? "Complete" : "Partial"}</Badge>
+        <Quality {...answer} />
         <span>
           <b>{format.count(rows.length, "row")}</b> in {format.duration(ms)}
         </span>
@@ -182,29 +217,40 @@ function Answered({ text, answer, ms, stale }: Result & { stale: boolean }) {
         </span>
       </p>
       <Partial missing={answer.missing} />
-      {view === "Table" && <Grid rows={rows} columns={cells} size={100} empty="No rows." />}
+      {!answer.exact && (
+        <Estimated
+          confidence={answer.confidence}
+          progress={exact.progress}
+          onExact={askExactly}
+          onCancel={exact.cancel}
+        >
+          {caveats(answer)}
+        </Estimated>
+      )}
+      <Problem error={exact.error} />
+      {view === "Table" && <Grid rows={[...rows.keys()]} columns={cells} size={100} empty="No rows." />}
       {view === "Chart" && <Chart answer={answer} />}
-      {view === "Plan" && <Plan text={text} />}
+      {view === "Plan" && <Plan text={text} estimate={!answer.exact} />}
       {view === "Offsets" && <Offsets answer={answer} />}
     </section>
   );
 }
 
 /** A line for each number and each combination of the other columns. The largest come first. */
-function pivot({ columns, rows }: Answer, time: number) {
-  const timed = rows.filter((row) => row[time] !== null);
-  const times = [...new Set(timed.map((row) => Date.parse(row[time] as string)))].sort((a, b) => a - b);
-  const lines = new Map<string, { points: Map<number, number>; size: number }>();
+function pivot({ columns, rows, bounds }: Answer, time: number) {
+  const timed = [...rows.entries()].filter(([, row]) => row[time] !== null);
+  const times = [...new Set(timed.map(([, row]) => Date.parse(row[time] as string)))].sort((a, b) => a - b);
+  const lines = new Map<string, { points: Map<number, { value: number; bounds?: Bounds | null }>; size: number }>();
   const several = columns.filter(isNumber).length > 1;
   let repeats = false;
-  for (const row of timed) {
+  for (const [position, row] of timed) {
     const [at, keys] = [Date.parse(row[time] as string), row.filter((_, i) => i !== time && !isNumber(columns[i]))];
     columns.forEach((column, i) => {
       if (!isNumber(column) || row[i] === null || !isFinite(Number(row[i]))) return;
       const name = [...keys.map(String), ...(several || !keys.length ? [column.name] : [])].join(" · ");
       const line = lines.get(name) ?? { points: new Map(), size: 0 };
       repeats ||= line.points.has(at);
-      line.points.set(at, Number(row[i]));
+      line.points.set(at, { value: Number(row[i]), bounds: bounds?.[position][i] });
       line.size += Math.abs(Number(row[i]));
       lines.set(name, line);
     });
@@ -212,7 +258,8 @@ function pivot({ columns, rows }: Answer, time: number) {
   const largest = [...lines].sort(([, a], [, b]) => b.size - a.size).slice(0, MAX_SERIES);
   const series = largest.map(([name, { points }]): Series => ({
     name,
-    values: times.map((at) => points.get(at) ?? null),
+    values: times.map((at) => points.get(at)?.value ?? null),
+    bounds: times.map((at) => points.get(at)?.bounds ?? null),
   }));
   return { times, series, lines: lines.size, repeats };
 }
@@ -239,7 +286,13 @@ function Chart({ answer }: { answer: Answer }) {
   const name = (row: Value[]) => row.flatMap((value, i) => (keys(i) ? String(value) : [])).join(" · ");
   return (
     <>
-      <Ranking rows={rows.slice(0, BARS).map((row) => [name(row) || columns[amount].name, row[amount]])} />
+      <Ranking
+        rows={rows.slice(0, BARS).map((row, i) => ({
+          name: name(row) || columns[amount].name,
+          amount: row[amount],
+          bounds: answer.bounds?.[i][amount],
+        }))}
+      />
       <p class="hint">
         {columns[amount].name}
         {rows.length > BARS && `, of the first ${BARS} rows`}
@@ -248,10 +301,10 @@ function Chart({ answer }: { answer: Answer }) {
   );
 }
 
-function Plan({ text }: { text: string }) {
+function Plan({ text, estimate }: { text: string; estimate: boolean }) {
   const { value, error } = useLoad(
-    (signal) => sql(`EXPLAIN ${text.replace(/^\s*EXPLAIN( ANALYZE)?/i, "")}`, {}, signal),
-    [text],
+    (signal) => sql(`EXPLAIN ${text.replace(/^\s*EXPLAIN( ANALYZE)?/i, "")}`, { estimate }, signal),
+    [text, estimate],
   );
   return error ? <Problem error={error} /> : <pre tabIndex={0}>{value?.rows.join("\n")}</pre>;
 }
