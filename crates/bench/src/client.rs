@@ -25,19 +25,28 @@ pub struct Client {
     turn: Arc<AtomicUsize>,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub struct Request {
     pub query: String,
     pub cache: bool,
     pub summaries: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub estimate: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub estimate_rows: Option<u64>,
     /// Picks the broker. Without it they take turns.
     #[serde(skip)]
     pub session: Option<u32>,
 }
 
+/// The low and the high end around an estimated cell.
+pub type Bounds = [f64; 2];
+
 #[derive(Deserialize)]
 pub struct Answer {
     pub rows: Vec<Vec<Value>>,
+    /// Only an estimate has them. They have the shape of `rows`.
+    pub bounds: Option<Vec<Vec<Option<Bounds>>>>,
     as_of: AsOf,
 }
 

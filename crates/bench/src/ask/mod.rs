@@ -54,6 +54,12 @@ pub struct AskArgs {
     no_cache: bool,
     #[arg(long)]
     no_summaries: bool,
+    /// Analysts allow estimates
+    #[arg(long)]
+    estimate: bool,
+    /// About how many rows an estimate may read, such as 1e6 [default: the cluster's]
+    #[arg(long, requires = "estimate")]
+    estimate_rows: Option<f64>,
     /// Send each tenant to one broker, as a load balancer with sticky sessions would
     #[arg(long)]
     sticky: bool,
@@ -77,6 +83,8 @@ struct Asker {
     ledger: Ledger,
     cache: bool,
     summaries: bool,
+    estimate: bool,
+    estimate_rows: Option<u64>,
     sticky: bool,
     connections: Semaphore,
     audience: Mutex<Audience>,
@@ -93,6 +101,8 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         ledger: ledger.clone(),
         cache: !args.no_cache,
         summaries: !args.no_summaries,
+        estimate: args.estimate,
+        estimate_rows: args.estimate_rows.map(|rows| rows as u64),
         sticky: args.sticky,
         connections: Semaphore::new(args.connections as usize),
         audience: Audience::new(args.audience.clone(), reach(ledger)).into(),
@@ -128,7 +138,7 @@ fn reach(ledger: &Ledger) -> Option<Millis> {
 }
 
 impl Asker {
-    async fn send(&self, query: &Query) -> Result<Bytes, Failure> {
+    async fn send(&self, query: &Query, estimate: bool) -> Result<Bytes, Failure> {
         let _connection = self.connections.acquire().await;
         let session = match query.tests[..] {
             [Test::Is(_, tenant)] if self.sticky => Some(tenant),
@@ -139,19 +149,23 @@ impl Asker {
             query: query.sql(&self.ledger.table.name),
             cache: self.cache,
             summaries: self.summaries,
+            estimate,
+            // With a budget of its own, a query that cannot be estimated would be refused.
+            estimate_rows: self.estimate_rows.filter(|_| estimate && query.panel.is_estimable()),
             session,
         };
         self.client.sql(&request).await
     }
 
     async fn ask(&self, question: Question, due: Instant) {
-        let answer = tokio::time::timeout_at((due + PATIENCE).into(), self.send(&question.query)).await;
+        let estimate = self.estimate && question.class == Class::Analyst;
+        let answer = tokio::time::timeout_at((due + PATIENCE).into(), self.send(&question.query, estimate)).await;
         let answer = answer.unwrap_or_else(|_| Err(Failure::Other("no answer in time".to_owned())));
         let outcome = answer.as_ref().map(|_| due.elapsed());
         self.tally.lock().record(lines(&question), due, outcome);
         self.record.as_ref().inspect(|record| record.add(&question, due.elapsed(), &answer));
         if let Ok(body) = answer {
-            self.sampler.lock().offer(question, body);
+            self.sampler.lock().offer(question, estimate, body);
         }
     }
 
@@ -202,7 +216,7 @@ impl Asker {
             tokio::time::sleep(PROBE_EVERY).await;
             let (sent, window) = (Instant::now(), baton_types::Interval::new(now() - 5 * SECOND, now()));
             let query = Query { panel: &Class::Advertiser.panels()[0], tests: vec![query::RARE], window };
-            if let Ok(answer) = self.send(&query).await.and_then(|body| client::parse::<Answer>(&body)) {
+            if let Ok(answer) = self.send(&query, false).await.and_then(|body| client::parse::<Answer>(&body)) {
                 let offsets = answer.offsets(&self.ledger.table.name);
                 if seen.iter().any(|(partition, offset)| offsets.get(partition).unwrap_or(&0) < offset) {
                     self.regressions

@@ -2,6 +2,7 @@
 
 use super::query::{Aggregate, Key, Query};
 use crate::{
+    client::Bounds,
     generate::Event,
     ledger::{Ledger, Offsets},
 };
@@ -15,27 +16,60 @@ const SKETCH_TOLERANCE: f64 = 0.07;
 const ROUNDING: f64 = 1e-9;
 /// A count below this may be off by as much as this one, since a single collision in a sketch costs one.
 const FEW: f64 = 30.0;
+/// One true value in twenty may lie outside its bounds. Chance does not put one further out than this many times their
+/// width, which is about ten standard errors from the estimate.
+const WIDTHS_BEYOND_CHANCE: f64 = 2.0;
 
 /// Says how `rows` differ from the right answer as of `offsets`, if they do.
 pub fn difference(ledger: &Ledger, query: &Query, offsets: &Offsets, rows: &[Vec<Value>]) -> Option<String> {
-    let expected = evaluate(ledger, query, offsets);
-    let tolerance = |aggregate: &Aggregate| match aggregate {
-        Aggregate::Avg(_) => ROUNDING,
-        Aggregate::ApproxDistinct(_) => SKETCH_TOLERANCE,
-        _ => 0.0,
-    };
-    let tolerances = query.panel.keys.iter().map(|_| 0.0).chain(query.panel.aggregates.iter().map(tolerance));
-    let same = |((right, given), tolerance): ((&Value, &Value), f64)| match (right.as_f64(), given.as_f64()) {
-        (Some(right), Some(given)) if tolerance > 0.0 => (right - given).abs() <= right.max(FEW) * tolerance,
-        _ => right == given,
-    };
+    let expected = evaluate(ledger, query, offsets, query.panel.top);
     let same_row = |right: &[Value], given: &[Value]| {
-        right.len() == given.len() && right.iter().zip(given).zip(tolerances.clone()).all(same)
+        right.len() == given.len() && (0..right.len()).all(|i| is_same(query, i, &right[i], &given[i]))
     };
     let i = (0..expected.len().max(rows.len()))
         .find(|&i| !expected.get(i).zip(rows.get(i)).is_some_and(|(right, given)| same_row(right, given)))?;
     let show = |row: Option<&Vec<Value>>| row.map_or("absent".to_owned(), |row| Value::from(row.clone()).to_string());
     Some(format!("row {i} is {}, but should be {}", show(rows.get(i)), show(expected.get(i))))
+}
+
+/// Says where an estimate is further from the right answer than chance explains, if it is. It may lack groups.
+pub fn misestimate(
+    ledger: &Ledger,
+    query: &Query,
+    offsets: &Offsets,
+    rows: &[Vec<Value>],
+    bounds: &[Vec<Option<Bounds>>],
+) -> Option<String> {
+    let (expected, keys) = (evaluate(ledger, query, offsets, None), query.panel.keys.len());
+    let groups: HashMap<_, _> = expected.iter().map(|row| (&row[..keys], row)).collect();
+    let is_plausible = |right: &Value, [low, high]: Bounds| {
+        let slack = WIDTHS_BEYOND_CHANCE * (high - low);
+        right.as_f64().is_none_or(|right| (low - slack..=high + slack).contains(&right))
+    };
+    rows.iter().enumerate().find_map(|(i, row)| {
+        let (right, bounds) = (row.get(..keys).and_then(|key| groups.get(key)), bounds.get(i));
+        let fits = Option::zip(right, bounds).is_some_and(|(right, bounds)| {
+            let fits = |column: usize| {
+                is_same(query, column, &right[column], &row[column])
+                    || bounds[column].is_some_and(|bounds| is_plausible(&right[column], bounds))
+            };
+            [row.len(), bounds.len()] == [right.len(); 2] && (0..right.len()).all(fits)
+        });
+        let right = right.map_or("absent".to_owned(), |row| Value::from(row.to_vec()).to_string());
+        (!fits).then(|| format!("row {i} is {} within {bounds:?}, but should be {right}", Value::from(row.clone())))
+    })
+}
+
+fn is_same(query: &Query, column: usize, right: &Value, given: &Value) -> bool {
+    let tolerance = match column.checked_sub(query.panel.keys.len()).map(|i| query.panel.aggregates[i]) {
+        Some(Aggregate::Avg(_)) => ROUNDING,
+        Some(Aggregate::ApproxDistinct(_)) => SKETCH_TOLERANCE,
+        _ => 0.0,
+    };
+    match (right.as_f64(), given.as_f64()) {
+        (Some(right), Some(given)) if tolerance > 0.0 => (right - given).abs() <= right.max(FEW) * tolerance,
+        _ => right == given,
+    }
 }
 
 #[derive(Default)]
@@ -46,7 +80,7 @@ struct Group {
     seen: Vec<u64>,
 }
 
-fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>> {
+fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets, limit: Option<usize>) -> Vec<Vec<Value>> {
     let (panel, grain) = (query.panel, query.grain().1);
     let mut groups = HashMap::<[i64; 2], Group>::default();
     if panel.keys.is_empty() {
@@ -64,7 +98,7 @@ fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>
 
     let rank = |group: &Group| Reverse(panel.top.map_or(0, |_| group.values[0]));
     let mut groups: Vec<_> = groups.into_iter().collect();
-    let limit = panel.top.unwrap_or(usize::MAX);
+    let limit = limit.unwrap_or(usize::MAX);
     if groups.len() > limit {
         // Spell out only the keys that can make it.
         let last = rank(&groups.select_nth_unstable_by_key(limit, |(_, group)| rank(group)).1.1);
@@ -149,10 +183,28 @@ mod tests {
         let (claimed, read) = (Offsets::from([(0, 70)]), Offsets::from([(0, 69)]));
         for panel in [&CENSUS, &Class::Exchange.panels()[0], &Class::Analyst.panels()[4]] {
             let query = Query { panel, tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
-            let rows = evaluate(&ledger, &query, &read);
+            let rows = evaluate(&ledger, &query, &read, panel.top);
             assert_eq!(difference(&ledger, &query, &read, &rows), None);
             assert!(difference(&ledger, &query, &claimed, &rows).is_some());
             assert!(difference(&ledger, &query, &read, &rows[1..]).is_some());
         }
+    }
+
+    #[test]
+    fn an_estimate_is_wrong_if_it_is_far_outside_its_bounds_or_has_a_group_that_does_not_exist() {
+        let (ledger, offsets) = (ledger(), Offsets::new());
+        let query = Query { panel: &Class::Analyst.panels()[4], tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
+        let right = evaluate(&ledger, &query, &offsets, None).swap_remove(0);
+        let count = right[1].as_f64().unwrap();
+        let judge = |column: usize, value: Value, bounds: Option<Bounds>| {
+            let (mut row, mut all_bounds) = (right.clone(), vec![None; right.len()]);
+            (row[column], all_bounds[column]) = (value, bounds);
+            misestimate(&ledger, &query, &offsets, &[row], &[all_bounds])
+        };
+        let off_by = |error: f64| judge(1, (count + error).into(), Some([-5.0, 5.0].map(|it| count + error + it)));
+        assert_eq!(off_by(7.0), None);
+        assert!(off_by(30.0).is_some() && off_by(-30.0).is_some());
+        assert!(judge(0, "no such system".into(), None).is_some());
+        assert!(judge(3, 1.into(), None).is_some(), "a cell without bounds must be exact");
     }
 }

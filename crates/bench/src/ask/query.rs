@@ -53,6 +53,12 @@ pub struct Panel {
     pub top: Option<usize>,
 }
 
+impl Panel {
+    pub fn is_estimable(&self) -> bool {
+        !self.aggregates.iter().any(|aggregate| matches!(aggregate, Min(_) | Max(_)))
+    }
+}
+
 const fn panel(name: &'static str, keys: &'static [Key], aggregates: &'static [Aggregate]) -> Panel {
     Panel { name, keys, aggregates, top: None }
 }

@@ -22,6 +22,7 @@ pub struct Record(Mutex<BufWriter<File>>);
 #[derive(Deserialize)]
 struct Outline {
     stats: Value,
+    exact: Option<bool>,
 }
 
 impl Record {
@@ -31,11 +32,12 @@ impl Record {
     }
 
     pub fn add(&self, question: &Question, wait: Duration, answer: &Result<Bytes, Failure>) {
-        let stats = answer.as_ref().ok().and_then(|body| client::parse::<Outline>(body).ok()).map(|it| it.stats);
+        let outline = answer.as_ref().ok().and_then(|body| client::parse::<Outline>(body).ok());
+        let (stats, exact) = outline.map(|it| (it.stats, it.exact)).unzip();
         let line = json!({
             "due": now() - wait.as_millis() as i64, "ms": wait.as_micros() as f64 / 1e3,
             "class": format!("{:?}", question.class), "panel": question.query.panel.name,
-            "first_opening": question.first_opening, "stats": stats,
+            "first_opening": question.first_opening, "stats": stats, "exact": exact,
             "failure": answer.as_ref().err().map(Failure::to_string),
         });
         if let Err(error) = writeln!(self.0.lock(), "{line}") {

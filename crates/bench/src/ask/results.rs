@@ -24,7 +24,11 @@ use std::{
 const LONGEST_DRAIN: Duration = Duration::from_secs(120);
 const WRONG_ANSWERS_SHOWN: usize = 10;
 
-type Sample = (Query, Bytes);
+pub(super) struct Sample {
+    query: Query,
+    allows_estimate: bool,
+    body: Bytes,
+}
 
 /// A reservoir for each panel of each class: every answer is as likely to be kept as any other of its kind.
 pub struct Sampler {
@@ -37,17 +41,18 @@ impl Sampler {
         Self { size, reservoirs: BTreeMap::new() }
     }
 
-    pub fn offer(&mut self, Question { class, query, .. }: Question, body: Bytes) {
+    pub fn offer(&mut self, Question { class, query, .. }: Question, allows_estimate: bool, body: Bytes) {
         let (offered, kept) = self.reservoirs.entry((class as usize, query.panel.name)).or_default();
         *offered += 1;
+        let sample = Sample { query, allows_estimate, body };
         if kept.len() < self.size {
-            kept.push((query, body));
+            kept.push(sample);
         } else if let Some(place) = kept.get_mut(rand::random_range(0..*offered)) {
-            *place = (query, body);
+            *place = sample;
         }
     }
 
-    pub fn take(&mut self) -> Vec<Sample> {
+    pub(super) fn take(&mut self) -> Vec<Sample> {
         std::mem::take(&mut self.reservoirs).into_values().flat_map(|(_, kept)| kept).collect()
     }
 }
@@ -66,11 +71,12 @@ impl Results {
         loop {
             let from = reach(ledger).map_or(0, |reach| now() - reach);
             let query = Query { panel: &CENSUS, tests: Vec::new(), window: Interval::new(from, now() + DAY) };
-            let request = Request { query: query.sql(&ledger.table.name), cache: true, summaries: true, session: None };
+            let request =
+                Request { query: query.sql(&ledger.table.name), cache: true, summaries: true, ..Request::default() };
             let reply = client.sql(&request).await.and_then(|body| Ok((client::parse::<Answer>(&body)?, body)));
             let problem = match reply {
                 Ok((answer, body)) if ledger.oldest_beyond(&answer.offsets(&ledger.table.name)).is_none() => {
-                    self.samples.push((query, body));
+                    self.samples.push(Sample { query, allows_estimate: false, body });
                     return Ok(());
                 }
                 Ok(_) => "some events are still not visible".to_owned(),
@@ -85,12 +91,16 @@ impl Results {
 
     pub async fn check(mut self, ledger: Ledger) -> anyhow::Result<()> {
         let checked = self.samples.len();
-        let check = move |(query, body): Sample| {
+        let check = move |Sample { query, allows_estimate, body }| {
             let table = &ledger.table.name;
             let problem = match client::parse::<Answer>(&body) {
                 Ok(answer) => {
                     let offsets = answer.offsets(table);
-                    format!("as of {offsets:?}, {}", oracle::difference(&ledger, &query, &offsets, &answer.rows)?)
+                    let difference = match answer.bounds.filter(|_| allows_estimate) {
+                        Some(bounds) => oracle::misestimate(&ledger, &query, &offsets, &answer.rows, &bounds),
+                        None => oracle::difference(&ledger, &query, &offsets, &answer.rows),
+                    };
+                    format!("as of {offsets:?}, {}", difference?)
                 }
                 Err(failure) => failure.to_string(),
             };
