@@ -1,7 +1,7 @@
 //! Estimates on every protocol, over rows that are loaded, streamed and compacted.
 
 use crate::support::{
-    Site,
+    Site, eventually,
     rows::{MINUTE, NEW_YEAR},
 };
 use serde_json::{Value, json};
@@ -128,4 +128,23 @@ fn every_protocol_marks_an_estimate() {
         table.replace(',', "").contains(&format!("{count} ±")) && notes.contains("ESTIMATE: from 1 in"),
         "{table}{notes}"
     );
+}
+
+#[test]
+fn a_bare_table_gets_the_samples_that_its_estimates_need() {
+    let eager = ["--tuning-patience", "0s", "--tuning-interval", "200ms", "--tuning-rows", "1"];
+    let mut site = Site::start(json!({"sort_by": [], "indexes": [], "summaries": []}), &eager);
+    let rows = site.dice.rows(20_000, |dice| NEW_YEAR + dice.below(MINUTE));
+    site.load(&rows);
+    let (sum, reach) = ("SELECT SUM(small) FROM t WHERE tenant = 'bolt'", "SELECT APPROX_COUNT_DISTINCT(id) FROM t");
+    let ask_both = || [sum, reach].map(|sql| ask(&site, sql, Some(ROW_BUDGET / 10)).1);
+    let chosen = "SELECT kind FROM sys.tuning WHERE origin = 'chosen' AND uses > 0 AND reason LIKE '% of the estimates %' ORDER BY 1";
+    eventually("tuning has chosen, and its choices are in use", || {
+        ask_both();
+        json!(site.rows(chosen)) == json!([["sample of values"], ["sample order"], ["sample weight"]])
+    });
+    let [weighted, _] = ask_both();
+    assert_eq!(weighted["estimate"]["samples"][0]["weights"][0]["column"], "small", "{weighted}");
+    let advice: Value = serde_json::from_slice(&site.run(&["advise", "t"]).stdout).unwrap();
+    assert_eq!(advice["samples"]["distinct"], json!(["id"]), "{advice}");
 }
