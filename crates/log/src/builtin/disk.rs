@@ -215,9 +215,8 @@ impl Disk {
         if paths.iter().any(|path| unneeded(&path)) {
             self.make_durable(newest).await?;
         }
-        for path in paths.iter().filter(unneeded) {
-            self.store.delete(path).await?;
-        }
+        let garbage: Vec<_> = paths.iter().filter(unneeded).cloned().collect();
+        self.store.delete_many(&garbage).await?;
         Ok(Some(self.index.lock().next_file) > covered)
     }
 }

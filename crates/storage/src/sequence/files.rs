@@ -223,14 +223,11 @@ impl Sequence for FileSequence {
         // `through` itself stays, so that a sequence that was ever used is never empty.
         let trimmed = commits.iter().filter(|path| position_of(path).is_some_and(|position| position < through));
         let paths: Vec<_> = trimmed.chain(&floors[..floors.len().saturating_sub(FLOORS_KEPT)]).cloned().collect();
-        if self.dir.is_none() {
-            return self.store.delete_many(&paths).await;
+        match &self.dir {
+            // Witnesses rely on the order.
+            Some(dir) => dir.delete_in_order(&mut paths.into()).await,
+            None => self.store.delete_many(&paths).await,
         }
-        // A directory's witnesses rely on the order.
-        for path in &paths {
-            self.store.delete(path).await?;
-        }
-        Ok(())
     }
 }
 

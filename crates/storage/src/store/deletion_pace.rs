@@ -7,10 +7,12 @@
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Deletions take about one part in so many of a core. That is some 800 small files a second, or 500 MB of cached pages.
+/// Deletions take about one part in so many of a core. That is thousands of small files a second, or hundreds of megabytes.
 const CORE_SHARE: u32 = 10;
-/// What a deletion costs besides its system call, in hand-overs between threads and in its caller's checks.
-const OVERHEAD: Duration = Duration::from_micros(100);
+/// A thread deletes for this long at a time, since handing it the work costs more than deleting a small file does.
+pub(super) const TURN: Duration = Duration::from_millis(3);
+/// What a turn costs besides its deletions, in timers and hand-overs between threads.
+const OVERHEAD: Duration = Duration::from_micros(200);
 /// A few deletions need not wait at all.
 const BURST: Duration = Duration::from_millis(50);
 /// Even a huge file holds up the next deletion for no longer than this, since its caller may have a deadline.
@@ -23,7 +25,7 @@ pub(super) struct DeletionPace {
 }
 
 impl DeletionPace {
-    /// How long the next deletion must wait.
+    /// How long the next turn must wait.
     pub fn pause(&self, now: Instant) -> Duration {
         self.paid_at.map_or(Duration::ZERO, |paid_at| paid_at.saturating_duration_since(now + BURST))
     }
@@ -38,8 +40,8 @@ impl DeletionPace {
 mod tests {
     use super::*;
 
-    /// How many deletions of so much CPU time each are begun in half a second.
-    fn deletions_in_half_a_second(cpu: Duration) -> u32 {
+    /// How many turns of so much CPU time each are begun in half a second.
+    fn turns_in_half_a_second(cpu: Duration) -> u32 {
         let (start, mut pace) = (Instant::now(), DeletionPace::default());
         let (mut now, mut count) = (start, 0);
         while now < start + Duration::from_millis(500) {
@@ -54,7 +56,7 @@ mod tests {
     #[test]
     fn a_burst_of_small_or_large_files_takes_about_a_tenth_of_a_core() {
         for cpu in [20, 1_000, 10_000].map(Duration::from_micros) {
-            let used = (cpu + OVERHEAD) * deletions_in_half_a_second(cpu);
+            let used = (cpu + OVERHEAD) * turns_in_half_a_second(cpu);
             assert!((45..=65).contains(&used.as_millis()), "{used:?} for files of {cpu:?}");
         }
     }

@@ -1,14 +1,17 @@
 //! A store in a directory. A file is written under `.tmp/`, synced, given its name unless that is taken, and then its
 //! folder is synced.
 
-use super::{deletion_pace::DeletionPace, mapped};
+use super::{
+    deletion_pace::{self, DeletionPace},
+    mapped,
+};
 use crate::{Store, StoreError};
 use async_trait::async_trait;
 use baton_types::ThreadUsage;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     fs::{self, File},
     hash::{DefaultHasher, Hash, Hasher},
     io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
@@ -32,7 +35,7 @@ pub struct DirStore {
     dir: Arc<Dir>,
     readers: Arc<Semaphore>,
     writers: Arc<Semaphore>,
-    /// It is locked during a deletion. The kernel makes those of one folder take turns anyway.
+    /// It is locked during a turn of deletions. The kernel makes those of one folder take turns anyway.
     deletions: Arc<tokio::sync::Mutex<DeletionPace>>,
 }
 
@@ -77,6 +80,23 @@ impl DirStore {
         dir.sweep(if own { Duration::ZERO } else { TEMP_STALE });
         let threads = || Arc::new(Semaphore::new(THREADS));
         Ok(Self { dir: Arc::new(dir), readers: threads(), writers: threads(), deletions: Arc::default() })
+    }
+
+    /// Takes paths from the front and deletes their files, until none is left or one has failed.
+    pub(crate) async fn delete_in_order(&self, paths: &mut VecDeque<String>) -> Result<(), StoreError> {
+        while !paths.is_empty() {
+            let mut pace = self.deletions.lock().await;
+            let pause = pace.pause(time::Instant::now());
+            if !pause.is_zero() {
+                time::sleep(pause).await;
+            }
+            let mut rest = std::mem::take(paths);
+            let (deleted, cpu);
+            ((deleted, cpu), *paths) = self.writing(move |dir| (dir.delete_some(&mut rest), rest)).await;
+            pace.charge(cpu, time::Instant::now());
+            deleted?;
+        }
+        Ok(())
     }
 
     pub(crate) async fn reading<T: Send + 'static>(&self, work: impl FnOnce(&Dir) -> T + Send + 'static) -> T {
@@ -129,19 +149,15 @@ impl Store for DirStore {
     }
 
     async fn delete(&self, path: &str) -> Result<(), StoreError> {
-        let path = inside(path)?;
-        let mut pace = self.deletions.lock().await;
-        let pause = pace.pause(time::Instant::now());
-        if !pause.is_zero() {
-            time::sleep(pause).await;
+        self.delete_many(&[path.into()]).await
+    }
+
+    async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
+        let (mut rest, mut outcome) = (paths.iter().cloned().collect::<VecDeque<_>>(), Ok(()));
+        while !rest.is_empty() {
+            outcome = outcome.and(self.delete_in_order(&mut rest).await);
         }
-        let delete = move |dir: &Dir| {
-            let cpu_before = ThreadUsage::cpu_time();
-            (dir.delete(&path), ThreadUsage::cpu_time() - cpu_before)
-        };
-        let (deleted, cpu) = self.writing(delete).await;
-        pace.charge(cpu, time::Instant::now());
-        deleted
+        outcome
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
@@ -158,8 +174,20 @@ impl Store for DirStore {
 }
 
 impl Dir {
+    /// Deletes from the front for one turn, which ends early at a failure. Also gives the CPU time that it took.
+    fn delete_some(&self, paths: &mut VecDeque<String>) -> (Result<(), StoreError>, Duration) {
+        let (began, cpu_before, mut deleted) = (Instant::now(), ThreadUsage::cpu_time(), Ok(()));
+        while let Some(path) = paths.pop_front() {
+            deleted = self.delete(&path);
+            if deleted.is_err() || began.elapsed() >= deletion_pace::TURN {
+                break;
+            }
+        }
+        (deleted, ThreadUsage::cpu_time() - cpu_before)
+    }
+
     fn delete(&self, path: &str) -> Result<(), StoreError> {
-        match fs::remove_file(self.root.join(path)) {
+        match fs::remove_file(self.root.join(inside(path)?)) {
             Err(error) if !self.is_absence(&error) => Err(self.error("delete", path, error)),
             _ => Ok(()),
         }
