@@ -168,7 +168,8 @@ impl<'a> Reader<'a> {
     }
 
     pub fn plan(&self, intervals: &Intervals) -> Plan<'a> {
-        self.table.plan(self.scan, intervals, |summary| self.answers(summary))
+        let can_subtract = self.scan.is_subtractable();
+        self.table.plan_for_reader(self.scan, intervals, |summary| self.answers(summary), can_subtract)
     }
 
     /// The scan's result, without any cache.
@@ -193,7 +194,22 @@ impl<'a> Reader<'a> {
         self.broker.work(bytes, work).await
     }
 
-    pub async fn read(&self, plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
+    pub async fn read(&self, mut plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
+        if plan.needs_correction {
+            if way.can_be_whole()
+                && let Some(replies) = Box::pin(self.read_corrected(plan.clone())).await?
+            {
+                self.trace.lock().is_corrected = true;
+                return Ok(replies);
+            }
+            metrics::counter!("baton_broker_uncorrected_reads_total").increment(1);
+            plan = self.table.replan_uncorrected(plan, self.scan, |summary| self.answers(summary));
+        }
+        self.read_pieces(plan, way).await
+    }
+
+    /// Reads the pieces as they are, erased rows included.
+    pub async fn read_pieces(&self, plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
         if !plan.gone.is_empty() {
             return Err(rows_gone::error(self.table, self.scan, &plan.gone));
         }
@@ -201,6 +217,7 @@ impl<'a> Reader<'a> {
             return Ok(Replies::default());
         }
         self.broker.quarantine.check(self.affinity)?;
+        let may_read_below = !plan.needs_correction;
         let errands = self.errands(plan);
         let rows = rows(&errands);
         self.trace.lock().read_as(way);
@@ -213,7 +230,7 @@ impl<'a> Reader<'a> {
         if standing.is_protected() {
             self.reserved.0.protect();
         }
-        let round = Round { reader: self, way, standing, rows, nodes: AtomicUsize::new(0) };
+        let round = Round { reader: self, way, standing, rows, may_read_below, nodes: AtomicUsize::new(0) };
         let Gathered { replies, lost } = self.broker.gate.admit(standing, rows, round.gather(errands)).await?;
         *self.standing.lock() = standing.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
@@ -258,6 +275,8 @@ struct Round<'r, 'a> {
     standing: Standing,
     /// Of all its errands.
     rows: u64,
+    /// Not if erased rows will be subtracted from the result: what is below a summary lacks them already.
+    may_read_below: bool,
     nodes: AtomicUsize,
 }
 
@@ -293,7 +312,7 @@ impl<'a> Round<'_, 'a> {
                     let files = self.reader.table.tail_files(tail);
                     others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
                 }
-                (Piece::File(piece), Some(part)) if part.is_derived() => {
+                (Piece::File(piece), Some(part)) if part.is_derived() && self.may_read_below => {
                     let Reader { table, scan, .. } = *self.reader;
                     let parts = table.plan_below(part, scan, &piece.intervals, |it| self.reader.answers(it));
                     others.extend(self.reader.errands(Plan { parts, ..Plan::default() }));

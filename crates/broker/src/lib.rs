@@ -5,6 +5,7 @@
 //!          one version  cached partials  each piece once  by `peers`' health
 //! ```
 
+mod corrections;
 mod exchange;
 mod gather;
 mod lease;
@@ -169,6 +170,7 @@ pub struct Broker {
     peers: Peers,
     rechecks: rechecks::Rechecks,
     windows: Windows,
+    erased_rows: Arc<corrections::ErasedRowsCache>,
     merging: Arc<memory::MergeMemory>,
     quarantine: quarantine::Quarantine,
     /// See [`Config::upload_bytes`].
@@ -199,6 +201,7 @@ impl Broker {
             peers: Peers::new(env.clone(), transport),
             uploads: Budget::new(config.upload_bytes),
             windows: Windows::new(config.cache_bytes, config.tending, env.random()),
+            erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
             node_bytes: config.node_bytes as usize,

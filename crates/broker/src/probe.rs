@@ -2,17 +2,20 @@
 //!
 //! A probe only saves work. If it fails, the deletion goes ahead without one, and hides the same rows.
 
-use crate::{Broker, QueryOptions, gather::Reader, way::Way};
+use crate::{Broker, QueryOptions, corrections::write_one, gather::Reader, way::Way};
 use arrow_array::{
     RecordBatch,
     cast::AsArray,
     types::{Int64Type, TimestampMillisecondType},
 };
-use baton_catalog::{Catalog, FilePiece, Part, Plan, PlannedPart, Probe, Table};
+use arrow_schema::{Field, Schema};
+use baton_catalog::{Catalog, Corrections, FilePiece, Part, Plan, PlannedPart, Probe, Table};
+use baton_segment::Rows;
 use baton_types::{
-    FileId, Interval, Intervals, Level, QueryError, QueryId, TableId,
+    Column, Interval, Intervals, Level, Millis, QueryError, QueryId, TableId,
     scan::{Expr, Filter, Output, Scan, Standing},
 };
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -24,6 +27,8 @@ const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
 /// At most this many files are asked whether they hold a match, which bounds the size of the deletion's mask.
 const MOST_FILES_ASKED: usize = 4_096;
 const FILES_ASKED_AT_ONCE: usize = 8;
+/// A deletion with more matches than this carries no corrections. So many rows would hardly fit [`Corrections::MAX_BYTES`].
+const MOST_CORRECTED_ROWS: u64 = 32_768;
 
 /// The search of one version of one table.
 struct Search<'a> {
@@ -54,8 +59,10 @@ impl Broker {
             }
         };
         let times = table.times_to_erase(interval, &matches);
-        let spared = search.files_without_a_match(filter, &times).await;
-        Some(Probe { read_at: catalog.version, times, spared })
+        let counted = search.count_in_files(filter, &times).await;
+        let spared = counted.iter().filter(|(_, matches)| *matches == Some(0)).map(|(part, _)| part.id()).collect();
+        let corrections = search.corrections(filter, &times, &counted).await;
+        Some(Probe { read_at: catalog.version, times, spared, corrections })
     }
 }
 
@@ -72,24 +79,59 @@ impl<'a> Search<'a> {
         Ok(starts.iter().map(|start| minute.bucket(*start)).chain(rolled_up.iter()).collect())
     }
 
-    /// Among the raw files that touch `times`. A file that cannot be asked counts as having a match.
-    async fn files_without_a_match(&self, filter: &Filter, times: &Intervals) -> Vec<FileId> {
+    /// The number of matches in each raw file that touches `times`. `None` for a file that was not asked, or did not answer.
+    async fn count_in_files(&self, filter: &Filter, times: &Intervals) -> Vec<(&'a Part, Option<u64>)> {
         let scan = Arc::new(Scan::count(filter.clone()));
-        let near = self.table.timeline.descendants(None, times.hull()).into_iter();
-        let candidates = near.filter(|part| !part.is_summary() && part.file.spans.meets(times));
-        let asks: Vec<_> = candidates.take(MOST_FILES_ASKED).map(|part| self.if_without_a_match(&scan, part)).collect();
+        let near = self.table.timeline.descendants(None, times.hull()).into_iter().map(Arc::as_ref);
+        let files: Vec<_> = near.filter(|part| !part.is_summary() && part.file.spans.meets(times)).collect();
+        let asks: Vec<_> = files.iter().take(MOST_FILES_ASKED).map(|part| self.count_in(&scan, part)).collect();
         let answers: Vec<_> = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE).collect().await;
-        answers.into_iter().flatten().collect()
+        files.into_iter().zip(answers.into_iter().chain(std::iter::repeat(None))).collect()
     }
 
     /// It looks at the file's hidden rows too, since some of those can come back.
-    async fn if_without_a_match(&self, count: &Arc<Scan>, part: &'a Part) -> Option<FileId> {
+    async fn count_in(&self, count: &Arc<Scan>, part: &'a Part) -> Option<u64> {
         let intervals = self.interval.into();
         let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
-        let mut plan = Plan::default();
-        plan.parts.push(PlannedPart { part, piece });
-        let counted = self.read(count, plan).await.ok()?;
-        (counted.column(0).as_primitive::<Int64Type>().value(0) == 0).then_some(part.id())
+        let counted = self.read_piece(count, PlannedPart { part, piece }).await?;
+        Some(counted.column(0).as_primitive::<Int64Type>().value(0) as u64)
+    }
+
+    /// The matching rows that summaries count. `None` if they are too many, or if any file's are not known.
+    async fn corrections(
+        &self,
+        filter: &Filter,
+        times: &Intervals,
+        counted: &[(&'a Part, Option<u64>)],
+    ) -> Option<Corrections> {
+        let summarised = || counted.iter().filter(|(part, matches)| part.parent.is_some() && *matches != Some(0));
+        let matches = summarised().map(|(_, matches)| *matches).sum::<Option<u64>>()?;
+        let columns = self.table.columns_to_correct().filter(|_| matches <= MOST_CORRECTED_ROWS)?;
+        let output = Output::Rows(columns.iter().cloned().map(Expr::Column).collect());
+        let scan = Arc::new(Scan { filter: filter.clone(), output, top: None, sieve: None });
+
+        let wanted = times.intersect(&self.table.kept().into());
+        let pieces =
+            summarised().filter_map(|&(part, _)| Some(PlannedPart { part, piece: self.table.rows_of(part, &wanted)? }));
+        let read = |planned: PlannedPart<'a>| async { Some((planned.part, self.read_piece(&scan, planned).await?)) };
+        let asks: Vec<_> = pieces.map(read).collect();
+        let mut answers = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE);
+        let (mut found, mut moments, mut bytes) = (Vec::new(), Vec::<Millis>::new(), 0);
+        while let Some(answer) = answers.next().await {
+            let (part, rows) = answer?;
+            if rows.num_rows() > 0 {
+                moments.extend(rows.column(0).as_primitive::<TimestampMillisecondType>().values());
+                let columns = columns.clone();
+                let file = self.broker.work(rows.get_array_memory_size(), move || as_file(&columns, &rows)).await?;
+                bytes += file.len();
+                found.push((part, Some(file).filter(|_| bytes <= Corrections::MAX_BYTES)?));
+            }
+        }
+        self.table.corrections(times, found, moments.into_iter().map(|time| Interval::new(time, time + 1)).collect())
+    }
+
+    async fn read_piece(&self, scan: &Arc<Scan>, planned: PlannedPart<'a>) -> Option<RecordBatch> {
+        self.read(scan, Plan { parts: vec![planned], ..Plan::default() }).await.ok()
     }
 
     async fn read(&self, scan: &Arc<Scan>, plan: Plan<'a>) -> Result<RecordBatch, QueryError> {
@@ -112,4 +154,13 @@ impl<'a> Search<'a> {
         }
         Err(QueryError::Deadline)
     }
+}
+
+/// A segment file with the result of a scan of these columns.
+fn as_file(columns: &[Column], result: &RecordBatch) -> Option<Bytes> {
+    let fields = columns.iter().map(|column| Field::new(&column.name, column.kind.arrow(), true));
+    let batch = RecordBatch::try_new(Schema::new(fields.collect::<Vec<_>>()).into(), result.columns().to_vec()).ok()?;
+    let mut rows = Rows::with_schema(&batch.schema()).ok()?;
+    rows.push_batch(&batch).ok()?;
+    Some(write_one(rows).ok()?.bytes().clone())
 }

@@ -40,6 +40,8 @@ pub(crate) struct Trace {
     /// What the cache left to be read, if it was asked and had no whole result.
     pub uncached: Option<SmallVec<[Interval; 2]>>,
     pub second_tries: u64,
+    /// Whether erased rows were subtracted from its summaries.
+    pub is_corrected: bool,
     /// If it was partitioned: its steps, the bytes of their runs, and how many of those were on disk.
     steps: u64,
     run_bytes: u64,
@@ -131,6 +133,9 @@ impl Trace {
             self.summaries_read().into_iter().filter_map(|id| table.physical.choices.notes.note(&ChoiceId::Summary(id)))
         {
             lines.push(format!("chosen by tuning: {}", note.reason));
+        }
+        if self.is_corrected {
+            lines.push("corrected: erased rows were subtracted from the summaries".into());
         }
         if !self.gone.is_empty() {
             lines.push(format!("rows gone: {}", self.gone));

@@ -28,6 +28,16 @@ impl Way {
         Self { on_trial: false, ..Self::first(scan) }
     }
 
+    /// Whether nodes make all groups, and send them.
+    pub fn is_whole(&self) -> bool {
+        !self.on_trial && self.can_be_whole()
+    }
+
+    /// Whether a partial of all groups can stand among its replies.
+    pub fn can_be_whole(&self) -> bool {
+        self.scan.sieve.is_none() && self.partitioned.is_none()
+    }
+
     pub fn partitioned(scan: &Arc<Scan>, grouping: Grouping) -> Self {
         Self { partitioned: Some(grouping), ..Self::whole(scan) }
     }

@@ -30,6 +30,8 @@ pub(crate) struct Chooser<'a, 's, F> {
     answers: F,
     /// The scan's filter keeps to a sample, so stored samples may answer it.
     is_sampled: bool,
+    /// Whether the reader subtracts the erased rows that masks know a summary to count.
+    can_subtract: bool,
     usable: OnceCell<Usable>,
 }
 
@@ -64,7 +66,12 @@ struct Offer<'a> {
 
 impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     pub fn new(table: &'a Table, scan: &'s Scan, window: Interval, answers: F) -> Self {
-        Self { table, scan, window, answers, is_sampled: Sampling::restricts(&scan.filter), usable: OnceCell::new() }
+        let is_sampled = Sampling::restricts(&scan.filter);
+        Self { table, scan, window, answers, is_sampled, can_subtract: false, usable: OnceCell::new() }
+    }
+
+    pub fn for_reader_that(self, can_subtract: bool) -> Self {
+        Self { can_subtract, ..self }
     }
 
     /// The pieces for the rows within `wanted` that are in and below `tops`.
@@ -148,8 +155,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         // A summary that is absent here may be below, since a parent keeps only the levels that shrink its children's.
         let has_rival = usable.summaries.iter().any(is_absent);
         let mut offer = Offer { rest: spans.intersect(wanted), has_rival, ..Offer::default() };
-        // The levels mostly come from one file, whose stale time is then worked out once.
-        let (mut stale_file, mut stale) = (None, Intervals::default());
+        // The levels mostly come from one summary in one file, whose stale time is then worked out once.
+        let (mut stale_source, mut stale) = (None, Intervals::default());
         for &level in &usable.levels {
             let share = time_share(spans, &offer.rest);
             let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
@@ -157,8 +164,11 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             let Some(&(file, position, section, candidate)) = cheapest else { continue };
             // A sample has all columns, so it can leave deleted rows out. It lacks the offsets that a replacement's fence needs.
             let is_applied = |mask: &Mask| candidate.is_sample && mask.cause == Cause::Deleted;
-            if stale_file.replace(file.id()) != Some(file.id()) {
-                let masks = table.masks.iter().filter(|mask| !is_applied(mask) && mask.over(file).is_some());
+            let is_corrected = |mask: &Mask| self.can_subtract && mask.corrections_of(part, section.summary).is_some();
+            let source = (file.id(), section.summary);
+            if stale_source.replace(source) != Some(source) {
+                let masks =
+                    table.masks.iter().filter(|it| !is_applied(it) && !is_corrected(it) && it.over(file).is_some());
                 stale = masks.flat_map(|mask| mask.reach.times.iter()).collect();
             }
             let fresh = offer.rest.subtract(&stale);

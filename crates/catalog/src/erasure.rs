@@ -5,7 +5,7 @@
 //! is not rewritten, and summaries and cached partials stay in use outside it. A deletion without a probe reaches all of
 //! its interval. Either way it hides the same rows.
 
-use crate::{Part, Table, mask::fence_of};
+use crate::{Corrections, Part, Table, mask::fence_of};
 use baton_types::{FileId, Hidden, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Probe {
     pub times: Intervals,
     /// Raw files that touch `times` and have no matching row.
     pub spared: Vec<FileId>,
+    /// From [`Table::corrections`].
+    pub corrections: Option<Corrections>,
 }
 
 /// Where the rows that a mask hides can be.
@@ -71,7 +73,7 @@ impl Table {
     /// The reach of a deletion that is being committed, and the time in which it may change an answer.
     /// `None` if the probe is so old that the table has forgotten what has arrived since.
     pub(crate) fn reach_of(&self, interval: Interval, probe: Probe) -> Option<(Reach, Intervals)> {
-        let Probe { read_at, times, mut spared } = probe;
+        let Probe { read_at, times, mut spared, .. } = probe;
         let mut times: Vec<_> = times.iter().collect();
         let (mut probed, mut times_in_tails) = (self.fence(), Vec::new());
         for change in self.changes.after(read_at)?.filter(|change| !change.only_removes) {

@@ -255,6 +255,7 @@ impl Table {
                 fence: self.fence(),
                 cause: Cause::Expired,
                 reach: Reach::whole(interval),
+                corrections: None,
             });
         }
         // Hiding rows is not among the `changes`, since every query leaves out the expired time before it looks at a

@@ -138,6 +138,7 @@ impl Table {
                     fence,
                     cause,
                     reach: Reach::whole(interval),
+                    corrections: None,
                 });
             }
         }
@@ -166,11 +167,21 @@ impl Table {
         require!(!interval.is_empty(), Invalid, "the interval is empty");
         self.require_applicable(interval, &filter)?;
         let (version, at, fence) = (step.version, step.at, self.fence());
-        let probed = probe.filter(|probe| probe.read_at < version && !filter.is_true());
-        let probed = probed.and_then(|probe| self.reach_of(interval, probe));
+        let mut probe = probe.filter(|probe| probe.read_at < version && !filter.is_true());
+        let corrections = probe.as_mut().and_then(|it| self.admit_corrections(it.read_at, it.corrections.take()?));
+        let probed = probe.and_then(|probe| self.reach_of(interval, probe));
         let (reach, changed) = probed.unwrap_or_else(|| (Reach::whole(interval), interval.into()));
         self.changes.removed(version, changed);
-        self.masks.push(Arc::new(Mask { version, at, interval, filter, fence, cause: Cause::Deleted, reach }));
+        self.masks.push(Arc::new(Mask {
+            version,
+            at,
+            interval,
+            filter,
+            fence,
+            cause: Cause::Deleted,
+            reach,
+            corrections,
+        }));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 //! A replacement, a dropped interval and an erasure are each one mask, added in one commit. A query applies all the
 //! masks of its version, so it cannot see a chunk half replaced (promise 2).
 
-use crate::{Origin, Part, Reach};
+use crate::{Corrections, Origin, Part, Reach};
 use baton_types::{FileId, Hidden, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,7 @@ pub struct Mask {
     pub fence: Vec<Offset>,
     pub cause: Cause,
     pub reach: Reach,
+    pub corrections: Option<Corrections>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

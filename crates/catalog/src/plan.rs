@@ -46,6 +46,8 @@ pub struct Plan<'a> {
     pub tails: Vec<TailPiece>,
     /// The time whose raw rows are gone, and whose summaries cannot answer. If there is any, the pieces are no answer.
     pub gone: Intervals,
+    /// Whether some of its summaries count erased rows, which the reader must subtract: see [`Table::erased_in`].
+    pub needs_correction: bool,
 }
 
 impl Plan<'_> {
@@ -82,7 +84,18 @@ impl Plan<'_> {
 impl Table {
     /// The pieces for a scan over `intervals`. It uses the summaries for which `answers` holds.
     pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Plan<'_> {
-        self.plan_while(scan, intervals, answers, |_| true).expect("every piece is accepted")
+        self.plan_for_reader(scan, intervals, answers, false)
+    }
+
+    /// As [`Self::plan`]. A reader that `can_subtract` erased rows is also given the buckets that still count some.
+    pub fn plan_for_reader(
+        &self,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+        can_subtract: bool,
+    ) -> Plan<'_> {
+        self.plan_while(scan, intervals, answers, can_subtract, |_| true).expect("every piece is accepted")
     }
 
     /// Likewise, but `None` as soon as a piece of a file is not `accepted`.
@@ -91,13 +104,15 @@ impl Table {
         scan: &Scan,
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
+        can_subtract: bool,
         mut accepted: impl FnMut(&PlannedPart) -> bool,
     ) -> Option<Plan<'_>> {
         let wanted = intervals.intersect(&self.retained().into());
         let roots = self.timeline.children(None, wanted.hull()).filter(|part| !part.is_rolled_up());
-        let chooser = Chooser::new(self, scan, wanted.hull(), &answers);
+        let chooser = Chooser::new(self, scan, wanted.hull(), &answers).for_reader_that(can_subtract);
         let parts = chooser.plan_while(roots, &wanted.intersect(&self.kept().into()), &mut accepted)?;
-        let (in_forest, mut plan) = (parts.len(), Plan { parts, ..Plan::default() });
+        let needs_correction = can_subtract && parts.iter().any(|planned| !self.erased_in(planned).is_empty());
+        let (in_forest, mut plan) = (parts.len(), Plan { parts, needs_correction, ..Plan::default() });
         for leaf in self.leaves(wanted.hull()) {
             self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
         }

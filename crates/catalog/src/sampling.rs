@@ -158,7 +158,8 @@ impl<'a> Sampler<'a> {
             rows <= row_budget
         };
         let answers = |summary: &Summary| (self.answers)(summary, scan);
-        let Some(plan) = self.table.plan_while(scan, self.intervals, answers, is_affordable) else {
+        let Some(plan) = self.table.plan_while(scan, self.intervals, answers, scan.is_subtractable(), is_affordable)
+        else {
             return Verdict::TooLarge;
         };
         let in_tails: f64 = plan.tails.iter().map(|piece| self.rows_read_in_tail(piece)).sum();

@@ -47,6 +47,7 @@ impl Table {
         let id = file.file.id;
         let rows = children.iter().map(|child| child.rows()).fold(0, u64::saturating_add);
         self.timeline.insert(Part { parent, unprofitable, ..Part::new(file, Origin::Summarised { rows }, read_at) })?;
+        self.inherit_corrections(id, read_at, &children);
         covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
         absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
     }
@@ -98,6 +99,9 @@ impl Table {
 
         let (id, old) = (file.file.id, first.id());
         self.timeline.insert(Part { file, as_of, holders: Default::default(), ..Part::clone(first) })?;
+        if !first.is_attachment() {
+            self.inherit_corrections(id, as_of, &parts);
+        }
         let dependants = self.timeline.children(Some(old), Interval::ALL).chain(self.timeline.attachments(old));
         for dependant in dependants.map(|part| part.id()).collect::<Vec<_>>() {
             self.timeline.change(dependant, |part| part.parent = Some(id))?;

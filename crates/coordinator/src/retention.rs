@@ -4,7 +4,7 @@
 //! committed, so a change of leader can delay these things, and never hastens them.
 
 use crate::term::Term;
-use baton_catalog::{PacedClock, Table, TableOp, Tick};
+use baton_catalog::{Op, PacedClock, Table, TableOp, Tick};
 use baton_types::{
     EnvExt, Interval, Millis, TableId, TableSpec, Version,
     time::{DAY, MINUTE, SECOND},
@@ -29,6 +29,9 @@ const NOTABLE_LAG: Millis = 5 * MINUTE;
 /// The same for deleting, which falls behind by every outage and takes a hundred times as long to catch up.
 const NOTABLE_DELETION_LAG: Millis = DAY;
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(120);
+/// The masks of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
+/// So even an idle cluster stores one this often.
+const LONGEST_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3_600);
 /// Each this many parts add `snapshot_every` commits between snapshots.
 const PARTS_A_STEP: u64 = 500_000;
 /// A snapshot is also due when replaying would touch this many parts, and a twentieth of all.
@@ -142,6 +145,7 @@ pub(crate) async fn expire(term: Arc<Term>) {
 /// Harmless after the term has ended: a snapshot is of a committed version, and only what snapshots cover is trimmed.
 pub(crate) async fn snapshot(term: Arc<Term>) {
     let mut last = term.replica.snapshots().await.ok().and_then(|mut it| it.pop()).unwrap_or(Version(0));
+    let mut stored_at = Instant::now();
     loop {
         sleep(PAUSE).await;
         let (catalog, replay) = (term.catalog(), term.unsnapshotted.load(Ordering::Relaxed));
@@ -150,12 +154,21 @@ pub(crate) async fn snapshot(term: Arc<Term>) {
         let commits = term.config.snapshot_every.max(1).saturating_mul(1 + parts / PARTS_A_STEP);
         // The first is made at once. If the commits are lost later, it keeps the cluster from starting again with an
         // empty catalog, which would take all its files for garbage.
-        if last > Version(0) && version.0.saturating_sub(last.0) < commits && replay < REPLAY_PARTS + parts / 20 {
+        let is_due = last == Version(0)
+            || version.0.saturating_sub(last.0) >= commits
+            || replay >= REPLAY_PARTS + parts / 20
+            || stored_at.elapsed() >= LONGEST_SNAPSHOT_INTERVAL;
+        if !is_due {
+            continue;
+        }
+        if last == version && last > Version(0) {
+            // A version has only one snapshot, so this makes another version, and changes nothing.
+            _ = term.committer.commit(vec![Op::RaiseFloor(catalog.floor)]).await;
             continue;
         }
         match timeout(SNAPSHOT_PATIENCE, term.replica.snapshot(catalog)).await {
             Ok(Ok(bytes)) => {
-                last = version;
+                (last, stored_at) = (version, Instant::now());
                 term.unsnapshotted.fetch_sub(replay, Ordering::Relaxed);
                 metrics::gauge!("baton_catalog_snapshot_bytes").set(bytes as f64);
             }

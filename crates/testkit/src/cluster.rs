@@ -61,6 +61,12 @@ impl Cluster {
         self.url = self.node("broker-0")["url"].as_str().unwrap().into();
     }
 
+    /// As [`Self::restart`], with these environment variables in the place of the earlier ones.
+    pub fn restart_with(&mut self, variables: &[(&str, &str)]) {
+        self.variables = variables.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+        self.restart();
+    }
+
     /// SIGKILL for `up`, which its nodes do not outlive.
     pub fn kill_all(&mut self) {
         (self.up, self.own) = (None, BTreeMap::new());

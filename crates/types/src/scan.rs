@@ -449,6 +449,17 @@ impl Function {
         }
     }
 
+    /// Whether rows can be taken out of its state again; out of an extreme, all but those that have it. Taking a large
+    /// value out of a sum of doubles would leave only its rounding error.
+    pub fn is_subtractable(&self) -> bool {
+        match self {
+            Self::Rows | Self::Count(_) | Self::Sum(Expr::ToDouble(_)) | Self::Avg(Expr::ToDouble(_)) => true,
+            Self::Sum(value) | Self::Avg(value) => value.kind() != ColumnType::Double,
+            Self::Min(value) | Self::Max(value) => value.kind() != ColumnType::String,
+            Self::CountDistinct(_) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
+        }
+    }
+
     pub fn kind(&self) -> ColumnType {
         match self {
             Self::Rows | Self::Count(_) | Self::CountDistinct(_) | Self::ApproxDistinct(_) => ColumnType::Long,
@@ -476,6 +487,12 @@ impl Scan {
                 aggregates.iter().for_each(|it| it.filter.walk(visit));
             }
         }
+    }
+
+    /// Whether it has groups, and all its aggregates are [subtractable](Function::is_subtractable).
+    pub fn is_subtractable(&self) -> bool {
+        let Output::Groups { aggregates, .. } = &self.output else { return false };
+        aggregates.iter().all(|it| it.function.is_subtractable())
     }
 
     /// About what it takes in memory. A list of values can make that megabytes.

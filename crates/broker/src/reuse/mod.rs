@@ -11,7 +11,7 @@
 mod tend;
 mod window;
 
-use crate::{gather::Reader, openings::Openings, shapes::ShapeKind};
+use crate::{gather::Reader, openings::Openings, shapes::ShapeKind, way::Way};
 use arrow_array::RecordBatch;
 use baton_types::{
     Interval, Millis, QueryError, TableId,
@@ -141,6 +141,11 @@ impl Windows {
         let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
         let rows = loop {
             let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
+            // Erased rows can be subtracted only from all groups, and both partials must be read in the same way.
+            if (edge.needs_correction() || body.needs_correction()) && !window.way.is_whole() {
+                (window.way, window.edge, window.body) = (Way::whole(reader.scan), None, None);
+                continue;
+            }
             reader.trace.lock().reused = match (edge.adds, body.adds) {
                 (true, true) => Some("all but the newest rows"),
                 (false, true) => Some("all but the window's two edges"),

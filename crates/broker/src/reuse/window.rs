@@ -88,6 +88,10 @@ impl<'a> Update<Plan<'a>> {
         Some(Self { rows, adds: true, gained, interval, version: reader.catalog.version })
     }
 
+    pub fn needs_correction(&self) -> bool {
+        self.rows.needs_correction
+    }
+
     pub async fn read(self, reader: &Reader<'a>, way: &Way) -> Result<Update<Replies>, QueryError> {
         let Self { rows, adds, gained, interval, version } = self;
         Ok(Update { rows: reader.read(rows, way).await?, adds, gained, interval, version })

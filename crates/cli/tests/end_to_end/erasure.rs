@@ -64,3 +64,36 @@ fn a_deletion_rewrites_only_the_files_that_hold_a_match() {
     await_purge(&mut site);
     assert_eq!(files(&site, "origin = 'load'").len(), raw_before.len() - 1);
 }
+
+#[test]
+fn erased_rows_are_subtracted_from_summaries_until_those_are_renewed() {
+    let summaries = json!([{"by": ["flag", "tenant"], "aggregates": ["SUM(small)", "MAX(id)"]}]);
+    let mut site = Site::start(json!({"tuning": "off", "summaries": summaries}), &[]);
+    let mut rows = site.dice.rows_within(3 * ROWS_A_FILE, NEW_YEAR, NEW_YEAR + DAY);
+    // Each person has rows all over the day. The last also has the greatest id, and the only rows of a tenant.
+    for (nth, row) in rows.iter_mut().enumerate() {
+        row["id"] = json!(1_000 + nth);
+        if nth < 300 {
+            row["name"] = json!(["first", "second", "last"][nth % 3]);
+        }
+    }
+    (rows[2]["id"], rows[5]["tenant"]) = (json!(1_i64 << 40), json!("alone"));
+    site.load(&rows);
+    site.settle();
+    // Without jobs nothing is renewed or purged.
+    site.cluster.restart_with(&[("BATON_JOB_SLOTS", "0")]);
+
+    let sums = "SELECT flag, COUNT(*), SUM(small), AVG(small), MAX(id) FROM t GROUP BY 1 ORDER BY 1 NULLS FIRST";
+    let top = "SELECT tenant, COUNT(*) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 NULLS FIRST LIMIT 100";
+    let rows_read = |site: &Site, sql| site.ask(sql, UNCACHED).1["stats"]["rows_read"].as_u64().unwrap();
+    let from_summaries = [sums, top].map(|sql| rows_read(&site, sql));
+    for name in ["first", "second", "first", "last"] {
+        erase(&mut site, name);
+        for (sql, before) in [sums, top].into_iter().zip(from_summaries) {
+            Mode::ALL.into_iter().for_each(|mode| _ = site.compare(sql, mode).unwrap());
+            assert_eq!(rows_read(&site, sql) == before, name != "last", "after {name}: {sql}");
+        }
+    }
+    site.cluster.restart_with(&[]);
+    await_purge(&mut site);
+}

@@ -11,7 +11,7 @@ use baton_types::{
 const QUIET: Millis = 5 * SECOND;
 /// While a run goes on, a raw file is purged once its oldest deletion has waited this long.
 const LONGEST_PURGE_WAIT: Millis = 5 * MINUTE;
-/// A summary waits far less, since queries read its stale buckets from raw rows meanwhile.
+/// A summary that queries cannot correct waits far less, since they read its stale buckets from raw rows meanwhile.
 const LONGEST_RENEWAL_WAIT: Millis = 10 * SECOND;
 
 fn is_erasure(mask: &Mask) -> bool {
@@ -26,7 +26,10 @@ pub(super) fn may_wait(View { table, now, .. }: &View, part: &Part) -> bool {
     if !newest.is_some_and(|mask| is_younger(mask, QUIET)) {
         return false;
     }
-    let longest = if part.is_derived() { LONGEST_RENEWAL_WAIT } else { LONGEST_PURGE_WAIT };
+    let longest = |mask: &Mask| match part.is_derived() && !table.can_correct(part, mask) {
+        true => LONGEST_RENEWAL_WAIT,
+        false => LONGEST_PURGE_WAIT,
+    };
     let mut applying = table.masks.iter().filter(|mask| mask.over(part).is_some());
-    applying.all(|mask| is_erasure(mask) && is_younger(mask, longest))
+    applying.all(|mask| is_erasure(mask) && is_younger(mask, longest(mask)))
 }

@@ -72,7 +72,7 @@ fn ops() -> Result<Vec<Op>> {
         TableOp::Delete {
             interval: hour,
             filter,
-            probe: Some(Probe { read_at: Version(18), times: hour.into(), spared: vec![id(12)] }),
+            probe: Some(Probe { read_at: Version(18), times: hour.into(), spared: vec![id(12)], corrections: None }),
         },
     ];
     let ended = [

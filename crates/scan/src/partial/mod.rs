@@ -133,6 +133,16 @@ impl Partial {
         self.merge(scan, &other);
     }
 
+    /// Takes out rows that went into it. `None` if that would empty a group or may change a group's least or greatest value,
+    /// and unless [`Scan::is_subtractable`].
+    pub fn subtract(self, other: &Self) -> Option<Self> {
+        if other.is_empty() {
+            return Some(self);
+        }
+        let (Body::Groups(mine), Body::Groups(theirs)) = (self.0, &other.0) else { return None };
+        mine.subtract(theirs).map(|groups| Self(Body::Groups(groups)))
+    }
+
     /// A copy without indexes or spare room. The next merge builds them again.
     pub fn lean(&self) -> Self {
         let Body::Groups(Groups { keys, rows, states, ceilings }) = &self.0 else { return self.clone() };
@@ -267,6 +277,16 @@ impl Groups {
         let groups = self.grow();
         self.rows.merge(groups, &other.rows, &targets);
         self.states.iter_mut().zip(&other.states).for_each(|(mine, theirs)| mine.merge(groups, theirs, &targets));
+    }
+
+    fn subtract(mut self, other: &Self) -> Option<Self> {
+        let targets = self.keys.merge(&other.keys);
+        let groups = self.grow();
+        self.rows.subtract(groups, &other.rows, &targets);
+        let is_exact = self.ceilings.is_none()
+            && targets.iter().all(|&group| self.rows.get(group) > 0)
+            && self.states.iter_mut().zip(&other.states).all(|(mine, theirs)| mine.subtract(groups, theirs, &targets));
+        is_exact.then_some(self)
     }
 
     /// One column of the result, for some groups.

@@ -281,6 +281,23 @@ impl State {
         }
     }
 
+    /// Undoes [`Self::merge`]. Returns false, and is then of no use, if it cannot.
+    pub fn subtract(&mut self, groups: usize, other: &Self, targets: &[u32]) -> bool {
+        self.counted.subtract(groups, &other.counted, targets);
+        match (&mut self.kept, &other.kept) {
+            (Kept::Nothing, Kept::Nothing) => true,
+            (Kept::LongSum(mine), Kept::LongSum(theirs)) => {
+                (0..).zip(targets).for_each(|(group, &target)| mine.add(target, theirs.get(group).wrapping_neg()));
+                true
+            }
+            // An extreme stays if another row has it. The least word is also that of a group without values.
+            (Kept::Extreme { words: mine, .. }, Kept::Extreme { words: theirs, .. }) => {
+                theirs.iter().zip(targets).all(|(&word, &target)| word == i64::MIN || word < mine[target as usize])
+            }
+            _ => false,
+        }
+    }
+
     /// The final values of some groups. Fails if any group's would, even one that is not asked for.
     pub fn finish(
         &self,

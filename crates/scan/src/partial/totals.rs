@@ -245,6 +245,13 @@ impl Counts {
         }
     }
 
+    /// Undoes [`Self::merge`].
+    pub fn subtract(&mut self, groups: usize, other: &Self, targets: &[u32]) {
+        if !other.0.is_empty() {
+            self.subtract_rows(groups, Targets::Each(targets), Some(&other.0));
+        }
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.0.capacity() * 8
     }

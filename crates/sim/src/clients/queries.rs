@@ -309,6 +309,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("summary by (CASE", "answers that used a computed key"),
             ("sample of 1 in 8 ", "answers that used a sample of raw files"),
             ("sample of 1 in 64 ", "answers that used a sample of summaries"),
+            ("corrected:", "answers from which erased rows were subtracted"),
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));

@@ -1,0 +1,158 @@
+//! The erased rows that summaries still count, so that a query can subtract them instead of reading raw rows.
+//!
+//! A person's rows are scattered over all of a table's time, so a few deletions would put nearly every bucket of its
+//! summaries out of date. A deletion that matches few rows therefore carries those rows in its mask, and says which
+//! summaries have them. They are subtracted once each: a probe sees no row that an earlier mask hides, and its rows are
+//! discarded at the commit if a change since then may have touched one of them.
+
+use crate::{Mask, Part, Plan, PlannedPart, Table};
+use baton_types::{
+    Column, FileId, Intervals, Summary, SummaryId, TIME, Version,
+    scan::{Expr, Scan},
+};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// All the corrections of one table may take this much of the catalog. Further deletions go without.
+const MAX_TABLE_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Corrections {
+    /// Segment files with the erased rows, one for each raw file that had any. They have only the columns of `summaries`.
+    pub files: Vec<Bytes>,
+    /// Sorted. The summaries whose sections can be corrected.
+    summaries: Vec<SummaryId>,
+    /// For a summary part, the positions in `files` of all the erased rows that it counts. Of parts that are not listed,
+    /// nothing is known.
+    counted_by: BTreeMap<FileId, Vec<u16>>,
+    /// The millisecond of each erased row.
+    times: Intervals,
+}
+
+impl Corrections {
+    /// Of one deletion's files. Its commit must stay well below what etcd takes in one request.
+    pub const MAX_BYTES: usize = 512 << 10;
+
+    fn bytes(&self) -> usize {
+        self.files.iter().map(Bytes::len).sum()
+    }
+}
+
+impl Mask {
+    /// The files of erased rows that a section of `host`, or of one of its attachments, must be corrected by.
+    /// `None` if they are not known, so that the section is out of date wherever the mask reaches it.
+    pub(crate) fn corrections_of(&self, host: &Part, summary: SummaryId) -> Option<&[u16]> {
+        let corrections = self.corrections.as_ref().filter(|it| it.summaries.binary_search(&summary).is_ok())?;
+        corrections.counted_by.get(&host.id()).map(Vec::as_slice)
+    }
+}
+
+impl Table {
+    fn grouped_summaries(&self) -> impl Iterator<Item = (SummaryId, &Summary)> {
+        self.physical.summaries.iter().map(|it| (it.id, &*it.definition)).filter(|(_, it)| !it.is_copy())
+    }
+
+    /// The columns of erased rows that corrections need, `__time` first. `None` if a probe of this version cannot make
+    /// corrections: a rollback would bring back rows that it has not seen.
+    pub fn columns_to_correct(&self) -> Option<Vec<Column>> {
+        if self.masks.iter().any(|mask| mask.is_restorable()) {
+            return None;
+        }
+        let mut columns = vec![self.spec.column(TIME)?.clone()];
+        for (_, summary) in self.grouped_summaries() {
+            summary.for_each_input(&mut |input| match input {
+                Expr::Column(column) if !columns.contains(column) => columns.push(column.clone()),
+                _ => {}
+            });
+        }
+        Some(columns)
+    }
+
+    /// `found` has the visible matching rows of **every** raw part that has any and lies below a summary. They are at the
+    /// milliseconds in `times`, within the deletion's `reach`. `None` if they are too large.
+    pub fn corrections(&self, reach: &Intervals, found: Vec<(&Part, Bytes)>, times: Intervals) -> Option<Corrections> {
+        let near = self.timeline.descendants(None, reach.hull()).into_iter();
+        let reached = near.filter(|part| part.is_derived() && !part.is_attachment() && part.file.spans.meets(reach));
+        let mut counted_by: BTreeMap<_, _> = reached.map(|part| (part.id(), Vec::new())).collect();
+        let mut files = Vec::new();
+        for (raw, file) in found {
+            let position = u16::try_from(files.len()).ok()?;
+            self.timeline.ancestors(raw).for_each(|above| counted_by.entry(above.id()).or_default().push(position));
+            files.push(file);
+        }
+        let mut summaries: Vec<_> = self.grouped_summaries().map(|(id, _)| id).collect();
+        summaries.sort_unstable();
+        Some(Corrections { files, summaries, counted_by, times }).filter(|it| it.bytes() <= Corrections::MAX_BYTES)
+    }
+
+    /// What the mask of a deletion that is being committed may keep of the corrections that were made at `read_at`.
+    pub(crate) fn admit_corrections(&self, read_at: Version, corrections: Corrections) -> Option<Corrections> {
+        // Another mask that hides one of these rows would have it subtracted twice, or from a summary that lacks it.
+        let mut changes = self.changes.after(read_at)?.filter(|change| change.appended.is_none());
+        let is_contested = changes.any(|change| change.spans.meets(&corrections.times));
+        let held: usize = self.masks.iter().flat_map(|mask| &mask.corrections).map(Corrections::bytes).sum();
+        let has_room = held + corrections.bytes() <= MAX_TABLE_BYTES;
+        (!is_contested && has_room).then_some(Corrections { times: Intervals::default(), ..corrections })
+    }
+
+    /// Hands on the corrections of `sources` to the summary part that a job has made of them. It lacks the masks up to
+    /// `as_of`. Without this, a summary that is renewed while deletions keep coming would be out of date from its start.
+    pub(crate) fn inherit_corrections(&mut self, heir: FileId, as_of: Version, sources: &[Arc<Part>]) {
+        for mask in self.masks.iter_mut().filter(|mask| mask.version > as_of) {
+            let Some(corrections) = &mask.corrections else { continue };
+            let reached = sources.iter().filter(|source| mask.over(source).is_some());
+            let known: Option<Vec<_>> = reached.map(|source| corrections.counted_by.get(&source.id())).collect();
+            if let Some(positions) = known.map(|lists| lists.into_iter().flatten().copied().collect())
+                && let Some(corrections) = &mut Arc::make_mut(mask).corrections
+            {
+                corrections.counted_by.insert(heir, positions);
+            }
+        }
+    }
+
+    /// Whether queries can subtract the mask's rows from every aggregate that a summary part and its attachments have.
+    /// Samples have no levels of time, and need no correction, since they are read through masks.
+    pub fn can_correct(&self, part: &Part, mask: &Mask) -> bool {
+        let host = self.timeline.host(part);
+        self.timeline.with_attachments(host).flat_map(Part::sections).filter(|it| it.level.is_some()).all(|section| {
+            let aggregates = self.definition_of(section.summary).map_or(&[][..], Summary::aggregates);
+            mask.corrections_of(host, section.summary).is_some()
+                && aggregates.iter().all(|it| it.function.is_subtractable())
+        })
+    }
+
+    /// The erased rows that a piece's section counts, as segment files, by mask and oldest first. Only those within the
+    /// piece's intervals are in its result.
+    pub fn erased_in<'a>(
+        &'a self,
+        planned: &PlannedPart<'a>,
+    ) -> Vec<(Version, impl Iterator<Item = &'a Bytes> + use<'a>)> {
+        let (part, host) = (planned.part, self.timeline.host(planned.part));
+        let summary = planned.summary().map(|section| section.summary);
+        let erased = |mask: &'a Arc<Mask>| {
+            let positions = mask.corrections_of(host, summary?).filter(|positions| !positions.is_empty())?;
+            let files = &mask.corrections.as_ref()?.files;
+            Some((mask.version, positions.iter().filter_map(|&position| files.get(usize::from(position)))))
+        };
+        self.masks.iter().filter(|mask| mask.version > part.as_of).filter_map(erased).collect()
+    }
+
+    /// The same rows as `plan` has once it is corrected, from pieces that need no correction.
+    pub fn replan_uncorrected<'a>(
+        &'a self,
+        mut plan: Plan<'a>,
+        scan: &Scan,
+        answers: impl Fn(&Summary) -> bool,
+    ) -> Plan<'a> {
+        for planned in std::mem::take(&mut plan.parts) {
+            if self.erased_in(&planned).is_empty() {
+                plan.parts.push(planned);
+            } else {
+                let host = self.timeline.get(self.timeline.host(planned.part).id());
+                plan.parts.extend(self.plan_parts(host.into_iter(), scan, &planned.piece.intervals, &answers));
+            }
+        }
+        Plan { needs_correction: false, ..plan }
+    }
+}
