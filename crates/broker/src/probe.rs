@@ -9,10 +9,10 @@ use arrow_array::{
     types::{Int64Type, TimestampMillisecondType},
 };
 use arrow_schema::{Field, Schema};
-use baton_catalog::{Catalog, Corrections, FilePiece, Part, Plan, PlannedPart, Probe, Table};
+use baton_catalog::{Catalog, Corrections, FilePiece, Op, Part, Plan, PlannedPart, Probe, Table, TableOp};
 use baton_segment::Rows;
 use baton_types::{
-    Column, Interval, Intervals, Level, Millis, QueryError, QueryId, TableId,
+    Column, Interval, Intervals, Level, Millis, QueryError, QueryId, TableId, Version,
     scan::{Expr, Filter, Output, Scan, Standing},
 };
 use bytes::Bytes;
@@ -64,6 +64,22 @@ impl Broker {
         let corrections = search.corrections(filter, &times, &counted).await;
         Some(Probe { read_at: catalog.version, times, spared, corrections })
     }
+
+    /// After the deletion at `version` has been committed, searches the events that were saved during its probe.
+    /// If none matches, it commits that, so that queries of the tail need not test the deletion's condition.
+    pub async fn finish_probe(&self, table: TableId, version: Version) -> Option<Version> {
+        let catalog = self.head().await.ok()?;
+        let table = catalog.tables.get(&table)?;
+        let (filter, tails) = table.unprobed_events(version)?;
+        let deadline = Instant::now() + PROBE_TIMEOUT;
+        let search = Search { broker: self, catalog: &catalog, table, interval: Interval::ALL, deadline };
+        let counted =
+            search.read(&Arc::new(Scan::count(filter.clone())), Plan { tails, ..Plan::default() }).await.ok()?;
+        if count_of(&counted) > 0 {
+            return None;
+        }
+        self.propose(Op::Table(table.id, TableOp::FinishProbe(version))).await.ok()
+    }
 }
 
 impl<'a> Search<'a> {
@@ -93,8 +109,7 @@ impl<'a> Search<'a> {
     async fn count_in(&self, count: &Arc<Scan>, part: &'a Part) -> Option<u64> {
         let intervals = self.interval.into();
         let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
-        let counted = self.read_piece(count, PlannedPart { part, piece }).await?;
-        Some(counted.column(0).as_primitive::<Int64Type>().value(0) as u64)
+        self.read_piece(count, PlannedPart { part, piece }).await.as_ref().map(count_of)
     }
 
     /// The matching rows that summaries count. `None` if they are too many, or if any file's are not known.
@@ -154,6 +169,11 @@ impl<'a> Search<'a> {
         }
         Err(QueryError::Deadline)
     }
+}
+
+/// The result of a [`Scan::count`].
+fn count_of(result: &RecordBatch) -> u64 {
+    result.column(0).as_primitive::<Int64Type>().value(0) as u64
 }
 
 /// A segment file with the result of a scan of these columns.

@@ -203,6 +203,8 @@ pub enum TableOp {
         part: FileId,
         reason: Option<String>,
     },
+    /// Says that no event which was saved between the probe and the commit of the deletion at this version matches it.
+    FinishProbe(Version),
 }
 
 /// Why an op changed nothing.

@@ -5,9 +5,10 @@
 //! is not rewritten, and summaries and cached partials stay in use outside it. A deletion without a probe reaches all of
 //! its interval. Either way it hides the same rows.
 
-use crate::{Corrections, Part, Table, mask::fence_of};
+use crate::{Cause, Corrections, Part, Refusal, Table, TailPiece, mask::fence_of};
 use baton_types::{FileId, Hidden, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// A reach has at most this many intervals, since every query looks at them. Beyond that the narrowest gaps are closed.
 const MOST_INTERVALS: usize = 64;
@@ -92,6 +93,31 @@ impl Table {
         let changed = bounded(times.iter().chain(times_in_tails).collect());
         spared.sort_unstable();
         Some((Reach { times, spared, probed }, changed))
+    }
+
+    /// The condition of the deletion at `version`, and the events that were saved between its probe and its commit.
+    /// `None` if there are none, or if some have left the tail.
+    pub fn unprobed_events(&self, version: Version) -> Option<(&Filter, Vec<TailPiece>)> {
+        let mask = self.masks.iter().find(|mask| mask.version == version && mask.cause == Cause::Deleted)?;
+        let mut pieces = Vec::new();
+        for (partition, tail) in self.partitions() {
+            let offsets = fence_of(&mask.reach.probed, partition)..fence_of(&mask.fence, partition);
+            if !offsets.is_empty() {
+                let (intervals, hidden) = (mask.interval.into(), Vec::new());
+                let piece = TailPiece { table: self.id, partition, offsets, intervals, hidden };
+                pieces.push(Some(piece).filter(|piece| piece.offsets.start >= tail.cut)?);
+            }
+        }
+        (!pieces.is_empty() && !mask.filter.is_true()).then_some((&mask.filter, pieces))
+    }
+
+    /// Notes that none of the [`Self::unprobed_events`] matches. Until then the mask is tested on them, with a fence of its
+    /// own, and a run of deletions would add a test for each to every query of the tail.
+    pub(crate) fn finish_probe(&mut self, version: Version) -> Result<(), Refusal> {
+        let mask = self.masks.iter_mut().find(|mask| mask.version == version);
+        let mask = Arc::make_mut(mask.ok_or_else(|| Refusal::NotFound(format!("version {version} has no mask")))?);
+        mask.reach.probed = mask.fence.clone();
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Changes to the timeline other than handoff: loads, replacements, deletion and compaction.
 
 use crate::{
-    Cause, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, Table,
+    Cause, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, Table, Tail,
     commit::{Step, require},
     mask::fence_of,
     receipt::LoadEnd,
@@ -241,8 +241,12 @@ impl Table {
 
     fn is_spent(&self, mask: &Mask) -> bool {
         let window = if mask.reach.is_all_probed(&mask.fence) { mask.reach.times.hull() } else { mask.interval };
+        let spares_tail = |(partition, tail): (_, &Arc<Tail>)| {
+            let fenced = tail.cut..fence_of(&mask.fence, partition);
+            fenced.is_empty() || mask.over_stream(partition, &fenced, &tail.spans_in(&fenced)).is_none()
+        };
         !mask.is_restorable()
-            && self.partitions().all(|(partition, tail)| tail.cut >= fence_of(&mask.fence, partition))
+            && self.partitions().all(spares_tail)
             && self.timeline.descendants(None, window).iter().all(|part| mask.over(part).is_none())
     }
 

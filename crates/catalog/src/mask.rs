@@ -52,10 +52,10 @@ impl Mask {
         matches!(self.cause, Cause::Restorable { .. })
     }
 
-    /// What it hides among these offsets of the stream.
-    pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets) -> Option<Hidden> {
+    /// What it hides among these offsets of the stream, whose rows lie within `spans`.
+    pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets, spans: &Intervals) -> Option<Hidden> {
         let fence = fence_of(&self.fence, partition);
-        let is_reached = !self.reach.times.is_empty() || self.reach.has_unprobed(&self.fence, partition, offsets);
+        let is_reached = self.reach.times.meets(spans) || self.reach.has_unprobed(&self.fence, partition, offsets);
         (offsets.start < fence && is_reached).then(|| self.hidden((fence < offsets.end).then_some(fence)))
     }
 
@@ -70,10 +70,10 @@ impl Mask {
         match &part.origin {
             _ if !part.file.spans.overlaps(self.interval) || reach.spares(part) => None,
             Origin::Stream { partition, offsets } if reach.has_unprobed(fence, *partition, offsets) => {
-                self.over_stream(*partition, offsets)
+                self.over_stream(*partition, offsets, &part.file.spans)
             }
             _ if !reach.times.meets(wanted) || !reach.times.meets(&part.file.spans) => None,
-            Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets),
+            Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets, &part.file.spans),
             _ => (part.as_of < self.version).then(|| self.hidden(None)),
         }
     }

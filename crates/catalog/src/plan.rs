@@ -5,7 +5,7 @@ use baton_types::{
     FileRef, Hidden, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 /// The rows of one section of a file that lie in `intervals` and `offsets` and are not hidden.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,7 +176,8 @@ impl Table {
     }
 
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
-        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_stream(partition, &offsets));
+        let spans = LazyCell::new(|| self.tails[partition.0 as usize].spans_in(&offsets));
+        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_stream(partition, &offsets, &spans));
         TailPiece { table: self.id, partition, offsets, intervals, hidden }
     }
 

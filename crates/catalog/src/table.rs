@@ -202,6 +202,7 @@ impl Table {
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
             TableOp::AbortLoad(load) => self.abort_load(load, step),
             TableOp::Delete { interval, filter, probe } => self.delete(interval, filter, probe, step),
+            TableOp::FinishProbe(version) => self.finish_probe(version),
             TableOp::Rollback(version) => self.rollback(version, step),
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Tick(tick) => self.tick(tick, step),

@@ -183,6 +183,11 @@ impl Tail {
         &rest[..rest.partition_point(|it| it.offsets.start < offsets.end)]
     }
 
+    /// The time that the stretches which hold any of `offsets` have rows in.
+    pub fn spans_in(&self, offsets: &Offsets) -> Intervals {
+        self.stretches_in(offsets).iter().flat_map(|it| &it.files).flat_map(|file| file.spans.iter()).collect()
+    }
+
     /// Where events were left out as too old, in the stretches that hold any of `offsets`.
     pub fn cutoffs_in(&self, offsets: &Offsets) -> Vec<Cutoff> {
         joined_cutoffs(self.stretches_in(offsets))

@@ -15,7 +15,7 @@ use baton_types::{
 };
 use baton_wire::{CallError, Ingestion, PartitionReport};
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -85,7 +85,17 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
         return Ok(json!({"rows": count(&named, interval, filter).await?}).into());
     }
     let probe = named.service.broker.probe(named.table.id, interval, &filter).await;
-    named.change("a deletion", TableOp::Delete { interval, filter, probe }).await
+    commit_deletion(&named, TableOp::Delete { interval, filter, probe }, json!({})).await
+}
+
+/// The client need not wait for the rest of the probe, which only saves work.
+async fn commit_deletion(named: &Ruling, deletion: TableOp, reply: Value) -> Reply {
+    let reply = named.change_with_reply("a deletion", deletion, reply).await?;
+    if let Some(version) = reply["version"].as_u64() {
+        let (broker, table) = (named.service.broker.clone(), named.table.id);
+        tokio::spawn(async move { broker.finish_probe(table, Version(version)).await });
+    }
+    Ok(reply)
 }
 
 pub async fn rollback(

@@ -154,6 +154,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Delete { probe: Some(probe), .. } if !probe.spared.is_empty() => "ops: deletes that spare files",
             TableOp::Delete { probe: Some(_), .. } => "ops: deletes with a probe",
             TableOp::Delete { .. } => "ops: deletes",
+            TableOp::FinishProbe(_) => "ops: probes finished after their deletes",
             TableOp::Tick(_) => "ops: ticks",
             TableOp::Compact { shards: true, .. } => "ops: shardings",
             TableOp::Compact { .. } => "ops: compactions",

@@ -175,7 +175,9 @@ impl Cluster {
         if probe.is_some() && dice.chance(0.5) {
             sleep(ms(dice.spread(100, 15_000))).await;
         }
-        self.alter(TableOp::Delete { interval, filter, probe }).await
+        self.alter(TableOp::Delete { interval, filter, probe }).await?;
+        let version = self.table().masks.last()?.version;
+        self.on_broker(|broker| async move { broker.finish_probe(TABLE_ID, version).await }).await?.map(drop)
     }
 
     /// Where there are rows, or soon will be. Its ends are multiples of `step`.
