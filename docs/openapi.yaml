@@ -244,7 +244,15 @@ paths:
       summary: Deletes the rows in an interval, those that match a condition, or those that do both
       parameters: *dry_run
       requestBody:
-        content: {application/json: {schema: {type: object, properties: {interval: *string, where: *string}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                interval: *string
+                where: *string
+                forget: {type: array, items: *string, description: The columns that become null in matching rolled-up rows}
+                drop_summaries: {type: boolean, description: Rolled-up days may lose the summaries that cannot forget those}
       responses: *destroyed
   /v1/tables/{table}/rollback:
     parameters: [*table]
@@ -337,7 +345,8 @@ components:
         application/json:
           schema:
             type: object
-            properties: {version: *integer, rows: *integer, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string}
+            properties: {version: *integer, rows: *integer, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string,
+                         still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}}
     Error:
       description: api.md lists the codes and their statuses
       content:

@@ -25,11 +25,23 @@ coarse parents. This has not been measured.
 A summary with a filter may have no rows in a leaf, and files cannot hold an empty section. Since a job builds the whole list or fails,
 a missing section means "no rows" for such a summary. The catalog refuses a leaf that lacks one without a filter.
 
+**Erasing a person** (`catalog/src/forget.rs`) blanks columns in the cells, since their rows cannot be taken out of every summary.
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Raw rows in closed days | Deleted | Blanked too, so that the outcome would not depend on how far the roll-up has got. That would need blanking in tails, compactions, copies and parents, and would erase less. The price is that a roll-up whose raw rows were matched meanwhile must start again. |
+| Between the commit and the rewrite | The scan reads the key as `CASE WHEN condition THEN NULL`, and the job that rewrites the leaf is the same scan | Refusing queries of that column meanwhile. A steady stream of erasures would refuse them for good. |
+| A summary that cannot forget | Refused, unless the request allows dropping it | Dropping it unasked would let one routine request destroy the answers of 18 months. |
+| Two masks, of which one reads what the other blanks | The later one is refused until the rewrite, unless they commute | Substituting one condition into the other nests them as deep as there are deletions. |
+
+A sketch of distinct values also counts its non-null values, and that count cannot be corrected. It would have made `COUNT(user_id)` differ by plan, so
+such a summary stops answering it. The simulation does not forget, since its model would have to know which rows are in leaves. The audit does, with `--roll-ups`.
+
 **How it is checked.** Seeds from 1,000,000 on run the simulation with `keep.raw`. The model knows nothing of leaves: every answer must
 equal the one from all rows, and `rows_gone` is accepted only for time that was due, and for a query that the lasting summary could answer only in the hours that its window cuts.
 `cargo run --release -p baton-sim -- --first 1000200 --seeds 2000` passed, with 104,714 roll-ups, 668 reopenings of closed days, 40,090 refused queries, and
 117,524 leaves in answers, besides 29,690 under a mask. `scripts/plant-bugs raw-rows-go-before-their-summary leaf-dissolved` plants a job that builds only
-some of its list and a tidying that takes a leaf for a childless summary. The first nine seeds catch both. The audit does not use `keep.raw` yet.
+some of its list and a tidying that takes a leaf for a childless summary. The first nine seeds catch both.
 
 **What it saves, and where it does not.** One trial on real processes loaded a year of the adx workload, 20 million rows, with a summary of sums by advertiser
 and event type, and one with two sketches by country and device. `keep.raw` was then set to 30 days, with `--expiry-undo 1s`. Rolling up 18.3 million rows

@@ -22,7 +22,10 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
     let raw_from = time::format(Level::Day.grain().bucket(leaves_end - 1).to);
     let hours = Intervals::from(gone).widen(&finest.grain()).hull();
 
-    let way_out = if !kept.iter().any(|it| summary::answers(&it.definition, scan)) {
+    let way_out = if !kept
+        .iter()
+        .any(|it| summary::answers(&it.definition, scan) && !table.closing.miscounts(&it.definition, scan))
+    {
         let names: Vec<_> = kept.iter().map(|it| described(&it.definition)).collect();
         format!("ask only what one of these keeps: {}", names.join("; "))
     } else if !has_buckets_made_of(scan, finest, hours) {

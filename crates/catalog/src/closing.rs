@@ -30,6 +30,8 @@ pub struct Closing {
     waiting: Vec<ClosedSince>,
     /// A job that read the table before this version may have gone by a list that has since been withdrawn.
     pub(crate) reopened_at: Version,
+    /// Sorted. The columns that a deletion has ever made leaves forget.
+    pub(crate) forgotten: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ impl Default for Closing {
             due_before: Interval::ALL.from,
             waiting: Vec::new(),
             reopened_at: Version::default(),
+            forgotten: Vec::new(),
         }
     }
 }
@@ -98,15 +101,20 @@ impl Closing {
         self.reopened_at = version;
     }
 
-    /// Closes the days before `horizon` that are open, and lets no later day's rows go.
-    fn close_before(&mut self, horizon: Millis, summaries: Vec<KeptSummary>) {
-        let earlier = Intervals::from(Interval::new(Interval::ALL.from, horizon));
-        let days = self.closed.iter().fold(earlier, |open, closed| open.subtract(&closed.days));
+    /// Gives a list to days that have none.
+    pub(crate) fn add_days(&mut self, days: Intervals, summaries: Vec<KeptSummary>) {
         match self.closed.iter_mut().find(|closed| closed.summaries == summaries) {
             Some(alike) => alike.days = alike.days.union(&days),
             None if days.is_empty() => {}
             None => self.closed.push(ClosedDays { days, summaries }),
         }
+    }
+
+    /// Closes the days before `horizon` that are open, and lets no later day's rows go.
+    fn close_before(&mut self, horizon: Millis, summaries: Vec<KeptSummary>) {
+        let earlier = Intervals::from(Interval::new(Interval::ALL.from, horizon));
+        let days = self.closed.iter().fold(earlier, |open, closed| open.subtract(&closed.days));
+        self.add_days(days, summaries);
         self.closed_before = horizon;
         self.due_before = self.due_before.min(horizon);
         // Days that are reopened get a whole undo period when they next close.
@@ -156,8 +164,7 @@ impl Table {
             return next;
         }
         if horizon < next.closed_before || has_new_list {
-            let with_leaves: Intervals = self.leaves(Interval::ALL).map(|leaf| leaf.file.spans.hull()).collect();
-            next.reopen_all_but(&with_leaves.widen(&Level::Day.grain()), version);
+            next.reopen_all_but(&self.rolled_up_days(Interval::ALL), version);
         }
         next.close_before(horizon, self.summaries_to_keep());
         next
@@ -195,11 +202,12 @@ impl Table {
             if let Some((summary, input)) = obstacle(summaries, filter) {
                 return Err(Refusal::Invalid(format!(
                     "keep.raw has closed days before {open_from}, and their {summary} cannot take rows out by {input}; \
-                     start the interval there, delete whole days, or use only columns that all summaries are grouped by"
+                     name the columns to forget in them, start the interval there, delete whole days, or use only columns \
+                     that all summaries are grouped by"
                 )));
             }
         }
-        Ok(())
+        self.require_unaffected_by_forgetting(interval, filter, |_| false)
     }
 }
 

@@ -3,8 +3,8 @@
 //! Ops are stored, so new variants go at the end of their enum.
 
 use crate::{
-    Catalog, Checkpoint, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, Stop, Table, Tick,
-    UserOp,
+    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, Stop, Table,
+    Tick, UserOp,
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
@@ -205,6 +205,13 @@ pub enum TableOp {
     },
     /// Says that no event which was saved between the probe and the commit of the deletion at this version matches it.
     FinishProbe(Version),
+    /// As [`Self::Delete`], except that rolled-up rows go on counting, with nulls in the columns to `forget`.
+    Forget {
+        interval: Interval,
+        filter: Filter,
+        forget: Forget,
+        probe: Option<Probe>,
+    },
 }
 
 /// Why an op changed nothing.

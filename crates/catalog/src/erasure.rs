@@ -130,8 +130,10 @@ pub(crate) fn join_lists(hidden: Vec<Hidden>) -> Vec<Hidden> {
             continue;
         };
         // Masks come in the order of their commits, so a list with the same fence is most likely the last.
-        let mut alike =
-            lists.iter_mut().rev().filter(|list| (list.interval, list.below) == (next.interval, next.below));
+        let mut alike = lists
+            .iter_mut()
+            .rev()
+            .filter(|list| (list.interval, list.below, &list.blank) == (next.interval, next.below, &next.blank));
         let list = alike.find_map(|list| match &mut list.filter {
             Filter::In(listed, list) if listed == expr => Some(list),
             _ => None,

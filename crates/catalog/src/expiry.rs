@@ -256,6 +256,7 @@ impl Table {
                 cause: Cause::Expired,
                 reach: Reach::whole(interval),
                 corrections: None,
+                forgetting: None,
             });
         }
         // Hiding rows is not among the `changes`, since every query leaves out the expired time before it looks at a

@@ -1,7 +1,7 @@
 //! Changes to the timeline other than handoff: loads, replacements, deletion and compaction.
 
 use crate::{
-    Cause, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, Table, Tail,
+    Cause, Forgetting, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, Table, Tail,
     commit::{Step, require},
     mask::fence_of,
     receipt::LoadEnd,
@@ -139,6 +139,7 @@ impl Table {
                     cause,
                     reach: Reach::whole(interval),
                     corrections: None,
+                    forgetting: None,
                 });
             }
         }
@@ -161,11 +162,29 @@ impl Table {
         probe: Option<Probe>,
         step: &Step,
     ) -> Result<(), Refusal> {
+        let interval = self.check_deletion(interval, &filter, step)?;
+        self.require_applicable(interval, &filter)?;
+        self.add_deletion(interval, filter, probe, None, step);
+        Ok(())
+    }
+
+    /// What holds for every kind of deletion. Returns the part of the interval in which rows can be.
+    pub(crate) fn check_deletion(&self, interval: Interval, filter: &Filter, step: &Step) -> Result<Interval, Refusal> {
         self.require_own_version(step)?;
-        crate::sound::filter(&filter)?;
+        crate::sound::filter(filter)?;
         let interval = interval.intersect(Interval::ALL);
         require!(!interval.is_empty(), Invalid, "the interval is empty");
-        self.require_applicable(interval, &filter)?;
+        Ok(interval)
+    }
+
+    pub(crate) fn add_deletion(
+        &mut self,
+        interval: Interval,
+        filter: Filter,
+        probe: Option<Probe>,
+        forgetting: Option<Forgetting>,
+        step: &Step,
+    ) {
         let (version, at, fence) = (step.version, step.at, self.fence());
         let mut probe = probe.filter(|probe| probe.read_at < version && !filter.is_true());
         let corrections = probe.as_mut().and_then(|it| self.admit_corrections(it.read_at, it.corrections.take()?));
@@ -181,8 +200,8 @@ impl Table {
             cause: Cause::Deleted,
             reach,
             corrections,
+            forgetting,
         }));
-        Ok(())
     }
 
     fn restorable(&self, version: Version) -> Result<usize, Refusal> {

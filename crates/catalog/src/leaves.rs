@@ -43,7 +43,11 @@ impl Table {
     ) {
         let Some(FilePiece { file, intervals, hidden, .. }) = self.rows_of(leaf, wanted) else { return };
         let spans = &leaf.file.spans;
-        let answering: Vec<_> = self.kept_in(leaf).iter().filter(|it| answers(&it.definition)).collect();
+        let answering: Vec<_> = self
+            .kept_in(leaf)
+            .iter()
+            .filter(|it| answers(&it.definition) && !self.closing.miscounts(&it.definition, scan))
+            .collect();
         let has_no_rows = |it: &KeptSummary| !it.definition.filter.is_true() && !self.timeline.has_section(leaf, it.id);
         if answering.iter().any(|it| has_no_rows(it)) {
             return;
@@ -98,7 +102,7 @@ impl Table {
         require!(leaf.is_some() || stay_raw == had || !is_whole, Invalid, "rows would go without their summaries");
         let deletes_raw_rows = inputs.iter().any(|part| !part.is_rolled_up());
         if let Some(leaf) = &leaf {
-            self.require_sound_leaf(leaf, read_at)?;
+            self.require_sound_leaf(leaf, read_at, &inputs)?;
             let is_due = leaf.spans.hull().to <= self.closing.due_before;
             require!(is_due || !deletes_raw_rows, Stale, "the raw rows of these days are to be kept");
         }
@@ -120,7 +124,7 @@ impl Table {
     }
 
     /// The leaf must have exactly what its days keep, and be able to apply the masks that came after its job read.
-    fn require_sound_leaf(&self, leaf: &PartFile, read_at: Version) -> Result<(), Refusal> {
+    fn require_sound_leaf(&self, leaf: &PartFile, read_at: Version, inputs: &[Arc<Part>]) -> Result<(), Refusal> {
         let hull = leaf.spans.hull();
         let stretch = self.closing.stretch_at(hull.from).filter(|(days, _)| days.covers(hull));
         let (_, summaries) = stretch.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
@@ -137,9 +141,12 @@ impl Table {
         for mask in self.masks.iter().filter(|mask| mask.version > read_at && leaf.spans.overlaps(mask.interval)) {
             let days = leaf.spans.widen(&Level::Day.grain());
             let cuts_a_day = |edge| edge != midnight_before(edge) && days.contains(edge);
-            let is_applicable = !cuts_a_day(mask.interval.from)
-                && !cuts_a_day(mask.interval.to)
-                && obstacle(summaries, &mask.filter).is_none();
+            let can_apply = match mask.forgetting {
+                // It has deleted raw rows, which would count again in a leaf.
+                Some(_) => inputs.iter().all(|input| input.is_rolled_up() || mask.over(input).is_none()),
+                None => obstacle(summaries, &mask.filter).is_none(),
+            };
+            let is_applicable = can_apply && !cuts_a_day(mask.interval.from) && !cuts_a_day(mask.interval.to);
             require!(is_applicable, Stale, "rows have been deleted meanwhile that the leaf could not take out");
         }
         Ok(())

@@ -3,7 +3,7 @@
 //! A replacement, a dropped interval and an erasure are each one mask, added in one commit. A query applies all the
 //! masks of its version, so it cannot see a chunk half replaced (promise 2).
 
-use crate::{Corrections, Origin, Part, Reach};
+use crate::{Corrections, Forgetting, Origin, Part, Reach};
 use baton_types::{FileId, Hidden, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ pub struct Mask {
     pub cause: Cause,
     pub reach: Reach,
     pub corrections: Option<Corrections>,
+    pub forgetting: Option<Forgetting>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,11 +75,15 @@ impl Mask {
             }
             _ if !reach.times.meets(wanted) || !reach.times.meets(&part.file.spans) => None,
             Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets, &part.file.spans),
-            _ => (part.as_of < self.version).then(|| self.hidden(None)),
+            _ if part.as_of >= self.version => None,
+            _ => match self.forgetting.as_ref().filter(|_| part.is_rolled_up()) {
+                Some(it) => it.changes(part).then(|| Hidden { blank: it.columns.clone(), ..self.hidden(None) }),
+                None => Some(self.hidden(None)),
+            },
         }
     }
 
     fn hidden(&self, below: Option<Offset>) -> Hidden {
-        Hidden { interval: self.interval, below, filter: self.filter.clone() }
+        Hidden { interval: self.interval, below, filter: self.filter.clone(), blank: Vec::new() }
     }
 }

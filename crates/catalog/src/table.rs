@@ -203,6 +203,7 @@ impl Table {
             TableOp::AbortLoad(load) => self.abort_load(load, step),
             TableOp::Delete { interval, filter, probe } => self.delete(interval, filter, probe, step),
             TableOp::FinishProbe(version) => self.finish_probe(version),
+            TableOp::Forget { interval, filter, forget, probe } => self.forget(interval, filter, forget, probe, step),
             TableOp::Rollback(version) => self.rollback(version, step),
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Tick(tick) => self.tick(tick, step),

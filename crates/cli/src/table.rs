@@ -54,6 +54,12 @@ enum Command {
         /// As in SQL's WHERE
         #[arg(long = "where", group = "rows")]
         condition: Option<String>,
+        /// Rolled-up rows go on counting, and these columns become null in those that match
+        #[arg(long, value_name = "COLUMNS", value_delimiter = ',', requires = "condition")]
+        forget: Option<Vec<String>>,
+        /// Rolled-up days lose the summaries that hold values of those columns and cannot forget them
+        #[arg(long, requires = "forget")]
+        drop_summaries: bool,
     },
     /// Undoes the replacement that was committed at a version
     Rollback { table: String, version: u64 },
@@ -110,9 +116,12 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             let says = |count: &Value| format!("This drops {table} and its {}, for good.", rows(count));
             (format!("dropped {table}"), destroy(client, request, yes, says).await?)
         }
-        Command::Delete { table, interval, condition } => {
-            let request = post(&table, "delete", json!({"interval": interval, "where": condition}));
-            let says = |count: &Value| format!("This deletes {} from {table}, for good.", rows(count));
+        Command::Delete { table, interval, condition, forget, drop_summaries } => {
+            let what =
+                json!({"interval": interval, "where": condition, "forget": forget, "drop_summaries": drop_summaries});
+            let request = post(&table, "delete", what);
+            let says =
+                |it: &Value| format!("This deletes {} from {table}, for good.{}", rows(it), in_rolled_up_days(it));
             ("deleted".into(), destroy(client, request, yes, says).await?)
         }
         Command::Rollback { table, version } => {
@@ -203,6 +212,14 @@ async fn destroy(
         client.send(dry_run).await.map_err(|failure| anyhow::anyhow!("{failure}\nnothing was changed"))?;
     terminal::confirm(&says(&consequence), yes)?;
     Ok(client.change(request).await?)
+}
+
+/// What the dry run of a deletion with columns to forget says of the rows that it cannot delete.
+fn in_rolled_up_days(dry_run: &Value) -> String {
+    let Some(days) = dry_run["still_counted_in"].as_str() else { return String::new() };
+    let lost = items(&dry_run["dropped_summaries"])
+        .map(|it| format!("\nRolled-up days lose the {}, for good.", terminal::cell(it)));
+    format!("\nThe rolled-up rows in {days} go on counting, without the forgotten values.{}", lost.collect::<String>())
 }
 
 /// The table's file and its revision.

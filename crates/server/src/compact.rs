@@ -64,7 +64,12 @@ impl Server {
         for shard in filters {
             let mut inputs = inputs.clone();
             if !shard.is_true() {
-                let others = Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(shard)) };
+                let others = Hidden {
+                    blank: Vec::new(),
+                    interval: Interval::ALL,
+                    below: None,
+                    filter: Filter::Not(Box::new(shard)),
+                };
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
             let selection = self.step(run, selecting, move || Selection::of(&inputs)).await?.0.map_err(failed)?;

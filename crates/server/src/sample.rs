@@ -18,8 +18,12 @@ impl Server {
             let SummaryShape::Sample { layout, .. } = &sample.shape else {
                 return Err(failed(format!("the {sample} is not a sample")));
             };
-            let others =
-                Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(sample.filter.clone())) };
+            let others = Hidden {
+                blank: Vec::new(),
+                interval: Interval::ALL,
+                below: None,
+                filter: Filter::Not(Box::new(sample.filter.clone())),
+            };
             inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             // Finding the rows takes a copy of one input at a time, and a number for each row that is kept.
             let selecting = largest_bytes(&inputs) + run.limits.rows * size_of::<u32>() as u64;

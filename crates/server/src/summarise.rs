@@ -156,7 +156,7 @@ pub(crate) fn leaf_sections(
     let mut file = SummaryWriter::default();
     for level in Closing::LEVELS {
         let room = Room { allowance, worthwhile_bytes: u64::MAX };
-        let partial = match scan_copies(&summary::scan(definition, level), &inputs, room) {
+        let mut partial = match scan_copies(&summary::scan(definition, level), &inputs, room) {
             Ok(partial) => partial,
             Err(ScanError::TooLarge(_)) => {
                 return Err(allowance
@@ -168,6 +168,7 @@ pub(crate) fn leaf_sections(
         if partial.is_empty() {
             return Ok(None);
         }
+        summary::forget_distinct_values(&mut partial, definition, inputs.iter().flat_map(|input| &input.hidden))?;
         let mut section = SummaryWriter::default();
         if !summary::section(&mut section, definition, level, partial)? {
             return Err(cannot_keep(&"has a sum that does not fit 64 bits, or too many rows"));

@@ -459,7 +459,8 @@ async fn ranges_of_a_file_give_the_same_answers_as_a_copy_of_it() {
         Filter::Any(vec![from("48"), text_in(&["02"])]),
         Filter::Any(vec![text_in(&["02"]), Filter::Not(Box::new(from("10")))]),
     ];
-    let hidden = Hidden { interval: Interval::new(0, 195_000), below: None, filter: text_in(&["02", "48"]) };
+    let hidden =
+        Hidden { blank: Vec::new(), interval: Interval::new(0, 195_000), below: None, filter: text_in(&["02", "48"]) };
     for filter in filters.into_iter().chain([Filter::TRUE]) {
         for (interval, hidden) in [(Interval::ALL, vec![]), (Interval::new(8_191, 196_609), vec![hidden.clone()])] {
             let pieces = |file| vec![FilePiece { intervals: interval.into(), hidden: hidden.clone(), ..piece(file) }];

@@ -166,6 +166,9 @@ pub struct Hidden {
     /// Only rows whose `__offset` is below this.
     pub below: Option<Offset>,
     pub filter: Filter,
+    /// If there are any, the rows stay, and only their values in these columns are hidden: they read as null.
+    /// That is only for the summaries of a rolled-up leaf.
+    pub blank: Vec<String>,
 }
 
 /// An event that could not be read.

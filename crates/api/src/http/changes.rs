@@ -7,7 +7,7 @@ use super::{
 use crate::{ApiError, Code, Query};
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
-use baton_catalog::{Cause, Op, TableOp, Tail, check_stored_filter};
+use baton_catalog::{Cause, Forget, Op, TableOp, Tail, check_stored_filter};
 use baton_types::{
     Env, Interval, Intervals, Partition, SystemEnv, TableScan, Version,
     scan::{Filter, Scan},
@@ -35,6 +35,10 @@ pub struct Delete {
     interval: Option<String>,
     #[serde(rename = "where")]
     condition: Option<String>,
+    /// The columns that become null in rolled-up rows, which cannot be deleted.
+    forget: Option<Vec<String>>,
+    #[serde(default)]
+    drop_summaries: bool,
 }
 
 #[derive(Deserialize)]
@@ -49,9 +53,13 @@ pub struct OnePartition {
     partition: Partition,
 }
 
-pub(super) async fn count(Ruling { by, table }: &Ruling, interval: Interval, filter: Filter) -> Result<i64, ApiError> {
+pub(super) async fn count(
+    Ruling { by, table }: &Ruling,
+    time: impl Into<Intervals>,
+    filter: Filter,
+) -> Result<i64, ApiError> {
     let scan = Arc::new(Scan::count(filter));
-    let scan = &TableScan { table: table.spec.name.clone(), intervals: interval.into(), scan, stages: Vec::new() };
+    let scan = &TableScan { table: table.spec.name.clone(), intervals: time.into(), scan, stages: Vec::new() };
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
     let counted = by.service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
@@ -78,6 +86,10 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
         Some(text) => named.service.engine.untrusted_filter(text, &named.table.spec).await?,
         None => Filter::TRUE,
     };
+    if let Some(columns) = what.forget {
+        return forget(named, mode, interval, filter, Forget { columns, may_drop_summaries: what.drop_summaries })
+            .await;
+    }
     // The commit decides, but a dry run should say so too, and a refusal need not wait for a probe.
     named.table.require_applicable(interval, &filter).map_err(CallError::from)?;
     if mode.dry_run {
@@ -96,6 +108,22 @@ async fn commit_deletion(named: &Ruling, deletion: TableOp, reply: Value) -> Rep
         tokio::spawn(async move { broker.finish_probe(table, Version(version)).await });
     }
     Ok(reply)
+}
+
+/// A deletion that names columns to forget. Its reply says where rows go on counting.
+async fn forget(named: Ruling, mode: Mode, interval: Interval, filter: Filter, forget: Forget) -> Reply {
+    let dropped = named.table.judge_forgetting(interval, &filter, &forget).map_err(CallError::from)?;
+    let dropped: Vec<_> = dropped.iter().map(|summary| summary.definition.to_string()).collect();
+    let rolled_up = named.table.rolled_up_days(interval).intersect(&interval.into());
+    let still_counted_in = (!rolled_up.is_empty()).then(|| rolled_up.hull().to_string());
+    let mut reply = json!({"still_counted_in": still_counted_in, "dropped_summaries": dropped});
+    if mode.dry_run {
+        check_stored_filter(&filter).map_err(CallError::from)?;
+        reply["rows"] = count(&named, Intervals::from(interval).subtract(&rolled_up), filter).await?.into();
+        return Ok(reply.into());
+    }
+    let probe = named.service.broker.probe(named.table.id, interval, &filter).await;
+    commit_deletion(&named, TableOp::Forget { interval, filter, forget, probe }, reply).await
 }
 
 pub async fn rollback(

@@ -2,7 +2,7 @@
 
 use crate::support::{
     Mode, Site, eventually, ndjson, rfc3339,
-    rows::{DAY, NEW_YEAR},
+    rows::{DAY, NEW_YEAR, now},
 };
 use serde_json::{Value, json};
 
@@ -113,4 +113,99 @@ fn summaries_outlive_raw_rows() {
     let version = site.number("SELECT MAX(version) FROM sys.masks").to_string();
     site.succeed(&["table", "rollback", "t", &version, "--yes"]);
     assert_summaries_agree(&mut site);
+}
+
+/// Whether any file of the table, in deep storage or on a server, has these bytes.
+fn is_in_a_file(folder: &std::path::Path, text: &str) -> bool {
+    std::fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).any(|path| {
+        let has_text = |bytes: Vec<u8>| bytes.windows(text.len()).any(|it| it == text.as_bytes());
+        is_in_a_file(&path, text)
+            || path.extension().is_some_and(|it| it == "seg") && std::fs::read(&path).is_ok_and(has_text)
+    })
+}
+
+#[test]
+fn a_person_is_forgotten_in_rolled_up_days_and_deleted_from_the_others() {
+    const PEOPLE: [&str; 3] = ["Ada~Lovelace", "Grace~Hopper", "Emmy~Noether"];
+    let summaries = json!([
+        {"by": ["name", "label"], "aggregates": ["SUM(small)"]},
+        {"by": ["name", "small > 0"], "aggregates": ["COUNT(*)"]},
+        {"by": ["tenant"], "aggregates": ["SUM(small)", "APPROX_COUNT_DISTINCT(name)"]},
+        {"by": ["flag"], "aggregates": ["MAX(name)"]},
+    ]);
+    let settings = json!({"tuning": "off", "summaries": summaries, "keep": {"raw": "30d"}});
+    let mut site = Site::start(settings, &["--expiry-undo", "1s", "--garbage-grace", "3s"]);
+    let mut rows = site.dice.rows_within(3_000, START, START + 3 * DAY);
+    rows.extend(site.dice.rows_within(600, now() - 2 * DAY, now() - DAY));
+    for (row, name) in rows.iter_mut().zip(PEOPLE.iter().cycle()) {
+        row["name"] = json!(name);
+    }
+    site.load(&rows);
+    eventually("no old raw row is left", || site.ask("SELECT COUNT(*) FROM t WHERE id > 0", Mode::ALL[1]).0 == 400);
+    eventually("it has settled", || site.cluster.get("/v1/status").1["settled"] == true);
+    assert!(is_in_a_file(site.cluster.dir(), PEOPLE[0]));
+    // Without jobs the leaves stay as they are, and queries must blank the values themselves.
+    site.cluster.restart_with(&[("BATON_JOB_SLOTS", "0")]);
+
+    let delete = |site: &Site, what: Value| site.cluster.post("/v1/tables/t/delete", &what.to_string());
+    let [ada, grace] = [0, 1].map(|nth| format!("name = '{}'", PEOPLE[nth]));
+    for (what, why) in [
+        (json!({"where": ada}), "name the columns to forget"),
+        (
+            json!({"where": ada, "forget": ["name", "label"]}),
+            "summary by (flag) of the rolled-up days holds such values",
+        ),
+        (json!({"where": ada, "forget": ["small", "name"], "drop_summaries": true}), "can only be deleted whole"),
+        (json!({"where": ada, "forget": ["nome"]}), "is no column"),
+    ] {
+        let (status, reply) = delete(&site, what);
+        assert!(status == 400 && reply["message"].as_str().unwrap().contains(why), "{reply}");
+    }
+    let (old, second_day) = (format!("__time < {}", START + 3 * DAY), START + DAY);
+    let (status, reply) = delete(&site, json!({"where": ada, "forget": ["name", "label"], "drop_summaries": true}));
+    assert_eq!((status, &reply["dropped_summaries"]), (200, &json!(["summary by (flag)"])), "{reply}");
+    assert_eq!(reply["still_counted_in"], format!("{}/{}", rfc3339(START), rfc3339(START + 3 * DAY)));
+    site.reference.execute(&format!("UPDATE log SET name = NULL, label = NULL WHERE {ada} AND {old}"));
+    site.reference.execute(&format!("DELETE FROM log WHERE {ada}"));
+    let first_day = format!("{}/{}", rfc3339(START), rfc3339(second_day));
+    site.succeed(&[
+        "table",
+        "delete",
+        "t",
+        "--where",
+        &grace,
+        "--interval",
+        &first_day,
+        "--forget",
+        "name,label",
+        "--yes",
+    ]);
+    site.reference
+        .execute(&format!("UPDATE log SET name = NULL, label = NULL WHERE {grace} AND __time < {second_day}"));
+    // Whether it matches would depend on whether the leaves have been rewritten.
+    assert_eq!(delete(&site, json!({"where": "label = 'a'", "forget": ["label"]})).0, 409);
+
+    let assert_forgotten = |site: &mut Site| {
+        for sql in [
+            "SELECT name, label, COUNT(*), SUM(small) FROM t GROUP BY 1, 2 ORDER BY 1 NULLS FIRST, 2 NULLS FIRST",
+            "SELECT name, COUNT(*) FROM t WHERE small > 0 GROUP BY 1 ORDER BY 2 DESC, 1 NULLS FIRST LIMIT 9",
+            "SELECT COUNT(*), COUNT(name), COUNT(DISTINCT name), MIN(name) FROM t",
+            &format!("SELECT COUNT(*) FROM t WHERE {ada} OR {grace}"),
+            "SELECT tenant, COUNT(*), SUM(small) FROM t GROUP BY 1 ORDER BY 1 NULLS FIRST",
+        ] {
+            [true, false].into_iter().for_each(|cache| _ = site.compare(sql, Mode { cache, summaries: true }).unwrap());
+        }
+        assert_gone(site, "SELECT flag, MAX(name) FROM t GROUP BY 1", Mode::ALL[0], "ask only what");
+        assert_gone(site, "SELECT tenant, COUNT(name) FROM t GROUP BY 1", Mode::ALL[0], "ask only what");
+    };
+    assert_forgotten(&mut site);
+    site.cluster.restart_with(&[]);
+    eventually("the leaves are rewritten", || site.number("SELECT COUNT(*) FROM sys.masks") == 0);
+    assert_forgotten(&mut site);
+    let reach = |day| {
+        let window = format!("__time >= @{day}@ AND __time < @{}@", day + DAY);
+        site.number(&format!("SELECT APPROX_COUNT_DISTINCT(name) FROM t WHERE tenant = 'acme' AND {window}"))
+    };
+    assert_eq!([START, second_day].map(reach), [1, 2]);
+    eventually("no file has the name", || !is_in_a_file(site.cluster.dir(), PEOPLE[0]));
 }

@@ -88,7 +88,7 @@ pub(super) fn copy_as_compaction(table: &Table, host: &Part, copy: &Summary) -> 
     let mut input = table.rows_of(host, &table.kept().into());
     if let Some(input) = input.as_mut().filter(|_| !copy.filter.is_true()) {
         let filter = Filter::Not(Box::new(copy.filter.clone()));
-        input.hidden.push(Hidden { interval: Interval::ALL, below: None, filter });
+        input.hidden.push(Hidden { blank: Vec::new(), interval: Interval::ALL, below: None, filter });
     }
     (spec, input.into_iter().collect())
 }

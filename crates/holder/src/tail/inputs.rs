@@ -81,7 +81,7 @@ impl Chosen {
                 Filter::Range(Expr::Column(Column { name: LABEL.into(), kind: ColumnType::Long }), first, last)
             };
             let chosen = Filter::Any(self.labels.chunk_by(|a, b| a + 1 == *b).map(within).collect());
-            Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(chosen)) }
+            Hidden { blank: Vec::new(), interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(chosen)) }
         })
     }
 }

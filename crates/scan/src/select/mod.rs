@@ -167,7 +167,11 @@ impl<'a> Selector<'a> {
         let time = time_column(section)?;
         let times = Test::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))));
         let offsets = input.offsets.iter().map(|offsets| offset_within(section, offsets.clone()));
-        let shown = input.hidden.iter().map(|hidden| is_hidden(hidden, section).map(Test::not));
+        let shown = input
+            .hidden
+            .iter()
+            .filter(|hidden| hidden.blank.is_empty())
+            .map(|hidden| is_hidden(hidden, section).map(Test::not));
         // The filter comes last, so that it cannot fail on a row that is not part of the input.
         let test = Test::all(
             [times]

@@ -7,7 +7,10 @@
 //! A computed key is the column `KEY(n)`. An aggregate of an expression, or one with a filter, is stored as if it were
 //! of a column `VALUE(n)` that is null where the filter does not hold. A scan is rewritten to name those columns.
 
+mod forget;
 mod rewrite;
+
+pub use forget::forget_distinct_values;
 
 use crate::{
     Input, Partial, ScanError,
@@ -103,7 +106,11 @@ pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
             known.push((id, rewritten.map(Arc::new)));
             known.len() - 1
         });
-        input.rewritten = known[position].1.clone();
+        let rewritten = known[position].1.clone();
+        // A scan that the summary does not answer stays without a rewriting, which is how that is noticed.
+        let answered = rewritten.as_deref().or(is_plain(summary).then_some(scan));
+        input.rewritten =
+            answered.and_then(|it| forget::blank_keys(it, summary, &input.hidden)).map(Arc::new).or(rewritten);
     }
 }
 

@@ -119,6 +119,7 @@ impl Draw {
         }
         input.offsets = (self.below(4) == 0).then(|| Offset(offset(self).0 / 2)..offset(self));
         input.hidden = self.several(2, |draw| Hidden {
+            blank: Vec::new(),
             interval: draw.interval(),
             below: (draw.below(2) == 0).then(|| offset(draw)),
             filter: if draw.below(3) == 0 { Filter::TRUE } else { draw.filter(0) },

@@ -1,0 +1,211 @@
+//! Erases a person from rolled-up days, whose summaries cannot take that person's rows out.
+//!
+//! Such a deletion names columns to *forget*. Raw rows are deleted as ever. Rolled-up rows go on counting, and those
+//! columns become null in the cells that match. Queries read them so from the commit on, and a job then rewrites the leaves.
+
+use crate::{
+    ClosedDays, Closing, KeptSummary, Mask, Part, Probe, Refusal, Table,
+    commit::{Step, require},
+};
+use baton_types::{
+    Interval, Intervals, Level, Summary, SummaryId, TIME,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// What a deletion is to do in rolled-up days.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forget {
+    pub columns: Vec<String>,
+    /// Whether those days may lose the summaries that hold values of `columns` and cannot forget them.
+    pub may_drop_summaries: bool,
+}
+
+/// What a mask does to rolled-up leaves, instead of hiding their cells.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Forgetting {
+    pub columns: Vec<String>,
+    /// Those that hold values of `columns`. A leaf with none of them is not rewritten.
+    holders: Vec<SummaryId>,
+}
+
+impl Forgetting {
+    pub(crate) fn changes(&self, leaf: &Part) -> bool {
+        leaf.sections().iter().any(|section| self.holders.contains(&section.summary))
+    }
+}
+
+/// The column whose values a condition lists, if it does nothing else.
+fn listed_column(filter: &Filter) -> Option<&str> {
+    match filter.conjuncts()[..] {
+        [Filter::In(Expr::Column(column), _)] => Some(&column.name),
+        _ => None,
+    }
+}
+
+fn is_among(input: &Expr, columns: &[String]) -> bool {
+    input.as_column().is_some_and(|column| columns.contains(&column.name))
+}
+
+fn reads_any(filter: &Filter, columns: &[String]) -> bool {
+    let mut reads = false;
+    filter.for_each_input(&mut |input| reads |= is_among(input, columns));
+    reads
+}
+
+fn holds_any(summary: &Summary, columns: &[String]) -> bool {
+    let mut holds = false;
+    summary.for_each_input(&mut |input| holds |= is_among(input, columns));
+    holds
+}
+
+/// Whether a summary can be made what it would be if `columns` were null in the rows that match `filter`. They may be
+/// its keys, if the keys tell which cells match. They may have sketches of distinct values, if the filter lists the values.
+fn can_forget(summary: &Summary, filter: &Filter, columns: &[String]) -> bool {
+    let depends_on_them = |value: &Expr| {
+        let mut depends = false;
+        value.for_each_input(&mut |input| depends |= is_among(input, columns));
+        depends
+    };
+    let mut can_match_cells = true;
+    filter
+        .for_each_input(&mut |input| can_match_cells &= input.as_column().is_some() && summary.keys().contains(input));
+    let key_can = |key: &Expr| !depends_on_them(key) || key.as_column().is_some() && can_match_cells;
+    let aggregate_can = |Aggregate { function, filter: own_filter }: &Aggregate| {
+        let is_listed = |value: &Expr| value.as_column().is_some_and(|it| Some(&*it.name) == listed_column(filter));
+        let is_sketch_of_listed = matches!(function, Function::ApproxDistinct(value) if is_listed(value));
+        !reads_any(own_filter, columns) && (is_sketch_of_listed || !function.argument().is_some_and(depends_on_them))
+    };
+    !reads_any(&summary.filter, columns)
+        && summary.keys().iter().all(key_can)
+        && summary.aggregates().iter().all(aggregate_can)
+}
+
+impl Closing {
+    /// Whether a summary that would answer the scan has forgotten too little for it. A sketch of distinct values also counts
+    /// its values, and cannot tell how many of them were forgotten.
+    pub fn miscounts(&self, summary: &Summary, scan: &Scan) -> bool {
+        let Output::Groups { aggregates, .. } = &scan.output else { return false };
+        let has_sketch = |of: &Expr| summary.aggregates().iter().any(|it| it.function.argument() == Some(of));
+        aggregates.iter().any(|it| match &it.function {
+            Function::Count(value) => is_among(value, &self.forgotten) && has_sketch(value),
+            _ => false,
+        })
+    }
+
+    /// Takes summaries off the lists of some days, in which whole leaves lie.
+    fn drop_summaries(&mut self, days: &Intervals, is_dropped: impl Fn(&KeptSummary) -> bool) {
+        for ClosedDays { days: all, summaries } in std::mem::take(&mut self.closed) {
+            let shortened = summaries.iter().filter(|it| !is_dropped(it)).cloned().collect();
+            self.add_days(all.intersect(days), shortened);
+            self.add_days(all.subtract(days), summaries);
+        }
+    }
+}
+
+impl Table {
+    /// The days in `window` that have a rolled-up leaf, or lie between two days of one leaf.
+    pub fn rolled_up_days(&self, window: Interval) -> Intervals {
+        let hulls: Intervals = self.leaves(window).map(|leaf| leaf.file.spans.hull()).collect();
+        hulls.widen(&Level::Day.grain())
+    }
+
+    /// The lists of summaries that the leaves in `interval` have.
+    fn lists_in(&self, interval: Interval) -> impl Iterator<Item = &ClosedDays> {
+        let days = self.rolled_up_days(interval);
+        self.closing.closed.iter().filter(move |closed| closed.days.meets(&days))
+    }
+
+    /// Refuses unless the deletion can be made, and gives the summaries that rolled-up days would lose by it.
+    pub fn judge_forgetting(
+        &self,
+        interval: Interval,
+        filter: &Filter,
+        forget: &Forget,
+    ) -> Result<Vec<KeptSummary>, Refusal> {
+        let Forget { columns, may_drop_summaries } = forget;
+        require!(!filter.is_true() && !columns.is_empty(), Invalid, "say whose values to forget, and in which columns");
+        for name in columns {
+            require!(
+                name != TIME && self.spec.column(name).is_some(),
+                Invalid,
+                "{name:?} is no column that can be forgotten"
+            );
+        }
+        self.require_applicable(interval, &Filter::TRUE)?;
+        let is_like_pending = |mask: &Mask| {
+            let has_same_columns = mask.forgetting.as_ref().is_some_and(|it| it.columns == *columns);
+            has_same_columns && listed_column(filter).is_some_and(|listed| Some(listed) == listed_column(&mask.filter))
+        };
+        self.require_unaffected_by_forgetting(interval, filter, is_like_pending)?;
+
+        let mut dropped = Vec::<KeptSummary>::new();
+        for ClosedDays { summaries, .. } in self.lists_in(interval) {
+            let (kept, lost): (Vec<_>, Vec<_>) =
+                summaries.iter().partition(|it| can_forget(&it.definition, filter, columns));
+            let Some(KeptSummary { definition, .. }) = lost.first() else { continue };
+            let why = format!("the {definition} of the rolled-up days holds such values, and cannot forget them");
+            require!(
+                kept.iter().any(|it| it.definition.filter.is_true()),
+                Invalid,
+                "{why}; nothing else counts all the rows of those days, so they can only be deleted whole"
+            );
+            require!(*may_drop_summaries, Invalid, "{why}; allow drop_summaries, and those days lose it for good");
+            dropped.extend(lost.into_iter().filter(|it| !dropped.contains(it)).cloned().collect::<Vec<_>>());
+        }
+        Ok(dropped)
+    }
+
+    /// Masks test the values that a leaf has stored. So a condition must not read a column that is still to be blanked
+    /// there, or what it matches would change with the rewrite. `commutes` excuses the masks with which that cannot happen.
+    pub(crate) fn require_unaffected_by_forgetting(
+        &self,
+        interval: Interval,
+        filter: &Filter,
+        commutes: impl Fn(&Mask) -> bool,
+    ) -> Result<(), Refusal> {
+        let is_in_the_way = |mask: &Mask| {
+            mask.forgetting.as_ref().is_some_and(|it| reads_any(filter, &it.columns))
+                && !commutes(mask)
+                && self.leaves(interval.intersect(mask.interval)).any(|leaf| mask.over(leaf).is_some())
+        };
+        require!(
+            !self.masks.iter().any(|mask| is_in_the_way(mask)),
+            Stale,
+            "a column of this condition is being forgotten in rolled-up days; try again once they have been rewritten"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn forget(
+        &mut self,
+        interval: Interval,
+        filter: Filter,
+        forget: Forget,
+        probe: Option<Probe>,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        let interval = self.check_deletion(interval, &filter, step)?;
+        let dropped = self.judge_forgetting(interval, &filter, &forget)?;
+        let Forget { columns, .. } = forget;
+        // Also of days without a leaf yet: a job may be making one.
+        let holders =
+            self.closing.summaries().filter(|it| holds_any(&it.definition, &columns)).map(|it| it.id).collect();
+        if self.leaves(interval).next().is_some() {
+            let listed = self.lists_in(interval).flat_map(|closed| closed.days.iter()).collect();
+            let days = self.rolled_up_days(Interval::ALL).intersect(&listed);
+            let closing = Arc::make_mut(&mut self.closing);
+            closing.forgotten.extend(columns.iter().cloned());
+            closing.forgotten.sort_unstable();
+            closing.forgotten.dedup();
+            if !dropped.is_empty() {
+                closing.drop_summaries(&days, |it| dropped.contains(it));
+                closing.reopened_at = step.version;
+                self.changes.rewritten(step.version, days);
+            }
+        }
+        self.add_deletion(interval, filter, probe, Some(Forgetting { columns, holders }), step);
+        Ok(())
+    }
+}

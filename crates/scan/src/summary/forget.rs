@@ -1,0 +1,99 @@
+//! Reads a summary without the values that a deletion has forgotten: see [`Hidden::blank`].
+
+use crate::{
+    Partial,
+    partial::Body,
+    sketch::{hash_text, hash_word, sparse_entry},
+    vector::to_word,
+};
+use baton_types::{
+    Hidden, Interval, Level, QueryError, Summary, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+};
+use std::ops::Bound;
+
+/// The scan, which names the summary's own columns, with forgotten keys read as null. `None` if nothing is forgotten.
+pub(super) fn blank_keys(scan: &Scan, summary: &Summary, hidden: &[Hidden]) -> Option<Scan> {
+    let Output::Groups { keys, aggregates } = &scan.output else { return None };
+    if hidden.iter().all(|it| it.blank.is_empty()) {
+        return None;
+    }
+    let blanker = Blanker { summary, hidden };
+    let aggregate = |Aggregate { function, filter }: &Aggregate| {
+        let mut function = function.clone();
+        if let Some(argument) = function.argument_mut() {
+            *argument = blanker.expr(argument)?;
+        }
+        Some(Aggregate { function, filter: blanker.filter(filter)? })
+    };
+    let keys = keys.iter().map(|key| blanker.expr(key)).collect::<Option<_>>()?;
+    let output = Output::Groups { keys, aggregates: aggregates.iter().map(aggregate).collect::<Option<_>>()? };
+    Some(Scan { filter: blanker.filter(&scan.filter)?, output, top: scan.top.clone(), sieve: scan.sieve.clone() })
+}
+
+/// Its methods never give `None`. They return an option because `map_children` asks for one.
+#[derive(Clone, Copy)]
+struct Blanker<'a> {
+    summary: &'a Summary,
+    hidden: &'a [Hidden],
+}
+
+impl Blanker<'_> {
+    fn filter(self, filter: &Filter) -> Option<Filter> {
+        filter.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it))
+    }
+
+    fn expr(self, value: &Expr) -> Option<Expr> {
+        let Some(key) = value.as_column().filter(|_| self.summary.keys().contains(value)) else {
+            return value.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it));
+        };
+        let cells: Vec<_> = self.hidden.iter().filter(|it| it.blank.contains(&key.name)).map(matching_cells).collect();
+        if cells.is_empty() {
+            return Some(value.clone());
+        }
+        Some(Expr::Case(vec![(Filter::Any(cells), Expr::Literal(Value::Null, key.kind))], Box::new(value.clone())))
+    }
+}
+
+fn matching_cells(Hidden { interval: Interval { from, to }, filter, .. }: &Hidden) -> Filter {
+    // The interval covers whole cells, so their minutes tell which.
+    let time = Expr::TimeFloor(Level::Minute.grain());
+    let within = Filter::Range(time, Bound::Included(Value::Long(*from)), Bound::Excluded(Value::Long(*to)));
+    Filter::All(vec![within, filter.clone()])
+}
+
+/// Takes forgotten values out of the sketches of distinct values in a partial of [`super::scan`]. A small sketch keeps
+/// enough of each value's hash to recognise it. A large one has only registers, which hold no value, and stays as it is.
+pub fn forget_distinct_values<'a>(
+    partial: &mut Partial,
+    summary: &Summary,
+    hidden: impl IntoIterator<Item = &'a Hidden>,
+) -> Result<(), QueryError> {
+    let Body::Groups(groups) = &mut partial.0 else { panic!("not the partial of a summary's scan") };
+    for Hidden { interval, filter, blank, .. } in hidden {
+        for (position, aggregate) in summary.aggregates().iter().enumerate() {
+            let Function::ApproxDistinct(Expr::Column(column)) = &aggregate.function else { continue };
+            let Some(values) = filter.values_of(&column.name).filter(|_| blank.contains(&column.name)) else {
+                continue;
+            };
+            let mut entries: Vec<_> = values.iter().filter_map(hash).map(sparse_entry).collect();
+            entries.sort_unstable();
+            // The scan's last key is the time bucket.
+            let times = groups.column(summary.aggregates(), summary.keys().len(), 0..groups.keys.len() as u32)?.words;
+            let within = (0..).zip(times).filter(|(_, time)| interval.contains(*time)).map(|(group, _)| group);
+            groups.states[position].remove_sparse_entries(within, &entries);
+        }
+    }
+    Ok(())
+}
+
+/// As a sketch of distinct values hashes it.
+fn hash(value: &Value) -> Option<u64> {
+    Some(match value {
+        Value::Null => return None,
+        Value::Boolean(value) => hash_word((*value).into()),
+        Value::Long(value) => hash_word(*value),
+        Value::Double(value) => hash_word(to_word(*value)),
+        Value::String(text) => hash_text(text.as_bytes()),
+    })
+}
