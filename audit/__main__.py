@@ -188,7 +188,7 @@ def needed_evidence(options):
     needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
     needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
-    needed += ["right answers from a table that is rolled up", "refusals as rows_gone"] * bool(options.roll_ups)
+    needed += ["right answers from a table that is rolled up", "refusals as rows_gone", "right answers about a forgotten value"] * bool(options.roll_ups)
     needed += ["erasures that rewrote one file"] * bool(options.erasures)
     needed += ["right answers by async", "right answers by export"] * options.long_queries
     needed += COLD_EVIDENCE * bool(options.keep_local) + ["erasures from all time"] * bool(options.erasure_gap)

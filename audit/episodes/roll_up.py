@@ -19,6 +19,7 @@ from .side_table import Breach, SideTable, definite, require
 SETTINGS = ["--expiry-undo=5s"]
 RAW_DAYS, ALL_DAYS = 2, 8
 STORM_SECONDS = 40
+FORGETTING_STORM_SECONDS = 12
 ASKERS = 4
 SUMMARIES = [dict(by=keys, aggregates=["COUNT(*)", "SUM(v)"]) for keys in (["batch"], ["batch", "n"])]
 
@@ -31,6 +32,7 @@ class History:
         self.today = now_ms() // DAY * DAY
         self.rows, self.present, self.deleted = [], set(), set()
         self.counts, self.is_calm = collections.Counter(), False
+        self.forgotten = {}  # For a value of `n`, whether the request to forget it has been answered.
 
     def new_batch(self):
         rng, first = self.rng, self.today - self.rng.randrange(2, ALL_DAYS + 1) * DAY
@@ -64,6 +66,16 @@ class History:
         status, reply = definite(self.table.cluster, f"{self.table.path}/delete", dict(where="n = 3"))
         require(status >= 400, "rolled-up", f"a deletion by a column that one summary lacks got {reply}")
 
+    def forget(self, value):
+        """Only leaves may be left in the old days, since raw rows would be deleted. The rows go on counting, with `n` as null."""
+        start, end = self.today - ALL_DAYS * DAY, self.today - RAW_DAYS * DAY
+        interval = "/".join(time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(edge // 1000)) for edge in (start, end))
+        self.forgotten[value] = False
+        status, reply = definite(self.table.cluster, f"{self.table.path}/delete", dict(where=f"n = {value}", interval=interval, forget=["n"]))
+        require(status == 200, "rolled-up", f"forgetting a key of one summary got {reply}")
+        self.rows = [[(t, None if n == value and start <= t < end else n, v) for t, n, v in rows] for rows in self.rows]
+        self.forgotten[value] = True
+
     def ask(self, rng):
         unit = rng.choice([DAY, HOUR, HOUR, 1])
         window = sorted((self.today + DAY - rng.randrange((ALL_DAYS + 2) * DAY)) // unit * unit for _ in range(2))
@@ -73,8 +85,13 @@ class History:
         body = dict(query=questions.sql(self.table.name, q), cache=rng.random() < .5, summaries=rng.random() < .85,
                     allow_partial=rng.random() < .4, timeout_ms=20_000)
         present, deleted, is_calm = set(self.present), set(self.deleted), self.is_calm
+        was_forgotten = self.forgotten.get(only)
         status, reply = web.call(rng.choice(self.table.cluster.brokers), "/v1/sql", body)
+        all_rows = self.rows
+        if only in self.forgotten and not was_forgotten:
+            return  # The answer may be from before or after its value was forgotten.
         present &= self.present
+        is_calm &= self.is_calm
         said = f"{body} got {json.dumps(reply)[:1500]}"
 
         answerable = window[0] >= now_ms() - RAW_DAYS * DAY or body["summaries"] and unit >= HOUR and not needs_rows
@@ -89,11 +106,12 @@ class History:
             require(reply["complete"] or not (answerable and is_calm), "rolled-up", said)
             got = {number: (count, total) for number, count, total in reply["rows"]}
             for number in present | set(got):
-                values = [v for t, n, v in self.rows[number] if window[0] <= t < window[1] and only in (None, n)
+                values = [v for t, n, v in all_rows[number] if window[0] <= t < window[1] and (only is None or only == n)
                           and (v >= 2**29 or not needs_rows) and not any(start <= t < end for start, end in missing)]
                 right = (len(values), sum(values)) if values and number not in deleted else None
                 require(got.get(number) == right, "rolled-up", f"batch {number} has {got.get(number)}, not {right}: {said}")
             self.counts["right answers from a table that is rolled up"] += 1
+            self.counts["right answers about a forgotten value"] += bool(was_forgotten)
 
     def keep_asking(self, seed, stop):
         rng = random.Random(seed)
@@ -128,6 +146,15 @@ def roll_up(nemesis, keep):
             wait("closed days have only leaves", history.only_leaves_are_left)
             history.is_calm = True
             time.sleep(5)  # The askers go on, over leaves alone.
+            history.is_calm = False
+            storm = nemesis.spawn(nemesis.storm, FORGETTING_STORM_SECONDS, nemesis.deal(nemesis.menu), nemesis.lengths)
+            for value in history.rng.sample(range(20), 8):
+                history.forget(value)
+                time.sleep(history.rng.uniform(0, 2))
+            storm.join()
+            nemesis.recover()
+            wait("the leaves have been rewritten", lambda: not table.status()["masks"])
+            time.sleep(3)
         finally:
             stop.set()
             for thread in [storm, *askers]:
