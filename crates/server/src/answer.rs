@@ -131,11 +131,12 @@ impl Server {
         Ok(left)
     }
 
-    /// Whether bits of these columns have flipped on this server's disk without a trace.
+    /// Whether bits of these columns have flipped on this server's disk without a trace. For a deletion's probe that is
+    /// a column of the whole table, so it yields to queries.
     async fn has_rotted(&self, source: &Source, columns: Vec<String>) -> bool {
         let Some(mapped) = source.on_disk() else { return false };
         let segment = mapped.segment.clone();
-        self.env.compute(move || segment.verify_columns_afresh(&columns).is_err()).await
+        self.env.background(move || segment.verify_columns_afresh(&columns).is_err()).await
     }
 
     /// Opens pieces from the front of `rest`, at least one, until their files have about `most_bytes` of metadata.
