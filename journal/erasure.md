@@ -66,8 +66,28 @@ busier in the run of the old version, and the yardstick checked no answers, sinc
 Afterwards no file was masked, but all 1,000 masks were still in the catalog, since so thin a stream had not been handed off yet. The script waits for the
 masks to go, so it was stopped, and this run has no figure for bytes.
 
+## Subtracting the erased rows
+
+In a billion rows of `baton bench` a user has 20, all over the year. A thousand users then spoil every day's bucket many times over, and renewing the summaries
+takes minutes. So a mask now carries its rows, and the broker subtracts them (`catalog/src/corrections.rs`, `broker/src/corrections.rs`). These were weighed on paper:
+
+| Way | Why not |
+|---|---|
+| Spoil a bucket only for the tenants of the erased rows | The whole exchange's dashboards and the largest tenants, which cost most, would be hit by every deletion. |
+| Correct only the brokers' cached partials | Every first opening, and every partial that has fallen behind the tail, would still read the year from raw rows. |
+| Correct the summaries before the commit | Each request would rewrite all summaries, since a user is in every month. |
+| Keep the erased rows in a file, not in the mask | Every other broker would have to fetch it from deep storage between the commit and its next query. |
+
+The price of the chosen way is that some columns of the erased rows live on in the catalog's history, as the condition always did. That had no bound in time on an
+idle cluster, so a snapshot is now stored at least every hour.
+
+**The first run under a stream was still far outside the limits**, and not because of summaries. With 50 million rows, 5,000 events a second, 200 queries a second and
+up to 15 deletions a second, the ingester went from 0.09 to 3.7 cores and a quarter of the last queries were refused. Every mask was tested on all of the tail, each with a fence
+of its own, so the tests could not be joined. Now a mask skips a tail whose time it does not reach, and after its commit the broker searches the events that arrived during
+its probe and commits that none matched. The same run then took 0.6 cores on the ingester, refused nothing, and wrote each raw file once instead of twice.
+
 ## Left open
 
-- A mask stays until the tail below its fence has been handed off, even if the probe found no match there.
-- Sums and counts could be corrected by subtracting the erased rows, which would keep a spoiled bucket in use. Extremes and sketches cannot.
+- A deletion still drops every cached partial whose window holds a match, or an event that arrived during its probe.
+- A probe of cold files fetches the condition's columns whole.
 - A probe that takes over 20 s falls back on the old behaviour. A probe that runs as a long query would suit very large and cold tables.

@@ -22,7 +22,7 @@ fn id(nonce: u64) -> FileId {
 
 fn file(nonce: u64, content: Content) -> PartFile {
     PartFile {
-        file: FileRef { id: id(nonce), bytes: 1, checksum: 0 },
+        file: FileRef { id: id(nonce), bytes: 1, checksum: 0, packed: None },
         decoded_bytes: 1,
         spans: OLD_DAY.into(),
         ranges: Default::default(),
