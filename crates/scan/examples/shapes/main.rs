@@ -11,7 +11,8 @@ use baton_scan::{Input, Limits, Partial, Pool, run_here, summary};
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
     Grain, Interval, Intervals, Level, Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Standing, Top},
+    sample::{Method, Sampling, Weight},
+    scan::{Aggregate, Expr, Filter, Function, Operator, Order, Output, Scan, Standing, Top},
     time::{DAY, HOUR, SECOND},
 };
 use std::{
@@ -39,6 +40,25 @@ fn slower_than(millis: i64) -> Filter {
     Filter::Range(column("latency"), Bound::Excluded(Value::Long(millis)), Bound::Unbounded)
 }
 
+/// A sample of the rows, with or without a weight on `cost`.
+fn sampling(level: u8, is_weighted: bool) -> Sampling {
+    let weight = Weight { column: data::table().column("cost").unwrap().clone(), scale_log2: 9 };
+    Sampling { method: Method::Rows { weights: is_weighted.then_some(weight).into_iter().collect() }, level }
+}
+
+/// The sums that estimate a count and the total of `cost`, and the variances of both.
+fn moments(sampling: &Sampling) -> Vec<Aggregate> {
+    let product = |left, right| Expr::Arithmetic(Box::new(left), Operator::Multiply, Box::new(right));
+    let (inverse, cost) = (sampling.inverse_probability(), Expr::ToDouble(Box::new(column("cost"))));
+    let totals = [inverse.clone(), product(cost, inverse)];
+    let squares = totals.clone().map(|total| product(total.clone(), total));
+    totals
+        .into_iter()
+        .chain(squares)
+        .map(|it| Aggregate { function: Function::Sum(it), filter: Filter::TRUE })
+        .collect()
+}
+
 fn shape(name: &str, filter: Filter) -> Arc<Scan> {
     let of =
         |function: fn(Expr) -> Function, name| Aggregate { function: function(column(name)), filter: Filter::TRUE };
@@ -50,6 +70,7 @@ fn shape(name: &str, filter: Filter) -> Arc<Scan> {
             let kinds = (0..3).map(|kind| rows_if(is("event_type", &[kind])));
             (vec![], kinds.chain([cost, of(Function::Max, "bid")]).collect(), None)
         }
+        "estimate" => (vec![column("country")], moments(&sampling(6, true)), None),
         "reach" => (vec![], vec![of(Function::ApproxDistinct, "user_id")], None),
         "hours" => (vec![Expr::TimeFloor(Grain::every(HOUR))], vec![rows, cost], None),
         "days,event_type" => {
@@ -175,6 +196,11 @@ fn main() {
         ("country-20", is("country", &[20])),
         ("country-2+os", Filter::All(vec![is("country", &[2]), is("os", &[1, 3])])),
         ("ad_size-1", is("ad_size", &[1])),
+        ("sample-3", sampling(3, false).filter()),
+        ("sample-9", sampling(9, false).filter()),
+        ("weighted-3", sampling(3, true).filter()),
+        ("weighted-9", sampling(9, true).filter()),
+        ("weighted-15", sampling(15, true).filter()),
     ];
     let shapes = [
         "totals",
@@ -188,6 +214,7 @@ fn main() {
         "days,event_type",
         "os",
         "newest",
+        "estimate",
     ];
     println!(
         "{:42}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}{:>10}",

@@ -4,7 +4,7 @@
 use crate::{error::Result, partial::totals::exact_sum, vector::Vector};
 use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, vectorized};
 use std::{
-    cell::{Cell, Ref, RefCell},
+    cell::{Cell, Ref, RefCell, RefMut},
     ops::{Range, RangeInclusive},
 };
 
@@ -78,11 +78,18 @@ pub(crate) struct Batch {
     cached: RefCell<(Option<u64>, Vec<i64>)>,
     /// A column's serial, and the sum of its keys.
     summed: Cell<Option<(u64, i128)>>,
+    /// Which call of a sample computed them, and the words of each row's inverse probability.
+    inverse_probabilities: RefCell<(Option<u64>, Vec<i64>)>,
 }
 
 impl Batch {
     pub fn len(&self) -> usize {
         self.len
+    }
+
+    /// Forgotten whenever the batch has other rows.
+    pub fn inverse_probabilities(&self) -> RefMut<'_, (Option<u64>, Vec<i64>)> {
+        self.inverse_probabilities.borrow_mut()
     }
 
     /// The rows of all batches.
@@ -162,6 +169,7 @@ impl Batch {
         self.loading = self.loading.end..horizon.max(self.loading.end);
         self.cached.get_mut().0 = None;
         self.summed.set(None);
+        self.inverse_probabilities.get_mut().0 = None;
         self.spread.clear();
         if self.len < THIN * (end - start) {
             self.number_rows();

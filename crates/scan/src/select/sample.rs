@@ -1,6 +1,6 @@
 //! The functions that define samples, over vectors. [`baton_types::sample`] has their formulas.
 
-use super::{Columns, batch::Batch, cost::RowCost, term::Term};
+use super::{Columns, batch::Batch, cost::RowCost, draw_column, find_column, term::Term, test::Test};
 use crate::{
     ScanError,
     error::Result,
@@ -8,14 +8,49 @@ use crate::{
 };
 use baton_segment::vectorized;
 use baton_types::{
-    ColumnType,
-    sample::{inverse_probability, level_of_long, level_of_row, level_of_text, weight_of},
-    scan::{SampleCall, SampleFunction},
+    ColumnType, Value,
+    sample::{
+        FIRST_LEVEL, Method, Sampling, Weight, inverse_probability, level_of_long, level_of_row, level_of_text,
+        weight_of,
+    },
+    scan::{Expr, Filter, SampleCall, SampleFunction},
 };
+use std::{
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::Bound,
+};
+
+/// Speeds up the `exact` test of a filter, if that is a weighted sample's, by a test on packed keys before it. A kept row
+/// has either a weight above half the level, or a draw that makes up the rest, and both are rare.
+pub(super) fn with_shortcut<'a>(exact: Test<'a>, filter: &Filter, columns: Columns<'a>) -> Result<Test<'a>> {
+    let (Some(Sampling { method: Method::Rows { weights }, level }), Some(section)) =
+        (Sampling::of_condition(filter), columns.section())
+    else {
+        return Ok(exact);
+    };
+    let usual_weight = (level / 2).min(level - FIRST_LEVEL);
+    // At the first level any weight keeps a row. Only longs that no double can hold are weighed otherwise than they compare.
+    let is_exact = usual_weight == 0 && weights.iter().all(|it| it.scale_log2 < f64::MANTISSA_DIGITS as i16);
+    let mut tests = vec![Test::between(draw_column(section)?, i64::from(level - usual_weight)..=i64::MAX)];
+    for Weight { column, scale_log2 } in weights {
+        let Some(values) = find_column(section, &column.name, column.kind.into())? else { continue };
+        let usual = (f64::from(scale_log2) + f64::from(usual_weight)).exp2();
+        let [low, high] = match column.kind {
+            ColumnType::Double => [-usual, usual].map(Value::Double),
+            _ => [-usual, usual].map(|edge| Value::Long(edge as i64)),
+        };
+        tests.push(Test::between(values, values.keys_between(Bound::Unbounded, Bound::Excluded(&low))));
+        tests.push(Test::between(values, values.keys_between(Bound::Excluded(&high), Bound::Unbounded)));
+    }
+    let candidates = Test::any(tests.into_iter().map(Ok));
+    if is_exact { candidates } else { Test::all([candidates, Ok(exact)].into_iter()) }
+}
 
 pub(crate) struct BoundSampleCall<'a> {
     call: &'a SampleCall,
     arguments: Vec<Term<'a>>,
+    /// A hash of the call, under which a batch remembers its result.
+    identity: u64,
     values: Vector,
     weights: Vec<i64>,
 }
@@ -27,11 +62,19 @@ impl<'a> BoundSampleCall<'a> {
             SampleFunction::InverseProbability { scales_log2, .. } => scales_log2.len(),
             SampleFunction::ValueLevel => 1,
         };
-        if call.arguments.len() != expected {
-            return Err(ScanError::Internal("a function of a sample has the wrong number of arguments".into()));
+        // A nested call would find the batch's inverse probabilities in use.
+        let is_nested = |argument: &Expr| {
+            let mut is_nested = false;
+            argument.walk(&mut |it| is_nested |= matches!(it, Expr::Sample(_)));
+            is_nested
+        };
+        if call.arguments.len() != expected || call.arguments.iter().any(is_nested) {
+            return Err(ScanError::Internal("a function of a sample has the wrong arguments".into()));
         }
         let arguments = call.arguments.iter().map(|it| Term::bind(it, columns)).collect::<Result<_>>()?;
-        Ok(Self { call, arguments, values: Vector::default(), weights: Vec::new() })
+        let mut identity = DefaultHasher::new();
+        call.hash(&mut identity);
+        Ok(Self { call, arguments, identity: identity.finish(), values: Vector::default(), weights: Vec::new() })
     }
 
     pub fn add_cost(&mut self, cost: &mut RowCost) {
@@ -53,13 +96,20 @@ impl<'a> BoundSampleCall<'a> {
                 );
             }
             SampleFunction::InverseProbability { scales_log2, level } => {
-                self.weigh(scales_log2, batch)?;
+                // Every sum of an estimate has this as a factor, and those of its variances have it twice.
+                let (identity, inverses) = &mut *batch.inverse_probabilities();
+                if identity.take() != Some(self.identity) {
+                    self.weigh(scales_log2, batch)?;
+                    inverses.resize(batch.len(), 0);
+                    let rows = inverses.iter_mut().zip(&self.weights);
+                    vectorized(
+                        #[inline(always)]
+                        || rows.for_each(|(inverse, &weight)| *inverse = to_word(inverse_probability(*level, weight))),
+                    );
+                }
+                *identity = Some(self.identity);
                 to.reset(ColumnType::Double);
-                let inverses = self.weights.iter().map(|&weight| to_word(inverse_probability(*level, weight)));
-                vectorized(
-                    #[inline(always)]
-                    || to.words.extend(inverses),
-                );
+                to.words.extend_from_slice(inverses);
             }
             SampleFunction::ValueLevel => {
                 let values = &mut self.values;
@@ -81,7 +131,7 @@ impl<'a> BoundSampleCall<'a> {
 
     /// Sets each row's weight: the largest that any of the weighted columns gives it.
     fn weigh(&mut self, scales_log2: &[i16], batch: &Batch) -> Result<()> {
-        let Self { call, arguments, values, weights } = self;
+        let Self { call, arguments, values, weights, .. } = self;
         weights.clear();
         weights.resize(batch.len(), 0);
         for ((term, argument), &scale_log2) in arguments.iter_mut().zip(&call.arguments).zip(scales_log2) {

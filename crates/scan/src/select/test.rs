@@ -7,6 +7,7 @@ use super::{
     like::Pattern,
     like_codes::LikeCodes,
     memo::{Inputs, Memo},
+    sample,
     term::{Term, can_fail, same_kind},
 };
 use crate::{
@@ -135,7 +136,8 @@ impl<'a> Test<'a> {
                 };
                 let (can_fail, (verdicts, batch, values)) = (sides.into_iter().any(can_fail), Default::default());
                 let memo = Memo::of(Inputs::of(sides), columns)?;
-                Self::Computed(Box::new(Computed { left, check, can_fail, memo, verdicts, batch, values }))
+                let exact = Self::Computed(Box::new(Computed { left, check, can_fail, memo, verdicts, batch, values }));
+                sample::with_shortcut(exact, filter, columns)?
             }
         })
     }
