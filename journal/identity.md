@@ -28,9 +28,18 @@ At first coordinators noted the catalog's version instead of a pulse, and looked
 both then ran on one deep storage. A pulse is a count for each process, since two histories can reach the same version but never share a process. Committing nothing
 every 2 s would have moved the version too, but would not have told two such histories apart.
 
-**What remains.** A deletion that has passed its check can arrive after a takeover. No store offers a deletion that depends on another object, and announcing deletions first
-would only tell the new owner which files it is about to lose. They are files that the former owner had retired a grace period earlier, which it might as well have
-deleted a moment sooner, so the backup must have them anyway. Restoring into a new place avoids the question, and is what the documents advise.
+## A deletion that is on its way
+
+A deletion that has passed its check can arrive after a takeover, and no store offers one that depends on another object. We had written that announcing deletions
+would only tell the new owner which files it is about to lose. That overlooked that it can copy them first.
+
+| Option | Why not, or why |
+|---|---|
+| The takeover waits for a while | A paused process can wait longer |
+| The new owner renames the endangered files in its catalog | Masks, summaries and tails all name files, so the state machine would need a new kind of change |
+| **Spare copies that the guard reads when a file is gone** | Chosen. No role knows of them. It costs a PUT and a DELETE for each batch of deletions |
+
+Each owner has a folder of its own for them, since its deletion of a spare copy can be late too. A store that takes no announcement is deleted from all the same: it may be full.
 
 ## What a store must do
 

@@ -3,8 +3,8 @@
 use crate::{node::Storage, security::Security, terminal};
 use anyhow::{Context, ensure};
 use baton_catalog::{Catalog, Replica, Snapshots};
-use baton_storage::{Store, Takeover};
-use baton_types::{FileId, SystemEnv, time};
+use baton_storage::Takeover;
+use baton_types::{SystemEnv, time};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// How many missing files a message names.
@@ -45,7 +45,7 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     let catalog = replica.head().await.with_context(|| {
         format!("cannot read the catalog; copy its snapshots from the backup to {location}/{}", takeover.snapshots)
     })?;
-    if let Some(missing) = missing_files(&catalog, &*deep).await? {
+    if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
         ensure!(
             args.allow_missing_files,
             "{missing}\nNothing was changed. Copy them from the backup, or add --allow-missing-files"
@@ -64,20 +64,22 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     takeover.commit(&*deep, &home).await?;
     terminal::print(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
     // The former owner may have been deleting files until a moment ago.
-    if let Some(missing) = missing_files(&catalog, &*deep).await? {
-        terminal::print(&format!("{missing}\nCopy them from the backup, unless servers still have them.\n"));
+    if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
+        terminal::print(&format!(
+            "{missing}\nCopy them from the backup, unless servers still have them, and run this again.\n"
+        ));
     }
     Ok(())
 }
 
-/// Describes the files that `catalog` refers to and `deep` lacks, if there are any.
-async fn missing_files(catalog: &Catalog, deep: &dyn Store) -> anyhow::Result<Option<String>> {
-    let present: BTreeSet<_> = deep.list(FileId::FOLDER).await?.into_iter().collect();
-    let absent = catalog.files().filter(|file| file.objects().all(|object| !present.contains(&object.path())));
+/// Describes the files that `catalog` refers to and that are not among the sorted paths, if there are any.
+fn missing_files(catalog: &Catalog, present: &[String]) -> Option<String> {
+    let absent =
+        catalog.files().filter(|file| file.objects().all(|object| present.binary_search(&object.path()).is_err()));
     let missing = Vec::from_iter(absent.map(|file| file.object().path()).collect::<BTreeSet<_>>());
     if missing.is_empty() {
-        return Ok(None);
+        return None;
     }
     let shown = missing[..missing.len().min(FILES_SHOWN)].join(", ");
-    Ok(Some(format!("Deep storage lacks {} files that this catalog needs, such as {shown}.", missing.len())))
+    Some(format!("Deep storage lacks {} files that this catalog needs, such as {shown}.", missing.len()))
 }

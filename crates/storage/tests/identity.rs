@@ -2,6 +2,7 @@
 
 use baton_storage::*;
 use baton_testkit::{ConditionalPuts, Etcd, S3, S3Fault};
+use bytes::Bytes;
 use futures::future::join_all;
 use std::sync::Arc;
 
@@ -117,4 +118,74 @@ async fn once_an_exact_copy_of_etcd_is_in_use_the_original_deletes_nothing_and_c
     assert!(paused.delete("segments/1").await.is_err() && store.get("segments/1").await.is_ok());
     assert_eq!(paused.taken_over().await, Mismatch::OldCopy);
     assert_eq!(join(&*store, &home, "a").await, Err(Mismatch::OldCopy.into()));
+}
+
+/// Acknowledges no deletion of a segment, and carries none out. The test lets them arrive later.
+struct StallsDeletions(Arc<MemoryStore>);
+
+#[async_trait::async_trait]
+impl Store for StallsDeletions {
+    async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.create(path, bytes).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        self.0.get(path).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), StoreError> {
+        if path.starts_with("segments/") {
+            Err(StoreError::Failed("timed out".into()))
+        } else {
+            self.0.delete(path).await
+        }
+    }
+
+    async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.0.restore(path, bytes).await
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_that_arrives_after_takeovers_takes_no_file_from_the_new_owner() {
+    for takeovers in 1..=2 {
+        let (store, home) = (Arc::new(MemoryStore::default()), CatalogHome::Files);
+        let former =
+            GuardedStore::new(Arc::new(StallsDeletions(store.clone())), join(&*store, &home, "a").await.unwrap());
+        former.create("segments/1", "rows".into()).await.unwrap();
+        assert!(former.delete("segments/1").await.is_err());
+        for _ in 0..takeovers {
+            Takeover::plan(&*store, &home).await.unwrap().commit(&*store, &home).await.unwrap();
+            store.delete("segments/1").await.unwrap();
+        }
+
+        let owner = GuardedStore::new(store.clone(), join(&*store, &home, "b").await.unwrap());
+        assert_eq!(owner.get("segments/1").await.unwrap(), "rows");
+        assert_eq!(owner.get_range("segments/1", 1..3).await.unwrap(), "ow");
+        assert_eq!(owner.list("segments").await.unwrap(), ["segments/1"]);
+        // Erased rows must not live on in a spare copy.
+        owner.delete("segments/1").await.unwrap();
+        assert!(Takeover::plan(&*store, &home).await.unwrap().segments(&*store).await.unwrap().is_empty());
+        assert_eq!(store.list("cluster/deleting").await.unwrap().len(), 1, "only the unanswered one stays");
+    }
+}
+
+#[tokio::test]
+async fn a_full_store_is_relieved_and_one_that_forbids_deletions_gathers_no_announcements() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    let store = open(&s3, "").await;
+    let deep = GuardedStore::new(store.clone(), join(&*store, &CatalogHome::Files, "a").await.unwrap());
+    deep.create("segments/1", "x".into()).await.unwrap();
+    s3.set_fault(Some(S3Fault::ForbidsDeletions));
+    for _ in 0..3 {
+        assert!(deep.delete("segments/1").await.is_err());
+    }
+    assert_eq!(store.list("cluster/deleting").await.unwrap().len(), 1);
+    s3.set_fault(Some(S3Fault::IsFull));
+    deep.delete("segments/1").await.unwrap();
+    assert!(store.list("segments").await.unwrap().is_empty());
 }

@@ -5,11 +5,12 @@
 //! guard goes by what it read last.
 
 use super::{
-    Identity, Mismatch, Owner,
+    Identity, Mismatch, Owner, deletions,
     pulse::{Pulse, Pulses},
 };
 use crate::{EtcdSequence, Store, StoreError, store::WRITE_ADVICE};
 use async_trait::async_trait;
+use baton_types::FileId;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -29,6 +30,8 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a coordinator leaves a pulse. A copy of etcd is recognised once it is this old.
 const PULSE_INTERVAL: Duration = Duration::from_secs(2);
 const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Deleting this tests whether segments may be deleted.
+const NO_SUCH_FILE: &str = "segments/none";
 /// How long a failed write is reported, unless one succeeds. A node may have had nothing to write since.
 const WRITE_FAILURE_MEMORY: Duration = Duration::from_secs(15);
 
@@ -136,6 +139,22 @@ impl GuardedStore {
         Ok(())
     }
 
+    /// Makes sure that deep storage is still ours. Returns the paths with those of their spare copies.
+    async fn permit_deletion(&self, paths: &[String]) -> Result<Vec<String>, StoreError> {
+        let spares = deletions::spares(&*self.inner, self.identity.generation..=self.identity.generation).await?;
+        let with_spares = paths.iter().chain(paths.iter().filter_map(|path| spares.get(path))).cloned().collect();
+        self.read_owner().await?;
+        if let Some(etcd) = &self.etcd {
+            self.require_original(etcd).await?;
+        }
+        self.require_ownership().map(|()| with_spares)
+    }
+
+    /// Where else to look for a file after this attempt to read it.
+    fn spare_for(&self, path: &str, read: &Result<Bytes, StoreError>) -> Option<String> {
+        matches!(read, Err(StoreError::NotFound(_))).then(|| deletions::spare_path(self.identity.generation, path))?
+    }
+
     fn require_ownership(&self) -> Result<(), StoreError> {
         match &*self.ownership.lock() {
             Ownership::Ours => Ok(()),
@@ -162,14 +181,24 @@ impl Store for GuardedStore {
     }
 
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
-        self.inner.get(path).await
+        let read = self.inner.get(path).await;
+        let Some(spare) = self.spare_for(path, &read) else { return read };
+        self.inner.get_if_exists(&spare).await?.map_or(read, Ok)
     }
 
     async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
-        self.inner.get_range(path, range).await
+        let read = self.inner.get_range(path, range.clone()).await;
+        let Some(spare) = self.spare_for(path, &read) else { return read };
+        match self.inner.get_range(&spare, range).await {
+            Err(StoreError::NotFound(_)) => read,
+            from_spare => from_spare,
+        }
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        if folder == FileId::FOLDER {
+            return deletions::list_segments(&*self.inner, self.identity.generation..=self.identity.generation).await;
+        }
         self.inner.list(folder).await
     }
 
@@ -178,14 +207,26 @@ impl Store for GuardedStore {
     }
 
     async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
-        self.read_owner().await?;
-        self.require_ownership()?;
-        if let Some(etcd) = &self.etcd {
-            self.require_original(etcd).await?;
+        // An announcement is a write, so it must not go to a deep storage that is known not to be ours.
+        if self.require_ownership().is_err() {
+            self.read_owner().await?;
+            self.require_ownership()?;
         }
-        let deleted = self.inner.delete_many(paths).await;
-        *self.failed_deletion.lock() = deleted.clone().err();
-        deleted
+        // A store that forbids deletions would only fill up with their announcements.
+        if self.failed_deletion.lock().is_some() {
+            self.inner.delete(NO_SUCH_FILE).await?;
+        }
+        let announcement = deletions::announce(&*self.inner, paths).await;
+        let permitted = self.permit_deletion(paths).await;
+        if let Ok(with_spares) = &permitted {
+            let deleted = self.inner.delete_many(with_spares).await;
+            *self.failed_deletion.lock() = deleted.clone().err();
+            deleted?;
+        }
+        if let Some(announcement) = announcement {
+            _ = self.inner.delete(&announcement).await;
+        }
+        permitted.map(drop)
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {

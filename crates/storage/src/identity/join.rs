@@ -2,6 +2,7 @@
 
 use super::{
     CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, IN_NODE_FOLDER, Identity, JoinError, Mismatch, Owner, checked_line,
+    deletions,
     judge::{CatalogFindings, Findings, Verdict, judge},
     pulse::Pulses,
 };
@@ -165,12 +166,18 @@ impl Takeover {
         Ok(Self { former: owner.identity, snapshots, next })
     }
 
-    /// From its first write on, the former owner's nodes delete nothing. If it fails halfway, plan and commit again.
+    /// The sorted paths of the segments that the new owner will be able to read.
+    pub async fn segments(&self, deep: &dyn Store) -> Result<Vec<String>, StoreError> {
+        deletions::list_segments(deep, 1..=self.next.generation).await
+    }
+
+    /// From its first write on, the former owner's nodes begin no deletion. If it fails halfway, plan and commit again.
     pub async fn commit(&self, deep: &dyn Store, home: &CatalogHome) -> Result<(), StoreError> {
         add_owner(deep, &self.next).await?;
         if Owner::of(deep).await?.identity.as_ref() != Some(&self.next) {
             return Err(StoreError::Failed("another takeover of this deep storage came first".into()));
         }
+        deletions::make_spares(deep, self.next.generation).await?;
         home.set_identity(deep, &self.next).await
     }
 }

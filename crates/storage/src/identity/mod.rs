@@ -3,6 +3,7 @@
 //! ```text
 //! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
 //!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
+//!                  cluster/deleting/, cluster/spare/   deletions that are under way, and copies against them (`deletions`)
 //! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
 //! a node's folder  cluster
 //! ```
@@ -10,6 +11,7 @@
 //! A node that starts compares them (`join` reads and writes, `judge` decides). One that runs reaches deep storage only
 //! through a `guard`, which notices when another catalog has taken over.
 
+mod deletions;
 pub mod guard;
 pub mod join;
 mod judge;
