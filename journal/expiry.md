@@ -36,6 +36,7 @@ But scripts confirm too, and clocks that stayed ahead for the undo period then e
 |---|---|
 | Delete only what the newest event shows to be old | Producers share the cluster's time server, one event from the future defeats it, and a table of history alone would not shrink for a whole retention |
 | The same, counting only the time that events cover | It needs no clock, but weekends and idle spells would delay deletion for as long as the retention lasts |
+| Ask deep storage for the time | A local directory has the machine's own clock. It is asked all the same when a table is created, since nothing else can object then |
 | **Run the slow hand from the table's creation** | Chosen. At that moment there is no row to harm, and every later jump is seen as one |
 
 A first retention now believes the wall clock only for hiding. Removing and setting a retention had also been the way to catch up after a long outage, so that takes

@@ -6,10 +6,14 @@ use crate::{
     term::{TICK, Term},
 };
 use baton_catalog::{Op, Refusal, TableOp};
-use baton_types::{Millis, Version};
+use baton_types::{Millis, Version, time::MINUTE};
 use baton_wire::{CallError, Propose};
-use std::sync::Arc;
-use tokio::time::{Instant, sleep};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const STORE_CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Deep storage's clock may be this far behind without holding a table's back. The undo period covers far more.
+const STORE_CLOCK_TOLERANCE: Millis = 5 * MINUTE;
 
 async fn agreed_time(term: &Term) -> Millis {
     loop {
@@ -18,6 +22,13 @@ async fn agreed_time(term: &Term) -> Millis {
         }
         sleep(TICK).await;
     }
+}
+
+/// The latest that it can be by deep storage's clock, which may have another source than the nodes'. A store that
+/// does not tell in time sets no limit, so that tables can be created while it is full or down.
+async fn latest_by_deep_storage(term: &Term) -> Millis {
+    let now = timeout(STORE_CLOCK_TIMEOUT, term.deep.now()).await.ok().and_then(Result::ok).flatten();
+    now.map_or(Millis::MAX, |now| now.saturating_add(STORE_CLOCK_TOLERANCE))
 }
 
 pub(crate) async fn run(
@@ -44,7 +55,12 @@ pub(crate) async fn run(
         Op::CreateTable(_) | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
-            ops.push(Op::StartClocks(term.during(agreed_time(&term)).await?.min(clock)));
+            let mut wall = term.during(agreed_time(&term)).await?.min(clock);
+            if matches!(op, Op::CreateTable(_)) {
+                // This is the one time that a table's deletions go by, so every witness is asked.
+                wall = wall.min(latest_by_deep_storage(&term).await);
+            }
+            ops.push(Op::StartClocks(wall));
             term.committer.commit(ops).await
         }
         Op::Forget(id) => {

@@ -2,6 +2,7 @@
 
 use baton_storage::*;
 use baton_testkit::{ConditionalPuts, S3};
+use baton_types::{Env, SystemEnv, time::HOUR};
 use bytes::Bytes;
 use std::{fs, time::SystemTime};
 use tempfile::tempdir;
@@ -39,6 +40,9 @@ async fn common_promises(store: &dyn Store) {
 
     require_atomic_create(store).await.unwrap();
     assert_eq!(store.list("probe").await.unwrap(), ["probe/passed"]);
+
+    let error = store.now().await.unwrap().map_or(0, |now| now - SystemEnv.now());
+    assert!(error.abs() < HOUR, "its clock is {error} ms ahead");
 }
 
 #[tokio::test]

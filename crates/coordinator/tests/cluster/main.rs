@@ -432,6 +432,19 @@ async fn a_first_retention_deletes_nothing_although_its_senders_clock_is_as_wron
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_that_is_created_while_all_nodes_clocks_are_ahead_goes_by_that_of_deep_storage() {
+    let rig = Rig::new(|config| config.expiry_undo = seconds(1)).await;
+    *rig.deep.clock.lock() = Some(START);
+    rig.disks.keys().for_each(|name| _ = rig.process(name).skew.fetch_add(365 * DAY, Relaxed));
+    rig.client.skew.fetch_add(365 * DAY, Relaxed);
+    sleep(seconds(10)).await;
+    let spec = TableSpec { name: "new".into(), ..TableSpec::clone(&rig.table().await.spec) };
+    rig.propose(Op::CreateTable(spec.into())).await.unwrap();
+    sleep(seconds(60)).await;
+    assert!(rig.catalog().await.table("new").unwrap().retained().contains(START - DAY));
+}
+
+#[tokio::test(start_paused = true)]
 async fn expiry_makes_up_for_an_outage_and_can_be_undone_meanwhile() {
     let rig = Rig::new(|config| config.expiry_undo = seconds(60)).await;
     rig.load(3).await;

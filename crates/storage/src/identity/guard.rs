@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{EtcdSequence, Store, StoreError, store::WRITE_ADVICE};
 use async_trait::async_trait;
-use baton_types::FileId;
+use baton_types::{FileId, Millis};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -233,6 +233,11 @@ impl Store for GuardedStore {
         self.read_owner().await?;
         self.require_ownership()?;
         self.inner.restore(path, bytes).await
+    }
+
+    async fn now(&self) -> Result<Option<Millis>, StoreError> {
+        self.require_ownership()?;
+        self.inner.now().await
     }
 
     fn problems(&self) -> Vec<String> {

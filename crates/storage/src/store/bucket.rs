@@ -2,8 +2,10 @@
 //!
 //! A file is one put, which all three take up to about 5 GiB; Baton's are far smaller.
 
+use super::CLOCK_FILE;
 use crate::{Store, StoreError};
 use async_trait::async_trait;
+use baton_types::Millis;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use object_store::{
@@ -195,6 +197,14 @@ impl Store for BucketStore {
             Some(error) => Err(self.failed("delete", "files", error)),
             None => Ok(()),
         }
+    }
+
+    async fn now(&self) -> Result<Option<Millis>, StoreError> {
+        self.restore(CLOCK_FILE, Bytes::new()).await?;
+        let written =
+            self.objects.head(&CLOCK_FILE.into()).await.map_err(|error| self.failed("read", CLOCK_FILE, error))?;
+        // The client gives 1970 if the reply has no time.
+        Ok(Some(written.last_modified.timestamp_millis()).filter(|time| *time > 0))
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {

@@ -2,12 +2,13 @@
 //! folder is synced.
 
 use super::{
+    CLOCK_FILE,
     deletion_pace::{self, DeletionPace},
     mapped,
 };
 use crate::{Store, StoreError};
 use async_trait::async_trait;
-use baton_types::ThreadUsage;
+use baton_types::{Millis, ThreadUsage, time::SECOND};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -163,6 +164,15 @@ impl Store for DirStore {
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
         let path = inside(path)?;
         self.writing(move |dir| dir.restore(&path, &bytes).map_err(|error| dir.error("restore", &path, error))).await
+    }
+
+    /// On NFS that is the server's clock.
+    async fn now(&self) -> Result<Option<Millis>, StoreError> {
+        self.restore(CLOCK_FILE, Bytes::new()).await?;
+        let written = self.reading(|dir| {
+            fs::metadata(dir.full_path(CLOCK_FILE)).map_err(|error| dir.error("read", CLOCK_FILE, error))
+        });
+        Ok(Some(written.await?.mtime().saturating_mul(SECOND)))
     }
 
     fn fingerprint(&self, path: &str) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 use crate::{Store, StoreError};
 use async_trait::async_trait;
+use baton_types::Millis;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, btree_map::Entry};
 #[derive(Default)]
 pub struct MemoryStore {
     files: Mutex<BTreeMap<String, Bytes>>,
+    /// What its clock says. It has none until a test sets this.
+    pub clock: Mutex<Option<Millis>>,
 }
 
 #[async_trait]
@@ -34,6 +37,10 @@ impl Store for MemoryStore {
     async fn delete(&self, path: &str) -> Result<(), StoreError> {
         self.files.lock().remove(path);
         Ok(())
+    }
+
+    async fn now(&self) -> Result<Option<Millis>, StoreError> {
+        Ok(*self.clock.lock())
     }
 
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {

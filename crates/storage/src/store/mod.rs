@@ -8,6 +8,7 @@ pub mod memory;
 pub mod probe;
 
 use async_trait::async_trait;
+use baton_types::Millis;
 use bytes::Bytes;
 use futures::future::join_all;
 use std::ops::Range;
@@ -25,6 +26,9 @@ pub enum StoreError {
     #[error("{0}")]
     Failed(String),
 }
+
+/// The file whose time of writing tells a store's clock.
+const CLOCK_FILE: &str = "probe/clock";
 
 /// Follows the error of a write to deep storage. Stores have no common way to say that they are full.
 pub(crate) const WRITE_ADVICE: &str =
@@ -80,6 +84,11 @@ pub trait Store: Send + Sync + 'static {
     /// Puts back, in one step, the bytes that a damaged or missing file was created with. Repairs may race or arrive
     /// late, and cannot spoil a good copy: they all write what it has.
     async fn restore(&self, path: &str, bytes: Bytes) -> Result<(), StoreError>;
+
+    /// The time by the store's own clock, if it has one. It writes a small file to find out.
+    async fn now(&self) -> Result<Option<Millis>, StoreError> {
+        Ok(None)
+    }
 
     /// What the store has lately refused to do and what would end that, for an operator. Only deep storage keeps track.
     fn problems(&self) -> Vec<String> {
