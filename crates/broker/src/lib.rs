@@ -325,9 +325,13 @@ impl Broker {
 
     /// As [`Self::propose`], but with a receipt the change is refused if its key has been used.
     pub async fn propose_with(&self, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
+        self.propose_as(self.env.random(), op, receipt).await
+    }
+
+    /// As [`Self::propose_with`], for a caller that will look for `id` in the commits. It must be random.
+    pub async fn propose_as(&self, id: u64, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. }));
-        let request =
-            Propose { stamp: self.head().await?.version, id: self.env.random(), op, receipt, clock: self.env.now() };
+        let request = Propose { stamp: self.head().await?.version, id, op, receipt, clock: self.env.now() };
         self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
     }
 

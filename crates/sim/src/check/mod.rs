@@ -43,10 +43,7 @@ pub struct History {
     pub divergences: BTreeMap<Partition, Vec<bool>>,
     /// The rows of each load, by its id less one.
     pub loads: Vec<Vec<Row>>,
-    /// Those that were not refused, with the version that was acknowledged, if one was.
-    pub proposals: Vec<(Op, Option<Version>)>,
-    /// No commit may stem from these.
-    pub refused: Vec<Op>,
+    pub proposals: Vec<Proposal>,
     /// In the order of their answers.
     pub queries: Vec<Asked>,
 }
@@ -86,4 +83,12 @@ pub struct Answered {
     pub sampling: Option<Sampling>,
     pub lines: Lines,
     pub explained: Vec<String>,
+}
+
+/// A client's request to change the catalog. Its outcome is unknown if it was neither refused nor acknowledged.
+pub struct Proposal {
+    pub id: u64,
+    pub op: Op,
+    pub is_refused: bool,
+    pub acknowledged: Option<Version>,
 }

@@ -1,6 +1,6 @@
 //! Holds the history against the promises. Promise 4 needs a node to be lost, and is in `settling`.
 
-use super::{Answered, Asked, History, Violation, ensure, model::Model};
+use super::{Answered, Asked, History, Proposal, Violation, ensure, model::Model};
 use crate::{clients::samples::keeps, cluster::Cluster, world::ms};
 use baton_catalog::{Commit, Op, TableOp};
 use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError};
@@ -197,23 +197,28 @@ fn misses_nothing_after_a_divergence(cluster: &Cluster, history: &History, model
 }
 
 fn requests_happen_once(cluster: &Cluster, history: &History, commits: &[Commit]) -> Result<(), Violation> {
-    // Others also commit aborts and skips.
-    let is_ours = |op: &Op| !matches!(op, Op::Table(_, TableOp::AbortLoad(_) | TableOp::Skip { .. }));
-    let refused = history.refused.iter().map(|op| (op, None));
-    let all = history.proposals.iter().map(|(op, acknowledged)| (op, *acknowledged)).chain(refused);
-    for (op, acknowledged) in all.filter(|(op, _)| is_ours(op)) {
-        let copies = commits.iter().flat_map(|commit| commit.ops.iter().filter(|it| *it == op).map(|_| commit.version));
-        let (versions, sent) = (copies.collect::<Vec<_>>(), history.proposals.iter().filter(|it| it.0 == *op).count());
-        // A broker's own tuning can ask for exactly what a client asks for, and then only one of them is refused.
-        let by_clients = sent + history.refused.iter().filter(|refused| *refused == op).count();
-        let by_brokers = cluster.network.tuning_requests(op).saturating_sub(by_clients);
-        ensure!(
-            versions.len() <= sent + by_brokers,
-            REQUESTS,
-            "{op:?} was sent {sent} times unrefused, and committed at {versions:?}"
-        );
-        let kept = acknowledged.is_none_or(|version| versions.first().is_some_and(|first| *first <= version));
+    for Proposal { id, op, is_refused, acknowledged } in &history.proposals {
+        let is_this = |pair: &&[Op]| matches!(pair, [Op::Once { id: its, .. }, next] if its == id && next == op);
+        let copies = commits.iter().flat_map(|commit| commit.ops.windows(2).filter(is_this).map(|_| commit.version));
+        let versions: Vec<_> = copies.collect();
+        let is_allowed = versions.len() <= usize::from(!is_refused);
+        ensure!(is_allowed, REQUESTS, "{op:?} was committed at {versions:?}; refused: {is_refused}");
+        let kept = acknowledged.is_none_or(|version| versions == [version]);
         ensure!(kept, REQUESTS, "{op:?} was acknowledged at {acknowledged:?}, and committed at {versions:?}");
+
+        // Nor may it be committed under another id. Coordinators and ingesters commit aborts and skips of their own.
+        if !matches!(op, Op::Table(_, TableOp::AbortLoad(_) | TableOp::Skip { .. })) {
+            let alike = || history.proposals.iter().filter(|other| other.op == *op);
+            // A broker's own tuning can ask for exactly what a client asks for.
+            let by_brokers = cluster.network.tuning_requests(op).saturating_sub(alike().count());
+            let sent = alike().filter(|other| !other.is_refused).count() + by_brokers;
+            let committed = commits.iter().flat_map(|commit| &commit.ops).filter(|other| *other == op).count();
+            ensure!(
+                committed <= sent,
+                REQUESTS,
+                "{op:?} was sent {sent} times unrefused, and committed {committed} times"
+            );
+        }
     }
     Ok(())
 }

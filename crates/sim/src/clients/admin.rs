@@ -6,7 +6,7 @@ use super::{
     queries::key_is,
     samples::any_ladder,
 };
-use crate::{cluster::Cluster, scenario::Change, world::ms};
+use crate::{check::Proposal, cluster::Cluster, scenario::Change, world::ms};
 use baton_catalog::{FilePiece, Op, Role, TableOp};
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split};
@@ -103,15 +103,12 @@ impl Cluster {
 
     /// `None` unless it is known to have been carried out.
     pub(super) async fn propose(&self, op: Op) -> Option<()> {
-        let sent = op.clone();
-        let reply = self.on_broker(|broker| async move { broker.propose(sent).await }).await;
-        if let Some(Err(CallError::Refused(_))) = reply {
-            self.history.lock().refused.push(op);
-            return None;
-        }
-        let version = reply.and_then(Result::ok);
-        self.history.lock().proposals.push((op, version));
-        version.map(drop)
+        let (id, sent) = (self.world.dice.word(), op.clone());
+        let reply = self.on_broker(|broker| async move { broker.propose_as(id, sent, None).await }).await;
+        let is_refused = matches!(reply, Some(Err(CallError::Refused(_))));
+        let acknowledged = reply.and_then(Result::ok);
+        self.history.lock().proposals.push(Proposal { id, op, is_refused, acknowledged });
+        acknowledged.map(drop)
     }
 
     async fn alter(&self, op: TableOp) -> Option<()> {
