@@ -52,8 +52,10 @@ impl Ingester {
         let refusal = noting_delay(commit, || say(Some("no coordinator commits".into()))).await;
         say(None);
         let tail = slot.held.borrow().tail.clone();
+        // The catalog does not keep all of a file's description, so only the files themselves are compared.
+        let are_ours = |listed: &[PartFile]| listed.iter().map(|it| it.file).eq(files.iter().map(|it| it.file));
         match tail.stretches_in(offsets) {
-            [stretch] if stretch.offsets == *offsets && stretch.files == files => Ok(()),
+            [stretch] if stretch.offsets == *offsets && are_ours(&stretch.files) => Ok(()),
             // A seal that has been handed off already is in the tail no more. Who wrote it makes no difference.
             _ if kind == Kind::Seal && tail.cut >= offsets.end => Ok(()),
             _ => Err(refusal.map_or_else(|| "another commit came first".into(), |refusal| refusal.to_string())),

@@ -51,6 +51,14 @@ fn assert_readable_from_deep_storage(mut cluster: Cluster, tables: &[&str], rows
 }
 
 #[test]
+fn a_leader_knows_its_own_checkpoints_when_they_are_committed() {
+    let (mut cluster, _) = sharing_a_pack(&[]);
+    cluster.stop();
+    let log = fs::read_to_string(cluster.dir().join("logs/ingester-0.log")).unwrap();
+    assert!(!log.contains("another commit came first"), "{log}");
+}
+
+#[test]
 fn servers_read_checkpoints_out_of_a_pack() {
     let (cluster, rows) = sharing_a_pack(&[]);
     assert_readable_from_deep_storage(cluster, &TABLES, rows);
