@@ -2,8 +2,8 @@
 
 use super::{Answered, Asked, History, Proposal, Violation, ensure, model::Model};
 use crate::{clients::samples::keeps, cluster::Cluster, world::ms};
-use baton_catalog::{Commit, Op, TableOp};
-use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError};
+use baton_catalog::{Catalog, Commit, Op, TableOp};
+use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError, Version};
 use std::{collections::BTreeMap, time::Duration};
 
 const EXACTLY_ONCE: &str = "promise 1: every saved event counts exactly once";
@@ -203,7 +203,9 @@ fn requests_happen_once(cluster: &Cluster, history: &History, commits: &[Commit]
         let versions: Vec<_> = copies.collect();
         let is_allowed = versions.len() <= usize::from(!is_refused);
         ensure!(is_allowed, REQUESTS, "{op:?} was committed at {versions:?}; refused: {is_refused}");
-        let kept = acknowledged.is_none_or(|version| versions == [version]);
+        let kept = acknowledged.is_none_or(|version| {
+            versions == [version] || versions.is_empty() && was_aborted_anyway(op, commits, version)
+        });
         ensure!(kept, REQUESTS, "{op:?} was acknowledged at {acknowledged:?}, and committed at {versions:?}");
 
         // Nor may it be committed under another id. Coordinators and ingesters commit aborts and skips of their own.
@@ -221,4 +223,18 @@ fn requests_happen_once(cluster: &Cluster, history: &History, commits: &[Commit]
         }
     }
     Ok(())
+}
+
+/// Whether `op` aborts a load that the commit of `version` had ended without its rows, as a timeout or a rival does.
+/// Such an abort is acknowledged with that version, and commits nothing.
+fn was_aborted_anyway(op: &Op, commits: &[Commit], version: Version) -> bool {
+    let Op::Table(table, TableOp::AbortLoad(load)) = op else { return false };
+    let is_open = |catalog: &Catalog| catalog.tables.get(table).is_some_and(|it| it.loads.contains_key(load));
+    let apply = |catalog: Catalog, commit: &Commit| catalog.apply(commit.clone()).expect("the ledger has applied it");
+    let Some((ending, earlier)) = commits.get(..version.0 as usize).and_then(<[_]>::split_last) else { return false };
+    let before = earlier.iter().fold(Catalog::default(), apply);
+    let finishes = |op: &Op| matches!(op, Op::Table(_, TableOp::FinishLoad { load: its, .. }) if its == load);
+    let begins = |op: &Op| matches!(op, Op::Table(_, TableOp::BeginLoad { load: its, .. }) if its == load);
+    let was_open = is_open(&before) || ending.ops.iter().any(begins);
+    was_open && !ending.ops.iter().any(finishes) && !is_open(&apply(before, ending))
 }
