@@ -6,6 +6,7 @@ from .. import clocks, faults
 from ..data import DAY
 from ..table import now_ms
 from ..waiting import wait
+from .roll_up import UNDO_SECONDS
 from .side_table import SideTable, definite, require
 
 RETENTION = "30d"  # Of the judge's tables. None of their rows is a week old, so the model still expects them all.
@@ -23,6 +24,29 @@ def leap(nemesis, restart):
     for node in cluster.baton:
         clocks.set_clock(node, 0)
     nemesis.record.add("fault", start, what="all clocks leap a year", nodes=[node.name for node in cluster.baton])
+    nemesis.recover()
+
+
+def confirm_ahead(nemesis):
+    """A first retention is confirmed while every clock is a year ahead, and they stay so for three undo periods."""
+    cluster = nemesis.cluster
+    with SideTable(nemesis, "ahead") as table:
+        table.create()
+        table.append(*table.batch(100))
+        before, start = table.counts(), nemesis.record.now()
+        for node in cluster.baton:
+            clocks.set_clock(node, YEAR_SECONDS)
+        time.sleep(2)  # Clocks reach the coordinators with the heartbeats.
+        status, reply = definite(cluster, f"{table.path}?confirm=true", table.file | dict(retention=RETENTION), method="PUT")
+        time.sleep(3 * UNDO_SECONDS)
+        for node in cluster.baton:
+            clocks.set_clock(node, 0)
+        nemesis.record.add("fault", start, what="a retention is set while all clocks are ahead", nodes=[node.name for node in cluster.baton])
+        require(status == 200, "honest-errors", f"a confirmed retention got {reply}")
+        try:
+            wait("the rows are back", lambda: table.counts() == before, 30)
+        except TimeoutError:
+            require(False, "no-loss", f"it had {before}, and has {table.counts()} now that the clocks are right")
     nemesis.recover()
 
 
@@ -81,4 +105,4 @@ def ledger(nemesis):
     nemesis.recover()
 
 
-KINDS = [(leap, False), (leap, True), (ledger,)]
+KINDS = [(leap, False), (leap, True), (ledger,), (confirm_ahead,)]

@@ -16,7 +16,8 @@ from ..table import now_ms
 from ..waiting import wait
 from .side_table import Breach, SideTable, definite, require
 
-SETTINGS = ["--expiry-undo=5s"]
+UNDO_SECONDS = 5
+SETTINGS = [f"--expiry-undo={UNDO_SECONDS}s"]
 RAW_DAYS, ALL_DAYS = 2, 8
 STORM_SECONDS = 40
 FORGETTING_STORM_SECONDS = 12
