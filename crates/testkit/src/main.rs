@@ -19,7 +19,7 @@ enum Server {
     },
     /// Three etcd members.
     Etcd,
-    /// S3 with the bucket `baton`.
+    /// S3 with the bucket `baton`. Each SIGUSR1 prints a line of JSON that counts its requests.
     S3 {
         /// Where the objects are kept.
         dir: PathBuf,
@@ -59,7 +59,7 @@ fn main() {
             let s3 = S3::start_at(&dir, listen, if racy { ConditionalPuts::Racy } else { ConditionalPuts::Atomic });
             s3.set_fault(delay_ms.map(Duration::from_millis).map(S3Fault::Delays));
             let variables: Map<_, _> = s3.variables().into_iter().map(|(name, value)| (name, value.into())).collect();
-            announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}), || {});
+            announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}), || println!("{}", json!(s3.requests())));
         }
         Server::Proxy { node, listen, illnesses } => {
             let (proxy, mut illnesses) = (Proxy::start(listen, &node), illnesses.into_iter().cycle());

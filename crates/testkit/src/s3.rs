@@ -11,6 +11,7 @@ use hyper_util::{
 };
 use s3s::{Body, HttpError, HttpResponse, auth::SimpleAuth, service::S3Service, service::S3ServiceBuilder};
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     hash::{BuildHasher, RandomState},
     net::SocketAddr,
@@ -49,7 +50,11 @@ pub enum S3Fault {
     Delays(Duration),
 }
 
+/// By what a provider would charge for and the folder, such as `PUT p/segments`.
+type RequestCounts = BTreeMap<String, u64>;
+
 pub struct S3 {
+    requests: Arc<Mutex<RequestCounts>>,
     fault: Arc<Mutex<Option<S3Fault>>>,
     runtime: Option<Runtime>,
     address: SocketAddr,
@@ -78,18 +83,30 @@ impl S3 {
         let mut builder = S3ServiceBuilder::new(s3s_fs::FileSystem::new(dir).unwrap());
         builder.set_auth(SimpleAuth::from_single(KEY, SECRET));
         let locks = (0..LOCKS).map(|_| RwLock::default()).collect();
-        let (fault, hasher) = (Arc::<Mutex<_>>::default(), RandomState::new());
-        let server =
-            Arc::new(Server { s3: builder.build(), dir: dir.into(), puts, locks, hasher, fault: fault.clone() });
+        let (fault, requests, hasher) = (Arc::<Mutex<_>>::default(), Arc::<Mutex<_>>::default(), RandomState::new());
+        let server = Arc::new(Server {
+            s3: builder.build(),
+            dir: dir.into(),
+            puts,
+            locks,
+            hasher,
+            fault: fault.clone(),
+            requests: requests.clone(),
+        });
         let listener = std::net::TcpListener::bind(address).unwrap();
         listener.set_nonblocking(true).unwrap();
         let (address, runtime) = (listener.local_addr().unwrap(), Runtime::new().unwrap());
         runtime.spawn(async move { server.serve(TcpListener::from_std(listener).unwrap()).await });
-        Self { fault, runtime: Some(runtime), address, _dir: None }
+        Self { requests, fault, runtime: Some(runtime), address, _dir: None }
     }
 
     pub fn set_fault(&self, fault: Option<S3Fault>) {
         *self.fault.lock().unwrap() = fault;
+    }
+
+    /// How many requests it has had.
+    pub fn requests(&self) -> RequestCounts {
+        self.requests.lock().unwrap().clone()
     }
 
     /// The environment variables that lead a client here.
@@ -108,6 +125,7 @@ impl Drop for S3 {
 }
 
 struct Server {
+    requests: Arc<Mutex<RequestCounts>>,
     s3: S3Service,
     dir: PathBuf,
     puts: ConditionalPuts,
@@ -115,6 +133,18 @@ struct Server {
     /// By the hash of the object's name.
     locks: Vec<RwLock<()>>,
     hasher: RandomState,
+}
+
+fn kind_of(request: &Request<Incoming>) -> String {
+    let (path, query) = (request.uri().path(), request.uri().query().unwrap_or_default());
+    match query.split('&').find_map(|pair| pair.strip_prefix("prefix=")) {
+        Some(prefix) => format!("LIST {}", prefix.replace("%2F", "/").trim_end_matches('/')),
+        None if request.method() == Method::POST => "DELETE".into(),
+        None => {
+            let folder = path.rsplit_once('/').map_or(path, |(folder, _)| folder);
+            format!("{} {}", request.method(), folder.splitn(3, '/').nth(2).unwrap_or_default())
+        }
+    }
 }
 
 impl Server {
@@ -136,6 +166,7 @@ impl Server {
 
     async fn answer_with_fault(self: Arc<Self>, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
         let (fault, query) = (*self.fault.lock().unwrap(), request.uri().query().unwrap_or_default());
+        *self.requests.lock().unwrap().entry(kind_of(&request)).or_default() += 1;
         let is_conditional = request.headers().contains_key("if-none-match");
         let (status, reason) = match (fault, request.method().clone()) {
             (Some(S3Fault::HidesObjects), Method::GET | Method::HEAD) if query.is_empty() => {
