@@ -56,7 +56,7 @@ const WATCH_PATIENCE: Duration = Duration::from_secs(3);
 /// Between the attempts at something that has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Checkpoints that are encoded at once. Each takes a thread, and one tick wakes every partition.
-const PARSERS: usize = 32;
+const PARSERS: usize = 16;
 
 #[derive(Clone, Debug)]
 pub struct Config {

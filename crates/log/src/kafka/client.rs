@@ -5,11 +5,12 @@ use parking_lot::Mutex;
 use rdkafka::{
     ClientConfig, ClientContext,
     bindings::*,
-    error::KafkaResult,
+    error::{KafkaError, KafkaResult},
     types::{RDKafkaRespErr, RDKafkaType},
 };
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
+    fmt::Display,
     ptr,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
@@ -28,7 +29,7 @@ pub struct Connections {
 }
 
 #[derive(Clone)]
-pub enum ConnectFailure {
+enum ConnectFailure {
     /// SASL or TLS failed, which waiting will not mend.
     Credentials(String),
     Other(String),
@@ -43,7 +44,32 @@ impl Connections {
     }
 }
 
-pub fn connect(config: &ClientConfig) -> KafkaResult<Client> {
+/// Makes clients of one cluster.
+#[derive(Clone)]
+pub struct Connector {
+    pub servers: String,
+    /// The operator's, for librdkafka.
+    pub properties: Vec<(String, String)>,
+}
+
+impl Connector {
+    /// `settings` override the operator's properties, and later ones override earlier ones.
+    pub fn connect(&self, settings: &[(&str, &str)]) -> Result<Client, String> {
+        let mut config = ClientConfig::new();
+        config.set("bootstrap.servers", &self.servers).set("client.id", "baton");
+        config.set("reconnect.backoff.max.ms", "500").set("socket.timeout.ms", "5000");
+        config.set("socket.connection.setup.timeout.ms", "3000").set("enable.metrics.push", "false");
+        config.extend(self.properties.iter().cloned());
+        config.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
+        connect(&config).map_err(|error| match error {
+            // Its own text has the value, which may be a password.
+            KafkaError::ClientConfig(_, _, key, _) => format!("the property {key} will not do"),
+            other => other.to_string(),
+        })
+    }
+}
+
+fn connect(config: &ClientConfig) -> KafkaResult<Client> {
     let native = config.create_native_config()?;
     // SAFETY: the configuration is alive, and the callbacks have the signatures that librdkafka declares.
     unsafe {
@@ -60,9 +86,17 @@ pub fn poll(client: &Client) {
     unsafe { rd_kafka_poll(client.native_ptr(), 0) };
 }
 
-pub fn connect_failure(client: &Client) -> Option<ConnectFailure> {
+/// A request only ever times out. The reason is in what became of the client's attempts to connect.
+pub fn explain(client: &Client, error: impl Display) -> String {
     poll(client);
-    client.context().failure.lock().clone()
+    match client.context().failure.lock().clone() {
+        Some(ConnectFailure::Credentials(why)) => format!(
+            "the credentials or certificates are refused ({why}); correct the file that --kafka-properties names, \
+             and restart the nodes"
+        ),
+        Some(ConnectFailure::Other(why)) => format!("{error} ({why})"),
+        None => error.to_string(),
+    }
 }
 
 /// # Safety

@@ -1,19 +1,25 @@
 //! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
 //!
-//! `topic` asks what a topic is, `reader` decides what can be handed on, and `probe` reads for its checks. `prefetch`
-//! bounds the readers' memory. `client` and `native` hold the unsafe calls.
+//! `reader` decides what can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
+//! `cluster` and `describer` have what readers share, and `prefetch` bounds their memory. `client` and `native` hold the
+//! unsafe calls.
 
 mod client;
+mod cluster;
+mod describer;
 mod native;
 mod prefetch;
 mod probe;
 mod reader;
 mod sample;
+mod session;
 mod topic;
 
 use crate::{LogError, Reader};
 use baton_catalog::{Bookmarks, LogIdentity};
 use baton_types::{Budget, Offset, Partition};
+use client::Connector;
+use cluster::Cluster;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -22,7 +28,7 @@ use std::{
 };
 use topic::Topic;
 
-/// A topic's connections are closed when nobody has used it for this long.
+/// A topic is forgotten when nobody has used it for this long, and a cluster's connections close with its last topic.
 const UNUSED: Duration = Duration::from_secs(120);
 
 /// By servers and name, with the time of the last use.
@@ -45,16 +51,17 @@ impl Topics {
     fn get(&self, servers: &str, name: &str) -> Arc<Topic> {
         let (mut topics, now) = (self.known.lock(), Instant::now());
         topics.retain(|_, (topic, used)| now - *used < UNUSED || Arc::strong_count(topic) > 1);
-        let entry = topics.entry((servers.into(), name.into()));
-        let (topic, used) = entry.or_insert_with(|| (Arc::new(Topic::new(servers, name, &self.properties)), now));
+        let cluster = topics.iter().find(|((its, _), _)| its == servers).map(|(_, (topic, _))| topic.cluster.clone());
+        let (topic, used) = topics.entry((servers.into(), name.into())).or_insert_with(|| {
+            let connector = Connector { servers: servers.into(), properties: self.properties.clone() };
+            (Arc::new(Topic::new(cluster.unwrap_or_else(|| Arc::new(Cluster::new(connector))), name)), now)
+        });
         *used = now;
         topic.clone()
     }
 
     pub async fn partitions(&self, servers: &str, name: &str) -> Result<u32, LogError> {
-        let (topic, now) = (self.get(servers, name), Instant::now());
-        let described = tokio::task::spawn_blocking(move || topic.describe(now, Duration::ZERO)).await;
-        Ok(described.map_err(|error| LogError::Unavailable(error.to_string()))??.partitions)
+        Ok(self.get(servers, name).describe(Duration::ZERO).await?.partitions())
     }
 
     pub async fn sample(&self, servers: &str, name: &str, count: usize) -> Result<Vec<bytes::Bytes>, LogError> {

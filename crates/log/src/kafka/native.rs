@@ -7,8 +7,10 @@ use baton_catalog::LogIdentity;
 use baton_types::{Offset, Partition};
 use rdkafka::{bindings::*, types::RDKafkaRespErr};
 use std::{
+    collections::BTreeMap,
     ffi::{CStr, CString, c_char},
     ptr, slice,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -46,15 +48,18 @@ impl Failure {
 }
 
 pub struct PartitionConsumer {
-    pub client: Client,
+    pub client: Arc<Client>,
     topic: *mut rd_kafka_topic_t,
     partition: i32,
     is_started: bool,
 }
 
+// SAFETY: librdkafka's topics may be used from any thread.
+unsafe impl Send for PartitionConsumer {}
+
 impl PartitionConsumer {
     /// It fetches nothing before [`Self::seek`].
-    pub fn new(client: Client, topic: &str, partition: Partition) -> Result<Self, String> {
+    pub fn new(client: Arc<Client>, topic: &str, partition: Partition) -> Result<Self, String> {
         let name = CString::new(topic).map_err(|error| error.to_string())?;
         // SAFETY: the client and the name are alive. `Self` destroys the topic before the client.
         let topic = unsafe { rd_kafka_topic_new(client.native_ptr(), name.as_ptr(), ptr::null_mut()) };
@@ -132,28 +137,43 @@ impl Drop for PartitionConsumer {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Description {
     /// From the topic's id. Zero with brokers older than Kafka 2.8.
     pub identity: LogIdentity,
-    pub partitions: u32,
+    /// The id of each partition's leader, or [`NO_LEADER`].
+    pub leaders: Arc<[i32]>,
 }
+
+pub const NO_LEADER: i32 = -1;
+
+impl Description {
+    pub fn partitions(&self) -> u32 {
+        self.leaders.len() as u32
+    }
+}
+
+/// By the topic's name.
+pub type Descriptions = BTreeMap<String, Result<Description, String>>;
 
 /// Asks the `brokers` in turn, each without waiting long for those before it, and takes the first answer. Also returns
 /// how many were asked. librdkafka's own choice would be one fixed broker, even for minutes after that has died.
 pub fn describe(
     client: &Client,
     brokers: &[i32],
-    topic: &str,
+    topics: &[String],
     patience: Duration,
-) -> Result<(Description, usize), String> {
-    let (client, name) = (client.native_ptr(), CString::new(topic).map_err(|error| error.to_string())?);
+) -> Result<(Descriptions, usize), String> {
+    // A name that cannot be sent is missing from the answer, and does not spoil it for the others.
+    let names: Vec<_> =
+        topics.iter().filter_map(|it| CString::new(it.as_str()).ok()).filter(|it| !it.is_empty()).collect();
+    let (client, mut pointers) = (client.native_ptr(), Vec::from_iter(names.iter().map(|name| name.as_ptr())));
     let deadline = Instant::now() + patience;
     // SAFETY: the client is alive. What is made here is destroyed here, after its last use; a request has its own
     // copies, and its answer is dropped if the queue is gone.
     unsafe {
         let queue = rd_kafka_queue_new(client);
-        let topics = rd_kafka_TopicCollection_of_topic_names([name.as_ptr()].as_mut_ptr(), 1);
+        let topics = rd_kafka_TopicCollection_of_topic_names(pointers.as_mut_ptr(), pointers.len());
         let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS);
         rd_kafka_AdminOptions_set_request_timeout(options, patience.as_millis() as i32, ptr::null_mut(), 0);
         let (mut event, mut asked) = (ptr::null_mut::<rd_kafka_event_t>(), 0);
@@ -166,12 +186,12 @@ pub fn describe(
             rd_kafka_event_destroy(event);
             event = rd_kafka_queue_poll(queue, HEDGE_AFTER.as_millis() as i32);
         }
-        let description = description_in(event);
+        let descriptions = descriptions_in(event);
         rd_kafka_event_destroy(event);
         rd_kafka_AdminOptions_destroy(options);
         rd_kafka_TopicCollection_destroy(topics);
         rd_kafka_queue_destroy(queue);
-        Ok((description?, asked))
+        Ok((descriptions?, asked))
     }
 }
 
@@ -186,7 +206,7 @@ unsafe fn is_answer(event: *mut rd_kafka_event_t) -> bool {
 
 /// # Safety
 /// `event` is null, or the live result of `rd_kafka_DescribeTopics`.
-unsafe fn description_in(event: *mut rd_kafka_event_t) -> Result<Description, String> {
+unsafe fn descriptions_in(event: *mut rd_kafka_event_t) -> Result<Descriptions, String> {
     if event.is_null() {
         return Err("it does not answer".into());
     }
@@ -195,17 +215,35 @@ unsafe fn description_in(event: *mut rd_kafka_event_t) -> Result<Description, St
         if rd_kafka_event_error(event) != RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR {
             return Err(text(rd_kafka_event_error_string(event)));
         }
-        let (mut count, mut partitions) = (0, 0);
+        let mut count = 0;
         let topics = rd_kafka_DescribeTopics_result_topics(rd_kafka_event_DescribeTopics_result(event), &mut count);
-        let topic = if count == 1 { *topics } else { return Err("it did not describe the topic".into()) };
+        let topics = (0..count).map(|at| *topics.add(at));
+        Ok(topics.map(|topic| (text(rd_kafka_TopicDescription_name(topic)), description_of(topic))).collect())
+    }
+}
+
+/// # Safety
+/// `topic` is alive.
+unsafe fn description_of(topic: *const rd_kafka_TopicDescription_t) -> Result<Description, String> {
+    // SAFETY: all that is reached from the topic lives as long as it does.
+    unsafe {
         let error = rd_kafka_TopicDescription_error(topic);
         if !error.is_null() {
             return Err(text(rd_kafka_error_string(error)));
         }
-        rd_kafka_TopicDescription_partitions(topic, &mut partitions);
+        let mut count = 0;
+        let partitions = rd_kafka_TopicDescription_partitions(topic, &mut count);
+        let mut leaders = vec![NO_LEADER; count];
+        for partition in (0..count).map(|at| *partitions.add(at)) {
+            let (number, leader) =
+                (rd_kafka_TopicPartitionInfo_partition(partition), rd_kafka_TopicPartitionInfo_leader(partition));
+            if let Some(place) = leaders.get_mut(number as usize).filter(|_| !leader.is_null()) {
+                *place = rd_kafka_Node_id(leader);
+            }
+        }
         let id = rd_kafka_TopicDescription_topic_id(topic);
         let folded = rd_kafka_Uuid_most_significant_bits(id) ^ rd_kafka_Uuid_least_significant_bits(id);
-        Ok(Description { identity: LogIdentity(folded as u64), partitions: partitions as u32 })
+        Ok(Description { identity: LogIdentity(folded as u64), leaders: leaders.into() })
     }
 }
 

@@ -6,16 +6,12 @@
 
 use baton_types::{Budget, Reservation};
 use futures::{FutureExt, future::BoxFuture};
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 /// A full queue with its bookkeeping, one more reply from Kafka, and the fetch that is made of them.
 const TURN_BYTES: u64 = 16 << 20;
 /// While memory is short, a turn ends after this long. Opening a consumer again takes a small share of that.
 const TURN_LENGTH: Duration = Duration::from_secs(2);
-const POLL_PAUSE: Duration = Duration::from_millis(10);
 
 /// One reader's claim on the memory.
 pub struct Prefetch {
@@ -30,20 +26,16 @@ impl Prefetch {
         Self { budget, turn: None, queued: None }
     }
 
-    /// Blocks for at most `timeout`. Returns whether this reader has a turn.
-    pub fn wait_for_turn(&mut self, timeout: Duration) -> bool {
-        let (deadline, budget) = (Instant::now() + timeout, self.budget.clone());
+    /// Waits for at most `timeout`. Returns whether this reader has a turn.
+    pub async fn wait_for_turn(&mut self, timeout: Duration) -> bool {
+        let budget = self.budget.clone();
         let mut queued = self.queued.take().unwrap_or_else(|| async move { budget.reserve(TURN_BYTES).await }.boxed());
         self.turn = None;
-        while Instant::now() < deadline {
-            if let Some(reservation) = (&mut queued).now_or_never() {
-                self.turn = Some((reservation, Instant::now()));
-                return true;
-            }
-            thread::sleep(POLL_PAUSE);
+        match tokio::time::timeout(timeout, &mut queued).await {
+            Ok(reservation) => self.turn = Some((reservation, Instant::now())),
+            Err(_) => self.queued = Some(queued),
         }
-        self.queued = Some(queued);
-        false
+        self.turn.is_some()
     }
 
     /// Whether this reader has a turn or can have one at once. Ends a turn that is up, if others may be waiting.

@@ -1,8 +1,9 @@
 //! Reads parts of a partition outside the stream of events: to compare them with bookmarks, or to size up damage.
 
 use super::{
+    cluster::PATIENCE,
     native::{Failure, Item, PartitionConsumer},
-    topic::{PATIENCE, Topic},
+    topic::Topic,
 };
 use crate::{
     LogError,

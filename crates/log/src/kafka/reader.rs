@@ -1,4 +1,4 @@
-//! Reads one partition, on a thread of its own.
+//! Reads one partition, in a task of its own.
 //!
 //! librdkafka carries on at the same offset when a topic is deleted and made again, or when a broker comes back with
 //! other records there, and it skips what it cannot decompress. So there are three rules:
@@ -7,65 +7,59 @@
 //! - A log can diverge only when its broker restarts or another takes over. So what arrives after a new connection or in
 //!   a new leader epoch is dropped, and fetched again once the log has been verified against our bookmarks.
 //! - After any error we start afresh, from the first offset that was not handed on.
+//!
+//! A quiet partition is fetched by a client that it shares with the others. One that is busy, far behind or in trouble has
+//! a client of its own, which costs several threads.
 
 use super::{
-    native::{Description, Failure, Item, PartitionConsumer},
+    cluster::{PATIENCE, off_the_runtime},
+    native::{Description, Failure, Item, NO_LEADER},
     prefetch::Prefetch,
-    probe::Probe,
-    topic::{PATIENCE, Topic},
+    session::{Position, Session},
+    topic::Topic,
 };
-use crate::{
-    FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader,
-    divergence::{self, Evidence, Place},
-};
+use crate::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, divergence::Evidence};
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, Offsets, Partition};
+use baton_types::{Budget, Offset, Partition};
 use bytes::Bytes;
 use std::{
-    sync::{
-        Arc,
-        mpsc::{RecvTimeoutError, Sender, channel},
-    },
-    thread,
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
 
 /// How often a reader that keeps up collects what has arrived. Collecting in bulk is what makes a record cheap.
 const PACE: Duration = Duration::from_millis(50);
+/// The same, while nothing arrives.
+const IDLE_PACE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// After this long without records, the partition's leader is asked for its end. librdkafka waits for a dead leader in
 /// silence, which would look like a lag of zero.
 const IDLE_CHECK_AFTER: Duration = Duration::from_secs(2);
+/// A fetch that hands nothing on may go by a description of the topic that is this old.
+const IDLE_DESCRIPTION_AGE: Duration = Duration::from_secs(1);
 /// A consumer that nobody has emptied for this long may be filling up.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
 /// A fetch of this size says that its consumer has a backlog, or so many events that it soon could.
 const BUSY_BYTES: usize = 512 << 10;
 /// A reader that has waited this long for memory says so.
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
-
-const SETTINGS: &[(&str, &str)] = &[
-    ("isolation.level", "read_committed"),
-    ("auto.offset.reset", "error"),
-    ("enable.auto.commit", "false"),
-    ("enable.auto.offset.store", "false"),
-    // The only way to learn of the transaction markers and aborted records at a partition's end.
-    ("enable.partition.eof", "true"),
-    ("check.crcs", "true"),
-    ("fetch.min.bytes", "262144"),
-    ("fetch.wait.max.ms", "100"),
-    ("fetch.queue.backoff.ms", "5"),
-    ("fetch.error.backoff.ms", "100"),
-    ("max.partition.fetch.bytes", "1048576"),
-    ("queued.max.messages.kbytes", "4096"),
-    ("queued.min.messages", "40000"),
-];
+/// A reader that starts more offsets than this before the partition's end takes a client of its own.
+const LARGEST_SHARED_BACKLOG: u64 = 2_000;
+/// So does one that gets a fetch of this size.
+const LARGEST_SHARED_FETCH_BYTES: usize = 192 << 10;
+/// It keeps that client until its fetches have been smaller than this for [`OWN_CLIENT_LINGER`].
+const QUIET_FETCH_BYTES: usize = 16 << 10;
+const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
 
 pub struct KafkaReader {
     topic: Arc<Topic>,
-    /// The thread fetches only on demand, so no records pile up here.
-    demands: Sender<()>,
+    /// The task fetches only on demand, so no records pile up here.
+    demands: mpsc::Sender<()>,
     /// The answer to a demand is still to be received.
     has_asked: bool,
     fetched: mpsc::Receiver<Result<Fetched, LogError>>,
@@ -75,7 +69,7 @@ pub struct KafkaReader {
 impl Reader for KafkaReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
         if !self.has_asked {
-            self.has_asked = self.demands.send(()).is_ok();
+            self.has_asked = self.demands.try_send(()).is_ok();
         }
         let fetched = timeout(2 * PATIENCE, self.fetched.recv()).await.ok().flatten();
         if fetched.is_some() {
@@ -93,61 +87,46 @@ pub fn start(
     bookmarks: Bookmarks,
     buffers: Budget,
 ) -> KafkaReader {
-    let (demands, demanded) = channel();
+    let (demands, demanded) = mpsc::channel(1);
     let (hand_on, fetched) = mpsc::channel(1);
-    let reader = KafkaReader { topic: topic.clone(), demands, has_asked: false, fetched };
-    thread::spawn(move || {
-        let leader_epoch = bookmarks.as_slice().last().and_then(|last| last.leader_epoch);
-        let prefetch = Prefetch::new(buffers);
-        let mut cursor =
-            Cursor { topic, partition, next, expected, bookmarks, leader_epoch, session: None, prefetch, loss: None };
-        loop {
-            match demanded.recv_timeout(STALLED_AFTER) {
-                Ok(()) => {}
-                Err(RecvTimeoutError::Timeout) => {
-                    cursor.stall();
-                    continue;
-                }
-                Err(RecvTimeoutError::Disconnected) => return,
-            }
-            let fetched = cursor.advance();
-            let failed = fetched.is_err();
-            if hand_on.blocking_send(fetched).is_err() {
-                return;
-            }
-            if failed {
-                thread::sleep(RETRY_PAUSE);
-            }
-        }
-    });
-    reader
+    let cursor = Cursor {
+        leader_epoch: bookmarks.as_slice().last().and_then(|last| last.leader_epoch),
+        at: Position { topic: topic.clone(), partition, next, bookmarks },
+        expected,
+        leader: NO_LEADER,
+        session: None,
+        own_client_until: Instant::now(),
+        pace: Duration::ZERO,
+        prefetch: Prefetch::new(buffers),
+        loss: None,
+    };
+    tokio::spawn(cursor.run(demanded, hand_on));
+    KafkaReader { topic, demands, has_asked: false, fetched }
+}
+
+/// Waits for the next multiple of `pace`. All readers wake together, so that they share their questions to Kafka.
+async fn keep_pace(pace: Duration) {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    if let Some(past) = START.elapsed().as_nanos().checked_rem(pace.as_nanos()) {
+        sleep(pace - Duration::from_nanos(past as u64)).await;
+    }
 }
 
 struct Cursor {
-    topic: Arc<Topic>,
-    partition: Partition,
-    /// The first offset that has not been handed on.
-    next: Offset,
+    at: Position,
     expected: Option<LogIdentity>,
-    /// Of the records before `next`.
-    bookmarks: Bookmarks,
     /// Only records of this epoch are handed on. The log is verified each time that it changes.
     leader_epoch: Option<u32>,
+    /// The broker that led the partition when the topic was last described.
+    leader: i32,
     session: Option<Session>,
+    /// Until then it does not use the shared client.
+    own_client_until: Instant,
+    /// Of the next fetch. It is zero while more is waiting.
+    pace: Duration,
     prefetch: Prefetch,
     /// A loss is final for this reader, even if the log later grows past `next` again.
     loss: Option<LogError>,
-}
-
-/// A consumer that is positioned at `next`, in a log that has been verified.
-struct Session {
-    consumer: PartitionConsumer,
-    /// How many connections its client had made before the verification began.
-    connections: u64,
-    /// Where the partition ended when its leader was last asked.
-    end: Offset,
-    last_heard: Instant,
-    evidence: Evidence,
 }
 
 /// What has arrived since the last fetch.
@@ -193,86 +172,169 @@ impl Arrived {
 }
 
 impl Cursor {
-    fn advance(&mut self) -> Result<Fetched, LogError> {
+    async fn run(mut self, mut demanded: mpsc::Receiver<()>, hand_on: mpsc::Sender<Result<Fetched, LogError>>) {
+        loop {
+            match timeout(STALLED_AFTER, demanded.recv()).await {
+                Ok(Some(())) => {}
+                Ok(None) => return self.close().await,
+                Err(_) => {
+                    self.prefetch.leave_queue();
+                    self.close_unless_its_turn().await;
+                    continue;
+                }
+            }
+            let fetched = self.advance().await;
+            let failed = fetched.is_err();
+            if hand_on.send(fetched).await.is_ok() && failed {
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
+    async fn advance(&mut self) -> Result<Fetched, LogError> {
         if let Some(loss) = &self.loss {
             return Err(loss.clone());
         }
-        let fetched = self.fetch();
-        if let Err(loss @ LogError::Lost { .. }) = &fetched {
-            self.loss = Some(loss.clone());
+        let fetched = self.fetch().await;
+        match &fetched {
+            Ok(fetched) => self.settle(fetched).await,
+            Err(error) => {
+                self.loss = matches!(error, LogError::Lost { .. }).then(|| error.clone());
+                self.close().await;
+            }
         }
-        self.settle_turn(fetched.as_ref().map_or(&[], |fetched| &fetched.records));
+        if self.session.is_none() {
+            self.prefetch.end_turn();
+        }
         fetched
     }
 
-    /// After a fetch: a consumer that is busy goes on only with a turn, and one that keeps up needs none.
-    fn settle_turn(&mut self, records: &[(Offset, Bytes)]) {
-        let Some(session) = &self.session else { return self.prefetch.end_turn() };
-        let bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
-        if bytes >= BUSY_BYTES || records.len() >= FETCH_RECORDS {
-            self.close_unless_its_turn();
-        } else if self.next >= session.end || self.prefetch.has_had_its_time() {
+    /// After a fetch: a consumer that is busy goes on only with a client of its own and a turn. A quiet one needs neither.
+    async fn settle(&mut self, fetched: &Fetched) {
+        let Some((is_shared, end)) = self.session.as_ref().map(|it| (it.consumer.is_shared(), it.end)) else { return };
+        let bytes: usize = fetched.records.iter().map(|(_, record)| record.len()).sum();
+        let is_busy = bytes >= BUSY_BYTES || fetched.records.len() >= FETCH_RECORDS;
+        if is_busy || bytes >= if is_shared { LARGEST_SHARED_FETCH_BYTES } else { QUIET_FETCH_BYTES } {
+            self.want_own_client();
+        }
+        let has_caught_up = self.at.next >= end;
+        let is_misplaced = if is_shared { self.wants_own_client() } else { has_caught_up && !self.wants_own_client() };
+        if is_misplaced {
+            self.close().await;
+        } else if is_busy {
+            self.close_unless_its_turn().await;
+        } else if has_caught_up || self.prefetch.has_had_its_time() {
             self.prefetch.end_turn();
         }
     }
 
-    /// Nobody is asking for records.
-    fn stall(&mut self) {
-        self.prefetch.leave_queue();
-        self.close_unless_its_turn();
+    fn want_own_client(&mut self) {
+        self.own_client_until = Instant::now() + OWN_CLIENT_LINGER;
+    }
+
+    fn wants_own_client(&self) -> bool {
+        Instant::now() < self.own_client_until
+    }
+
+    /// A record that waits in a shared client keeps the whole of Kafka's reply in memory, so no turn would cover it.
+    async fn close_unless_its_turn(&mut self) {
+        if self.session.as_ref().is_some_and(|it| it.consumer.is_shared() || !self.prefetch.keep_turn()) {
+            self.close().await;
+        }
     }
 
     /// The next fetch opens a new consumer at `next`, and verifies the log as after any other interruption.
-    fn close_unless_its_turn(&mut self) {
-        if self.session.is_some() && !self.prefetch.keep_turn() {
-            self.session = None;
+    async fn close(&mut self) {
+        if let Some(session) = self.session.take() {
+            self.blocking(move |_| drop(session)).await;
         }
     }
 
-    fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let mut session = match self.session.take() {
+    fn blocking<T: Send + 'static, F: FnOnce(&Position) -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (cluster, leader, at) = (self.at.topic.cluster.clone(), self.leader, self.at.clone());
+        async move { cluster.blocking(leader, move || work(&at)).await }
+    }
+
+    async fn open(&mut self, log: LogIdentity) -> Result<Session, LogError> {
+        let backlog = self.blocking(Position::committed).await?.end.0.saturating_sub(self.at.next.0);
+        let is_shared = backlog <= LARGEST_SHARED_BACKLOG && !self.wants_own_client();
+        if is_shared {
+            self.prefetch.leave_queue();
+        } else if !self.prefetch.wait_for_turn(TURN_TIMEOUT).await {
+            return Err(self.at.topic.unavailable("it waits its turn while other partitions fill --kafka-memory"));
+        }
+        let opened = self.blocking(move |at| at.open(is_shared, log)).await;
+        if opened.is_err() || self.wants_own_client() {
+            // The leader has just answered, so a failure may be the shared client's, whose knowledge can be out of date.
+            self.want_own_client();
+        }
+        opened
+    }
+
+    async fn fetch(&mut self) -> Result<Fetched, LogError> {
+        keep_pace(std::mem::replace(&mut self.pace, IDLE_PACE)).await;
+        let session = match self.session.take() {
             Some(session) => session,
             None => {
-                let topic = self.confirm(PACE)?;
-                if self.partition.0 >= topic.partitions && self.next == Offset(0) {
+                let topic = self.confirm(Duration::ZERO).await?;
+                if self.at.partition.0 >= topic.partitions() && self.at.next == Offset(0) {
                     // It has no events until it is added to the topic.
-                    return Ok(self.hand_on(topic.identity, Arrived::default(), self.next));
+                    return Ok(self.hand_on(topic.identity, Arrived::default(), self.at.next));
                 }
-                if !self.prefetch.wait_for_turn(TURN_TIMEOUT) {
-                    return Err(self.topic.unavailable("it waits its turn while other partitions fill --kafka-memory"));
-                }
-                self.verify(self.connect()?, topic.identity)?
+                self.open(topic.identity).await?
             }
         };
-        let (mut arrived, mut more) = (Arrived { next: self.next, ..Arrived::default() }, true);
-        while more && arrived.has_room() {
-            more = session.consumer.take(|item| arrived.add(item, self.leader_epoch));
-        }
-        let has_reconnected = session.consumer.client.context().established() != session.connections;
+        let (session, mut arrived, more) = collect(session, self.at.next, self.leader_epoch).await;
+        let has_reconnected = session.has_reconnected();
         if has_reconnected {
-            arrived = Arrived { next: self.next, ..Arrived::default() };
+            arrived = Arrived { next: self.at.next, ..Arrived::default() };
         }
-        let log = self.confirm(if more { Duration::ZERO } else { PACE })?.identity;
+        let (is_empty, interruption) = (arrived.next == self.at.next, arrived.interruption.take());
+        let is_idle = is_empty && interruption.is_none() && !has_reconnected;
+        let is_check_due = is_idle && session.last_heard.elapsed() >= IDLE_CHECK_AFTER;
+        let age = if is_idle && !is_check_due { IDLE_DESCRIPTION_AGE } else { Duration::ZERO };
+        let log = match self.confirm(age).await {
+            Ok(topic) => topic.identity,
+            Err(error) => {
+                self.session = Some(session);
+                return Err(error);
+            }
+        };
+        if !is_idle {
+            self.pace = if more { Duration::ZERO } else { PACE };
+        }
 
         if let Some(bookmark) = arrived.bookmark.as_mut().filter(|_| session.evidence == Evidence::None) {
             // Within one leader epoch the log has had one writer, so the epoch is evidence too.
-            let last_epoch = self.bookmarks.as_slice().last().and_then(|last| last.leader_epoch);
+            let last_epoch = self.at.bookmarks.as_slice().last().and_then(|last| last.leader_epoch);
             bookmark.follows_unverified = bookmark.leader_epoch != last_epoch;
         }
 
-        let is_empty = arrived.next == self.next;
-        let interruption = arrived.interruption.take();
         let fetched = self.hand_on(log, arrived, session.consumer.end().max(session.end));
+        // The leader had more at the last check, and none of it has come since.
+        let is_stuck = is_check_due && self.at.next < session.end;
+        if is_stuck || matches!(interruption, Some(Interruption::Failure(_))) {
+            self.want_own_client();
+        }
         // From here on an error must not be returned unless `fetched` is empty, or its records would be lost.
         let session = match interruption {
-            Some(Interruption::Failure(failure)) if is_empty => return Err(self.explain(failure, session, log)),
-            Some(Interruption::Failure(_)) => return Ok(fetched),
+            Some(Interruption::Failure(failure)) if is_empty => {
+                return Err(self.blocking(move |at| at.explain(failure, session, log)).await);
+            }
+            Some(Interruption::Failure(_)) => {
+                self.blocking(move |_| drop(session)).await;
+                return Ok(fetched);
+            }
             Some(Interruption::LeaderEpoch(epoch)) => {
                 self.leader_epoch = epoch;
-                self.verify(session.consumer, log)
+                self.blocking(move |at| at.verify(session.consumer, log)).await
             }
-            None if has_reconnected => self.verify(session.consumer, log),
-            None if is_empty => self.check_idle(session, log),
+            None if has_reconnected => self.blocking(move |at| at.verify(session.consumer, log)).await,
+            None if is_check_due => self.blocking(move |at| at.check_idle(session, log)).await,
+            None if is_empty => Ok(session),
             None => Ok(Session { last_heard: Instant::now(), ..session }),
         };
         match session {
@@ -288,61 +350,30 @@ impl Cursor {
         let records: Vec<_> = arrived.ends.into_iter().map(split).collect();
         let bookmark = arrived.bookmark;
         if let Some(bookmark) = bookmark {
-            self.bookmarks.push(bookmark);
+            self.at.bookmarks.push(bookmark);
         }
-        let offsets = std::mem::replace(&mut self.next, arrived.next)..arrived.next;
-        Fetched { log, offsets, records, bookmark, end: end.max(self.next) }
+        let offsets = std::mem::replace(&mut self.at.next, arrived.next)..arrived.next;
+        Fetched { log, offsets, records, bookmark, end: end.max(self.at.next) }
     }
 
-    fn connect(&self) -> Result<PartitionConsumer, LogError> {
-        PartitionConsumer::new(self.topic.connect(SETTINGS)?, &self.topic.name, self.partition)
-            .map_err(|why| self.topic.unavailable(why))
-    }
-
-    /// Checks that the log goes on from `next`, and puts the consumer there.
-    fn verify(&self, mut consumer: PartitionConsumer, log: LogIdentity) -> Result<Session, LogError> {
-        // Asking connects a new client to the partition's leader, so that the count below includes that connection.
-        let held = self.held(&consumer)?;
-        let connections = consumer.client.context().established();
-        let place = Place { log, next: self.next, bookmarks: &self.bookmarks };
-        let evidence = divergence::verify(&place, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
-        consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
-        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
-    }
-
-    /// The partition's offsets. They end at its first open transaction, unless that would put `next` beyond them: a
-    /// new leader can be slower than the last to see that a transaction has ended, and has lost nothing by that.
-    fn held(&self, consumer: &PartitionConsumer) -> Result<Offsets, LogError> {
-        let committed = self.topic.held(&consumer.client, self.partition)?;
-        if self.next <= committed.end {
-            return Ok(committed);
+    /// Asks Kafka whether the topic is still the one that `next` counts in. See [`Topic::describe`] for `age`.
+    async fn confirm(&mut self, age: Duration) -> Result<Description, LogError> {
+        let is_another = |topic: &Description| self.expected.is_some_and(|expected| expected != topic.identity);
+        let mut topic = self.at.topic.describe(age).await?;
+        if is_another(&topic) && !age.is_zero() {
+            // An earlier answer may be of the topic before ours.
+            topic = self.at.topic.describe(Duration::ZERO).await?;
         }
-        self.topic.held(&self.topic.connect(&[("isolation.level", "read_uncommitted")])?, self.partition)
-    }
-
-    fn check_idle(&self, session: Session, log: LogIdentity) -> Result<Session, LogError> {
-        if session.last_heard.elapsed() < IDLE_CHECK_AFTER {
-            return Ok(session);
-        }
-        let end = self.topic.held(&session.consumer.client, self.partition)?.end;
-        if end < self.next {
-            return self.verify(session.consumer, log);
-        }
-        Ok(Session { end, last_heard: Instant::now(), ..session })
-    }
-
-    /// Asks Kafka whether the topic is still the one that `next` counts in.
-    fn confirm(&mut self, pace: Duration) -> Result<Description, LogError> {
-        let topic = self.topic.describe(Instant::now(), pace)?;
-        let log = topic.identity;
-        if self.expected.is_some_and(|expected| expected != log) {
+        let (log, is_another) = (topic.identity, is_another(&topic));
+        self.leader = topic.leaders.get(self.at.partition.0 as usize).copied().unwrap_or(NO_LEADER);
+        if is_another {
             let mut reason = format!(
                 "the topic {} has been deleted and created again, or the table's address leads to another Kafka cluster",
-                self.topic.name
+                self.at.topic.name
             );
             let mut resume = Offset(0);
-            if self.partition.0 < topic.partitions {
-                resume = self.topic.held(&self.topic.connect(&[])?, self.partition)?.start;
+            if self.at.partition.0 < topic.partitions() {
+                resume = self.blocking(Position::committed).await?.start;
             } else {
                 reason += "; the new topic does not have this partition";
             }
@@ -351,21 +382,20 @@ impl Cursor {
         self.expected = Some(log).filter(|log| *log != LogIdentity::default());
         Ok(topic)
     }
+}
 
-    /// Finds out whether a failure at `next` is a loss, or may pass.
-    fn explain(&self, failure: Failure, session: Session, log: LogIdentity) -> LogError {
-        let Session { mut consumer, end, .. } = match self.verify(session.consumer, log) {
-            Ok(session) => session,
-            Err(error) => return error,
-        };
-        let mut probe = Probe { topic: &self.topic, consumer: &mut consumer };
-        if failure.is_damage()
-            && let Ok(Some(resume)) = probe.end_of_damage(self.next..end)
-        {
-            let reason =
-                format!("Kafka's batch with offsets {} to {resume} is damaged ({})", self.next, failure.reason);
-            return LogError::Lost { reason, resume, log, bookmarks: self.bookmarks.clone(), is_expired: false };
-        }
-        self.topic.unavailable(failure.reason)
+/// Takes what has arrived from `next` on, and says whether there may be more. A long copy gets a thread of its own.
+async fn collect(mut session: Session, next: Offset, leader_epoch: Option<u32>) -> (Session, Arrived, bool) {
+    let mut arrived = Arrived { next, ..Arrived::default() };
+    let mut more = session.consumer.take(|item| arrived.add(item, leader_epoch));
+    if !more {
+        return (session, arrived, more);
     }
+    off_the_runtime(move || {
+        while more && arrived.has_room() {
+            more = session.consumer.take(|item| arrived.add(item, leader_epoch));
+        }
+        (session, arrived, more)
+    })
+    .await
 }

@@ -1,6 +1,6 @@
 //! A few of a topic's latest records, as an ingester would read them.
 
-use super::{reader, topic::Topic};
+use super::{cluster::off_the_runtime, reader, topic::Topic};
 use crate::{LogError, Reader};
 use baton_catalog::Bookmarks;
 use baton_types::{Budget, Offset, Offsets, Partition};
@@ -10,15 +10,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Of the partitions that have records, this many are read. Each costs a connection.
+/// Of the partitions that have records, this many are read.
 const MAX_PARTITIONS: usize = 4;
 /// For finding those partitions, and again for reading each. An open transaction can hide a partition's end for good.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogError> {
-    let asked = topic.clone();
-    let filled = tokio::task::spawn_blocking(move || filled(&asked)).await;
-    let filled = filled.map_err(|error| topic.unavailable(error))??;
+    let (asked, partitions) = (topic.clone(), topic.describe(Duration::ZERO).await?.partitions());
+    let filled = off_the_runtime(move || filled(&asked, partitions)).await.map_err(|why| topic.unavailable(why))?;
     let share = count / filled.len().max(1);
     let readers: Vec<_> = filled
         .into_iter()
@@ -41,10 +40,11 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
     Ok(records)
 }
 
-fn filled(topic: &Topic) -> Result<Vec<(Partition, Offsets)>, LogError> {
+fn filled(topic: &Topic, partitions: u32) -> Result<Vec<(Partition, Offsets)>, String> {
     let started = Instant::now();
-    let partitions = (0..topic.describe(started, Duration::ZERO)?.partitions).map(Partition);
-    let client = topic.connect(&[])?;
-    let held = partitions.take_while(|_| started.elapsed() < PATIENCE).map(|it| Ok((it, topic.held(&client, it)?)));
+    let partitions = (0..partitions).map(Partition);
+    let held = partitions
+        .take_while(|_| started.elapsed() < PATIENCE)
+        .map(|it| Ok((it, topic.cluster.held(&topic.name, it)?)));
     held.filter(|held| !matches!(held, Ok((_, offsets)) if offsets.is_empty())).take(MAX_PARTITIONS).collect()
 }

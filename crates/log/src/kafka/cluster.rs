@@ -1,0 +1,170 @@
+//! What all the topics of one Kafka cluster share in this process, so that threads and connections do not grow with them.
+//!
+//! There are three clients: one describes topics, one asks for offsets, and one fetches for all quiet partitions. They are
+//! apart because Kafka answers a connection's requests in order, so a question would wait behind a fetch's long poll.
+
+use super::{
+    client::{self, Client, Connector},
+    describer::Describer,
+    native::PartitionConsumer,
+};
+use baton_types::{Offset, Offsets, Partition};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Deref, DerefMut},
+    sync::{Arc, Weak},
+    time::{Duration, Instant},
+};
+use tokio::sync::Semaphore;
+
+pub const PATIENCE: Duration = Duration::from_secs(3);
+/// The threads for calls that wait for Kafka. Each broker has its share, so that a dead one cannot take them all.
+const WAITING_THREADS: usize = 32;
+const LEAST_THREADS_PER_BROKER: usize = 2;
+
+const CONSUMER_SETTINGS: &[(&str, &str)] = &[
+    ("isolation.level", "read_committed"),
+    ("auto.offset.reset", "error"),
+    ("enable.auto.commit", "false"),
+    ("enable.auto.offset.store", "false"),
+    // The only way to learn of the transaction markers and aborted records at a partition's end.
+    ("enable.partition.eof", "true"),
+    ("check.crcs", "true"),
+    ("fetch.min.bytes", "262144"),
+    ("fetch.wait.max.ms", "100"),
+    ("fetch.queue.backoff.ms", "5"),
+    ("fetch.error.backoff.ms", "100"),
+    ("max.partition.fetch.bytes", "1048576"),
+    ("queued.max.messages.kbytes", "4096"),
+    ("queued.min.messages", "40000"),
+];
+/// These take the place of the above in a shared client. Its partitions have no turn at the memory for fetching ahead.
+const SHARED_SETTINGS: &[(&str, &str)] =
+    &[("fetch.max.bytes", "4194304"), ("max.partition.fetch.bytes", "262144"), ("queued.max.messages.kbytes", "512")];
+
+pub struct Cluster {
+    pub connector: Connector,
+    pub describer: Describer,
+    /// The client that asks for offsets, and when it was made.
+    offsets_client: Mutex<Option<(Arc<Client>, Instant)>>,
+    /// A client reads a partition at only one position, so there are several if a partition has several readers.
+    shared: Mutex<Vec<Weak<SharedClient>>>,
+    /// By broker.
+    threads: Mutex<BTreeMap<i32, Arc<Semaphore>>>,
+}
+
+struct SharedClient {
+    client: Arc<Client>,
+    partitions: Mutex<BTreeSet<(String, Partition)>>,
+}
+
+/// One partition's place in a shared client.
+struct Seat {
+    shared: Arc<SharedClient>,
+    partition: (String, Partition),
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.shared.partitions.lock().remove(&self.partition);
+    }
+}
+
+/// Dropping it waits for librdkafka.
+pub struct Consumer {
+    /// It comes first, since it must have stopped before its seat is free.
+    native: PartitionConsumer,
+    seat: Option<Seat>,
+}
+
+impl Consumer {
+    pub fn is_shared(&self) -> bool {
+        self.seat.is_some()
+    }
+}
+
+impl Deref for Consumer {
+    type Target = PartitionConsumer;
+
+    fn deref(&self) -> &PartitionConsumer {
+        &self.native
+    }
+}
+
+impl DerefMut for Consumer {
+    fn deref_mut(&mut self) -> &mut PartitionConsumer {
+        &mut self.native
+    }
+}
+
+impl Cluster {
+    pub fn new(connector: Connector) -> Self {
+        let (offsets_client, shared, threads) = Default::default();
+        Self { describer: Describer::start(connector.clone()), connector, offsets_client, shared, threads }
+    }
+
+    /// Runs `work`, which may wait for the broker `leader`, on one of that broker's threads.
+    pub async fn blocking<T: Send + 'static>(&self, leader: i32, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let share = (WAITING_THREADS / self.describer.brokers().max(1)).max(LEAST_THREADS_PER_BROKER);
+        let threads = self.threads.lock().entry(leader).or_insert_with(|| Arc::new(Semaphore::new(share))).clone();
+        let _thread = threads.acquire().await;
+        off_the_runtime(work).await
+    }
+
+    pub fn own_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
+        let client = Arc::new(self.connector.connect(CONSUMER_SETTINGS)?);
+        Ok(Consumer { native: PartitionConsumer::new(client, topic, partition)?, seat: None })
+    }
+
+    pub fn shared_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
+        let seat = self.seat((topic.into(), partition))?;
+        Ok(Consumer { native: PartitionConsumer::new(seat.shared.client.clone(), topic, partition)?, seat: Some(seat) })
+    }
+
+    fn seat(&self, partition: (String, Partition)) -> Result<Seat, String> {
+        let mut all = self.shared.lock();
+        all.retain(|shared| shared.strong_count() > 0);
+        let free = all.iter().filter_map(Weak::upgrade).find(|it| it.partitions.lock().insert(partition.clone()));
+        if let Some(shared) = free {
+            return Ok(Seat { shared, partition });
+        }
+        let client = Arc::new(self.connector.connect(&[CONSUMER_SETTINGS, SHARED_SETTINGS].concat())?);
+        let shared = Arc::new(SharedClient { client, partitions: Mutex::new([partition.clone()].into()) });
+        all.push(Arc::downgrade(&shared));
+        Ok(Seat { shared, partition })
+    }
+
+    /// The committed offsets that a partition holds.
+    pub fn held(&self, topic: &str, partition: Partition) -> Result<Offsets, String> {
+        let client = match &mut *self.offsets_client.lock() {
+            Some((client, _)) => client.clone(),
+            none => none.insert((Arc::new(self.connector.connect(&[])?), Instant::now())).0.clone(),
+        };
+        held(&client, topic, partition).inspect_err(|_| {
+            // What it has learned of the cluster may be out of date. But a dead broker must not cost a client for each call.
+            self.offsets_client.lock().take_if(|(kept, made)| Arc::ptr_eq(kept, &client) && made.elapsed() > PATIENCE);
+        })
+    }
+}
+
+/// The offsets that a partition holds, as far as `client` may read them.
+pub fn held(client: &Client, topic: &str, partition: Partition) -> Result<Offsets, String> {
+    client::poll(client);
+    match client
+        .fetch_watermarks(topic, partition.0 as i32, PATIENCE)
+        .map_err(|error| client::explain(client, error))?
+    {
+        (low @ 0.., high @ 0..) => Ok(Offset(low as u64)..Offset(high as u64)),
+        _ => Err("the partition's offsets are not known yet".into()),
+    }
+}
+
+pub async fn off_the_runtime<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,119 @@
+//! Puts a consumer at an offset, once the log is seen to go on from there. Everything here waits for Kafka.
+
+use super::{
+    cluster::{self, Consumer},
+    native::Failure,
+    probe::Probe,
+    topic::Topic,
+};
+use crate::{
+    LogError,
+    divergence::{self, Evidence, Place},
+};
+use baton_catalog::{Bookmarks, LogIdentity};
+use baton_types::{Offset, Offsets, Partition};
+use std::{sync::Arc, time::Instant};
+
+/// A consumer that is positioned at its reader's next offset, in a log that has been verified.
+pub struct Session {
+    pub consumer: Consumer,
+    /// How many connections its client had made before the verification began.
+    pub connections: u64,
+    /// Where the partition ended when its leader was last asked.
+    pub end: Offset,
+    pub last_heard: Instant,
+    pub evidence: Evidence,
+}
+
+impl Session {
+    pub fn has_reconnected(&self) -> bool {
+        self.consumer.client.context().established() != self.connections
+    }
+}
+
+/// Where a reader is.
+#[derive(Clone)]
+pub struct Position {
+    pub topic: Arc<Topic>,
+    pub partition: Partition,
+    /// The first offset that has not been handed on.
+    pub next: Offset,
+    /// Of the records before `next`.
+    pub bookmarks: Bookmarks,
+}
+
+impl Position {
+    pub fn open(&self, is_shared: bool, log: LogIdentity) -> Result<Session, LogError> {
+        let Topic { cluster, name, .. } = &*self.topic;
+        let consumer = match is_shared {
+            true => cluster.shared_consumer(name, self.partition),
+            false => cluster.own_consumer(name, self.partition),
+        };
+        self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, log)
+    }
+
+    /// Checks that the log goes on from `next`, and puts the consumer there.
+    pub fn verify(&self, mut consumer: Consumer, log: LogIdentity) -> Result<Session, LogError> {
+        if !consumer.is_shared() {
+            // Asking connects a new client to the partition's leader, so that the count below includes that connection.
+            self.committed_by(&consumer)?;
+        }
+        let connections = consumer.client.context().established();
+        let held = self.held(&consumer)?;
+        let place = Place { log, next: self.next, bookmarks: &self.bookmarks };
+        let evidence = divergence::verify(&place, &held, &mut Probe { topic: &self.topic, consumer: &mut consumer })?;
+        consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
+        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
+    }
+
+    /// The partition's offsets, up to its first open transaction.
+    pub fn committed(&self) -> Result<Offsets, LogError> {
+        self.topic.cluster.held(&self.topic.name, self.partition).map_err(|why| self.topic.unavailable(why))
+    }
+
+    /// The same, through the consumer's own connection if it has one.
+    fn committed_by(&self, consumer: &Consumer) -> Result<Offsets, LogError> {
+        if consumer.is_shared() {
+            return self.committed();
+        }
+        cluster::held(&consumer.client, &self.topic.name, self.partition).map_err(|why| self.topic.unavailable(why))
+    }
+
+    /// The partition's offsets. They end at its first open transaction, unless that would put `next` beyond them: a
+    /// new leader can be slower than the last to see that a transaction has ended, and has lost nothing by that.
+    fn held(&self, consumer: &Consumer) -> Result<Offsets, LogError> {
+        let committed = self.committed_by(consumer)?;
+        if self.next <= committed.end {
+            return Ok(committed);
+        }
+        let client = self.topic.cluster.connector.connect(&[("isolation.level", "read_uncommitted")]);
+        let held = client.and_then(|client| cluster::held(&client, &self.topic.name, self.partition));
+        held.map_err(|why| self.topic.unavailable(why))
+    }
+
+    /// For a consumer that has had no records for a while.
+    pub fn check_idle(&self, session: Session, log: LogIdentity) -> Result<Session, LogError> {
+        let end = self.committed_by(&session.consumer)?.end;
+        if end < self.next {
+            return self.verify(session.consumer, log);
+        }
+        Ok(Session { end, last_heard: Instant::now(), ..session })
+    }
+
+    /// Finds out whether a failure at `next` is a loss, or may pass.
+    pub fn explain(&self, failure: Failure, session: Session, log: LogIdentity) -> LogError {
+        let Session { mut consumer, end, .. } = match self.verify(session.consumer, log) {
+            Ok(session) => session,
+            Err(error) => return error,
+        };
+        let mut probe = Probe { topic: &self.topic, consumer: &mut consumer };
+        if failure.is_damage()
+            && let Ok(Some(resume)) = probe.end_of_damage(self.next..end)
+        {
+            let reason =
+                format!("Kafka's batch with offsets {} to {resume} is damaged ({})", self.next, failure.reason);
+            return LogError::Lost { reason, resume, log, bookmarks: self.bookmarks.clone(), is_expired: false };
+        }
+        self.topic.unavailable(failure.reason)
+    }
+}
