@@ -17,6 +17,7 @@ mod pinned;
 mod probe;
 mod quarantine;
 mod rechecks;
+mod rejects;
 mod reuse;
 mod rounds;
 mod route;

@@ -1,6 +1,10 @@
 //! The tables in the schema `sys`: the catalog and the leader's status, in plain sight.
 
-use crate::{Broker, tuning::report};
+use crate::{
+    Broker,
+    rejects::{self, Rejects},
+    tuning::report,
+};
 use arrow_array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray,
 };
@@ -19,6 +23,7 @@ use std::{
 enum Maker {
     Catalog(fn(&Catalog) -> RecordBatch),
     Status(fn(&Catalog, &Status) -> RecordBatch),
+    Rejects(fn(&Catalog, &Rejects) -> RecordBatch),
     /// From the whole log, of which it shows only sums.
     LogTotals(fn(&Catalog, &[LoggedScan]) -> RecordBatch),
     /// From those entries of the log that the reader may see.
@@ -26,8 +31,9 @@ enum Maker {
 }
 
 impl Maker {
-    fn make(self, catalog: &Catalog, status: &Status, log: &[LoggedScan]) -> RecordBatch {
+    fn make(self, catalog: &Catalog, status: &Status, log: &[LoggedScan], rejects: &Rejects) -> RecordBatch {
         match self {
+            Self::Rejects(make) => make(catalog, rejects),
             Self::Catalog(make) => make(catalog),
             Self::Status(make) => make(catalog, status),
             Self::LogTotals(make) | Self::LogEntries(make) => make(catalog, log),
@@ -46,7 +52,7 @@ const LOG_COPIES: usize = 2;
 const TABLES: [(&str, Maker); 9] = [
     ("segments", Maker::Catalog(segments)),
     ("masks", Maker::Catalog(masks)),
-    ("rejected", Maker::Catalog(rejected)),
+    ("rejected", Maker::Rejects(rejected)),
     ("skips", Maker::Catalog(skips)),
     ("partitions", Maker::Status(partitions)),
     ("nodes", Maker::Status(nodes)),
@@ -57,7 +63,7 @@ const TABLES: [(&str, Maker); 9] = [
 
 pub(crate) fn schemas() -> Vec<(&'static str, SchemaRef)> {
     static SCHEMAS: LazyLock<Vec<(&str, SchemaRef)>> = LazyLock::new(|| {
-        let schema = |maker: &Maker| maker.make(&Catalog::default(), &Status::default(), &[]).schema();
+        let schema = |maker: &Maker| maker.make(&Catalog::default(), &Status::default(), &[], &Rejects::new()).schema();
         TABLES.iter().map(|(name, maker)| (*name, schema(maker))).collect()
     });
     SCHEMAS.clone()
@@ -80,9 +86,10 @@ pub(crate) async fn read(
         _ if name == "segments" => parts * SEGMENT_ROW_BYTES,
         _ => 0,
     })?;
-    let (mut status, mut log) = (Status::default(), Vec::new());
+    let (mut status, mut log, mut rejects) = (Status::default(), Vec::new(), Rejects::new());
     match maker {
         Maker::Catalog(_) => {}
+        Maker::Rejects(_) => rejects = rejects::read(broker, &catalog, &mut memory).await?,
         Maker::Status(_) => {
             status = broker.status().await.map_err(|error| QueryError::Unavailable(error.to_string()))?
         }
@@ -94,7 +101,7 @@ pub(crate) async fn read(
         log.retain(|entry| entry.user == user);
     }
     let build = move || {
-        let rows = maker.make(&catalog, &status, &log);
+        let rows = maker.make(&catalog, &status, &log, &rejects);
         let bytes = rows.get_array_memory_size();
         memory.shrink_to(bytes);
         memory.grow(bytes - memory.bytes())?;
@@ -220,8 +227,8 @@ fn masks(catalog: &Catalog) -> RecordBatch {
         .done()
 }
 
-fn rejected(catalog: &Catalog) -> RecordBatch {
-    per_table(catalog, |table| &table.rejects)
+fn rejected(catalog: &Catalog, rejects: &Rejects) -> RecordBatch {
+    per_table(catalog, |table| rejects.get(&table.id).into_iter().flatten())
         .long("log_partition", |(_, reject)| u64::from(reject.partition.0))
         .long("log_offset", |(_, reject)| reject.offset.0)
         .text("reason", |(_, reject)| reject.reason.clone())

@@ -70,7 +70,7 @@ impl Catalog {
         let mut found = Vec::new();
         for table in self.tables.values() {
             found.extend(ids.iter().filter_map(|id| table.timeline.get(*id)).map(|part| part.file.file));
-            found.extend(table.files_to_come().filter(|file| ids.contains(&file.id)));
+            found.extend(table.files_outside_timeline().filter(|file| ids.contains(&file.id)));
         }
         found
     }

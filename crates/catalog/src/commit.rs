@@ -196,6 +196,8 @@ pub enum TableOp {
         outputs: Vec<PartFile>,
     },
     MergeCheckpoints(Merge),
+    /// Lets go of the rejected events that were committed before this time. Their count stays.
+    ForgetRejects(Millis),
     /// Puts the table's clock forward to a time that an operator has stated.
     SetClock(Millis),
     /// Notes why deep storage's copy of a part cannot be read, or that it can again. Only the status depends on it.
@@ -262,13 +264,14 @@ impl Step<'_> {
         })
     }
 
-    /// Rule 7: a file below the floor may already have been deleted as garbage.
     pub fn admit_checkpoint(&self, file: Option<&PartFile>) -> Result<(), Refusal> {
-        if let Some(whole @ PartFile { file, .. }) = file {
-            require!(file.id.stamp >= self.floor, Stale, "{} took too long to be committed; write it again", file.id);
-            crate::sound::file(whole)?;
-        }
-        Ok(())
+        file.map_or(Ok(()), |whole| self.admit_ref(&whole.file).and_then(|()| crate::sound::file(whole)))
+    }
+
+    /// Rule 7: a file below the floor may already have been deleted as garbage.
+    pub fn admit_ref(&self, file: &FileRef) -> Result<(), Refusal> {
+        require!(file.id.stamp >= self.floor, Stale, "{} took too long to be committed; write it again", file.id);
+        crate::sound::size(file)
     }
 }
 

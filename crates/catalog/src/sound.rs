@@ -1,12 +1,17 @@
 //! What the rest of this crate relies on. A checksum says only that a file is as it was written, so it is checked too.
 
 use crate::{Refusal, Stretch, Table, Tail, commit::require, decode, encode};
-use baton_types::{Content, Interval, Offset, PartFile, TableId, scan::Filter};
+use baton_types::{Content, FileRef, Interval, Offset, PartFile, TableId, scan::Filter};
 use imbl::OrdMap;
 use std::sync::Arc;
 
 /// Of a file's bytes or rows. It keeps sums over millions of files from overflowing.
 const MAX_SIZE: u64 = 1 << 40;
+
+pub(crate) fn size(file: &FileRef) -> Result<(), Refusal> {
+    require!(file.bytes <= MAX_SIZE, Invalid, "{} is larger than any file can be", file.id);
+    Ok(())
+}
 
 pub(crate) fn file(PartFile { file, decoded_bytes, spans, content, .. }: &PartFile) -> Result<(), Refusal> {
     require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
@@ -53,6 +58,7 @@ fn table(table: &Table) -> Result<(), Refusal> {
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
     in_tails.chain(table.loads.values().flat_map(|load| load.files.values())).try_for_each(file)?;
+    table.rejects.iter().try_for_each(|kept| size(&kept.rejects.file))?;
     let mut appended = table.changes.partitions();
     require!(appended.all(|it| (it.0 as usize) < table.tails.len()), Invalid, "a change names no partition");
     // A part that no root leads to would be left out of every answer, or be its own ancestor.

@@ -1,13 +1,13 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, Expiry, Mask, Part, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
+    Closing, Expiry, KeptRejects, Mask, Part, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, Reject,
-    TableId, TableSpec, Version, sample::ValueRanges,
+    Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, TableId,
+    TableSpec, Version, sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -38,8 +38,8 @@ pub struct Table {
     /// The events that were not stored because they were older than the retention when they were read.
     pub too_old: u64,
     pub rejected: u64,
-    /// The newest of the `rejected`.
-    pub rejects: Vector<Reject>,
+    /// The files with the newest of the `rejected`, oldest first.
+    pub rejects: Vector<KeptRejects>,
     /// The cold parts that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
@@ -131,18 +131,18 @@ impl Table {
 
     /// Of all its files in deep storage, but for garbage.
     pub fn deep_bytes(&self) -> u64 {
-        self.timeline.bytes() + self.files_to_come().map(|file| file.bytes).sum::<u64>()
+        self.timeline.bytes() + self.files_outside_timeline().map(|file| file.bytes).sum::<u64>()
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
-        self.timeline.iter().map(|part| part.file.file).chain(self.files_to_come())
+        self.timeline.iter().map(|part| part.file.file).chain(self.files_outside_timeline())
     }
 
-    /// Those that are not in the timeline yet.
-    pub fn files_to_come(&self) -> impl Iterator<Item = FileRef> + '_ {
+    /// Those of tails, of loads under way and of rejected events.
+    pub fn files_outside_timeline(&self) -> impl Iterator<Item = FileRef> + '_ {
         let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
-        tails.chain(staged).map(|file| file.file)
+        tails.chain(staged).map(|file| file.file).chain(self.rejects.iter().map(|kept| kept.rejects.file))
     }
 
     pub fn unreadable_parts(&self) -> impl Iterator<Item = (&Arc<Part>, &str)> {
@@ -190,6 +190,10 @@ impl Table {
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
+            TableOp::ForgetRejects(before) => {
+                self.forget_rejects(before, step);
+                Ok(())
+            }
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),

@@ -5,12 +5,10 @@
 //! ```
 
 use crate::{
-    Bookmarks, Origin, Part, Refusal, Table,
+    Bookmarks, KeptRejects, Origin, Part, Refusal, RejectFile, Table,
     commit::{Step, require},
 };
-use baton_types::{
-    Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, Reject,
-};
+use baton_types::{Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
@@ -115,7 +113,7 @@ pub struct Checkpoint {
     pub columns: u32,
     pub rejected: u64,
     /// The first [`Self::MAX_REJECTS`] of the `rejected`.
-    pub rejects: Vec<Reject>,
+    pub rejects: Option<RejectFile>,
     /// How many events were left out for a time before `accepted_from`, which was the table's when they were parsed.
     pub too_old: u64,
     pub accepted_from: Millis,
@@ -165,7 +163,6 @@ pub struct Skip {
 }
 
 const SKIPS_KEPT: usize = 32;
-const REJECTS_KEPT: usize = 1_000;
 
 impl Tail {
     /// The log's own name for one of our offsets.
@@ -330,16 +327,13 @@ impl Table {
         }
         bookmarks.as_slice().iter().for_each(|bookmark| tail.bookmarks.push(*bookmark));
         if let Some(spans) = spans {
-            self.changes.appended(step.version, spans, partition, offsets);
+            self.changes.appended(step.version, spans, partition, offsets.clone());
         }
         ranges.iter().for_each(|ranges| self.ranges.include(ranges));
         self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
-        self.rejects.extend(rejects.into_iter().take(Checkpoint::MAX_REJECTS));
-        while self.rejects.len() > REJECTS_KEPT {
-            self.rejects.pop_front();
-        }
-        Ok(())
+        let at = step.at;
+        rejects.map_or(Ok(()), |rejects| self.keep_rejects(KeptRejects { rejects, partition, offsets, at }, step))
     }
 
     pub(crate) fn seal(

@@ -86,7 +86,7 @@ impl Fixture {
             bookmarks: Default::default(),
             columns: 1,
             rejected: 0,
-            rejects: Vec::new(),
+            rejects: None,
             too_old: u64::from(time < accepted_from),
             accepted_from,
         })

@@ -1,8 +1,8 @@
 //! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/fuzzing.md.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, Part, Right, Table, TableOp, UserOp, decode,
-    encode,
+    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, Part, RejectFile, Right, Table, TableOp, UserOp,
+    decode, encode,
 };
 use baton_types::{
     Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, Offset, PartFile, Partition, Span, TableId,
@@ -32,7 +32,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         bookmarks: Default::default(),
         columns: 1,
         rejected: u64::MAX,
-        rejects: Vec::new(),
+        rejects: None,
         too_old: u64::MAX,
         accepted_from: Interval::ALL.from,
     })
@@ -59,6 +59,20 @@ fn a_merge_that_arrives_twice_does_not_retire_its_own_file() {
     draft.add(merge(2)).unwrap();
     assert!(draft.add(merge(2)).is_err());
     assert_eq!(draft.retired().iter().map(|file| file.id.nonce).collect::<Vec<_>>(), [0, 1]);
+}
+
+#[test]
+fn only_the_newest_files_of_rejected_events_are_kept() {
+    let mut draft = draft();
+    for offset in 2..14 {
+        let TableOp::Checkpoint(plain) = checkpoint(offset, 1) else { unreachable!() };
+        let rejects = plain.file.as_ref().map(|it| RejectFile { file: it.file, events: 100 });
+        draft.add([Op::Table(TABLE, TableOp::Checkpoint(Checkpoint { file: None, rejects, ..plain }))]).unwrap();
+    }
+    assert_eq!(draft.retired().iter().map(|file| file.id.nonce).collect::<Vec<_>>(), [2, 3]);
+    assert_eq!(draft.catalog().files().count(), 2 + 10);
+    draft.add([Op::Table(TABLE, TableOp::ForgetRejects(1))]).unwrap();
+    assert_eq!((draft.retired().len(), draft.catalog().files().count()), (12, 2));
 }
 
 /// The bytes of `value` with `more` after them, under one checksum.

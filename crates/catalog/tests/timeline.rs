@@ -152,8 +152,7 @@ impl World {
                 let fact =
                     |&row| Fact { row, partition: Some(partition), hidden_by: BTreeSet::new(), brought_by: None };
                 self.facts.extend(rows.iter().map(fact));
-                let (file, log, rejects) =
-                    ((!rows.is_empty()).then(|| self.write(rows, None)), LogIdentity(0), Vec::new());
+                let (file, log, rejects) = ((!rows.is_empty()).then(|| self.write(rows, None)), LogIdentity(0), None);
                 let checkpoint = Checkpoint {
                     partition,
                     epoch,

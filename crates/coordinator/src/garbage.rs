@@ -118,8 +118,8 @@ pub(crate) async fn free_packs(term: Arc<Term>) {
         let is_waiting = {
             // The catalog is read first, and every commit notes its packs before it is published.
             let (catalog, mut released) = (term.catalog(), term.released_packs.lock());
-            let in_tails = catalog.tables.values().flat_map(|table| table.files_to_come());
-            let used: BTreeSet<_> = in_tails.filter_map(|file| file.pack()).collect();
+            let may_be_packed = catalog.tables.values().flat_map(|table| table.files_outside_timeline());
+            let used: BTreeSet<_> = may_be_packed.filter_map(|file| file.pack()).collect();
             let is_unused = |pack: &FileId, at: &Instant| at.elapsed() >= grace && !used.contains(pack);
             let free = released.0.extract_if(.., |pack, at| pack.stamp < catalog.floor && is_unused(pack, at));
             term.garbage.lock().condemn_at_once(free.map(|(pack, _)| pack), catalog.version);

@@ -1,10 +1,10 @@
 //! What the passing of time asks of the catalog: expiry, the end of rollback windows, tidying, and snapshots.
 //!
-//! All that cannot be undone goes by the monotonic clock. A new leader goes on from the time that its predecessors
+//! All that cannot be undone to rows goes by the monotonic clock. A new leader goes on from the time that its predecessors
 //! committed, so a change of leader can delay these things, and never hastens them.
 
 use crate::term::Term;
-use baton_catalog::{Op, PacedClock, Table, TableOp, Tick};
+use baton_catalog::{KeptRejects, Op, PacedClock, Table, TableOp, Tick};
 use baton_types::{
     EnvExt, Interval, Millis, TableId, TableSpec, Version,
     time::{DAY, MINUTE, SECOND},
@@ -125,6 +125,10 @@ pub(crate) async fn expire(term: Arc<Term>) {
             let mut ops = timers.finalise(table, now, term.config.rollback_window);
             if is_untidy {
                 ops.push(TableOp::Tidy);
+            }
+            let outlived = term.env.now() - KeptRejects::LIFETIME;
+            if table.rejects.front().is_some_and(|oldest| oldest.at < outlived) {
+                ops.push(TableOp::ForgetRejects(outlived));
             }
             if !ops.is_empty() {
                 changes.push((table.id, ops));

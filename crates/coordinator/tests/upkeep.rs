@@ -69,7 +69,7 @@ impl World {
         let (epoch, offsets) = (tail.epoch, tail.saved..Offset(tail.saved.0 + rows));
         let [small, sealed] =
             [(); 2].map(|()| self.file(span.into(), Content::Rows { rows, key: None, layout: Default::default() }));
-        let (file, log, rejects) = (Some(small), LogIdentity(0), Vec::new());
+        let (file, log, rejects) = (Some(small), LogIdentity(0), None);
         let checkpoint = Checkpoint {
             partition,
             epoch,

@@ -94,7 +94,8 @@ impl Deep {
         self.put_object(pack.id(), pack.into_bytes()).await
     }
 
-    async fn put_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
+    /// For a file that need not be a segment. After a failure, write it under a new id.
+    pub async fn put_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
         let size = bytes.len() as u64;
         patiently(size, self.store.create(&id.path(), bytes)).await?;
         counter!("baton_deep_written_bytes_total").increment(size);
@@ -123,6 +124,11 @@ impl Deep {
             },
             fetched => fetched,
         }
+    }
+
+    /// A small file that is no segment. The caller must check it.
+    pub async fn fetch_unchecked(&self, file: FileRef) -> Result<Bytes, FetchError> {
+        Ok(self.packs.read(file).await?)
     }
 
     /// Exactly these bytes of a file. The caller must compare them with their checksums.

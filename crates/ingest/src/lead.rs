@@ -6,14 +6,14 @@
 use crate::{
     Ingester, RETRY_PAUSE,
     held::{Held, Kind},
-    pack::Packing,
+    pack::{Packing, Unwritten},
     read::Unsaved,
     slot::Slot,
     write::Rejected,
 };
-use baton_catalog::{Checkpoint, Stop, TableOp};
+use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{Epoch, Millis, Offset};
+use baton_types::{Epoch, Millis, Offset, Reject};
 use metrics::counter;
 use tokio::{
     sync::mpsc,
@@ -81,8 +81,10 @@ impl Ingester {
     async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
         let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge: _until_saved } = unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
-        let Rejected { count: rejected, samples: rejects, too_old } = rejected;
-        self.save(slot, Kind::Checkpoint, Packing::Prompt, &offsets, Vec::from_iter(file), |mut files| {
+        let Rejected { count: rejected, samples, too_old } = rejected;
+        let segments = self.store_segments(slot, Kind::Checkpoint, Packing::Prompt, Vec::from_iter(file));
+        let (files, rejects) = tokio::join!(biased; segments, self.store_rejects(slot, samples));
+        self.save(slot, Kind::Checkpoint, &offsets, files, |mut files| {
             let (offsets, file) = (offsets.clone(), files.pop());
             TableOp::Checkpoint(Checkpoint {
                 partition,
@@ -104,6 +106,16 @@ impl Ingester {
         counter!("baton_ingest_rejected_total").increment(rejected);
         counter!("baton_ingest_too_old_total").increment(too_old);
         Ok(())
+    }
+
+    async fn store_rejects(&self, slot: &Slot, rejects: Vec<Reject>) -> Option<RejectFile> {
+        if rejects.is_empty() {
+            return None;
+        }
+        let bytes = baton_catalog::encode(&rejects);
+        let file = Unwritten { checksum: RejectFile::checksum(&bytes), bytes };
+        let file = self.store(slot, Kind::Checkpoint, Packing::WithRejects, file).await;
+        Some(RejectFile { file, events: rejects.len() as u32 })
     }
 
     /// Tells the log what it may forget, well behind `cut`.

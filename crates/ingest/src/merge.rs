@@ -34,7 +34,8 @@ impl Ingester {
                 .collect::<Result<_, _>>()
         });
         let files = encoded.await.map_err(|error| slot.encoding_failed(&offsets, &error))?;
-        self.save(slot, Kind::Merge, packing, &offsets, files, |mut files| {
+        let files = self.store_segments(slot, Kind::Merge, packing, files).await;
+        self.save(slot, Kind::Merge, &offsets, files, |mut files| {
             let (partition, offsets) = (slot.partition, offsets.clone());
             TableOp::MergeCheckpoints(Merge { partition, epoch, merges, offsets, file: files.pop() })
         })

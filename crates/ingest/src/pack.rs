@@ -1,12 +1,13 @@
 //! Writes the checkpoints of one tick, of all the partitions that this node leads, to deep storage as one pack.
 //!
-//! Each is still committed by itself, and only after the whole pack has been written.
+//! Each is still committed by itself, and only after the whole pack has been written. Their rejected events last
+//! much longer than checkpoints do, so they go into a second pack, which keeps no rows from being deleted.
 
 use crate::Ingester;
 use baton_holder::Pack;
-use baton_segment::Segment;
 use baton_storage::StoreError;
 use baton_types::{EnvExt, FileId, FileRef};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -34,10 +35,26 @@ pub enum Packing {
     Prompt,
     /// In the next pack. No query waits for it.
     Unhurried,
+    /// As promptly as a checkpoint, in a pack that has only rejected events.
+    WithRejects,
+}
+
+/// A file that has no id yet.
+#[derive(Clone)]
+pub struct Unwritten {
+    pub bytes: Bytes,
+    pub checksum: u64,
+}
+
+impl Unwritten {
+    fn named(&self, id: FileId) -> FileRef {
+        FileRef { id, bytes: self.bytes.len() as u64, checksum: self.checksum, packed: None }
+    }
 }
 
 struct Queued {
-    segment: Segment,
+    file: Unwritten,
+    has_rejects: bool,
     written: oneshot::Sender<Result<FileRef, StoreError>>,
 }
 
@@ -51,7 +68,7 @@ struct Demand {
 
 #[derive(Default)]
 pub struct Packer {
-    /// A partition has at most one checkpoint and one merge here.
+    /// A partition has at most one checkpoint, its rejected events and one merge here.
     queue: Mutex<Vec<Queued>>,
     demand: watch::Sender<Demand>,
 }
@@ -78,22 +95,26 @@ impl Drop for Expected<'_> {
 
 impl Ingester {
     /// Writes a file to deep storage under a new id.
-    pub(crate) async fn write_file(&self, segment: &Segment, packing: Packing) -> Result<FileRef, StoreError> {
-        if packing == Packing::Alone || segment.bytes().len() > LARGEST_PACKED_BYTES {
-            return self.write_alone(segment).await;
+    pub(crate) async fn write_file(&self, file: &Unwritten, packing: Packing) -> Result<FileRef, StoreError> {
+        if packing == Packing::Alone || file.bytes.len() > LARGEST_PACKED_BYTES {
+            return self.write_alone(file).await;
         }
         let (written, outcome) = oneshot::channel();
-        self.packer.queue.lock().push(Queued { segment: segment.clone(), written });
+        self.packer.queue.lock().push(Queued {
+            file: file.clone(),
+            has_rejects: packing == Packing::WithRejects,
+            written,
+        });
         self.packer.demand.send_modify(|demand| {
             demand.has_files = true;
-            demand.is_prompt |= packing == Packing::Prompt;
+            demand.is_prompt |= packing != Packing::Unhurried;
         });
         outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
     }
 
-    async fn write_alone(&self, segment: &Segment) -> Result<FileRef, StoreError> {
+    async fn write_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
         let id = self.new_file();
-        self.deep.put(id, segment).await.map(|()| segment.file_ref(id))
+        self.deep.put_object(id, file.bytes.clone()).await.map(|()| file.named(id))
     }
 
     pub(crate) async fn write_packs(self: Arc<Self>) {
@@ -108,11 +129,12 @@ impl Ingester {
             packer.demand.send_modify(|demand| (demand.has_files, demand.is_prompt) = (false, false));
             let mut queued = std::mem::take(&mut *packer.queue.lock());
             queued.retain(|file| !file.written.is_closed());
+            queued.sort_by_key(|file| file.has_rejects);
             while !queued.is_empty() {
                 let mut bytes = 0;
-                let fitting = queued.iter().take_while(|file| {
-                    bytes += file.segment.bytes().len();
-                    bytes <= FULL_PACK_BYTES
+                let fitting = queued.iter().take_while(|next| {
+                    bytes += next.file.bytes.len();
+                    bytes <= FULL_PACK_BYTES && next.has_rejects == queued[0].has_rejects
                 });
                 let rest = queued.split_off(fitting.count());
                 // A write that hangs must not hold up the next tick's.
@@ -123,13 +145,13 @@ impl Ingester {
 
     async fn write_pack(self: Arc<Self>, files: Vec<Queued>) {
         let files = match <[_; 1]>::try_from(files) {
-            Ok([only]) => return drop(only.written.send(self.write_alone(&only.segment).await)),
+            Ok([only]) => return drop(only.written.send(self.write_alone(&only.file).await)),
             Err(files) => files,
         };
         let mut pack = Pack::new(self.new_file());
-        let place = |Queued { segment, written }| {
+        let place = |Queued { file, written, .. }| {
             let id = FileId { nonce: self.env.random(), ..pack.id() };
-            (FileRef { packed: Some(pack.add(segment.bytes())), ..segment.file_ref(id) }, written)
+            (FileRef { packed: Some(pack.add(&file.bytes)), ..file.named(id) }, written)
         };
         let placed: Vec<_> = files.into_iter().map(place).collect();
         let outcome = self.deep.put_pack(pack).await;

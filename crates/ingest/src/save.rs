@@ -1,9 +1,14 @@
 //! Writes the files of a checkpoint, a merge or a seal to deep storage, commits them, and finds out what became of that (rule 1).
 
-use crate::{Ingester, RETRY_PAUSE, held::Kind, pack::Packing, slot::Slot};
+use crate::{
+    Ingester, RETRY_PAUSE,
+    held::Kind,
+    pack::{Packing, Unwritten},
+    slot::Slot,
+};
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
-use baton_types::{Offsets, PartFile};
+use baton_types::{FileRef, Offsets, PartFile};
 use baton_wire::{CallError, Save};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -14,31 +19,40 @@ const NEWS_PATIENCE: Duration = Duration::from_secs(1);
 /// Saving that takes longer than this is reported.
 const SLOW: Duration = Duration::from_secs(3);
 
+type Files = Vec<(PartFile, Segment)>;
+
 impl Ingester {
-    /// `Ok` only if the tail has been seen to hold these very files for these offsets. Their ids are drawn here.
+    /// Writes a file until that succeeds, each time under a new id.
+    pub(crate) async fn store(&self, slot: &Slot, kind: Kind, packing: Packing, file: Unwritten) -> FileRef {
+        let say = |problem| slot.status.lock().note_saving(kind, Some(problem));
+        loop {
+            match noting_delay(self.write_file(&file, packing), || say("deep storage is slow".into())).await {
+                Ok(written) => return written,
+                Err(error) => say(format!("deep storage cannot be written: {error}")),
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Gives the files with the ids under which they were written.
+    pub(crate) async fn store_segments(&self, slot: &Slot, kind: Kind, packing: Packing, mut files: Files) -> Files {
+        for (described, segment) in &mut files {
+            let file = Unwritten { bytes: segment.bytes().clone(), checksum: described.file.checksum };
+            described.file = self.store(slot, kind, packing, file).await;
+        }
+        files
+    }
+
+    /// Commits files that have been stored. `Ok` only if the tail has been seen to hold these very files for these offsets.
     pub(crate) async fn save(
         &self,
         slot: &Slot,
         kind: Kind,
-        packing: Packing,
         offsets: &Offsets,
-        mut files: Vec<(PartFile, Segment)>,
+        files: Files,
         op: impl FnOnce(Vec<PartFile>) -> TableOp,
     ) -> Result<(), String> {
-        let say = |problem: Option<String>| match kind {
-            Kind::Checkpoint => slot.status.lock().saving = problem,
-            Kind::Seal | Kind::Merge => slot.status.lock().sealing = problem,
-        };
-        for (file, segment) in &mut files {
-            file.file = loop {
-                let put = self.write_file(segment, packing);
-                match noting_delay(put, || say(Some("deep storage is slow".into()))).await {
-                    Ok(written) => break written,
-                    Err(error) => say(Some(format!("deep storage cannot be written: {error}"))),
-                }
-                sleep(RETRY_PAUSE).await;
-            };
-        }
+        let say = |problem| slot.status.lock().note_saving(kind, problem);
         let (files, copies): (Vec<_>, _) = files.into_iter().map(|(it, copy)| (it.clone(), (it.file.id, copy))).unzip();
         slot.held.send_modify(|held| held.offer(kind, copies));
 

@@ -101,7 +101,8 @@ impl Ingester {
             }
         };
         let seal = |files| TableOp::Seal { partition: slot.partition, epoch, offsets: offsets.clone(), files };
-        self.save(slot, Kind::Seal, Packing::Alone, &offsets, files, seal).await?;
+        let files = self.store_segments(slot, Kind::Seal, Packing::Alone, files).await;
+        self.save(slot, Kind::Seal, &offsets, files, seal).await?;
         self.make_room();
         counter!("baton_ingest_seals_total").increment(1);
         Ok(())

@@ -1,6 +1,9 @@
 //! One partition that this node leads or follows: what its tasks share.
 
-use crate::{held::Held, memory::HeldBytes};
+use crate::{
+    held::{Held, Kind},
+    memory::HeldBytes,
+};
 use baton_catalog::Tail;
 use baton_holder::FetchError;
 use baton_types::{FileId, Offset, Offsets, Partition, TableId, TableSpec};
@@ -48,6 +51,13 @@ pub struct Status {
 }
 
 impl Status {
+    pub fn note_saving(&mut self, kind: Kind, problem: Option<String>) {
+        match kind {
+            Kind::Checkpoint => self.saving = problem,
+            Kind::Seal | Kind::Merge => self.sealing = problem,
+        }
+    }
+
     pub fn cannot_read(&mut self, why: String) {
         (self.reading, self.log_end) = (Some(Ingestion::Slowed(why)), None);
     }

@@ -7,7 +7,7 @@ use crate::{
     scenario::Fault,
     world::{Kafka, Volume, ms},
 };
-use baton_catalog::{Catalog, Part, Role};
+use baton_catalog::{Catalog, Part, RejectFile, Role};
 use baton_segment::Segment;
 use baton_types::{
     FileId, FileRef, Millis, Partition,
@@ -57,7 +57,9 @@ pub fn is_intact(volume: &Volume, file: &FileRef) -> bool {
         Some(pack.slice_ref(pack.get(start..start + file.bytes as usize)?))
     });
     let mut copies = in_pack.into_iter().chain(object(file.id));
-    copies.any(|bytes| Segment::open(bytes, file).and_then(|segment| segment.verify()).is_ok())
+    copies.any(|bytes| {
+        RejectFile::decode(&bytes, file).is_some() || Segment::open(bytes, file).and_then(|it| it.verify()).is_ok()
+    })
 }
 
 impl Cluster {

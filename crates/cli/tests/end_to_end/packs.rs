@@ -82,3 +82,22 @@ fn a_dropped_table_leaves_deep_storage_although_its_neighbour_is_not_sealed() {
     eventually("no object has the dropped table's text", || objects_with(&cluster, &["first"]).is_empty());
     assert_readable_from_deep_storage(cluster, &["second"], rows);
 }
+
+#[test]
+fn rejected_events_are_kept_outside_the_catalog_and_their_loss_is_shown() {
+    const BAD_EVENT: &str = "only-in-the-rejects-table";
+    let (cluster, _) = sharing_a_pack(&[]);
+    for table in TABLES {
+        assert_eq!(cluster.post(&format!("/v1/tables/{table}/events?partition=0"), BAD_EVENT).0, 200);
+    }
+    let count_where = |condition: &str| {
+        let query = format!("SELECT COUNT(*) FROM sys.rejected WHERE {condition}");
+        cluster.post("/v1/sql", &json!({"query": query}).to_string()).1["rows"][0][0].take()
+    };
+    eventually("both are listed", || count_where(&format!("event = '{BAD_EVENT}'")) == 2);
+    for commit in fs::read_dir(cluster.dir().join("deep/sequence/commits")).unwrap().flatten() {
+        assert!(!String::from_utf8_lossy(&fs::read(commit.path()).unwrap_or_default()).contains(BAD_EVENT));
+    }
+    objects_with(&cluster, &["rejects"]).iter().for_each(|object| fs::remove_file(object).unwrap());
+    assert_eq!(count_where("reason LIKE 'deep storage has lost%'"), 2);
+}

@@ -317,7 +317,7 @@ impl Rig {
             bookmarks: Default::default(),
             columns: 1,
             rejected: 0,
-            rejects: Vec::new(),
+            rejects: None,
             too_old: 0,
             accepted_from: 0,
         };

@@ -33,7 +33,7 @@ fn ops() -> Result<Vec<Op>> {
             bookmarks: Default::default(),
             columns,
             rejected: 1,
-            rejects: vec![],
+            rejects: None,
             too_old: 1,
             accepted_from: Interval::ALL.from,
         })
