@@ -184,7 +184,8 @@ role_settings!(Server, "Servers", baton_server::Config {
     "For the metadata of the files that stay mapped" open_file_memory: Size = open_file_bytes in 5,
     "For the files that are being fetched from deep storage, or checked there" fetch_memory: Size = fetch_bytes in 10,
     "For all compactions and summaries; a larger job runs in steps" job_memory: Size = job_bytes in 25,
-    "How much is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
+    "How much of its disk is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
+    "How much of its files' originals in deep storage is checked each second" deep_scrub_rate: Size = deep_scrub_bytes_per_second,
     "The least time that the check takes for a file" scrub_pause: Span = scrub_pause,
     "How soon the columns that scans have used are checked again; later if that takes over 1% of the threads" recheck_interval: Span = recheck_interval,
 });

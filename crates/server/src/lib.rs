@@ -66,6 +66,8 @@ pub struct Config {
     pub read_through_disk_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
     pub scrub_bytes_per_second: u64,
+    /// How much of its files' originals the scrub reads from deep storage.
+    pub deep_scrub_bytes_per_second: u64,
     /// The least time that the scrub takes for a file.
     pub scrub_pause: Duration,
     /// How soon the columns that scans have used are checked again. Later if that would take over 1% of the threads.
@@ -86,6 +88,7 @@ impl Config {
             read_through_bytes: 512 << 20,
             read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
+            deep_scrub_bytes_per_second: 256 << 10,
             scrub_pause: Duration::from_millis(500),
             recheck_interval: Duration::from_secs(2),
         }
@@ -122,7 +125,9 @@ impl Server {
     ) -> Arc<Self> {
         let deep = Deep::new(env.clone(), deep);
         let shelf = Shelf::start(env.clone(), disk.clone(), deep.clone(), &config);
-        env.start(scrub::run(env.clone(), shelf.clone(), config.scrub_bytes_per_second, config.scrub_pause));
+        for round in [scrub::Round::Copies, scrub::Round::Originals] {
+            env.start(scrub::run(env.clone(), shelf.clone(), config.clone(), round));
+        }
         let recheck = Arc::new(Recheck::new(config.open_file_bytes / 2, env.random()));
         env.start(recheck.clone().run(env.clone(), shelf.clone(), config.recheck_interval, config.threads));
         let reporting = shelf.clone();

@@ -1,24 +1,50 @@
 //! Goes round the files slowly, so that damage to one copy is found while the other is still good.
+//!
+//! There are two rounds. One reads this server's copies. The other also reads their originals in deep storage, and is much
+//! slower, since those bytes may be charged for, and a store keeps redundant copies of its own.
 
-use crate::shelf::Shelf;
+use crate::{Config, shelf::Shelf};
 use baton_holder::Wanted;
 use baton_types::Env;
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-pub async fn run(env: Arc<dyn Env>, shelf: Arc<Shelf>, bytes_per_second: u64, pause: Duration) {
+/// The round of originals may be this far ahead of its rate, so a server with little data checks all of it soon after a start.
+const ORIGINALS_BURST: Duration = Duration::from_secs(3_600);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Round {
+    Copies,
+    Originals,
+}
+
+pub async fn run(env: Arc<dyn Env>, shelf: Arc<Shelf>, config: Config, round: Round) {
     // From a random place, or a server that restarts often would check the same few files for ever.
     let files = shelf.inventory().await;
     let mut last = files.get(env.random() as usize % files.len().max(1)).copied().unwrap_or_default();
     drop(files);
+    let time_for = |bytes: u64, rate: u64| Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
+    // When the originals that have been read so far would all have been read at their rate.
+    let mut paid_until = Instant::now();
     loop {
-        sleep(pause).await;
-        shelf.settle_doubts().await;
+        sleep(config.scrub_pause).await;
+        if round == Round::Copies {
+            shelf.settle_doubts().await;
+        }
         let Some(id) = shelf.after(last).await else { continue };
         last = id;
-        match shelf.mend(Wanted::Named(id)).await {
-            Ok(bytes) => sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second.max(1) as f64)).await,
-            Err(why) => tracing::debug!(file = %id, why, "a file was not scrubbed"),
+        let checked = match round {
+            Round::Copies => shelf.mend_copy(id).await,
+            Round::Originals => shelf.mend(Wanted::Named(id)).await,
+        };
+        let Ok(bytes) = checked.inspect_err(|why| tracing::debug!(file = %id, why, "a file was not scrubbed")) else {
+            continue;
+        };
+        let now = Instant::now();
+        if round == Round::Originals {
+            paid_until = paid_until.max(now) + time_for(bytes, config.deep_scrub_bytes_per_second);
         }
+        let owed = paid_until.saturating_duration_since(now + ORIGINALS_BURST);
+        sleep(time_for(bytes, config.scrub_bytes_per_second).max(owed)).await;
     }
 }

@@ -343,6 +343,14 @@ impl Shelf {
         .map(|()| size)
     }
 
+    /// Checks only this server's copy, and fetches it again if it is damaged. Returns its size.
+    pub async fn mend_copy(&self, id: FileId) -> Result<u64, String> {
+        match Wanted::Named(id).read(&*self.env, &*self.disk).await {
+            Ok(ours) => Ok(ours.bytes().len() as u64),
+            Err(_) => self.mend(Wanted::Named(id)).await,
+        }
+    }
+
     /// Checks a file in deep storage, whether or not this server holds it.
     pub async fn check_original(&self, file: FileRef) -> Result<(), FetchError> {
         let _memory = self.originals.reserve(file.bytes).await;
