@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 /// Those who find the queue full wait.
@@ -22,6 +22,8 @@ const LARGEST_CHANGE_BYTES: usize = 1 << 20;
 /// A leader whose commit takes longer than this, and much longer than usual, lets the nodes look for another.
 const STALL: Duration = Duration::from_millis(1_500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// An urgent change waits this part of the linger, in which the other checkpoints of its tick arrive.
+const URGENT_LINGER_DIVISOR: u32 = 16;
 
 /// Ops that are committed together or not at all.
 pub(crate) struct Change {
@@ -97,12 +99,41 @@ fn weight(op: &Op) -> u64 {
     }
 }
 
+/// Whether no client waits for it, nor for the events that it saves.
+fn is_upkeep(op: &Op) -> bool {
+    use TableOp::*;
+    matches!(
+        op,
+        Op::RaiseFloor(_)
+            | Op::Table(_, MergeCheckpoints(_) | Seal { .. } | Handoff { .. } | Compact { .. } | Summarise { .. })
+            | Op::Table(_, Place { .. } | Attach { .. } | Tick(_) | Tidy)
+    )
+}
+
+/// Takes in changes until one is urgent, for at most `longest`.
+async fn linger(longest: Duration, waiting: &mut VecDeque<Change>, changes: &mut mpsc::Receiver<Change>) {
+    let can_wait = |change: &Change| change.ops.iter().all(is_upkeep);
+    let (deadline, mut all_can_wait) = (Instant::now() + longest, waiting.iter().all(can_wait));
+    let mut bytes: usize = waiting.iter().map(|change| change.bytes).sum();
+    while all_can_wait && bytes < FULL_BYTES {
+        let Ok(Some(change)) = timeout_at(deadline, changes.recv()).await else { return };
+        (all_can_wait, bytes) = (can_wait(&change), bytes + change.bytes);
+        waiting.push_back(change);
+    }
+    if bytes < FULL_BYTES {
+        sleep(longest / URGENT_LINGER_DIVISOR).await;
+    }
+}
+
 /// Returns when another coordinator has written.
 pub(crate) async fn run(term: Arc<Term>, mut changes: mpsc::Receiver<Change>) {
     let (mut waiting, mut next) = (VecDeque::new(), Instant::now());
     loop {
         if waiting.is_empty() {
             waiting.extend(changes.recv().await);
+        }
+        if !term.config.commit_linger.is_zero() {
+            linger(term.config.commit_linger, &mut waiting, &mut changes).await;
         }
         sleep_until(next).await;
         let started = Instant::now();

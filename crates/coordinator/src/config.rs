@@ -11,6 +11,8 @@ pub struct Config {
     pub coordinators: Vec<String>,
     /// The least time between the starts of two commits. What arrives meanwhile shares the next.
     pub commit_interval: Duration,
+    /// How long upkeep's changes may wait for a commit that somebody is waiting for. It is for a sequence that charges for each.
+    pub commit_linger: Duration,
     /// How long a server may be silent before its parts are copied elsewhere. It doubles each time the server flaps.
     pub repair_grace: Duration,
     pub pace: Pace,
@@ -41,6 +43,7 @@ impl Config {
             node,
             coordinators,
             commit_interval: Duration::from_millis(50),
+            commit_linger: Duration::ZERO,
             repair_grace: Duration::from_secs(60),
             pace: Pace::default(),
             release_delay: Duration::from_secs(5),

@@ -14,7 +14,7 @@ use baton_storage::{DirStore, Store};
 use baton_types::{Env, Millis, SystemEnv};
 use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
-use std::{panic::AssertUnwindSafe, sync::Arc};
+use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 /// The rest of a server's disk is for its cache, for spills, and for copies that are on their way out.
 const DISK_CAPACITY_PERCENT: u64 = 80;
@@ -22,6 +22,9 @@ const DISK_CAPACITY_PERCENT: u64 = 80;
 const DISK_CACHE_PERCENT: u64 = 10;
 /// Nothing counts the few megabytes that a thread takes while it plans, so a small broker has few such threads.
 const MEMORY_PER_SQL_THREAD: usize = 256 << 20;
+
+/// In a bucket, each commit is two objects to pay for. Within this time a checkpoint's commit usually comes to share.
+const BUCKET_COMMIT_LINGER: Duration = Duration::from_secs(1);
 
 pub struct Started {
     pub handler: Arc<dyn Handler>,
@@ -85,7 +88,10 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             )
         }
         Role::Coordinator => {
-            let config = settings.coordinator.apply(baton_coordinator::Config::new(node, coordinators), memory);
+            let mut config = settings.coordinator.apply(baton_coordinator::Config::new(node, coordinators), memory);
+            if args.storage.has_catalog_in_bucket() {
+                config.commit_linger = BUCKET_COMMIT_LINGER;
+            }
             let (replica, deep) = catalog(&env, admitted);
             env.spawn(admitted.storage().deep.clone().keep_pulsing().boxed());
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)

@@ -53,6 +53,10 @@ impl Storage {
         self.deep_storage.as_ref().context("say where the cluster's data is, with --deep-storage")
     }
 
+    pub fn has_catalog_in_bucket(&self) -> bool {
+        self.etcd.is_empty() && matches!(self.deep_storage, Some(Location::Bucket { .. }))
+    }
+
     /// Without any check of whose it is.
     pub async fn open_deep(&self, patience: Duration) -> anyhow::Result<Arc<dyn Store>> {
         let location = self.location()?;

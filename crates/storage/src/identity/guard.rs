@@ -25,6 +25,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// How often a node reads the owner by itself. A former owner's nodes stop about this long after a takeover.
 const WATCH_INTERVAL: Duration = Duration::from_secs(2);
+/// One in so many of those lists all records, even if nothing seems to have changed.
+const WATCHES_PER_LISTING: u64 = 30;
 /// Others wait for a read of the owner, so one that hangs is given up.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a coordinator leaves a pulse. A copy of etcd is recognised once it is this old.
@@ -80,15 +82,27 @@ impl GuardedStore {
 
     /// Returns once another catalog owns this deep storage.
     pub async fn taken_over(&self) -> Mismatch {
+        let mut watches = 0u64;
         loop {
             sleep(WATCH_INTERVAL).await;
-            if let Err(error) = self.read_owner().await {
+            watches += 1;
+            let is_unchanged = !watches.is_multiple_of(WATCHES_PER_LISTING) && self.looks_unchanged().await;
+            if !is_unchanged && let Err(error) = self.read_owner().await {
                 tracing::debug!(%error, "cannot read who owns deep storage");
             }
             if let Ownership::Lost(why) = &*self.ownership.lock() {
                 return why.clone();
             }
         }
+    }
+
+    /// Whether our record is there, and none after it. That takes no listing, which costs as much as twelve reads.
+    async fn looks_unchanged(&self) -> bool {
+        let successor = Identity { generation: self.identity.generation + 1, ..self.identity.clone() };
+        let record = async |of: &Identity| self.inner.get_if_exists(&of.owner_path()).await;
+        let records = timeout(READ_TIMEOUT, async { tokio::join!(record(&self.identity), record(&successor)) }).await;
+        let Ok((Ok(Some(ours)), Ok(None))) = records else { return false };
+        super::read_checked_line(&ours).as_ref() == Some(&self.identity) && self.require_ownership().is_ok()
     }
 
     /// Leaves pulses for as long as the process lives, if it has an etcd.
