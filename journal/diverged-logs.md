@@ -43,6 +43,9 @@ record back behind other ones. Each bookmark now also has the sum of the hashes 
 hash would not. Comparing them means reading those records again, so that stops at 4 MiB, in one seek. Looking at the records of all 32 bookmarks instead
 would take 32 seeks, of up to 100 ms each, at every change of leader.
 
+Hashing every record is not free: one run of `read_cost` at a load average of 30 gave 0.94, 0.97 and 1.26 µs of CPU a record without compression, with lz4 and with
+zstd, against the 0.66, 0.70 and 1.0 below. The two runs were not made side by side.
+
 We expected Kafka's `OffsetForLeaderEpoch` to settle the case in which retention has removed every record that was read. By Kafka's design it cannot, so we did
 not build it: the broker trims its list of epochs with the log, and the first entry then begins at the log's start, wherever that epoch really began. After compaction
 it would show a divergence, but only one whose new records compaction has removed too, which it may do to any unread record. So the partition reads on, and notes
@@ -54,7 +57,7 @@ Comparing at every fetch would read a batch twice each time. But a log can diver
 both can be seen: as a new connection, or a new epoch. librdkafka reconnects in silence, so we count its connections through an interceptor
 (`log/src/kafka/client.rs`). What arrives after either sign is dropped, and fetched again once the bookmarks have been checked.
 
-Reading costs what it did: 0.66, 0.70 and 1.0 µs of CPU a record without compression, with lz4 and with zstd, all within the ranges in
+Before the digests, reading cost what it did: 0.66, 0.70 and 1.0 µs of CPU a record without compression, with lz4 and with zstd, all within the ranges in
 [logs](logs.md). That is one run of `read_cost`, at a load average of 85 on 32 cores.
 
 ## A stop is a commit

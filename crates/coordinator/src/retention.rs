@@ -23,7 +23,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// machine that was suspended or moved.
 const LONGEST_MEASUREMENT: Duration = Duration::from_secs(15);
 /// All tables' clocks are committed together this often, which bounds the measured time that a change of leader loses.
-const RECORD_CLOCKS_EVERY: Duration = Duration::from_secs(60);
+const RECORD_CLOCKS_EVERY: Millis = MINUTE;
 /// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
 const NOTABLE_LAG: Millis = 5 * MINUTE;
 /// The same for deleting, which falls behind by every outage and takes a hundred times as long to catch up.
@@ -68,6 +68,10 @@ impl Timers {
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
+    fn has_time_to_record(&self) -> bool {
+        self.clock.is_some_and(|it| it.current.measured() - it.committed.measured() >= RECORD_CLOCKS_EVERY)
+    }
+
     /// The ops that end the rollback windows which have run out.
     fn finalise(&mut self, table: &Table, now: Instant, window: Duration) -> Vec<TableOp> {
         let restorable = table.masks.iter().filter(|mask| mask.is_restorable());
@@ -106,18 +110,11 @@ pub(crate) fn is_expiry_due(table: &Table, undo: Duration) -> bool {
 
 pub(crate) async fn expire(term: Arc<Term>) {
     let mut timers = BTreeMap::<TableId, Timers>::new();
-    let (mut next_recording, mut last_version) = (Instant::now() + RECORD_CLOCKS_EVERY, term.catalog().version);
+    let mut last_version = term.catalog().version;
     loop {
         let (started, catalog) = (Instant::now(), term.catalog());
-        // An idle cluster in which no rows age commits nothing. Time that is lost by that can only delay a later deletion.
-        let is_idle = std::mem::replace(&mut last_version, catalog.version) == catalog.version;
-        let has_ageing_rows = catalog.tables.values().any(|table| table.spec.needs_clock());
-        let is_recording = started >= next_recording && (has_ageing_rows || !is_idle);
-        if is_recording {
-            next_recording = started + RECORD_CLOCKS_EVERY;
-        }
         timers.retain(|table, _| catalog.tables.contains_key(table));
-        let mut changes = Vec::new();
+        let (mut changes, mut ticks) = (Vec::new(), Vec::new());
         for table in catalog.tables.values() {
             let (timers, looked_at) = (timers.entry(table.id).or_default(), table.clone());
             let is_untidy = term.env.compute(move || looked_at.is_untidy()).await;
@@ -134,11 +131,15 @@ pub(crate) async fn expire(term: Arc<Term>) {
                 changes.push((table.id, ops));
             }
             let tick = term.agreed_time().and_then(|wall| timers.tick(table, now, wall, term.config.expiry_undo));
-            if let Some(tick) = tick.filter(|tick| is_recording || table.is_changed_by(*tick)) {
-                changes.push((table.id, vec![TableOp::Tick(tick)]));
-            }
+            ticks.extend(tick.map(|tick| (table, tick)));
             term.report(table.id, "expiry", timers.problem(&table.spec));
         }
+        // An idle cluster in which no rows age commits nothing. Time that is lost by that can only delay a later deletion.
+        let is_idle = std::mem::replace(&mut last_version, catalog.version) == catalog.version;
+        let has_ageing_rows = catalog.tables.values().any(|table| table.spec.needs_clock());
+        let is_recording = (has_ageing_rows || !is_idle) && timers.values().any(Timers::has_time_to_record);
+        ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick));
+        changes.extend(ticks.into_iter().map(|(table, tick)| (table.id, vec![TableOp::Tick(tick)])));
         let pause = (4 * started.elapsed()).clamp(PAUSE, LONGEST_PAUSE);
         // What is refused is looked at again in the next round.
         join_all(changes.into_iter().map(|(table, ops)| term.commit(table, ops))).await;
