@@ -409,7 +409,7 @@ components:
         stats:
           description: All are null if a row filter applied
           type: object
-          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic, cpu_us: *statistic, partitioned_bytes: *statistic}
+          properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic, received_bytes: *statistic, cpu_us: *statistic, partitioned_bytes: *statistic}
         query_id: *string
     Table:
       type: object

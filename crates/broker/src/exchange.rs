@@ -286,6 +286,7 @@ impl Reader<'_> {
             (Produced::Partial { encoded, decoded_bytes }, Grouping::Whole { .. }) => {
                 // The reply, what it decodes to, and as much again for its share of the merged partial and its indexes.
                 self.reserve(encoded.len().saturating_add((decoded_bytes as usize).saturating_mul(2)))?;
+                self.trace.lock().received(encoded.len());
                 Ok(Replies::of_partial(encoded))
             }
             (Produced::Runs { bytes: 0, .. }, Grouping::Partitioned { .. }) => Ok(Replies::default()),

@@ -5,12 +5,13 @@
 
 use crate::{
     Broker, QueryOptions,
+    busy::{Mirrored, Shortcuts, Stripes},
     exchange::KeptRuns,
     memory::{OwnedReservation, Reservation},
     overload::LIGHT_ROWS,
     peers::{Peer, SILENCE},
     rechecks::Probation,
-    route::{Errand, Target, mix, route},
+    route::{Errand, Target, mix, route, route_by_stripe},
     rows_gone,
     shapes::ShapeKind,
     trace::Trace,
@@ -19,13 +20,13 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_catalog::{Catalog, Plan, Role, Table};
 use baton_scan::{
-    Partial,
+    Limits, Partial,
     sieve::{self, Verdict},
     summary,
 };
 use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
-    scan::{Grouping, Scan, Standing},
+    scan::{Expr, Grouping, Scan, Standing, Trial},
 };
 use baton_wire::{Call, CallError, Piece, Ping, RunScan, Scanned};
 use bytes::Bytes;
@@ -209,7 +210,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the pieces as they are, erased rows included.
-    pub async fn read_pieces(&self, plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
+    pub async fn read_pieces(&self, mut plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
         if !plan.gone.is_empty() {
             return Err(rows_gone::error(self.table, self.scan, &plan.gone));
         }
@@ -218,8 +219,13 @@ impl<'a> Reader<'a> {
         }
         self.broker.quarantine.check(self.affinity)?;
         let may_read_below = !plan.needs_correction;
+        let Shortcuts { mirror, stripes } = self.shortcuts(&plan, way);
+        let mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
+            Some(mirror) => mirror.take(&mut plan.tails).await,
+            None => Mirrored::default(),
+        };
         let errands = self.errands(plan);
-        let rows = rows(&errands);
+        let rows = rows(&errands) + mirrored.rows;
         self.trace.lock().read_as(way);
         let standing = match *self.standing.lock() {
             Standing::New if self.options.is_long => Standing::New,
@@ -230,10 +236,27 @@ impl<'a> Reader<'a> {
         if standing.is_protected() {
             self.reserved.0.protect();
         }
-        let round = Round { reader: self, way, standing, rows, may_read_below, nodes: AtomicUsize::new(0) };
-        let Gathered { replies, lost } = self.broker.gate.admit(standing, rows, round.gather(errands)).await?;
+        let round = Round { reader: self, way, standing, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
+        let both = async { futures::try_join!(round.gather(errands), round.scan_mirrored(mirrored)) };
+        let (asked, mirrored) = self.broker.gate.admit(standing, rows, both).await?;
+        let Gathered { replies, lost } = asked.with(mirrored);
         *self.standing.lock() = standing.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
+    }
+
+    /// Long queries and probes are neither frequent nor in a hurry, so they take none.
+    fn shortcuts(&self, plan: &Plan, way: &Way) -> Shortcuts {
+        if self.options.is_long || self.options.verify {
+            return Shortcuts::default();
+        }
+        let Shortcuts { mirror, stripes } = self.broker.busy.observe(self.table.id, plan);
+        // A broker keeps no partitions of groups, and runs the SQL engine's functions only in processes that it can kill.
+        let is_plain = || {
+            let mut calls_a_function = false;
+            self.scan.walk(&mut |expr| calls_a_function |= matches!(expr, Expr::Call(_)));
+            way.partitioned.is_none() && !calls_a_function
+        };
+        Shortcuts { mirror: mirror.filter(|_| is_plain()), stripes }
     }
 
     fn errands(&self, plan: Plan<'a>) -> Vec<Errand<'a>> {
@@ -277,6 +300,7 @@ struct Round<'r, 'a> {
     rows: u64,
     /// Not if erased rows will be subtracted from the result: what is below a summary lacks them already.
     may_read_below: bool,
+    stripes: Option<Arc<Stripes>>,
     nodes: AtomicUsize,
 }
 
@@ -285,13 +309,48 @@ impl<'a> Round<'_, 'a> {
         async move {
             let (peers, now) = (&self.reader.broker.peers, Instant::now());
             let disfavour = |node| Some(peers.disfavour(&peers.get(self.reader.catalog, node)?, now));
-            let (routed, stranded) = route(errands, self.reader.affinity, disfavour, || self.servers().collect());
+            let load = |node| {
+                let peer = peers.get(self.reader.catalog, node)?;
+                (peers.disfavour(&peer, now) == 0).then(|| peer.outstanding())
+            };
+            let (striped, errands) = match &self.stripes {
+                Some(stripes) => route_by_stripe(errands, stripes, self.reader.affinity, load),
+                None => (BTreeMap::new(), errands),
+            };
+            let (mut routed, stranded) = route(errands, self.reader.affinity, disfavour, || self.servers().collect());
+            striped.into_iter().for_each(|(target, errands)| routed.entry(target).or_default().extend(errands));
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
             let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
             let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
             Ok(asked.into_iter().fold(rest, Gathered::with))
         }
         .boxed()
+    }
+
+    /// If the scan fails here, for whatever reason, the ingesters are asked for the same pieces.
+    async fn scan_mirrored(&self, Mirrored { pieces, inputs, rows }: Mirrored) -> Gathering<'a> {
+        let Reader { broker, table, trace, .. } = self.reader;
+        trace.lock().mirrored(pieces.len());
+        if pieces.is_empty() {
+            return Ok(Gathered::default());
+        }
+        let (trial, standing, grouping) = (self.trial(rows), self.standing, self.grouping());
+        let limits = Limits { memory_bytes: broker.node_bytes, trial, standing, grouping };
+        let Ok((partial, stats)) = broker.pool.run(self.way.scan.clone(), inputs, limits).await else {
+            trace.lock().second_tries += 1;
+            return self.gather(pieces.into_iter().map(|piece| Errand::of_tail(piece, table)).collect()).await;
+        };
+        trace.lock().add_read(baton_holder::rows_read(stats));
+        // As for a reply: what is encoded, what that decodes to, and its share of the merged partial.
+        self.reader.reserve(partial.heap_bytes() + 2 * partial.decoded_bytes())?;
+        let encoded = self.reader.work(partial.heap_bytes(), move || partial.encode()).await;
+        Ok(Gathered { replies: Replies::of_partial(encoded), lost: Vec::new() })
+    }
+
+    /// For the node that reads so many of the round's rows.
+    fn trial(&self, rows: u64) -> Option<Trial> {
+        let share = rows as f64 / self.rows.max(1) as f64;
+        self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share)
     }
 
     /// Each with whether it is a poor reader of deep storage, or seems gone.
@@ -419,15 +478,15 @@ impl<'a> Round<'_, 'a> {
     async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
         let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
-        let share = rows(errands) as f64 / self.rows.max(1) as f64;
         let request = RunScan {
             query: self.reader.options.id,
             scan: self.way.scan.clone(),
             pieces,
             read_through: target.read_through,
+            striping: self.stripes.as_ref().filter(|_| !target.read_through).map(|stripes| stripes.striping),
             memory_bytes: self.reader.broker.node_bytes as u64,
             grouping: self.grouping(),
-            trial: self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share),
+            trial: self.trial(rows(errands)),
             standing: self.standing,
             verify: self.reader.options.verify,
         };

@@ -5,6 +5,7 @@
 //!          one version  cached partials  each piece once  by `peers`' health
 //! ```
 
+mod busy;
 mod corrections;
 mod exchange;
 mod gather;
@@ -30,6 +31,7 @@ mod way;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_catalog::{Catalog, Node, Op, Plan, Receipt, Refusal, Replica, RequestKey, Table, TableOp};
+use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
@@ -48,6 +50,7 @@ use tokio::{
 use {gather::Reader, peers::Peers, pinned::Pinned, reuse::Windows, way::Way};
 
 pub use baton_scan::sieve::Sizes as SieveSizes;
+pub use busy::BusyConfig;
 pub use exchange::Partitioning;
 pub use lease::Lease;
 pub use reuse::Tending;
@@ -66,10 +69,13 @@ pub struct Config {
     pub node_bytes: u64,
     /// For the bodies of all appends and uploads that are being read or passed on.
     pub upload_bytes: u64,
+    /// For the mirrors of busy tables' tails, and the scans of them. Zero turns mirrors off.
+    pub mirror_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
     /// About the most rows that a long query reads at a time.
     pub round_rows: u64,
+    pub busy: BusyConfig,
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
     pub tending: Tending,
@@ -85,13 +91,20 @@ impl Config {
             merge_bytes: 2 << 30,
             node_bytes: 512 << 20,
             upload_bytes: 4 << 30,
+            mirror_bytes: 8 << 30,
             max_queries: 4_096,
             round_rows: 30_000_000,
+            busy: BusyConfig::default(),
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
             tending: Tending::default(),
             tuning: TuningConfig::default(),
         }
+    }
+
+    /// For the partials of the pool that scans the mirrors. All that the pool holds counts in [`Self::mirror_bytes`].
+    pub fn mirror_pool_bytes(&self) -> usize {
+        self.mirror_bytes as usize / 16
     }
 }
 
@@ -170,6 +183,9 @@ pub struct Broker {
     deep: Arc<dyn Store>,
     peers: Peers,
     rechecks: rechecks::Rechecks,
+    busy: busy::BusyTables,
+    /// Scans the mirrors of tails.
+    pool: Arc<Pool>,
     windows: Windows,
     erased_rows: Arc<corrections::ErasedRowsCache>,
     merging: Arc<memory::MergeMemory>,
@@ -194,9 +210,14 @@ impl Broker {
         transport: Arc<dyn Transport>,
         replica: Arc<Replica>,
         deep: Arc<dyn Store>,
+        pool: Arc<Pool>,
     ) -> Arc<Self> {
         let name = config.node.name.clone();
         let broker = Arc::new(Self {
+            busy: busy::BusyTables::new(
+                config.busy,
+                config.mirror_bytes - Pool::peak_bytes(config.mirror_pool_bytes()) as u64,
+            ),
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
             peers: Peers::new(env.clone(), transport),
@@ -217,7 +238,9 @@ impl Broker {
             env,
             replica,
             deep,
+            pool,
         });
+        broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(reuse::keep_tending(broker.clone()));
         broker.env.start(tuning::keep_saving_log(broker.clone()));
         broker.env.start(tuning::keep_tuning(broker.clone(), name));

@@ -43,6 +43,8 @@ pub(crate) struct Peer {
     pub name: String,
     pub address: String,
     health: Mutex<Health>,
+    /// The calls that it has not answered yet.
+    outstanding: AtomicU32,
 }
 
 #[derive(Default)]
@@ -67,7 +69,7 @@ impl Peers {
         let known = self.known.read().get(&id).filter(|peer| peer.address == node.address).cloned();
         known.or_else(|| {
             let (name, address) = (node.name.clone(), node.address.clone());
-            let peer = Arc::new(Peer { name, address, health: Mutex::default() });
+            let peer = Arc::new(Peer { name, address, health: Mutex::default(), outstanding: AtomicU32::new(0) });
             self.known.write().insert(id, peer.clone());
             Some(peer)
         })
@@ -84,6 +86,7 @@ impl Peers {
         call: C,
         admit: AdmitReply<'_>,
     ) -> Result<C::Reply, CallError> {
+        let _until_answered = Outstanding::new(peer);
         let reply = self.transport.call_admitting(&peer.address, call, QueryOptions::LONGEST, admit).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.health.lock().failed = true;
@@ -167,7 +170,27 @@ impl Peers {
     }
 }
 
+/// Counts a call until it is dropped.
+struct Outstanding<'a>(&'a Peer);
+
+impl<'a> Outstanding<'a> {
+    fn new(peer: &'a Peer) -> Self {
+        peer.outstanding.fetch_add(1, Ordering::Relaxed);
+        Self(peer)
+    }
+}
+
+impl Drop for Outstanding<'_> {
+    fn drop(&mut self) {
+        self.0.outstanding.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 impl Peer {
+    pub fn outstanding(&self) -> u32 {
+        self.outstanding.load(Ordering::Relaxed)
+    }
+
     fn heard(&self) {
         let mut health = self.health.lock();
         (health.unanswered_since, health.failed) = (None, false);

@@ -1,5 +1,6 @@
 //! Who is asked for a piece, and who next: its holders, then a read-through from deep storage.
 
+use crate::busy::Stripes;
 use baton_catalog::{FilePiece, Part, PlannedPart, Table, TailPiece};
 use baton_types::{Content, Intervals, NodeId, scan::Scan};
 use baton_wire::Piece;
@@ -15,6 +16,10 @@ const READ_THROUGHS: u8 = 8;
 /// A node is given this many rows of a scan before its pieces go to their other holders. Below that, fewer and larger
 /// partials cost less than more parallelism gains.
 const ROWS_BEFORE_SPREADING: u64 = 400_000_000;
+/// The same for a server of a stripe. It is lower, since there are many others to take the next rows.
+const ROWS_BEFORE_SPREADING_IN_A_STRIPE: u64 = 100_000_000;
+/// Of so many servers of a stripe, the least busy is asked. If it were of all, brokers would flock to the same one.
+const STRIPE_CHOICES: usize = 3;
 
 /// A piece on its way to being answered.
 #[derive(Clone)]
@@ -163,6 +168,42 @@ pub(crate) fn route<'a>(
         }
     }
     (routed, stranded)
+}
+
+/// Gives each stripe's errands to one of its servers, or to a few if they are large. `load` is `None` for a server that
+/// is out of favour. Also returns the errands that are in no stripe, or have been tried before: those go to their holders.
+pub(crate) fn route_by_stripe<'a>(
+    errands: Vec<Errand<'a>>,
+    stripes: &Stripes,
+    affinity: u64,
+    mut load: impl FnMut(NodeId) -> Option<u32>,
+) -> (BTreeMap<Target, Vec<Errand<'a>>>, Vec<Errand<'a>>) {
+    let (mut routed, mut rest) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    // For each stripe, the server that is being given its errands, and their rows.
+    let mut current = BTreeMap::<usize, (Target, u64)>::new();
+    for errand in errands {
+        let Some((stripe, servers)) =
+            errand.part.filter(|_| errand.last_failure.is_none()).and_then(|it| stripes.of(it))
+        else {
+            rest.push(errand);
+            continue;
+        };
+        if current.get(&stripe).is_none_or(|(_, rows)| *rows >= ROWS_BEFORE_SPREADING_IN_A_STRIPE) {
+            let (before, after) = servers.split_at(mix((affinity, routed.len())) as usize % servers.len().max(1));
+            let targets = after.iter().chain(before).map(|&node| Target { node, read_through: false });
+            let unused = targets.filter(|it| !routed.contains_key(it)).filter_map(|it| Some((it, load(it.node)?)));
+            let least_busy = unused.take(STRIPE_CHOICES).min_by_key(|(_, load)| *load);
+            current.extend(least_busy.map(|(target, _)| (stripe, (target, 0))));
+        }
+        match current.get_mut(&stripe) {
+            Some((target, rows)) => {
+                *rows += errand.rows;
+                routed.entry(*target).or_default().push(errand);
+            }
+            None => rest.push(errand),
+        }
+    }
+    (routed, rest)
 }
 
 pub(crate) fn mix(value: impl Hash) -> u64 {

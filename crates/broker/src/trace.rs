@@ -13,6 +13,8 @@ pub struct Stats {
     pub rows_read: u64,
     pub pieces: u64,
     pub nodes: u64,
+    /// Of the partials that those nodes sent.
+    pub received_bytes: u64,
     /// What the nodes spent on reading rows.
     pub cpu_us: u64,
     /// Of the groups that nodes partitioned, because there were too many for one table.
@@ -26,6 +28,7 @@ impl Stats {
             stats.rows_read += trace.read.raw + trace.read.summarised;
             stats.pieces += trace.raw_files + trace.tails + trace.summaries.values().sum::<u64>();
             stats.partitioned_bytes += trace.run_bytes;
+            stats.received_bytes += trace.received_bytes;
             stats.cpu_us += trace.read.cpu_us;
             nodes.extend(&trace.nodes);
         }
@@ -50,6 +53,9 @@ pub(crate) struct Trace {
     sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
+    /// Of the `tails`, those that were found in this broker's mirror.
+    mirrored: u64,
+    received_bytes: u64,
     gone: Intervals,
     summaries: BTreeMap<(SummaryId, Option<Level>), u64>,
     read: RowsRead,
@@ -88,12 +94,25 @@ impl Trace {
         self.sieve = way.scan.sieve.as_ref().map(|sieve| (sieve.open.len(), 1 << sieve.bits));
     }
 
-    pub fn answered(&mut self, node: NodeId, read: RowsRead) {
+    pub fn mirrored(&mut self, pieces: usize) {
+        self.tails += pieces as u64;
+        self.mirrored += pieces as u64;
+    }
+
+    pub fn received(&mut self, bytes: usize) {
+        self.received_bytes += bytes as u64;
+    }
+
+    pub fn add_read(&mut self, read: RowsRead) {
         self.read.raw += read.raw;
         self.read.summarised += read.summarised;
         self.read.indexed += read.indexed;
         self.read.selected += read.selected;
         self.read.cpu_us += read.cpu_us;
+    }
+
+    pub fn answered(&mut self, node: NodeId, read: RowsRead) {
+        self.add_read(read);
         if !self.nodes.contains(&node) {
             self.nodes.push(node);
         }
@@ -108,6 +127,7 @@ impl Trace {
         self.steps += 1;
         self.kept(part.run_bytes, part.spilled_bytes);
         self.second_tries += part.second_tries;
+        self.received_bytes += part.received_bytes;
         if !part.nodes.is_empty() {
             (self.raw_files, self.tails, self.summaries) = (part.raw_files, part.tails, part.summaries.clone());
         }
@@ -141,6 +161,9 @@ impl Trace {
             lines.push(format!("rows gone: {}", self.gone));
         }
         lines.push(format!("raw: {} files, {} tails", self.raw_files, self.tails));
+        if self.mirrored > 0 {
+            lines.push(format!("mirror: {} of the tails were read on this broker", self.mirrored));
+        }
         if ran {
             let RowsRead { raw, summarised, indexed, .. } = self.read;
             lines.push(format!(

@@ -179,6 +179,7 @@ role_settings!(Ingester, "Ingesters", baton_ingest::Config {
 role_settings!(Server, "Servers", baton_server::Config {
     "Files that stay mapped" open_files: Count = open_files,
     "A server that holds this much is given no more files; zero is 80% of its disk" disk_capacity: Size = capacity_bytes,
+    "For extra copies of busy tables' newest files, on the disk and in the page cache; 0MiB for none" extra_copies: Size = extra_copy_bytes in 50,
     "The cache of files and ranges read through from deep storage" read_through_memory: Size = read_through_bytes in 10,
     "The cache on disk of ranges read through from deep storage; a tenth of the disk at most" read_through_disk: Size = read_through_disk_bytes,
     "For the metadata of the files that stay mapped" open_file_memory: Size = open_file_bytes in 5,
@@ -217,6 +218,7 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "The cache of partial aggregates" cache_memory: Size = cache_bytes in 10,
     "For the partials of all running queries; one may have half" merge_memory: Size = merge_bytes in 25,
     "For the bodies of all appends and uploads; further ones wait unread" upload_memory: Size = upload_bytes in 15,
+    "For mirrors of busy tables' tails, and the scans of them; 0MiB for none" mirror_memory: Size = mirror_bytes in 15,
     "One query's groups on each server or ingester, in one table; larger group-bys are partitioned" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,
     "For a broker's sample of the scans that it was asked; reading the whole log takes up to four times this" query_log_memory: Size = tuning.log_bytes in 1,

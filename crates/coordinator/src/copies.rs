@@ -66,7 +66,11 @@ impl Copies {
         }
         // In the order in which they were chosen, not that in which they finished.
         copies.holders = copies.asked.iter().copied().filter(|it| copies.holders.contains(it)).collect();
-        if copies.holders.is_empty() { Err(failure) } else { Ok(copies) }
+        if copies.holders.is_empty() {
+            return Err(failure);
+        }
+        term.copy_ahead(table, file, &copies.holders).await;
+        Ok(copies)
     }
 
     pub fn place(&self) -> TableOp {

@@ -22,6 +22,7 @@ mod config;
 mod copies;
 mod cpu_budget;
 mod election;
+mod extra_copies;
 mod garbage;
 mod handoff;
 mod jobs;

@@ -271,7 +271,9 @@ impl Term {
         let is_broker = catalog.node(name).is_some_and(|(_, node)| node.role == Role::Broker);
         let servers = if is_broker { self.members(Role::Server) } else { Vec::new() };
         let file_bytes = self.config.policy.fitted_to(&servers).file.bytes;
-        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up, file_bytes })
+        let own = catalog.node(name).and_then(|(id, _)| self.members.lock().member(&catalog, id));
+        let extra_copy_bytes = self.room_for_extra_copies(if is_broker { &servers } else { own.as_slice() });
+        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up, file_bytes, extra_copy_bytes })
     }
 
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {

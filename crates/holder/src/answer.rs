@@ -82,8 +82,7 @@ impl Answer {
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
-        let Stats { raw, summarised, indexed, selected, cpu, .. } = stats;
-        let read = RowsRead { raw, summarised, indexed, selected, cpu_us: cpu.as_micros() as u64 };
+        let read = rows_read(stats);
         exchange
             .reply::<RunScan>(partial, limits.grouping, move |produced| Scanned {
                 produced,
@@ -94,6 +93,10 @@ impl Answer {
             })
             .await
     }
+}
+
+pub fn rows_read(Stats { raw, summarised, indexed, selected, cpu, .. }: Stats) -> RowsRead {
+    RowsRead { raw, summarised, indexed, selected, cpu_us: cpu.as_micros() as u64 }
 }
 
 /// Damage is this node's own trouble, so another may do better. The rest is the query's.

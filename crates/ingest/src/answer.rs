@@ -5,10 +5,14 @@ use crate::{
     held::{Held, Lack},
 };
 use baton_catalog::TailPiece;
-use baton_holder::{Answer, refusal, tail::Inputs};
-use baton_wire::{CallError, Piece, RunScan};
+use baton_holder::{
+    Answer, refusal,
+    tail::{Batch, Inputs},
+};
+use baton_types::{Partition, TableId};
+use baton_wire::{CallError, CopiedBatch, CopyTail, Piece, RunScan};
 use bytes::Bytes;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// A broker can hear of a commit a moment before an ingester does. One request waits this long in all.
@@ -39,23 +43,50 @@ impl Ingester {
         deadline: &mut Option<Instant>,
     ) -> Result<(), String> {
         let Piece::Tail(piece) = piece else { return Err("an ingester holds no files".into()) };
-        let slot = self.slots.read().get(&(piece.table, piece.partition)).cloned();
-        let slot =
-            slot.ok_or_else(|| format!("{} does not have partition {}", self.config.node.name, piece.partition))?;
-        let mut found = collect(&slot.held.borrow(), piece, inputs);
+        self.look_up(piece.table, piece.partition, deadline, |held| collect(held, piece, inputs)).await
+    }
+
+    /// The batches for a broker's mirror of the tail.
+    pub(crate) async fn copy_tail(&self, request: CopyTail) -> Result<Vec<CopiedBatch>, String> {
+        let (CopyTail { table, partition, offsets, most_bytes }, now) = (request, self.clock().steady);
+        let copy = |batch: &Arc<Batch>| CopiedBatch {
+            offsets: batch.offsets.clone(),
+            spans: batch.spans.clone(),
+            age: now - batch.born,
+            segments: batch.segments.iter().map(|segment| segment.bytes().clone()).collect(),
+        };
+        let last_that_fit = |held: &Held| {
+            let (batches, mut bytes) = (held.select(&offsets)?, 0);
+            let too_large = batches.iter().rposition(|batch| {
+                bytes += batch.decoded_bytes();
+                bytes > most_bytes
+            });
+            Ok(batches[too_large.map_or(0, |position| position + 1)..].iter().map(copy).collect())
+        };
+        self.look_up(table, partition, &mut None, last_that_fit).await
+    }
+
+    /// What `look` finds in a partition's tail. While offsets have not arrived yet, it looks again until the deadline.
+    async fn look_up<T>(
+        &self,
+        table: TableId,
+        partition: Partition,
+        deadline: &mut Option<Instant>,
+        mut look: impl FnMut(&Held) -> Result<T, Lack>,
+    ) -> Result<T, String> {
+        let (name, slot) = (&self.config.node.name, self.slots.read().get(&(table, partition)).cloned());
+        let slot = slot.ok_or_else(|| format!("{name} does not have partition {partition}"))?;
+        let mut found = look(&slot.held.borrow());
         if let Err(Lack::NotYet(_)) = found {
             let settled = slot.until(|held| {
-                found = collect(held, piece, inputs);
+                found = look(held);
                 (!matches!(found, Err(Lack::NotYet(_)))).then_some(())
             });
             _ = timeout_at(*deadline.get_or_insert_with(|| Instant::now() + BRIEFLY), settled).await;
         }
-        found.map_err(|lack| {
-            let (name, partition) = (&self.config.node.name, piece.partition);
-            match lack {
-                Lack::Dropped(end) => format!("{name} has dropped partition {partition} up to offset {end}"),
-                Lack::NotYet(from) => format!("{name} does not have partition {partition} from offset {from} yet"),
-            }
+        found.map_err(|lack| match lack {
+            Lack::Dropped(end) => format!("{name} has dropped partition {partition} up to offset {end}"),
+            Lack::NotYet(from) => format!("{name} does not have partition {partition} from offset {from} yet"),
         })
     }
 }

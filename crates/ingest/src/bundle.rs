@@ -1,17 +1,14 @@
 //! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains.
 
 use crate::{Ingester, held::Held, slot::Slot};
-use baton_holder::tail::{self, Batch, Bundle, BundlePolicy, Bundling, Member, Place};
-use baton_segment::Error;
-use baton_types::{EnvExt, Millis};
+use baton_holder::tail::{Batch, BundlePolicy, Member};
+use baton_types::Millis;
 use futures::{StreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::sleep;
 
 const LOOKS_A_CHECKPOINT: u32 = 10;
 const BUNDLED_AT_ONCE: usize = 2;
-/// So that writing a bundle takes about half of the memory that it shares with checkpoints, at most.
-const BUDGET_PER_BUNDLE_BYTE: u64 = 16;
 
 impl Ingester {
     /// Partitions are bundled with those that have the same leader, since queries ask for those together.
@@ -41,36 +38,19 @@ impl Ingester {
         }
         let now: Millis = self.clock().steady;
         let budget = &self.budgets.checkpoints;
-        let most_bytes = budget.total() / BUDGET_PER_BUNDLE_BYTE;
-        let (checkpoint_interval, merge_after) = (self.config.checkpoint_interval, self.config.merge_after);
-        let policy = BundlePolicy { checkpoint_interval, merge_after, most_bytes };
-        let Bundling { dissolve, mut gather } = policy.next_step(slots.len(), members, now);
+        let policy = BundlePolicy::new(self.config.checkpoint_interval, self.config.merge_after, budget);
+        let mut bundling = policy.next_step(slots.len(), members, now);
+        if !bundling.gather.is_empty() && !self.usage().has_room_for_copies() {
+            bundling.gather.clear();
+        }
         // Nobody waits for a change of place, so none is announced.
-        let settle = |slot: &Slot, batch: &Batch, place| {
-            slot.held.send_if_modified(|held: &mut Held| {
-                held.place(&batch.offsets, place);
+        let place = |member: &Member<Arc<Slot>>, place| {
+            member.owner.held.send_if_modified(|held: &mut Held| {
+                held.place(&member.batch.offsets, place);
                 false
             });
         };
-        dissolve.iter().for_each(|member| settle(&member.owner, &member.batch, None));
-        if gather.is_empty() || !self.usage().has_room_for_copies() {
-            return;
-        }
-        let bundle = loop {
-            let spec = slots[0].held.borrow().spec.clone();
-            let batches: Vec<_> = gather.iter().map(|it| it.batch.clone()).collect();
-            let limit = tail::output_limit(&batches);
-            let memory = budget.reserve(limit.writing_memory()).await;
-            // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
-            match self.env.compute(move || (Bundle::write(&spec, &batches), memory).0).await {
-                Ok(bundle) => break Arc::new(bundle),
-                Err(Error::TooLarge) => drop(gather.drain(..gather.len() / 2)),
-                Err(_) => return,
-            }
-        };
-        for (label, member) in gather.iter().enumerate() {
-            settle(&member.owner, &member.batch, Some(Place { bundle: bundle.clone(), label }));
-        }
-        metrics::counter!("baton_ingest_bundles_total").increment(1);
+        let spec = slots[0].held.borrow().spec.clone();
+        bundling.carry_out(&*self.env, &spec, budget, place).await;
     }
 }

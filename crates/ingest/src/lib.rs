@@ -34,7 +34,7 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Partition, TableId, Version};
 use baton_wire::{
-    Assignments, CallError, Handler, Leader, Ping, Reach, Report, Request, Transport, WatchTails, answer,
+    Assignments, CallError, CopyTail, Handler, Leader, Ping, Reach, Report, Request, Transport, WatchTails, answer,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -264,6 +264,7 @@ impl Handler for Ingester {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
+            Request::CopyTail(copy) => answer::<CopyTail>(self.copy_tail(copy).await.map_err(CallError::Failed)?),
             other => self.exchange.handle(other).await,
         }
     }

@@ -43,6 +43,7 @@ impl Transport for Rig {
                 *self.state.lock() = beat.report.partitions.first().map(|report| report.state.clone());
                 let version = self.catalog.lock().version;
                 return answer::<Heartbeat>(Welcome {
+                    extra_copy_bytes: 0,
                     epoch: Epoch(1),
                     version,
                     caught_up: true,
@@ -186,6 +187,7 @@ impl Rig {
         let pieces =
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
         let request = RunScan {
+            striping: None,
             query: QueryId(0),
             scan: scan.clone(),
             pieces,

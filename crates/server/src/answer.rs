@@ -60,6 +60,10 @@ impl Server {
         }
         let series = self.recheck.series();
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
+        if let Some(striping) = request.striping {
+            self.shelf.extra.lock().note_striping(striping);
+            left.iter().for_each(|((_, piece), _)| drop(self.shelf.start_extra_copy(piece.file)));
+        }
         if request.read_through {
             let not_held = left.into_iter().map(|(asked, _)| asked).collect();
             left = self.read_through(&mut answer, &request.scan, not_held).await?;

@@ -6,6 +6,7 @@
 
 mod answer;
 mod compact;
+mod extra_copies;
 mod job;
 mod ranges;
 mod read_through;
@@ -23,8 +24,8 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
-    AwaitRecheck, CallError, CheckOriginal, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report, Request,
-    RunJob, Transport, answer,
+    AwaitRecheck, CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report,
+    Request, RunJob, Transport, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -39,10 +40,12 @@ use std::{
     },
     time::Duration,
 };
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::sleep};
 
 /// Of one request's files, so many are worked on at a time.
 const FILES_AT_ONCE: usize = 8;
+/// How often extra copies that are idle, or no longer fit, are dropped.
+const EXTRA_COPIES_TIDY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -60,6 +63,8 @@ pub struct Config {
     pub job_bytes: u64,
     /// It is given no more files once it holds this much. Zero is no limit.
     pub capacity_bytes: u64,
+    /// For extra copies of busy files, as far as its own files leave room. They help only while they fit the page cache.
+    pub extra_copy_bytes: u64,
     /// The cache of files and ranges that were read through from deep storage. Scans may have as much again in use.
     pub read_through_bytes: u64,
     /// The cache of those ranges on its disk.
@@ -85,6 +90,7 @@ impl Config {
             fetch_bytes: 4 << 30,
             job_bytes: 16 << 30,
             capacity_bytes: 0,
+            extra_copy_bytes: 64 << 30,
             read_through_bytes: 512 << 20,
             read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
@@ -136,12 +142,14 @@ impl Server {
             threads: config.threads as u32,
             job_bytes: config.job_bytes,
             capacity_bytes: config.capacity_bytes,
+            extra_copy_bytes: config.extra_copy_bytes,
+            stripings: reporting.extra.lock().stripings(),
             ..Report::default()
         };
         let borrowed = Borrowed::new(config.read_through_bytes);
         let cache =
             CacheSizes { memory_bytes: borrowed.range_cache_bytes(), disk_bytes: config.read_through_disk_bytes };
-        Arc::new(Self {
+        let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, borrowed.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             leader: Leader::start(&env, transport, config.coordinators, config.node, report),
@@ -155,7 +163,21 @@ impl Server {
             pool,
             shelf,
             recheck,
-        })
+        });
+        server.env.start(server.clone().keep_tidying_extra_copies());
+        server
+    }
+
+    async fn keep_tidying_extra_copies(self: Arc<Self>) {
+        let mut room = 0;
+        loop {
+            sleep(EXTRA_COPIES_TIDY_INTERVAL).await;
+            // While no coordinator leads, nothing is added to the disk, so the last figure holds.
+            room = self.leader.welcome().map_or(room, |welcome| welcome.extra_copy_bytes);
+            let mut extra = self.shelf.extra.lock();
+            extra.tidy(room);
+            metrics::gauge!("baton_server_extra_copy_bytes").set(extra.bytes() as f64);
+        }
     }
 
     /// It holds all that the catalog says it does.
@@ -217,6 +239,12 @@ impl Handler for Server {
                 Err(FetchError::Damaged(damage)) => answer::<CheckOriginal>(Some(damage)),
                 Err(FetchError::Unavailable(why)) => Err(CallError::Failed(why)),
             },
+            Request::CopyAhead(CopyAhead { file }) => {
+                if let Some(copied) = self.shelf.start_extra_copy(file) {
+                    _ = copied.await;
+                }
+                answer::<CopyAhead>(())
+            }
             other => self.exchange.handle(other).await,
         }
     }

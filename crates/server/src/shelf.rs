@@ -3,7 +3,7 @@
 //! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 
-use crate::{Config, recheck::Usage};
+use crate::{Config, extra_copies::ExtraCopies, recheck::Usage};
 use baton_holder::{Deep, FetchError, Wanted};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
@@ -36,6 +36,9 @@ const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
 const FETCHES_AT_ONCE: u64 = 8;
 /// Of originals, before their spare copies go. A server that is back after long has many, and handoffs must not wait for them.
 const CHECKS_AT_ONCE: usize = 4;
+/// Extra copies are fetched at most so many at a time, and their metadata has one part in so many of the open files' memory.
+const EXTRA_FETCHES_AT_ONCE: u64 = 4;
+const EXTRA_METADATA_SHARE: u64 = 4;
 const LOCKS: usize = 256;
 const SPILLED: &str = "spilled";
 
@@ -74,13 +77,14 @@ pub struct Shelf {
     locks: Vec<tokio::sync::Mutex<()>>,
     /// The memory of the files that are being fetched to be held.
     fetches: Budget,
-    /// The memory of the originals that are being checked or restored. It is apart so that handoffs do not wait for it.
+    /// The memory of the originals that are being checked, restored or fetched as extra copies. It is apart so that handoffs do not wait for it.
     originals: Budget,
     checks: Arc<Semaphore>,
     /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
     /// Written under the file's lock, and forgotten with the file.
     holds: Mutex<BTreeMap<FileId, Turn>>,
     problem: Mutex<Option<(Instant, String)>>,
+    pub extra: Mutex<ExtraCopies>,
 }
 
 /// The order in which holds and releases were decided.
@@ -104,6 +108,7 @@ impl Shelf {
             originals: Budget::new(config.fetch_bytes / 3),
             checks: Arc::new(Semaphore::new(CHECKS_AT_ONCE)),
             problem: Mutex::default(),
+            extra: ExtraCopies::new(config.open_file_bytes / EXTRA_METADATA_SHARE).into(),
         });
         shelf.env.start(shelf.clone().list());
         shelf
@@ -136,6 +141,35 @@ impl Shelf {
         let fingerprint = self.disk.fingerprint(&path);
         let segment = Segment::open(bytes, &file).map_err(|error| error.to_string())?;
         Ok(Mapped { id: file.id, segment, usage: Usage::default(), path, fingerprint })
+    }
+
+    /// Begins an extra copy, unless the file is here, on its way, or has no room. The receiver hears when that has ended.
+    pub fn start_extra_copy(self: &Arc<Self>, file: FileRef) -> Option<oneshot::Receiver<()>> {
+        if self.has(file.id) || !self.extra.lock().begin(file) {
+            return None;
+        }
+        let (this, (done, ended)) = (self.clone(), oneshot::channel());
+        self.env.start(async move {
+            let _memory = this.originals.reserve(file.bytes.max(this.originals.total() / EXTRA_FETCHES_AT_ONCE)).await;
+            let mapped = match this.deep.fetch(Wanted::Exactly(file)).await {
+                Ok(segment) => this.spill(file, &segment).await,
+                Err(error) => Err(error.to_string()),
+            };
+            let mapped = mapped.inspect_err(|why| tracing::debug!(file = %file.id, why, "cannot make an extra copy"));
+            counter!("baton_server_extra_copies_total").increment(mapped.is_ok().into());
+            this.extra.lock().finish(file, mapped.ok());
+            _ = done.send(());
+        });
+        Some(ended)
+    }
+
+    fn extra_copy(&self, file: &FileRef) -> Option<Arc<Mapped>> {
+        let mapped = self.extra.lock().get(file)?;
+        if !self.is_unchanged(&mapped) {
+            self.extra.lock().discard(file);
+            return None;
+        }
+        Some(mapped)
     }
 
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
@@ -173,7 +207,8 @@ impl Shelf {
 
     /// The copy of `file`, if it is open already and has not been written to.
     pub fn opened(&self, file: &FileRef) -> Option<Arc<Mapped>> {
-        self.open.get(&file.id).filter(|it| it.segment.file_ref(file.id) == *file && self.is_unchanged(it))
+        let own = self.open.get(&file.id).filter(|it| it.segment.file_ref(file.id) == *file && self.is_unchanged(it));
+        own.or_else(|| (!self.has(file.id)).then(|| self.extra_copy(file))?)
     }
 
     pub fn is_unchanged(&self, mapped: &Mapped) -> bool {
@@ -202,6 +237,7 @@ impl Shelf {
 
     /// Stops using a copy at once, and has it checked and, if need be, fetched again.
     pub fn suspect(self: &Arc<Self>, file: FileRef) {
+        self.extra.lock().discard(&file);
         if self.forget(file.id) {
             let this = self.clone();
             self.env.start(async move { _ = this.install(Wanted::Exactly(file), None).await });

@@ -171,8 +171,8 @@ impl Cluster {
                 Coordinator::start(env, config, transport, replica.await?, deep, self.log(&process))
             }
             Role::Broker => {
-                let (config, replica) = (Scenario::broker(dice, node, coordinators), self.replica(&process).await?);
-                let broker = Broker::start(env, config, transport, replica, deep);
+                let (config, replica) = (self.scenario.broker(dice, node, coordinators), self.replica(&process).await?);
+                let broker = Broker::start(env, config, transport, replica, deep, pool);
                 machine.broker.lock().insert(broker).clone()
             }
         };

@@ -1,7 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::world::{Dice, Weather, ms};
-use baton_broker::{Partitioning, SieveSizes, Tending, TuningConfig};
+use baton_broker::{BusyConfig, Partitioning, SieveSizes, Tending, TuningConfig};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -72,6 +72,8 @@ pub struct Scenario {
     pub rolls_up: bool,
     /// The table keeps samples, however few rows it has, and most queries read one.
     pub samples: bool,
+    /// A few queries make a table busy, so brokers mirror its tail and servers make extra copies of its files.
+    pub busy: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -79,6 +81,9 @@ pub const FIRST_ROLL_UP_SEED: u64 = 1_000_000;
 
 /// From this seed on, tables keep samples. Every third of them rolls up its raw rows.
 pub const FIRST_SAMPLE_SEED: u64 = 2_000_000;
+
+/// In each million of seeds, those from this one on have busy tables.
+pub const FIRST_BUSY_SEED: u64 = 900_000;
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
@@ -137,6 +142,7 @@ impl Scenario {
             cold_rows: false,
             rolls_up: false,
             samples: false,
+            busy: false,
         }
     }
 
@@ -203,7 +209,7 @@ impl Scenario {
         config
     }
 
-    pub fn broker(dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_broker::Config {
+    pub fn broker(&self, dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_broker::Config {
         let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
@@ -218,7 +224,7 @@ impl Scenario {
             log_bytes: 64 << 10,
             ..TuningConfig::default()
         };
-        baton_broker::Config {
+        let config = baton_broker::Config {
             tuning,
             round_rows: 200,
             cache_bytes,
@@ -226,6 +232,18 @@ impl Scenario {
             partitioning,
             tending,
             ..baton_broker::Config::new(node, coordinators)
+        };
+        if !self.busy {
+            return config;
         }
+        let busy = BusyConfig {
+            fewest_ingesters: 1,
+            least_tail_requests_per_s: 0.1,
+            fewest_servers: 2,
+            least_file_scans_per_s: 0.1,
+            patience: dice.duration(2_000, 30_000),
+        };
+        // With little memory, a mirror has only the newest part of each tail.
+        baton_broker::Config { busy, mirror_bytes: dice.one_of([200 << 10, 64 << 20]), ..config }
     }
 }

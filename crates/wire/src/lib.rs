@@ -3,6 +3,7 @@
 //! Every exchange is one request and one reply. Any request may be lost, repeated or arrive very late.
 
 mod call;
+mod copy_messages;
 mod exchange_messages;
 mod leader;
 mod log_messages;
@@ -10,6 +11,7 @@ mod messages;
 mod tcp;
 
 pub use call::{AdmitReply, Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
+pub use copy_messages::*;
 pub use exchange_messages::*;
 pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;

@@ -1,7 +1,8 @@
 //! Every request that one node can send to another.
 
 use crate::{
-    AppendLog, Call, CallError, FetchLog, FetchRuns, FetchedRuns, KeepRuns, LogReply, Produced, Reduce, ReleaseLog,
+    AppendLog, Call, CallError, CopiedBatch, CopyAhead, CopyTail, FetchLog, FetchRuns, FetchedRuns, KeepRuns, LogReply,
+    Produced, Reduce, ReleaseLog, Striping,
 };
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -64,6 +65,9 @@ requests! {
     CheckOriginal -> Option<String>;
     AwaitRecheck -> Rechecked;
     RunJob -> JobDone;
+    CopyAhead -> ();
+    // To ingesters
+    CopyTail -> Vec<CopiedBatch>;
     // To the built-in log
     AppendLog -> Result<Offsets, String>;
     FetchLog -> LogReply;
@@ -104,6 +108,9 @@ pub struct Report {
     pub job_bytes: u64,
     /// From servers: how much they may be given to hold. Zero is no limit.
     pub capacity_bytes: u64,
+    /// From servers: the most that they would keep of extra copies, and the stripings that brokers have lately named.
+    pub extra_copy_bytes: u64,
+    pub stripings: Vec<Striping>,
     /// Something that an operator should know, such as a failing disk.
     pub problem: Option<String>,
 }
@@ -174,6 +181,8 @@ pub struct Welcome {
     pub caught_up: bool,
     /// The largest file that every server can work with, in decoded bytes. Loads are cut to it.
     pub file_bytes: u64,
+    /// The room for extra copies: a server's own or, for a broker, what three quarters of the servers have.
+    pub extra_copy_bytes: u64,
 }
 
 /// Answered when the catalog is past `after`, or in about a second.
@@ -323,6 +332,8 @@ pub struct RunScan {
     pub pieces: Vec<Piece>,
     /// Fetch from deep storage the files that the server does not hold. Otherwise it declines them.
     pub read_through: bool,
+    /// With one, a server makes extra copies of the files that it declines, for the queries that will follow.
+    pub striping: Option<Striping>,
     /// What its partials may take on the node.
     pub memory_bytes: u64,
     pub trial: Option<Trial>,

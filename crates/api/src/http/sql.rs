@@ -144,16 +144,16 @@ fn describe_estimate(Estimate { row_budget, samples, unseen, certain_rows, .. }:
 
 fn write_stats(stats: Option<Stats>, out: &mut Vec<u8>) {
     match stats {
-        Some(Stats { rows_read, pieces, nodes, cpu_us, partitioned_bytes }) => {
+        Some(Stats { rows_read, pieces, nodes, received_bytes, cpu_us, partitioned_bytes }) => {
             encode::formatted(
                 format_args!(
-                    r#","stats":{{"rows_read":{rows_read},"pieces":{pieces},"nodes":{nodes},"cpu_us":{cpu_us},"partitioned_bytes":{partitioned_bytes}}}"#
+                    r#","stats":{{"rows_read":{rows_read},"pieces":{pieces},"nodes":{nodes},"received_bytes":{received_bytes},"cpu_us":{cpu_us},"partitioned_bytes":{partitioned_bytes}}}"#
                 ),
                 out,
             );
         }
         None => out.extend_from_slice(
-            br#","stats":{"rows_read":null,"pieces":null,"nodes":null,"cpu_us":null,"partitioned_bytes":null}"#,
+            br#","stats":{"rows_read":null,"pieces":null,"nodes":null,"received_bytes":null,"cpu_us":null,"partitioned_bytes":null}"#,
         ),
     }
 }

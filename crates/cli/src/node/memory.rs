@@ -55,7 +55,10 @@ impl<'a> MemoryPlan<'a> {
                 let config = self.broker(settings::Broker::defaults());
                 let partials = config.cache_bytes + config.merge_bytes;
                 let query_log = QUERY_LOG_COPIES * config.tuning.log_bytes;
-                self.in_flight_bytes() + self.sql_worker_bytes() + query_log + (partials + config.upload_bytes) as usize
+                self.in_flight_bytes()
+                    + self.sql_worker_bytes()
+                    + query_log
+                    + (partials + config.upload_bytes + config.mirror_bytes) as usize
             }
             Role::Log | Role::Coordinator => 0,
         };

@@ -99,7 +99,8 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
         Role::Broker => {
             let config = plan.broker(baton_broker::Config::new(node, coordinators));
             let (replica, deep) = catalog(&env, admitted);
-            let broker = Broker::start(env, config, transport.clone(), replica, deep);
+            let pool = Pool::new(threads, config.mirror_pool_bytes());
+            let broker = Broker::start(env, config, transport.clone(), replica, deep, pool.into());
             baton_types::in_flight::set_limit(plan.in_flight_bytes());
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
             let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;

@@ -4,9 +4,9 @@
 //! opens one input for each second. A bundle is only a copy: which rows count is still decided batch by batch, and each
 //! row is labelled with its batch, so that any choice of them can be read.
 
-use super::{Batch, known_section, limit_output};
+use super::{Batch, known_section, limit_output, output_limit};
 use baton_segment::{Error, Rows, Segment, Split};
-use baton_types::{Intervals, Millis, TableSpec};
+use baton_types::{Budget, Env, EnvExt, Intervals, Millis, TableSpec};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Beyond this many rows, what a scan spends on opening a batch matters little.
@@ -20,6 +20,8 @@ const MERGED_ROWS: u64 = 200_000;
 /// A bundle is given up once it has this many times the rows that are still held, or a slow partition could keep all
 /// its neighbours' rows in memory.
 const MOST_WASTE: u64 = 3;
+/// So that writing a bundle takes about half of its budget, at most.
+const BUDGET_PER_BUNDLE_BYTE: u64 = 16;
 
 #[derive(Debug)]
 pub struct Bundle {
@@ -39,7 +41,7 @@ pub struct Place {
 
 impl Bundle {
     /// Each batch must be one segment. Its label is its position.
-    pub fn write(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Self, Error> {
+    fn write(spec: &TableSpec, batches: &[Arc<Batch>]) -> Result<Self, Error> {
         let mut rows = Rows::with_labels(spec);
         for batch in batches {
             let [segment] = &batch.segments[..] else { unreachable!("the policy bundles no other") };
@@ -73,6 +75,37 @@ pub struct Bundling<T> {
     pub gather: Vec<Member<T>>,
 }
 
+impl<T> Bundling<T> {
+    /// Writes the new bundle, and has `place` note where each member's rows are from now on.
+    pub async fn carry_out(
+        self,
+        env: &dyn Env,
+        spec: &Arc<TableSpec>,
+        budget: &Budget,
+        place: impl Fn(&Member<T>, Option<Place>),
+    ) {
+        let Self { dissolve, mut gather } = self;
+        dissolve.iter().for_each(|member| place(member, None));
+        if gather.is_empty() {
+            return;
+        }
+        let bundle = loop {
+            let (spec, batches): (_, Vec<_>) = (spec.clone(), gather.iter().map(|it| it.batch.clone()).collect());
+            let memory = budget.reserve(output_limit(&batches).writing_memory()).await;
+            // Not in the background: if queries could starve it, each of them would cost more, and starve it further.
+            match env.compute(move || (Bundle::write(&spec, &batches), memory).0).await {
+                Ok(bundle) => break Arc::new(bundle),
+                Err(Error::TooLarge) => drop(gather.drain(..gather.len() / 2)),
+                Err(_) => return,
+            }
+        };
+        for (label, member) in gather.iter().enumerate() {
+            place(member, Some(Place { bundle: bundle.clone(), label }));
+        }
+        metrics::counter!("baton_ingest_bundles_total").increment(1);
+    }
+}
+
 fn rows_of<T>(members: &[Member<T>]) -> u64 {
     members.iter().map(|member| member.batch.rows).sum()
 }
@@ -85,14 +118,19 @@ fn bytes_of<T>(members: &[Member<T>]) -> u64 {
 #[derive(Clone, Copy, Debug)]
 pub struct BundlePolicy {
     /// How often each partition gets a new batch.
-    pub checkpoint_interval: Duration,
+    checkpoint_interval: Duration,
     /// How old small bundles are before they are merged with each other.
-    pub merge_after: Duration,
+    merge_after: Duration,
     /// A new bundle is made of batches with at most so many decoded bytes together.
-    pub most_bytes: u64,
+    most_bytes: u64,
 }
 
 impl BundlePolicy {
+    /// For bundles that are written within `budget`.
+    pub fn new(checkpoint_interval: Duration, merge_after: Duration, budget: &Budget) -> Self {
+        Self { checkpoint_interval, merge_after, most_bytes: budget.total() / BUDGET_PER_BUNDLE_BYTE }
+    }
+
     /// The next step for all the batches of some partitions.
     pub fn next_step<T>(self, partitions: usize, mut members: Vec<Member<T>>, now: Millis) -> Bundling<T> {
         let Self { checkpoint_interval, merge_after, most_bytes } = self;

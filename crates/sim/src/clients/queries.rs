@@ -310,6 +310,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("sample of 1 in 8 ", "answers that used a sample of raw files"),
             ("sample of 1 in 64 ", "answers that used a sample of summaries"),
             ("corrected:", "answers from which erased rows were subtracted"),
+            ("mirror:", "answers that used a mirror"),
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));

@@ -24,6 +24,9 @@ pub const KILLED_BY_A_SCAN: &str = "nodes killed by a scan";
 type Listener = (Arc<Process>, Arc<dyn Handler>);
 
 /// A node's address is its name.
+/// Requests that only name a file are shorter than this. Others are not decoded just to be counted.
+const SHORT_REQUEST_BYTES: usize = 64;
+
 #[derive(Default)]
 pub struct Network {
     listeners: Mutex<BTreeMap<&'static str, Listener>>,
@@ -101,6 +104,9 @@ impl Socket {
         if self.network.scans_are_deadly.load(Relaxed) && callee.is_alive() && is_scan() {
             world.count(KILLED_BY_A_SCAN);
             callee.kill();
+        }
+        if request.len() < SHORT_REQUEST_BYTES && matches!(decode_request(&request), Ok(Request::CopyAhead(_))) {
+            world.count("files copied ahead");
         }
         let (sent, stops) = (request.clone(), world.dice.chance(0.7));
         let work = async move {

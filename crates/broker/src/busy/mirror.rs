@@ -1,0 +1,364 @@
+//! A copy of a busy table's tail in this broker's memory, so that a refresh asks no other node.
+//!
+//! The events of saved offsets never change, and a mirror answers for exactly the offsets that it has (rule 3). Whatever
+//! else a plan wants is asked of the ingesters, as if there were no mirror.
+
+use super::run::Run;
+use crate::{Broker, peers::SILENCE};
+use baton_catalog::{Catalog, Table, Tail, TailPiece};
+use baton_holder::tail::{Batch, BundlePolicy, Inputs, Member};
+use baton_scan::Input;
+use baton_segment::{Error, Segment};
+use baton_types::{Budget, EnvExt, Millis, Offsets, Partition, TableId};
+use baton_wire::{CopiedBatch, CopyTail};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::RwLock;
+use std::{
+    collections::BTreeSet,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+/// A query waits this long for offsets that are on their way. That is several round trips, and a quarter of a dashboard's limit.
+const COPY_PATIENCE: Duration = Duration::from_millis(25);
+/// An ingester that answers pings but sends no copy is given up after this long.
+const COPY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Before a partition whose copy has failed is tried again.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A copy of the newest offsets has at most so many bytes. That is several of the largest checkpoints.
+const NEWEST_COPY_BYTES: u64 = 16 << 20;
+/// Older offsets are copied in steps of so many bytes, and for so many partitions at a time, to keep out of the way.
+const OLDER_COPY_BYTES: u64 = 1 << 20;
+const OLDER_COPIES_AT_ONCE: usize = 2;
+/// How often batches are bundled, and those that are no longer wanted dropped.
+const TIDY_INTERVAL: Duration = Duration::from_millis(100);
+/// The ingesters' defaults. With other settings there, bundles are only of other sizes.
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
+const MERGE_AFTER: Duration = Duration::from_secs(2);
+
+/// What all the mirrors of a broker share.
+pub(super) struct MirrorMemory {
+    /// For batches and bundles. Beyond it, the oldest are dropped.
+    most_bytes: u64,
+    bytes: Arc<AtomicU64>,
+    /// For the copies that are on their way, and for writing bundles.
+    copying: Budget,
+    bundling: Budget,
+}
+
+impl MirrorMemory {
+    pub fn new(bytes: u64) -> Self {
+        let [copying, bundling] = [bytes / 16, bytes / 8].map(Budget::new);
+        Self { most_bytes: bytes / 4 * 3, bytes: Arc::default(), copying, bundling }
+    }
+
+    pub fn is_usable(&self) -> bool {
+        self.most_bytes > 0
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes.load(Relaxed) > self.most_bytes
+    }
+
+    /// Far from full, so that old rows are not copied only to be dropped again.
+    fn has_room_for_older_rows(&self) -> bool {
+        self.bytes.load(Relaxed) < self.most_bytes / 4 * 3
+    }
+}
+
+pub(crate) struct Mirror {
+    table: TableId,
+    /// By partition.
+    runs: RwLock<Vec<Run>>,
+    /// [`MirrorMemory::bytes`], of which the runs' bytes are a part.
+    all_bytes: Arc<AtomicU64>,
+    /// Wakes the queries that wait for the newest offsets.
+    changed: Notify,
+    is_stopped: AtomicBool,
+    started: Instant,
+}
+
+/// The pieces of a plan that a mirror has, ready to be scanned.
+#[derive(Default)]
+pub(crate) struct Mirrored {
+    pub pieces: Vec<TailPiece>,
+    pub inputs: Vec<Input>,
+    /// An upper bound on the rows that they read.
+    pub rows: u64,
+}
+
+/// Which end of a run a copy is for.
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Newest,
+    Older,
+}
+
+impl Drop for Mirror {
+    fn drop(&mut self) {
+        self.all_bytes.fetch_sub(self.runs.get_mut().iter().map(Run::bytes).sum(), Relaxed);
+    }
+}
+
+impl Mirror {
+    /// It follows the table until it is stopped or the table is dropped.
+    pub fn start(broker: &Arc<Broker>, table: TableId) -> Arc<Self> {
+        let (runs, changed, is_stopped) = Default::default();
+        let all_bytes = broker.busy.memory.bytes.clone();
+        let mirror = Arc::new(Self { table, runs, all_bytes, changed, is_stopped, started: Instant::now() });
+        let (this, owner) = (mirror.clone(), broker.clone());
+        broker.env.start(async move {
+            tokio::select! {
+                biased;
+                () = this.keep_copying(&owner) => {}
+                () = this.keep_tidying(&owner) => {}
+            }
+        });
+        mirror
+    }
+
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+
+    /// Takes out of `tails` the offsets that the mirror has, and leaves all others there.
+    pub async fn take(&self, tails: &mut Vec<TailPiece>) -> Mirrored {
+        self.wait_for(tails).await;
+        let (runs, mut taken, mut selected) = (self.runs.read(), Mirrored::default(), Vec::new());
+        for piece in std::mem::take(tails) {
+            let Some((common, batches)) = runs.get(piece.partition.0 as usize).and_then(|it| it.select(&piece.offsets))
+            else {
+                tails.push(piece);
+                continue;
+            };
+            let rest = [piece.offsets.start..common.start, common.end..piece.offsets.end];
+            tails.extend(
+                rest.into_iter().filter(|it| !it.is_empty()).map(|it| TailPiece { offsets: it, ..piece.clone() }),
+            );
+            taken.pieces.push(TailPiece { offsets: common, ..piece });
+            taken.rows += batches.iter().map(|batch| batch.rows).sum::<u64>();
+            selected.push(batches);
+        }
+        let mut inputs = Inputs::default();
+        taken.pieces.iter().zip(selected).for_each(|(piece, batches)| inputs.add(piece, batches));
+        taken.inputs = inputs.finish();
+        taken
+    }
+
+    /// A query learns of a checkpoint at the same moment as the mirror does, which then needs a round trip to copy it.
+    async fn wait_for(&self, tails: &[TailPiece]) {
+        let is_coming = || {
+            let runs = self.runs.read();
+            tails.iter().any(|piece| {
+                let run = runs.get(piece.partition.0 as usize).filter(|run| !run.is_late);
+                run.and_then(Run::offsets).is_some_and(|had| had.end < piece.offsets.end)
+            })
+        };
+        if !is_coming() {
+            return;
+        }
+        let deadline = Instant::now() + COPY_PATIENCE;
+        loop {
+            let changed = self.changed.notified();
+            if !is_coming() || timeout_at(deadline, changed).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Changes one partition's run, and keeps the count of bytes right.
+    fn change<T>(&self, partition: Partition, change: impl FnOnce(&mut Run) -> T) -> T {
+        let (mut runs, position) = (self.runs.write(), partition.0 as usize);
+        if runs.len() <= position {
+            runs.resize_with(position + 1, Run::default);
+        }
+        let run = &mut runs[position];
+        let (before, outcome) = (run.bytes(), change(run));
+        self.all_bytes.fetch_add(run.bytes(), Relaxed);
+        self.all_bytes.fetch_sub(before, Relaxed);
+        outcome
+    }
+
+    /// The offsets of a tail that are to be copied next.
+    fn wanted(&self, partition: Partition, tail: &Tail) -> Option<(End, Offsets)> {
+        let had = self.runs.read().get(partition.0 as usize).and_then(Run::offsets);
+        let newest = tail.stretches.last()?.offsets.clone();
+        match had {
+            None => Some((End::Newest, newest)),
+            Some(had) if had.end < tail.saved => Some((End::Newest, had.end.max(tail.cut)..tail.saved)),
+            Some(had) => (tail.cut < had.start).then_some((End::Older, tail.cut..had.start)),
+        }
+    }
+
+    async fn keep_copying(&self, broker: &Broker) {
+        let (mut versions, mut copies) = (broker.replica.watch(), FuturesUnordered::new());
+        let (mut under_way, mut older) = (BTreeSet::new(), BTreeSet::new());
+        loop {
+            let catalog = versions.borrow_and_update().clone();
+            let Some(table) = catalog.tables.get(&self.table) else { return };
+            for (partition, tail) in table.partitions() {
+                let Some((end, offsets)) = self.wanted(partition, tail) else { continue };
+                let may_start = match end {
+                    End::Newest => under_way.insert(partition),
+                    End::Older => {
+                        older.len() < OLDER_COPIES_AT_ONCE
+                            && broker.busy.memory.has_room_for_older_rows()
+                            && older.insert(partition)
+                    }
+                };
+                if may_start {
+                    let (catalog, tail) = (catalog.clone(), tail.clone());
+                    copies.push(async move {
+                        self.extend(broker, &catalog, partition, &tail, end, offsets).await;
+                        (partition, end)
+                    });
+                }
+            }
+            tokio::select! {
+                biased;
+                Some((partition, end)) = copies.next() => {
+                    let ended = if end == End::Newest { &mut under_way } else { &mut older };
+                    ended.remove(&partition);
+                }
+                _ = versions.changed() => {}
+            }
+        }
+    }
+
+    /// Copies the last of `offsets` into the partition's run. If it cannot, it returns only after a pause.
+    async fn extend(
+        &self,
+        broker: &Broker,
+        catalog: &Catalog,
+        partition: Partition,
+        tail: &Tail,
+        end: End,
+        offsets: Offsets,
+    ) {
+        let memory = &broker.busy.memory;
+        let files =
+            || tail.stretches_in(&offsets).iter().map(|it| it.files.iter().map(|it| it.decoded_bytes).sum::<u64>());
+        // The ingester may still have a seal's rows as checkpoints, which are larger.
+        let most_bytes = match end {
+            End::Newest => 2 * files().sum::<u64>(),
+            End::Older => OLDER_COPY_BYTES.max(files().next_back().unwrap_or(0)),
+        };
+        let most_bytes = most_bytes.min(NEWEST_COPY_BYTES).min(memory.copying.total());
+        let request = CopyTail { table: self.table, partition, offsets, most_bytes };
+        let mut copy = pin!(async {
+            let _until_added = memory.copying.reserve(most_bytes).await;
+            let batches = self.copy(broker, catalog, tail, request).await;
+            batches.is_some_and(|batches| self.change(partition, |run| run.add(batches)))
+        });
+        let note_late = |is_late| {
+            if end == End::Newest {
+                self.change(partition, |run| run.is_late = is_late);
+                self.changed.notify_waiters();
+            }
+        };
+        let in_time = timeout(COPY_PATIENCE, &mut copy).await;
+        note_late(in_time != Ok(true));
+        let is_copied = match in_time {
+            Ok(is_copied) => is_copied,
+            Err(_) => copy.await,
+        };
+        if !is_copied {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Asks the tail's leader and then its follower, unless the leader is out of favour.
+    async fn copy(
+        &self,
+        broker: &Broker,
+        catalog: &Catalog,
+        tail: &Tail,
+        request: CopyTail,
+    ) -> Option<Vec<Arc<Batch>>> {
+        let peers = &broker.peers;
+        let mut holders: Vec<_> =
+            tail.leader.into_iter().chain(tail.follower).filter_map(|it| peers.get(catalog, it)).collect();
+        holders.sort_by_cached_key(|peer| peers.disfavour(peer, Instant::now()));
+        for peer in holders {
+            let copied = tokio::select! {
+                biased;
+                copied = timeout(COPY_TIMEOUT, peers.call(&peer, request.clone())) => copied,
+                () = peers.silence(&peer, SILENCE) => continue,
+            };
+            let Ok(Ok(copied)) = copied else { continue };
+            let bytes: usize = copied.iter().flat_map(|batch| &batch.segments).map(|segment| segment.len()).sum();
+            metrics::counter!("baton_broker_mirrored_bytes_total").increment(bytes as u64);
+            let now = self.age();
+            let open = move || copied.into_iter().map(|batch| open(batch, now)).collect::<Result<Vec<_>, _>>();
+            match broker.work(bytes, open).await {
+                Ok(batches) => return Some(batches),
+                Err(error) => tracing::warn!(ingester = peer.name, %error, "a copy of a tail is damaged"),
+            }
+        }
+        None
+    }
+
+    /// The mirror's steady clock.
+    fn age(&self) -> Millis {
+        self.started.elapsed().as_millis() as Millis
+    }
+
+    async fn keep_tidying(&self, broker: &Broker) {
+        while !self.is_stopped.load(Relaxed) {
+            sleep(TIDY_INTERVAL).await;
+            let catalog = broker.newest();
+            let Some(table) = catalog.tables.get(&self.table) else { return };
+            for (partition, tail) in table.partitions() {
+                self.change(partition, |run| run.drop_before(tail.cut));
+            }
+            while broker.busy.memory.is_full() && self.drop_oldest() {}
+            metrics::gauge!("baton_broker_mirror_bytes").set(self.all_bytes.load(Relaxed) as f64);
+            self.bundle(broker, table).await;
+        }
+    }
+
+    /// Returns whether there was a batch to drop.
+    fn drop_oldest(&self) -> bool {
+        let firsts = |runs: &[Run]| {
+            let first =
+                |(partition, run): (u32, &Run)| run.batches().first().map(|it| (it.born, partition, it.offsets.end));
+            (0..).zip(runs).filter_map(first).min()
+        };
+        let oldest = firsts(&self.runs.read());
+        oldest.inspect(|(_, partition, end)| self.change(Partition(*partition), |run| run.drop_before(*end))).is_some()
+    }
+
+    async fn bundle(&self, broker: &Broker, table: &Table) {
+        let mut members = Vec::new();
+        for ((partition, tail), run) in table.partitions().zip(self.runs.read().iter()) {
+            let member = |batch: &Arc<Batch>| Member {
+                batch: batch.clone(),
+                sealed: batch.offsets.start < tail.sealed,
+                owner: partition,
+            };
+            members.extend(run.batches().iter().map(member));
+        }
+        let budget = &broker.busy.memory.bundling;
+        let policy = BundlePolicy::new(CHECKPOINT_INTERVAL, MERGE_AFTER, budget);
+        let bundling = policy.next_step(table.tails.len(), members, self.age());
+        let place = |member: &Member<Partition>, place| {
+            self.change(member.owner, |run| run.place(&member.batch.offsets, place))
+        };
+        bundling.carry_out(&*broker.env, &table.physical.spec, budget, place).await;
+    }
+}
+
+fn open(CopiedBatch { offsets, spans, age, segments }: CopiedBatch, now: Millis) -> Result<Arc<Batch>, Error> {
+    let segments: Vec<_> = segments.into_iter().map(Segment::from_bytes).collect::<Result<_, _>>()?;
+    segments.iter().try_for_each(Segment::verify)?;
+    let rows = segments.iter().flat_map(Segment::sections).map(|section| section.rows() as u64).sum();
+    Ok(Arc::new(Batch { offsets, segments, spans, rows, born: now.saturating_sub(age), place: None }))
+}

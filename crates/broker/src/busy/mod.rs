@@ -1,0 +1,163 @@
+//! Lets the queries of a busy table ask few nodes, however many the cluster has. See docs/fan-out.md.
+//!
+//! A table's tail is spread over all ingesters and its files over all servers, so a query would ask most of them, and
+//! more machines would only make it dearer. So while a table is busy, this broker keeps a [`mirror`] of its tail, and reads
+//! its newest files from [`stripes`] of servers. Both only offer another place to read a piece of a plan from.
+
+mod mirror;
+mod run;
+mod stripes;
+
+pub(crate) use mirror::{Mirror, Mirrored};
+pub(crate) use stripes::Stripes;
+
+use crate::Broker;
+use baton_catalog::{Plan, Table};
+use baton_types::{EnvExt, TableId};
+use mirror::MirrorMemory;
+use parking_lot::RwLock;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::time::{Instant, sleep};
+
+/// How often the tables' traffic is looked at.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
+/// A request to an ingester costs its two ends about as much CPU time as mirroring so many events does.
+const EVENTS_PER_REQUEST: f64 = 100.0;
+
+/// When a table counts as busy. The simulation lowers all of these.
+#[derive(Clone, Copy, Debug)]
+pub struct BusyConfig {
+    /// A tail is mirrored only if it has at least so many leaders, and if that saves so many requests a second.
+    pub fewest_ingesters: usize,
+    pub least_tail_requests_per_s: f64,
+    /// Files are striped only if there are at least so many servers, and so many scans a second that read files.
+    pub fewest_servers: usize,
+    pub least_file_scans_per_s: f64,
+    /// A mirror, or striping, ends when it has not paid for this long.
+    pub patience: Duration,
+}
+
+impl Default for BusyConfig {
+    fn default() -> Self {
+        Self {
+            fewest_ingesters: 3,
+            least_tail_requests_per_s: 200.0,
+            fewest_servers: 16,
+            least_file_scans_per_s: 5.0,
+            patience: Duration::from_secs(60),
+        }
+    }
+}
+
+/// What a table has beside the copies that the catalog names.
+#[derive(Clone, Default)]
+pub(crate) struct Shortcuts {
+    pub mirror: Option<Arc<Mirror>>,
+    pub stripes: Option<Arc<Stripes>>,
+}
+
+/// The counts are since the last review.
+#[derive(Default)]
+struct Traffic {
+    tail_scans: AtomicU64,
+    tail_pieces: AtomicU64,
+    file_scans: AtomicU64,
+    shortcuts: RwLock<Shortcuts>,
+}
+
+pub(crate) struct BusyTables {
+    config: BusyConfig,
+    memory: MirrorMemory,
+    /// Bounded by the tables of the catalog.
+    traffic: RwLock<BTreeMap<TableId, Arc<Traffic>>>,
+}
+
+impl BusyTables {
+    pub fn new(config: BusyConfig, mirror_bytes: u64) -> Self {
+        Self { config, memory: MirrorMemory::new(mirror_bytes), traffic: RwLock::default() }
+    }
+
+    /// Counts a plan that is about to be read.
+    pub fn observe(&self, table: TableId, plan: &Plan) -> Shortcuts {
+        let known = self.traffic.read().get(&table).cloned();
+        let traffic = known.unwrap_or_else(|| self.traffic.write().entry(table).or_default().clone());
+        if !plan.tails.is_empty() {
+            traffic.tail_scans.fetch_add(1, Relaxed);
+            traffic.tail_pieces.fetch_add(plan.tails.len() as u64, Relaxed);
+        }
+        if !plan.parts.is_empty() {
+            traffic.file_scans.fetch_add(1, Relaxed);
+        }
+        traffic.shortcuts.read().clone()
+    }
+}
+
+/// What the reviews remember of a table.
+#[derive(Default)]
+struct History {
+    /// The sum of its partitions' saved offsets, which grows by about one for each event.
+    saved: Option<u64>,
+    mirror_paid: Option<Instant>,
+    striping_paid: Option<Instant>,
+}
+
+impl History {
+    /// Takes the counts of the last so many `seconds`.
+    fn update(&mut self, config: &BusyConfig, table: &Table, traffic: &Traffic, seconds: f64) {
+        let per_s = |count: &AtomicU64| count.swap(0, Relaxed) as f64 / seconds;
+        let leaders = table.tails.iter().filter_map(|tail| tail.leader).collect::<BTreeSet<_>>().len();
+        let requests = per_s(&traffic.tail_pieces).min(per_s(&traffic.tail_scans) * leaders as f64);
+        let saved = table.tails.iter().fold(0, |sum: u64, tail| sum.wrapping_add(tail.saved.0));
+        let events = self.saved.replace(saved).map_or(f64::INFINITY, |was| saved.wrapping_sub(was) as f64 / seconds);
+        let least_requests = config.least_tail_requests_per_s.max(events / EVENTS_PER_REQUEST);
+        if leaders >= config.fewest_ingesters && requests >= least_requests {
+            self.mirror_paid = Some(Instant::now());
+        }
+        if per_s(&traffic.file_scans) >= config.least_file_scans_per_s {
+            self.striping_paid = Some(Instant::now());
+        }
+    }
+}
+
+/// Starts and ends the tables' mirrors and stripings.
+pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
+    let (busy, mut histories) = (&broker.busy, BTreeMap::<TableId, History>::new());
+    let is_recent = |paid: Option<Instant>| paid.is_some_and(|at| at.elapsed() < busy.config.patience);
+    loop {
+        let started = Instant::now();
+        sleep(REVIEW_INTERVAL).await;
+        let (catalog, seconds) = (broker.newest(), started.elapsed().as_secs_f64());
+        busy.traffic.write().retain(|table, _| catalog.tables.contains_key(table));
+        histories.retain(|table, _| catalog.tables.contains_key(table));
+        let tables = busy.traffic.read().clone();
+        for (id, traffic) in tables {
+            let Some(table) = catalog.tables.get(&id) else { continue };
+            let history = histories.entry(id).or_default();
+            history.update(&busy.config, table, &traffic, seconds);
+            let former = traffic.shortcuts.read().mirror.clone();
+            let mirror = match (former, is_recent(history.mirror_paid) && busy.memory.is_usable()) {
+                (None, true) => Some(Mirror::start(&broker, id)),
+                (Some(mirror), false) => {
+                    mirror.stop();
+                    None
+                }
+                (unchanged, _) => unchanged,
+            };
+            let mut stripes = None;
+            if is_recent(history.striping_paid) {
+                let room = broker.leader.welcome().map_or(0, |welcome| welcome.extra_copy_bytes);
+                let (catalog, table, now) = (catalog.clone(), table.clone(), broker.env.now());
+                let fewest_servers = busy.config.fewest_servers;
+                stripes = broker.env.compute(move || Stripes::plan(&catalog, &table, fewest_servers, room, now)).await;
+            }
+            *traffic.shortcuts.write() = Shortcuts { mirror, stripes: stripes.map(Arc::new) };
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Which of a busy table's files get extra copies, and on which servers. Pure, so all brokers come to the same stripes.
+//! See [`baton_wire::Striping`].
+
+use baton_catalog::{Catalog, Part, Role, Table};
+use baton_types::{Interval, Millis, NodeId, time::HOUR};
+use baton_wire::Striping;
+use std::cmp::Reverse;
+
+/// A query asks one server from each stripe, so this bounds its fan-out. More stripes would hold more files.
+const MOST_STRIPES: usize = 8;
+/// A stripe's files may fill so many quarters of a server's room. The rest is for files that have just been replaced.
+const QUARTERS_FILLED: u64 = 3;
+/// A server keeps a bounded number of extra copies, so a stripe has at most so many files.
+const MOST_FILES_A_STRIPE: usize = 2_048;
+
+pub(crate) struct Stripes {
+    pub striping: Striping,
+    /// The servers of each stripe.
+    servers: Vec<Vec<NodeId>>,
+}
+
+impl Stripes {
+    /// As few stripes as hold the whole table or, failing that, the most stripes with its newest files. Each server has
+    /// `room` for so many bytes of extra copies.
+    pub fn plan(catalog: &Catalog, table: &Table, fewest_servers: usize, room: u64, now: Millis) -> Option<Self> {
+        let is_usable = |id: &NodeId| catalog.nodes[id].role == Role::Server && !catalog.draining.contains(id);
+        let all: Vec<_> = catalog.nodes.keys().copied().filter(is_usable).collect();
+        if all.len() < fewest_servers.max(2) || room == 0 {
+            return None;
+        }
+        let (room, most_stripes) = (room / 4 * QUARTERS_FILLED, MOST_STRIPES.min(all.len() / 2));
+        let (parts, known_since) = newest_parts(table, room.saturating_mul(most_stripes as u64), now);
+        let fitted = |doublings: u32| {
+            fit(Striping { table: table.id, stripes: 1 << doublings, since: known_since }, &parts, room)
+        };
+        let whole = (0..most_stripes.ilog2()).map(fitted).find(|striping| striping.since == Interval::ALL.from);
+        let striping = whole.unwrap_or_else(|| fitted(most_stripes.ilog2()));
+        let mut servers = vec![Vec::new(); striping.stripes as usize];
+        all.into_iter().for_each(|server| servers[striping.stripe_of_server(server)].push(server));
+        Some(Self { striping, servers })
+    }
+
+    /// The part's stripe and its servers, if it is in one.
+    pub fn of(&self, part: &Part) -> Option<(usize, &[NodeId])> {
+        let stripe = self.striping.stripe_of_file(&part.file, &part.holders)?;
+        Some((stripe, &self.servers[stripe]))
+    }
+}
+
+/// All the parts that end after the returned time, newest first. They are more than can be striped, unless they are all.
+fn newest_parts(table: &Table, most_bytes: u64, now: Millis) -> (Vec<&Part>, Millis) {
+    /// The search looks back an hour, then twice as far, and so on. After 15 years it takes everything.
+    const DOUBLINGS: u32 = 18;
+    let (mut parts, mut since) = (Vec::new(), now);
+    for from in (0..DOUBLINGS).map(|it| now.saturating_sub(HOUR << it)).chain([Interval::ALL.from]) {
+        (parts, since) = (table.timeline.descendants(None, Interval::new(from, Interval::ALL.to)), from);
+        let bytes: u64 = parts.iter().filter(|it| !it.holders.is_empty()).map(|it| it.file.file.bytes).sum();
+        if parts.len() == table.timeline.len() {
+            since = Interval::ALL.from;
+            break;
+        }
+        if bytes > most_bytes || parts.len() > MOST_STRIPES * MOST_FILES_A_STRIPE {
+            break;
+        }
+    }
+    parts.sort_by_key(|part| Reverse(part.file.spans.hull().to));
+    (parts.into_iter().map(|part| &**part).collect(), since)
+}
+
+/// Moves `since` up to where the first stripe is full. `parts` are newest first.
+fn fit(striping: Striping, parts: &[&Part], room: u64) -> Striping {
+    let mut filled = vec![(0, 0); striping.stripes as usize];
+    for part in parts {
+        let Some(stripe) = striping.stripe_of_file(&part.file, &part.holders) else { continue };
+        let (bytes, files) = &mut filled[stripe];
+        (*bytes, *files) = (*bytes + part.file.file.bytes, *files + 1);
+        if *bytes > room || *files > MOST_FILES_A_STRIPE {
+            return Striping { since: part.file.spans.hull().to, ..striping };
+        }
+    }
+    striping
+}

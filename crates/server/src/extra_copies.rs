@@ -1,0 +1,123 @@
+//! Copies of busy files that this server has not been told to hold. See [`baton_wire::Striping`].
+//!
+//! They are a cache that no catalog knows of: a copy is made when a broker asks for the file, and dropped when none has
+//! for a while. It has no name on the disk, so a restart leaves nothing behind. This module decides, and the shelf fetches.
+
+use crate::shelf::Mapped;
+use baton_types::{FileRef, TableId};
+use baton_wire::Striping;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// A copy that no scan has read for this long is dropped, and with it any rows that have been erased since.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A copy makes room for another only if it has been idle for this long. Otherwise, when busy tables do not all fit,
+/// the server would fetch the same files again and again.
+const LEAST_IDLE_TO_EVICT: Duration = Duration::from_secs(10);
+/// A file that could not be copied is not tried again for this long.
+const FAILURE_PAUSE: Duration = Duration::from_secs(5);
+/// A table's striping counts as in use for this long after a broker last named it.
+const STRIPING_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each copy is a mapping, of which Linux allows a process 65,530 by default.
+const MOST_COPIES: usize = 4_096;
+
+enum Copy {
+    Fetching,
+    Ready { mapped: Arc<Mapped>, used: Instant },
+    Failed { at: Instant },
+}
+
+pub struct ExtraCopies {
+    copies: BTreeMap<FileRef, Copy>,
+    /// For the files on the disk. The coordinator lowers it as the server's own files fill the disk.
+    most_bytes: u64,
+    /// For their metadata, which is in memory.
+    most_metadata_bytes: u64,
+    /// The last that a broker named for each table, and when.
+    stripings: BTreeMap<TableId, (Striping, Instant)>,
+}
+
+impl ExtraCopies {
+    pub fn new(most_metadata_bytes: u64) -> Self {
+        Self { copies: BTreeMap::new(), most_bytes: 0, most_metadata_bytes, stripings: BTreeMap::new() }
+    }
+
+    pub fn get(&mut self, file: &FileRef) -> Option<Arc<Mapped>> {
+        let Some(Copy::Ready { mapped, used }) = self.copies.get_mut(file) else { return None };
+        *used = Instant::now();
+        Some(mapped.clone())
+    }
+
+    pub fn discard(&mut self, file: &FileRef) {
+        if matches!(self.copies.get(file), Some(Copy::Ready { .. })) {
+            self.copies.remove(file);
+        }
+    }
+
+    pub fn note_striping(&mut self, striping: Striping) {
+        self.stripings.insert(striping.table, (striping, Instant::now()));
+    }
+
+    pub fn stripings(&self) -> Vec<Striping> {
+        self.stripings.values().map(|(striping, _)| *striping).collect()
+    }
+
+    /// Of the copies that are here or on their way.
+    pub fn bytes(&self) -> u64 {
+        self.copies.iter().filter(|(_, copy)| !matches!(copy, Copy::Failed { .. })).map(|(file, _)| file.bytes).sum()
+    }
+
+    fn ready(&self) -> impl Iterator<Item = (&FileRef, &Mapped, Instant)> {
+        self.copies.iter().filter_map(|(file, copy)| match copy {
+            Copy::Ready { mapped, used } => Some((file, &**mapped, *used)),
+            Copy::Fetching | Copy::Failed { .. } => None,
+        })
+    }
+
+    /// Returns whether there was a copy that had been idle for at least so long.
+    fn evict_idlest(&mut self, least_idle: Duration) -> bool {
+        let idlest = self.ready().min_by_key(|(.., used)| *used).filter(|(.., used)| used.elapsed() >= least_idle);
+        idlest.map(|(file, ..)| *file).is_some_and(|file| self.copies.remove(&file).is_some())
+    }
+
+    /// Whether the caller is to fetch the file. It must then call [`Self::finish`].
+    pub fn begin(&mut self, file: FileRef) -> bool {
+        if self.copies.contains_key(&file) || file.bytes > self.most_bytes {
+            return false;
+        }
+        loop {
+            let metadata_bytes: u64 = self.ready().map(|(_, mapped, _)| mapped.segment.metadata_bytes()).sum();
+            let fits = self.bytes() + file.bytes <= self.most_bytes
+                && self.copies.len() < MOST_COPIES
+                && metadata_bytes <= self.most_metadata_bytes;
+            if fits {
+                self.copies.insert(file, Copy::Fetching);
+                return true;
+            }
+            if !self.evict_idlest(LEAST_IDLE_TO_EVICT) {
+                if self.copies.len() < MOST_COPIES {
+                    self.finish(file, None);
+                }
+                return false;
+            }
+        }
+    }
+
+    pub fn finish(&mut self, file: FileRef, mapped: Option<Mapped>) {
+        let now = Instant::now();
+        let copy = mapped.map_or(Copy::Failed { at: now }, |mapped| Copy::Ready { mapped: mapped.into(), used: now });
+        self.copies.insert(file, copy);
+    }
+
+    /// Drops what has not been used for long, and what does not fit `most_bytes`.
+    pub fn tidy(&mut self, most_bytes: u64) {
+        self.most_bytes = most_bytes;
+        self.stripings.retain(|_, (_, named)| named.elapsed() < STRIPING_TIMEOUT);
+        self.copies.retain(|_, copy| match copy {
+            Copy::Fetching => true,
+            Copy::Ready { used, .. } => used.elapsed() < IDLE_TIMEOUT,
+            Copy::Failed { at } => at.elapsed() < FAILURE_PAUSE,
+        });
+        while self.bytes() > most_bytes && self.evict_idlest(Duration::ZERO) {}
+    }
+}

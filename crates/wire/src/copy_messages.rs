@@ -1,0 +1,55 @@
+//! How a busy table gets more copies than the catalog knows of: a mirror of its tail on a broker, and extra copies of
+//! its newest files on servers. Both are caches, so they can change who is asked but never what counts.
+
+use baton_types::{FileRef, Intervals, Millis, NodeId, Offsets, PartFile, Partition, TableId};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Asks an ingester for the last batches that hold any of these saved offsets. It fails unless it holds all of them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyTail {
+    pub table: TableId,
+    pub partition: Partition,
+    pub offsets: Offsets,
+    /// The reply has as many batches as fit so many decoded bytes, which may be none.
+    pub most_bytes: u64,
+}
+
+/// Exactly the valid events of `offsets`. In a reply, each batch starts where the one before it ends.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopiedBatch {
+    pub offsets: Offsets,
+    pub spans: Intervals,
+    /// How long ago it was saved.
+    pub age: Millis,
+    pub segments: Vec<Bytes>,
+}
+
+/// Divides the servers, and the newest files of a table, into a few stripes. Every server keeps a copy of every file
+/// of its stripe, so a query needs only one server from each stripe, and any one will do.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Striping {
+    pub table: TableId,
+    /// A power of two. So when it doubles, servers keep half of their copies and need no new ones.
+    pub stripes: u32,
+    /// Only files that end after this time are in a stripe.
+    pub since: Millis,
+}
+
+impl Striping {
+    pub fn stripe_of_server(&self, server: NodeId) -> usize {
+        (server.0 % self.stripes.max(1)) as usize
+    }
+
+    /// A file is in the stripe of its first holder. So a stripe with more servers gets more of the work.
+    pub fn stripe_of_file(&self, file: &PartFile, holders: &[NodeId]) -> Option<usize> {
+        let first = holders.first().filter(|_| file.spans.hull().to > self.since)?;
+        Some(self.stripe_of_server(*first))
+    }
+}
+
+/// Has a server make an extra copy of a file that is about to be committed. Answered when it has, or cannot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyAhead {
+    pub file: FileRef,
+}
