@@ -395,6 +395,7 @@ components:
                   method: {enum: [rows, values]}
                   level: *integer
                   column: *string
+                  intervals: {description: The time that was sampled if summaries answered the rest, type: array, items: {type: object, properties: {from: *string, to: *string}}}
                   weights: {type: array, items: {type: object, properties: {column: *string, scale_log2: *integer}}}
             unseen: {description: The bounds for any group that the samples missed, type: [array, "null"], items: *ends}
             certain_rows: {description: So many of a top-N's first rows are in the true one, type: [integer, "null"]}

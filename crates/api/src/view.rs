@@ -15,7 +15,7 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    EstimateBasis, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    EstimateBasis, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
     sample::{Need, Sampling},
     scan::{Filter, Scan},
 };
@@ -75,6 +75,14 @@ impl Snapshot for View {
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
         if self.caller.reads_whole(&scan.table) { self.pinned.sampling(scan, need, row_budget).await } else { Ok(None) }
+    }
+
+    fn summarised(&self, scan: &TableScan, row_budget: u64) -> Intervals {
+        if self.caller.reads_whole(&scan.table) {
+            self.pinned.summarised(scan, row_budget)
+        } else {
+            Intervals::default()
+        }
     }
 
     /// A sample's level follows from the number of all rows, and its bounds from their greatest values.

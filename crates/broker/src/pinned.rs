@@ -219,6 +219,12 @@ impl Snapshot for Pinned {
         Ok(sampler.choose(need))
     }
 
+    fn summarised(&self, scan: &TableScan, row_budget: u64) -> Intervals {
+        let Ok((reader, intervals)) = self.reader(scan) else { return Intervals::default() };
+        let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
+        Sampler::new(reader.table, &scan.scan, &intervals, row_budget, &answers).summarised()
+    }
+
     fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {
         // A server stays registered while it is down, so the budget is the same whichever of them are up.
         let servers = self.catalog.nodes.values().filter(|node| node.role == Role::Server).count();

@@ -5,6 +5,7 @@ use baton_types::{
     Content, Interval, Intervals, Layout, Millis, Summary, SummaryShape,
     sample::{self, FIRST_LEVEL, LEVEL_STEP, Ladder, Method, Need, Sampling},
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    time::{DAY, HOUR, MINUTE},
 };
 
 /// The first so many pieces of a plan do not count towards its budget, so that a small budget goes to rows.
@@ -17,6 +18,8 @@ const PILOT_SHARE_OF_BUDGET: f64 = 1.0 / 8.0;
 const PILOT_PADDING_ROWS: f64 = 2.0;
 /// A file that is one range of the sort key has up to this many times its share of a value's rows.
 const SHARD_CONCENTRATION: f64 = 16.0;
+/// The time that summaries answer ends on a multiple of one of these: the first that leaves few enough raw rows before it.
+const SUMMARISED_ENDS: [Millis; 5] = [1, MINUTE, 10 * MINUTE, HOUR, DAY];
 
 impl Table {
     /// Samples at this level are not kept for rows before this time. The densest level goes when raw rows leave the
@@ -112,6 +115,32 @@ impl<'a> Sampler<'a> {
             }
         }
         choices.into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|(sampling, _)| sampling)
+    }
+
+    /// See [`baton_types::Snapshot::summarised`]. It runs from the first whole bucket to where summaries have caught up.
+    pub fn summarised(&self) -> Intervals {
+        let answers = |summary: &Summary| (self.answers)(summary, self.scan);
+        let is_grouped = |summary: &Summary| matches!(summary.shape, SummaryShape::Groups { .. });
+        if !self.table.physical.summaries.iter().any(|kept| is_grouped(&kept.definition) && answers(&kept.definition)) {
+            return Intervals::default();
+        }
+        let plan = self.table.plan(self.scan, self.intervals, answers);
+        let time = |PlannedPart { part, piece }: &PlannedPart| {
+            let wanted = piece.intervals.hull();
+            Interval::new(wanted.from, wanted.to.min(part.file.spans.hull().to))
+        };
+        let from_summaries = plan.parts.iter().filter(|planned| self.definition(planned).is_some_and(is_grouped));
+        let reached = from_summaries.map(time).collect::<Intervals>().hull();
+        // The last summary may be ahead of other partitions' rows, so earlier ends are tried too.
+        let ends = SUMMARISED_ENDS.into_iter().map(|step| (reached.to - step / 2).div_euclid(step) * step);
+        let spans = ends.filter(|end| *end > reached.from).map(|end| Interval::new(reached.from, end));
+        let mut candidates = spans.map(|span| self.intervals.intersect(&span.into()));
+        let fits = |intervals: &Intervals| {
+            Sampler::new(self.table, self.scan, intervals, self.row_budget as u64, self.answers)
+                .judge(self.scan, None, self.row_budget)
+                .fits()
+        };
+        candidates.find(fits).unwrap_or_default()
     }
 
     /// The methods that can serve, the best first. While new weights are being built, it is faster to do without any,

@@ -63,7 +63,8 @@ pub fn notes(answer: &Value) -> Vec<String> {
     let estimate = &answer["estimate"];
     let sample = |sample: &Value| {
         let kept = sample["column"].as_str().map_or("rows".into(), |column| format!("values of {column}"));
-        format!("1 in {} {kept}", HumanCount(1 << sample["level"].as_u64().unwrap_or(0)))
+        let time = if sample["intervals"].is_null() { "" } else { " where summaries do not reach" };
+        format!("1 in {} {kept}{time}", HumanCount(1 << sample["level"].as_u64().unwrap_or(0)))
     };
     let samples: Vec<_> = items(&estimate["samples"]).map(sample).collect();
     let mut notes = vec![format!("ESTIMATE: from {}, with bounds at {}%", samples.join(" and "), confidence * 100.0)];

@@ -34,8 +34,8 @@ pub fn rows(
         Decision::Estimated(reading) => Some(format!("Estimate: within about {} rows", reading.row_budget)),
     });
     if let Decision::Estimated(reading) = decision {
-        for (scan, sampling) in &reading.scans {
-            let rows = sampling.as_ref().map_or("all rows".into(), ToString::to_string);
+        for (scan, sample) in &reading.scans {
+            let rows = sample.as_ref().map_or("all rows".into(), |sample| sample.sampling.to_string());
             lines.push(format!("  Scan: {}, {rows}", scan.table));
             lines.extend(details(scan).iter().map(|line| format!("    {line}")));
         }

@@ -42,7 +42,7 @@ mod windows;
 mod workers;
 
 pub use engine::Engine;
-pub use estimate::{Accuracy, CONFIDENCE, Estimate};
+pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
 pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::install_functions,

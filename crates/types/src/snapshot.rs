@@ -75,6 +75,12 @@ pub trait Snapshot: Send + Sync {
         Ok(None)
     }
 
+    /// The part of a scan's time that summaries answer exactly within about `row_budget` rows read. It may be empty.
+    /// Like [`Self::sampling`], it depends on nothing but its arguments and this snapshot's version.
+    fn summarised(&self, _: &TableScan, _row_budget: u64) -> Intervals {
+        Intervals::default()
+    }
+
     /// `None` if this snapshot gives no estimates of the table.
     fn estimate_basis(&self, _table: &str) -> Option<EstimateBasis> {
         None

@@ -11,10 +11,11 @@ use crate::{
 };
 use axum::{body::Body, http::StatusCode, response::Response};
 use baton_broker::{Answer, AsOf, Lease, QueryOptions, Stats};
-use baton_sql::{Accuracy, CONFIDENCE, Estimate, Parameter, Rows};
+use baton_sql::{Accuracy, CONFIDENCE, Estimate, Parameter, Rows, SampleRead};
 use baton_types::{
-    QueryId, Value,
+    Interval, QueryId, Value,
     sample::{Method, Sampling, Weight},
+    time,
 };
 use bytes::Bytes;
 use chrono_tz::Tz;
@@ -122,11 +123,18 @@ fn write_accuracy(rows: &Rows, out: &mut ReplyBuffer) -> Result<(), ApiError> {
 
 fn describe_estimate(Estimate { row_budget, samples, unseen, certain_rows, .. }: &Estimate) -> Json {
     let weight = |it: &Weight| json!({"column": it.column.name, "scale_log2": it.scale_log2});
-    let sample = |Sampling { method, level }: &Sampling| match method {
-        Method::Rows { weights } => {
-            json!({"method": "rows", "level": level, "weights": weights.iter().map(weight).collect::<Json>()})
+    let span = |it: Interval| json!({"from": time::format(it.from), "to": time::format(it.to)});
+    let sample = |SampleRead { sampling: Sampling { method, level }, intervals }: &SampleRead| {
+        let mut sample = match method {
+            Method::Rows { weights } => {
+                json!({"method": "rows", "level": level, "weights": weights.iter().map(weight).collect::<Json>()})
+            }
+            Method::Values { column } => json!({"method": "values", "level": level, "column": column.name}),
+        };
+        if let Some(intervals) = intervals {
+            sample["intervals"] = intervals.iter().map(span).collect();
         }
-        Method::Values { column } => json!({"method": "values", "level": level, "column": column.name}),
+        sample
     };
     let number = |end: &Value| match end {
         Value::Long(long) => json!(long),

@@ -5,7 +5,7 @@ use crate::{ApiError, Code};
 use baton_types::{Span, Value};
 use chrono_tz::Tz;
 use regex::Regex;
-use std::{sync::LazyLock, time::Duration};
+use std::{num::NonZeroU64, sync::LazyLock, time::Duration};
 
 /// The release whose behaviour we follow. Clients choose features by it.
 const VERSION: &str = "14.0";
@@ -31,6 +31,8 @@ pub struct Settings {
     pub zone: Option<Tz>,
     /// Without one, the broker's default holds.
     pub timeout: Option<Duration>,
+    /// The row budget of queries with `ESTIMATE(...)`.
+    pub estimate_rows: Option<NonZeroU64>,
 }
 
 impl Settings {
@@ -59,12 +61,16 @@ impl Settings {
                 let span = span.map_err(|why| Code::InvalidQuery.because(why))?;
                 self.timeout = Some(if span.0 == 0 { Duration::MAX } else { span.duration() });
             }
+            "estimate_rows" if is_default => self.estimate_rows = None,
+            "estimate_rows" => {
+                let refusal = |_| Code::InvalidQuery.because("estimate_rows must be a positive whole number");
+                self.estimate_rows = Some(value.parse().map_err(refusal)?);
+            }
             _ if HARMLESS.contains(&name.as_str()) => {}
             _ if self.get(&name).is_ok_and(|fixed| is_default || plain(&fixed).starts_with(&plain(value))) => {}
             _ => {
-                return Err(
-                    Code::Unsupported.because(format!("{name} cannot be set; TimeZone and statement_timeout can"))
-                );
+                return Err(Code::Unsupported
+                    .because(format!("{name} cannot be set; TimeZone, statement_timeout and estimate_rows can")));
             }
         }
         Ok(())

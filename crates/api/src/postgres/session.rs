@@ -238,6 +238,7 @@ impl Session {
     fn query<'a>(&'a self, sql: &'a str) -> Query<'a> {
         let mut query =
             Query { label: Some(&self.label), time_zone: self.settings.zone, ..Query::new(&self.credential, sql) };
+        query.estimate_rows = self.settings.estimate_rows;
         query.options.timeout = self.settings.timeout.unwrap_or(query.options.timeout);
         query
     }

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 const ROW_BUDGET: u64 = 1_000;
 const BY_TENANT: &str = "SELECT tenant, COUNT(*) AS n, SUM(small) FROM t WHERE id >= 0 GROUP BY 1 ORDER BY 1";
 
-fn stocked_site() -> Site {
-    let mut site = Site::start(json!({}), &[]);
+fn stocked_site(flags: &[&str]) -> Site {
+    let mut site = Site::start(json!({}), flags);
     let [loaded, streamed] = [20_000, 4_000].map(|count| site.dice.rows(count, |dice| NEW_YEAR + dice.below(MINUTE)));
     site.load(&loaded);
     site.append(0, &streamed);
@@ -51,7 +51,7 @@ fn check_by_tenant(site: &Site) {
 
 #[test]
 fn an_estimate_is_its_sample_scaled_wherever_the_rows_are() {
-    let mut site = stocked_site();
+    let mut site = stocked_site(&[]);
     check_by_tenant(&site);
     site.settle();
     check_by_tenant(&site);
@@ -76,8 +76,28 @@ fn an_estimate_is_its_sample_scaled_wherever_the_rows_are() {
 }
 
 #[test]
+fn summaries_answer_the_whole_buckets_and_a_sample_the_ragged_start() {
+    let mut site = Site::start(json!({}), &[]);
+    let rows = site.dice.rows(40_000, |dice| NEW_YEAR + dice.below(10 * MINUTE));
+    site.load(&rows);
+    site.settle();
+    let window = format!("__time >= MILLIS_TO_TIMESTAMP({})", NEW_YEAR + 1_234);
+    let answer = estimate(&site, &format!("SELECT COUNT(*) FROM t WHERE {window}"));
+    let (sample, bounds) = (&answer["estimate"]["samples"][0], &answer["bounds"][0][0]);
+    let is_sampled = |it: &Value| {
+        format!("TIME_IN_INTERVAL(__time, '{}/{}')", it["from"].as_str().unwrap(), it["to"].as_str().unwrap())
+    };
+    let sampled: Vec<_> = sample["intervals"].as_array().expect("a mixed answer").iter().map(is_sampled).collect();
+    let (sampled, level) = (sampled.join(" OR "), sample["level"].as_u64().unwrap());
+    let count = |condition: String| site.number(&format!("SELECT COUNT(*) FROM t WHERE {window} AND {condition}"));
+    let (exact, kept) = (count(format!("NOT ({sampled})")), count(format!("({sampled}) AND __draw >= {level}")));
+    assert_eq!(answer["rows"], json!([[exact + (kept << level)]]));
+    assert!(exact > 30_000 && bounds[0].as_i64() > Some(exact), "{answer}");
+}
+
+#[test]
 fn bounds_allow_for_a_large_value_that_the_sample_missed() {
-    let mut site = stocked_site();
+    let mut site = stocked_site(&[]);
     for (nth, whale) in [1_000_000_000_i64, -1_000_000_000_000].into_iter().enumerate() {
         let mut rows = site.dice.rows(1, |_| NEW_YEAR);
         rows[0]["small"] = json!(whale);
@@ -95,7 +115,8 @@ fn bounds_allow_for_a_large_value_that_the_sample_missed() {
 
 #[test]
 fn every_protocol_marks_an_estimate() {
-    let site = stocked_site();
+    let port = baton_testkit::free_port().to_string();
+    let site = stocked_site(&["--pg-port", &port]);
     let sql = "SELECT COUNT(*) AS n FROM t WHERE id >= 0";
     let answer = estimate(&site, sql);
     let (count, bounds) = (&answer["rows"][0][0], &answer["bounds"][0][0]);
@@ -103,6 +124,13 @@ fn every_protocol_marks_an_estimate() {
     let marked = "SELECT ESTIMATE(COUNT(*)), ESTIMATE_LOW(COUNT(*)), ESTIMATE_HIGH(COUNT(*)) FROM t WHERE id >= 0";
     let request = json!({"query": marked, "resultFormat": "array", "context": {"estimateRows": ROW_BUDGET}});
     assert_eq!(site.cluster.post("/druid/v2/sql", &request.to_string()).1, json!([[count, bounds[0], bounds[1]]]));
+
+    let set = format!("SET estimate_rows = {ROW_BUDGET}");
+    let psql = std::process::Command::new("psql")
+        .args(["-h", "127.0.0.1", "-p", &port, "-wXAtq", "-c", &set, "-c", marked])
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&psql.stdout), format!("{count}|{}|{}\n", bounds[0], bounds[1]));
 
     let context = json!({"estimate": true, "estimateRows": ROW_BUDGET});
     let native = json!({

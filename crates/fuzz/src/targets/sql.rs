@@ -8,12 +8,16 @@ use arrow_schema::SchemaRef;
 use baton_scan::Input;
 use baton_segment::Segment;
 use baton_sql::{Engine, Limits, Options};
-use baton_types::{Millis, QueryError, Snapshot, TableScan, TableSpec};
+use baton_types::{
+    EstimateBasis, FileId, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    sample::{Drawer, FIRST_LEVEL, Method, Need, Sampling},
+};
 use rand::rngs::SmallRng;
 use std::{sync::Arc, time::Duration};
 use tokio::{runtime::Runtime, time::timeout};
 
-const CASES: [&str; 5] = [
+const CASES: [&str; 6] = [
+    include_str!("../../../sql/tests/sql/cases/estimates.txt"),
     include_str!("../../../sql/tests/sql/cases/errors.txt"),
     include_str!("../../../sql/tests/sql/cases/functions.txt"),
     include_str!("../../../sql/tests/sql/cases/pushdown.txt"),
@@ -45,6 +49,18 @@ impl Snapshot for OneFile {
         sample::fold(&scan.scan, input)?.finish(&scan.scan)
     }
 
+    async fn sampling(&self, _: &TableScan, need: &Need, _: u64) -> Result<Option<Sampling>, QueryError> {
+        let method = match need {
+            Need::Rows => Method::UNWEIGHTED,
+            Need::Values(column) => Method::Values { column: column.clone() },
+        };
+        Ok(Some(Sampling { method, level: FIRST_LEVEL }))
+    }
+
+    fn estimate_basis(&self, _: &str) -> Option<EstimateBasis> {
+        Some(EstimateBasis { default_rows: 1, ranges: self.1.describe_new(FileId::default()).ok()?.ranges? })
+    }
+
     fn explain(&self, _: &TableScan) -> Vec<String> {
         Vec::new()
     }
@@ -71,7 +87,7 @@ impl Queries {
             engine: Engine::new(Limits { query_memory: 64 << 20, threads: 1 }),
             snapshot: Arc::new(OneFile(
                 Arc::new(sample::TABLE.clone()),
-                sample::write(sample::AWKWARD_EVENTS.lines())?,
+                sample::write(sample::AWKWARD_EVENTS.lines())?.with_draws(Drawer::of_seed(1))?,
             )),
         })
     }
@@ -94,7 +110,8 @@ impl Target for Queries {
         let options = Options {
             time_zone: time_zone.expect("it exists"),
             plan_cache: input.len().is_multiple_of(3),
-            ..Options::default()
+            estimate: input.len().is_multiple_of(5),
+            estimate_rows: None,
         };
         let run = |sql| self.engine.run(sql, &[], options, self.snapshot.clone());
         self.runtime.block_on(async {

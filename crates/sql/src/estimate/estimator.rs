@@ -45,6 +45,8 @@ pub struct TotalColumns {
     variance: Moment,
     /// For a count: the rows that the sample has.
     seen: Option<usize>,
+    /// The exact total over the time that is not sampled, if there is such time.
+    summarised: Option<usize>,
     reach: Span,
 }
 
@@ -80,6 +82,8 @@ impl Estimator {
 pub struct SampleScan<'a> {
     pub sampling: &'a Sampling,
     pub ranges: &'a ValueRanges,
+    /// The exact totals over the time that this scan leaves out, each with its column. See [`totals_of`].
+    pub summarised: Vec<(Aggregate, usize)>,
     /// The column that the first aggregate will have among the results of all scans.
     pub first_column: usize,
     pub aggregates: Vec<Aggregate>,
@@ -93,17 +97,31 @@ fn arithmetic(left: Expr, operator: Operator, right: Expr) -> Expr {
     Expr::Arithmetic(Box::new(left), operator, Box::new(right))
 }
 
+/// The counts and sums that an aggregate follows from, if it does. Those of different times add up.
+pub fn totals_of(Aggregate { function, filter }: &Aggregate) -> Option<Vec<Aggregate>> {
+    let functions = match function {
+        Function::Rows | Function::Count(_) | Function::Sum(_) => vec![function.clone()],
+        Function::Avg(value) => vec![Function::Sum(double(value)), Function::Count(value.clone())],
+        _ => return None,
+    };
+    Some(functions.into_iter().map(|function| Aggregate { function, filter: filter.clone() }).collect())
+}
+
 impl SampleScan<'_> {
-    pub fn estimator(&mut self, Aggregate { function, filter }: &Aggregate) -> Result<Estimator, Obstacle> {
+    pub fn estimator(&mut self, aggregate @ Aggregate { function, filter }: &Aggregate) -> Result<Estimator, Obstacle> {
+        let totals = totals_of(aggregate).unwrap_or_default();
         let count_of =
             |value| Summand { value: None, filter: template::all([filter.clone(), template::not_null(value)]) };
         let sum_of = |value| Summand { value: Some(double(value)), filter: filter.clone() };
         Ok(match function {
-            Function::Rows => Estimator::Total(self.total(Summand { value: None, filter: filter.clone() })?),
-            Function::Count(value) => Estimator::Total(self.total(count_of(value))?),
-            Function::Sum(value) => Estimator::Total(self.total(sum_of(value))?),
+            Function::Rows => {
+                Estimator::Total(self.total(Summand { value: None, filter: filter.clone() }, &totals[0])?)
+            }
+            Function::Count(value) => Estimator::Total(self.total(count_of(value), &totals[0])?),
+            Function::Sum(value) => Estimator::Total(self.total(sum_of(value), &totals[0])?),
             Function::Avg(value) => {
-                let (dividend, divisor) = (self.total(sum_of(value))?, self.total(count_of(value))?);
+                let (dividend, divisor) =
+                    (self.total(sum_of(value), &totals[0])?, self.total(count_of(value), &totals[1])?);
                 // Where the dividend has a value the divisor counts the row, so the divisor's filter adds nothing.
                 let covariance = self.covariance(&dividend.summand, &Summand { value: None, filter: Filter::TRUE });
                 let averaged = Some(ranges::values(value, self.ranges));
@@ -163,7 +181,8 @@ impl SampleScan<'_> {
         self.moment(values.chain([inverse, less_one]), template::all(conditions.into_iter().cloned()))
     }
 
-    fn total(&mut self, summand: Summand) -> Result<TotalColumns, Obstacle> {
+    /// `exact` is the same total as an ordinary aggregate.
+    fn total(&mut self, summand: Summand, exact: &Aggregate) -> Result<TotalColumns, Obstacle> {
         let reach = match &summand.value {
             Some(value) => ranges::reach(value, self.ranges, self.sampling),
             None => Span::new(0.0, self.sampling.max_inverse_probability()),
@@ -176,6 +195,7 @@ impl SampleScan<'_> {
             estimate: self.moment(weighted, summand.filter.clone()),
             variance: self.covariance(&summand, &summand),
             seen: summand.value.is_none().then(|| self.column(Function::Rows, summand.filter.clone())),
+            summarised: self.summarised.iter().find(|(total, _)| total == exact).map(|(_, column)| *column),
             summand,
             reach,
         })
@@ -243,11 +263,12 @@ impl<'a> Evidence<'a> {
     fn read_total(&self, total: &TotalColumns, row: usize) -> Total {
         let least = if total.reach.low < 0.0 { f64::NEG_INFINITY } else { 0.0 };
         let floor = total.seen.and_then(|seen| self.number(seen, row)).unwrap_or(least);
+        let summarised = total.summarised.and_then(|column| self.number(column, row)).unwrap_or(0.0);
         Total {
-            estimate: self.moment(total.estimate, row),
+            estimate: summarised + self.moment(total.estimate, row),
             variance: self.moment(total.variance, row),
             reach: total.reach,
-            floor,
+            floor: summarised + floor,
         }
     }
 
@@ -272,7 +293,8 @@ impl<'a> Evidence<'a> {
         let estimator = &self.estimators.each[&aggregate];
         let estimate = |row| match (estimator, function) {
             (Estimator::Total(total), Function::Sum(_)) => {
-                self.number(total.estimate.column, row).map(|_| self.moment(total.estimate, row))
+                let mut columns = total.summarised.into_iter().chain([total.estimate.column]);
+                columns.any(|column| self.number(column, row).is_some()).then(|| self.read_total(total, row).estimate)
             }
             (Estimator::Average(average), _) => {
                 let Ratio { dividend, divisor, .. } = self.read_ratio(average, row);

@@ -54,7 +54,7 @@ pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Re
         }
         columns.push(values);
     }
-    let samples: Vec<_> = reading.scans.iter().filter_map(|(_, sampling)| sampling.clone()).collect();
+    let samples: Vec<_> = reading.scans.iter().filter_map(|(_, sample)| sample.clone()).collect();
     let accuracy = if samples.is_empty() {
         Accuracy::Exact
     } else {
@@ -200,7 +200,7 @@ impl Finisher<'_> {
 
     /// Bounds for any group of which the samples have `nothing`, for each column of the result that is an estimate.
     fn unseen(&self, nothing: &[ArrayRef], schema: &SchemaRef) -> Result<Option<Vec<Option<[Value; 2]>>>> {
-        if self.query.keys.is_empty() || self.reading.sees_all_groups() {
+        if self.query.keys.is_empty() || self.reading.sees_all_groups {
             return Ok(None);
         }
         let evidence = Evidence::new(&self.reading.estimators, nothing)?;
@@ -227,7 +227,7 @@ impl Finisher<'_> {
         let is_top = self.query.limit.is_some() && !self.query.keys.is_empty();
         let Some(key) = self.query.order.first().filter(|_| is_top) else { return Ok(None) };
         let Some(formula) = self.formula(&key.by) else { return Ok(None) };
-        if loser.is_none() && self.reading.sees_all_groups() {
+        if loser.is_none() && self.reading.sees_all_groups {
             return Ok(Some(z.len()));
         }
         // Only a large total rules out an unseen group. That may have any average, or the least count.

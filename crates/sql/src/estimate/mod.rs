@@ -22,7 +22,7 @@ pub use query::{Estimable, Obstacle};
 pub use reading::{Decision, Reading, decide};
 pub use statistics::CONFIDENCE;
 
-use baton_types::{Value, sample::Sampling};
+use baton_types::{Intervals, Value, sample::Sampling};
 use datafusion::{
     arrow::{
         array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch},
@@ -52,7 +52,7 @@ pub enum Accuracy {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Estimate {
     pub row_budget: u64,
-    pub samples: Vec<Sampling>,
+    pub samples: Vec<SampleRead>,
     /// The places of the columns that have bounds.
     pub estimated_columns: Vec<usize>,
     /// For each of those, a column of low ends and one of high ends. Between processes they travel with the rows.
@@ -62,6 +62,14 @@ pub struct Estimate {
     pub unseen: Option<Vec<Option<[Value; 2]>>>,
     /// For a top-N by an estimate: so many of its first rows are among the true top N.
     pub certain_rows: Option<usize>,
+}
+
+/// A sample that an estimate reads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SampleRead {
+    pub sampling: Sampling,
+    /// Set if it stands for only this part of the query's time. The rest is counted exactly.
+    pub intervals: Option<Intervals>,
 }
 
 impl Accuracy {

@@ -3,10 +3,11 @@
 //! The decision follows from the query and the pinned version alone, so every broker and every retry makes the same.
 
 use super::{
-    estimator::{Estimator, Estimators, SampleScan},
+    SampleRead,
+    estimator::{Estimator, Estimators, SampleScan, totals_of},
     query::{Estimable, Obstacle},
 };
-use crate::{cache::Bound, pushdown::place_in, template};
+use crate::{cache::Bound, template};
 use baton_types::{
     EstimateBasis, QueryError, Snapshot, TableScan,
     sample::{Need, Sampling},
@@ -22,19 +23,22 @@ pub enum Decision {
     Estimated(Arc<Reading>),
 }
 
-/// The scans of an estimate: one for each kind of sample, and one for the aggregates that are computed exactly beside them.
+/// The scans of an estimate: one for each kind of sample, and those for what is computed exactly beside them.
 pub struct Reading {
     pub query: Arc<Estimable>,
     pub row_budget: u64,
     /// All have the same keys. Their results are joined on those, with the aggregates in this order.
-    pub scans: Vec<(TableScan, Option<Sampling>)>,
+    pub scans: Vec<(TableScan, Option<SampleRead>)>,
     pub estimators: Estimators,
+    /// Whether every group is known, because one of the scans reads all rows.
+    pub sees_all_groups: bool,
 }
 
 impl Reading {
-    /// Whether every group is known, because one of the scans reads all rows.
-    pub fn sees_all_groups(&self) -> bool {
-        self.scans.iter().any(|(_, sampling)| sampling.is_none())
+    /// The column that the first aggregate of a further scan would have in the joined results.
+    fn next_column(&self) -> usize {
+        let keys = self.query.keys.len();
+        keys + self.scans.iter().map(|(scan, _)| scan.scan.kinds().len() - keys).sum::<usize>()
     }
 }
 
@@ -49,11 +53,11 @@ pub async fn decide(exact: &Bound, row_limit: Option<u64>, snapshot: &dyn Snapsh
             return Ok(Decision::NotEstimated(Obstacle::RowFilter));
         };
         let row_budget = row_limit.unwrap_or(basis.default_rows);
-        if snapshot.sampling(scan, &Need::Rows, row_budget).await?.is_none() {
-            continue;
-        }
+        let parts = query.as_ref().map(|query| Part::all_of(query)).unwrap_or_default();
+        let need = if let [only] = &parts[..] { only.need_or_rows() } else { &Need::Rows };
+        let Some(sampling) = snapshot.sampling(scan, need, row_budget).await? else { continue };
         let reading = match query {
-            Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading().await?,
+            Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading(&parts, sampling).await?,
             Err(obstacle) => Err(*obstacle),
         };
         return match (reading, row_limit) {
@@ -67,72 +71,89 @@ pub async fn decide(exact: &Bound, row_limit: Option<u64>, snapshot: &dyn Snapsh
     Ok(Decision::Exact)
 }
 
+/// Those of a query's aggregates that need the same kind of sample, or that can have none.
+struct Part<'a> {
+    need: Result<&'a Need, Obstacle>,
+    /// Each with its place among all.
+    aggregates: Vec<(usize, &'a Aggregate)>,
+}
+
+impl<'a> Part<'a> {
+    /// The one that must be exact comes first, since it may rule an estimate out.
+    fn all_of(query: &'a Estimable) -> Vec<Self> {
+        let mut parts = Vec::<Self>::new();
+        for (place, (aggregate, need)) in query.aggregates.iter().enumerate() {
+            let need = need.as_ref().map_err(|obstacle| *obstacle);
+            match parts.iter_mut().find(|part| part.need.ok() == need.ok()) {
+                Some(part) => part.aggregates.push((place, aggregate)),
+                None => parts.push(Self { need, aggregates: vec![(place, aggregate)] }),
+            }
+        }
+        parts.sort_by_key(|part| part.need.is_ok());
+        parts
+    }
+
+    fn need_or_rows(&self) -> &'a Need {
+        self.need.unwrap_or(&Need::Rows)
+    }
+}
+
 struct Chooser<'a> {
     query: &'a Arc<Estimable>,
-    /// Its intervals and its filter are those of every scan.
+    /// Every scan has its filter, and its intervals or some of them.
     exact: &'a TableScan,
     basis: EstimateBasis,
     row_budget: u64,
     snapshot: &'a dyn Snapshot,
 }
 
+/// How the rows of a part are read.
+enum Access {
+    All,
+    /// Summaries give the totals of the time that the sample does not stand for, if there is such time.
+    Sample(SampleRead, Option<(TableScan, Vec<Aggregate>)>),
+}
+
 impl Chooser<'_> {
-    fn scan(&self, aggregates: Vec<Aggregate>, sampling: Option<&Sampling>) -> TableScan {
-        let filter = template::all([self.exact.scan.filter.clone(), sampling.map_or(Filter::TRUE, Sampling::filter)]);
-        let scan = Scan {
-            filter,
-            output: Output::Groups { keys: self.query.keys.clone(), aggregates },
-            top: None,
-            sieve: None,
-        };
-        TableScan { scan: Arc::new(scan), stages: Vec::new(), ..self.exact.clone() }
-    }
-
-    /// The places of the aggregates, by the kind of sample that they need. Those that need none come first.
-    fn by_need(&self) -> Vec<(Result<&Need, Obstacle>, Vec<usize>)> {
-        let mut parts: Vec<(Result<&Need, Obstacle>, Vec<usize>)> = Vec::new();
-        for (place, (_, need)) in self.query.aggregates.iter().enumerate() {
-            let need = need.as_ref().map_err(|obstacle| *obstacle);
-            match parts.iter_mut().find(|(other, _)| other.ok() == need.ok()) {
-                Some((_, places)) => places.push(place),
-                None => parts.push((need, vec![place])),
-            }
+    fn scan(&self, aggregates: Vec<Aggregate>, sample: Option<&SampleRead>) -> TableScan {
+        let kept = sample.map_or(Filter::TRUE, |sample| sample.sampling.filter());
+        let filter = template::all([self.exact.scan.filter.clone(), kept]);
+        let output = Output::Groups { keys: self.query.keys.clone(), aggregates };
+        TableScan {
+            table: self.exact.table.clone(),
+            intervals: sample.and_then(|it| it.intervals.as_ref()).unwrap_or(&self.exact.intervals).clone(),
+            scan: Arc::new(Scan { filter, output, top: None, sieve: None }),
+            stages: Vec::new(),
         }
-        parts.sort_by_key(|(need, _)| need.is_ok());
-        parts
     }
 
-    async fn reading(&self) -> Result<Result<Reading, Obstacle>, QueryError> {
-        let mut reading = Reading {
-            query: self.query.clone(),
-            row_budget: self.row_budget,
-            scans: Vec::new(),
-            estimators: Estimators::default(),
-        };
-        let mut first_column = self.query.keys.len();
-        for (need, places) in self.by_need() {
-            let mut aggregates = Vec::new();
-            let columns: Vec<_> =
-                places.iter().map(|it| place_in(&mut aggregates, self.query.aggregates[*it].0.clone())).collect();
-            let exact = self.scan(aggregates.clone(), None);
-            let sampling = self.snapshot.sampling(&exact, need.unwrap_or(&Need::Rows), self.row_budget).await?;
-            match (&sampling, need) {
-                (None, _) => {
-                    let exact = columns.iter().map(|column| Estimator::Exact(first_column + column));
-                    reading.estimators.each.extend(places.iter().copied().zip(exact));
-                }
+    /// `of_whole` is the sample for the exact scan, and so for a part that is the only one.
+    async fn reading(&self, parts: &[Part<'_>], of_whole: Sampling) -> Result<Result<Reading, Obstacle>, QueryError> {
+        let (query, row_budget, estimators) = (self.query.clone(), self.row_budget, Estimators::default());
+        let mut reading = Reading { query, row_budget, scans: Vec::new(), estimators, sees_all_groups: false };
+        for part in parts {
+            let exact = self.scan(part.aggregates.iter().map(|(_, it)| Aggregate::clone(it)).collect(), None);
+            let sampling = match parts {
+                [_] => Some(of_whole.clone()),
+                _ => self.snapshot.sampling(&exact, part.need_or_rows(), row_budget).await?,
+            };
+            let access = match (sampling, part.need) {
+                (None, _) => Access::All,
                 (Some(_), Err(obstacle)) => return Ok(Err(obstacle)),
                 (Some(sampling), Ok(_)) => {
-                    let mut scan =
-                        SampleScan { sampling, ranges: &self.basis.ranges, first_column, aggregates: Vec::new() };
-                    if let Err(obstacle) = self.add_estimators(&places, &mut scan, &mut reading.estimators) {
-                        return Ok(Err(obstacle));
-                    }
-                    aggregates = scan.aggregates;
+                    self.mix(part).await?.unwrap_or(Access::Sample(SampleRead { sampling, intervals: None }, None))
                 }
+            };
+            if let Access::Sample(sample, summarised) = access {
+                if let Err(obstacle) = self.add_sample(part, sample, summarised, &mut reading) {
+                    return Ok(Err(obstacle));
+                }
+            } else {
+                let columns = (reading.next_column()..).map(Estimator::Exact);
+                reading.estimators.each.extend(part.aggregates.iter().map(|(place, _)| *place).zip(columns));
+                reading.scans.push((exact, None));
+                reading.sees_all_groups = true;
             }
-            first_column += aggregates.len();
-            reading.scans.push((self.scan(aggregates, sampling.as_ref()), sampling));
         }
         match &mut reading.scans[..] {
             [] => return Ok(Err(Obstacle::Grouping)),
@@ -142,16 +163,52 @@ impl Chooser<'_> {
         Ok(Ok(reading))
     }
 
-    fn add_estimators(&self, places: &[usize], scan: &mut SampleScan, to: &mut Estimators) -> Result<(), Obstacle> {
-        for place in places {
-            to.each.insert(*place, scan.estimator(&self.query.aggregates[*place].0)?);
+    /// Often only a window's ragged start and its newest rows make the exact answer dear. Then only they need have an error.
+    async fn mix(&self, part: &Part<'_>) -> Result<Option<Access>, QueryError> {
+        let totals = part.aggregates.iter().map(|(_, aggregate)| totals_of(aggregate)).collect::<Option<Vec<_>>>();
+        // Two scans cannot leave a top-N to the data nodes, and bringing all groups here can cost more than reading them.
+        let is_top = self.query.limit.is_some() && !self.query.keys.is_empty();
+        let Some(totals) = totals.filter(|_| !is_top).map(|each| each.concat()) else { return Ok(None) };
+        let whole = self.scan(totals.clone(), None);
+        let intervals = self.snapshot.summarised(&whole, self.row_budget / 2);
+        if intervals.is_empty() {
+            return Ok(None);
         }
-        for pair in self.query.ratios().into_iter().filter(|pair| places.contains(&pair.0) && places.contains(&pair.1))
-        {
-            if let (Estimator::Total(dividend), Estimator::Total(divisor)) = (&to.each[&pair.0], &to.each[&pair.1]) {
-                to.ratios.insert(pair, scan.ratio(dividend, divisor));
+        let rest = TableScan { intervals: whole.intervals.subtract(&intervals), ..whole.clone() };
+        let Some(sampling) = self.snapshot.sampling(&rest, &Need::Rows, self.row_budget).await? else {
+            return Ok(Some(Access::All));
+        };
+        let remainder = SampleRead { sampling, intervals: Some(rest.intervals) };
+        Ok(Some(Access::Sample(remainder, Some((TableScan { intervals, ..whole }, totals)))))
+    }
+
+    fn add_sample(
+        &self,
+        part: &Part,
+        sample: SampleRead,
+        summarised: Option<(TableScan, Vec<Aggregate>)>,
+        to: &mut Reading,
+    ) -> Result<(), Obstacle> {
+        let (exact, totals) = summarised.unzip();
+        let summarised = totals.into_iter().flatten().zip(to.next_column()..).collect();
+        to.scans.extend(exact.map(|scan| (scan, None)));
+        let (sampling, ranges, first_column) = (&sample.sampling, &self.basis.ranges, to.next_column());
+        let mut scan = SampleScan { sampling, ranges, summarised, first_column, aggregates: Vec::new() };
+        let Estimators { each, ratios } = &mut to.estimators;
+        for (place, aggregate) in &part.aggregates {
+            each.insert(*place, scan.estimator(aggregate)?);
+        }
+        let total =
+            |wanted: usize| match part.aggregates.iter().any(|(place, _)| *place == wanted).then(|| &each[&wanted])? {
+                Estimator::Total(total) => Some(total),
+                _ => None,
+            };
+        for pair in self.query.ratios() {
+            if let (Some(dividend), Some(divisor)) = (total(pair.0), total(pair.1)) {
+                ratios.insert(pair, scan.ratio(dividend, divisor));
             }
         }
+        to.scans.push((self.scan(scan.aggregates, Some(&sample)), Some(sample)));
         Ok(())
     }
 

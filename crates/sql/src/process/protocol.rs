@@ -71,6 +71,8 @@ pub enum Request {
     NextShare,
     /// `Result<Option<Sampling>, QueryError>`
     Sampling(TableScan, Need, u64),
+    /// `Intervals`
+    Summarised(TableScan, u64),
     /// `Option<EstimateBasis>`
     EstimateBasis(String),
     /// `Vec<String>`

@@ -4,7 +4,7 @@ use super::protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Tas
 use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
 use baton_types::{
-    EstimateBasis, Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage,
+    EstimateBasis, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage,
     sample::{Need, Sampling},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -180,6 +180,10 @@ impl Snapshot for BrokerSnapshot {
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
         self.ask(Request::Sampling(scan.clone(), need.clone(), row_budget)).0
+    }
+
+    fn summarised(&self, scan: &TableScan, row_budget: u64) -> Intervals {
+        self.ask(Request::Summarised(scan.clone(), row_budget)).0
     }
 
     fn estimate_basis(&self, table: &str) -> Option<EstimateBasis> {

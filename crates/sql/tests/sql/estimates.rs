@@ -3,7 +3,7 @@
 use crate::fixture::{Fixture, lines};
 use baton_sql::{Accuracy, Options, Rows};
 use baton_types::{
-    Column, ColumnType, QueryError, Value,
+    Column, ColumnType, Interval, QueryError, Value,
     sample::{Method, Sampling, Weight},
 };
 use datafusion::arrow::{
@@ -121,6 +121,33 @@ async fn an_estimate_is_the_same_computation_on_the_sample() {
         assert_eq!(fixture.scans.lock()[0].scan.top.as_ref().unwrap().limit, Some(10));
         assert_eq!(lines(&estimated), lines(&fixture.run(&by_hand, &[], Options::default()).await.unwrap()));
     }
+}
+
+#[tokio::test]
+async fn summarised_time_is_exact_and_tightens_the_bounds() {
+    let sql =
+        "SELECT won, COUNT(*), SUM(price), AVG(price), 1.0 * COUNT(cost) / COUNT(*) FROM events GROUP BY 1 ORDER BY 1";
+    let by_hand = "SELECT won, SUM(u), SUM(u * price), SUM(u * price) / SUM(u) FILTER (WHERE price IS NOT NULL), \
+        1.0 * SUM(u) FILTER (WHERE cost IS NOT NULL) / SUM(u) FROM (SELECT *, CASE WHEN TIMESTAMP_TO_MILLIS(__time) \
+        BETWEEN 1000 AND 57999 THEN 1 ELSE 64 END AS u FROM events) WHERE u = 1 OR __draw >= 6 GROUP BY 1 ORDER BY 1";
+    let (truth, mut held) = (truth(sql).await, [0; 4]);
+    for seed in 0..200 {
+        let fixture = EVENTS.sampled(seed, PLAIN);
+        let sampled = fixture.run(sql, &[], ALLOWED).await.unwrap();
+        *fixture.summarised.lock() = Interval::new(1_000, 58_000).into();
+        let mixed = fixture.run(sql, &[], ALLOWED).await.unwrap();
+        assert_eq!(lines(&mixed), lines(&fixture.run(by_hand, &[], Options::default()).await.unwrap()));
+        for (column, held) in (1..).zip(&mut held) {
+            let ends = |rows: &Rows| {
+                rows.accuracy.estimate().unwrap().ends_of(column).unwrap().each_ref().map(|it| numbers(it)[0].unwrap())
+            };
+            let ([low, high], [wide_low, wide_high]) = (ends(&mixed), ends(&sampled));
+            // The deviation falls by the root of 20, but the allowance for missed rows stays as it is.
+            assert!(2.0 * (high - low) < wide_high - wide_low, "column {column}");
+            *held += u32::from((low..=high).contains(&truth["false"][column].unwrap()));
+        }
+    }
+    assert!(held.iter().all(|held| *held >= 190), "{held:?}");
 }
 
 #[tokio::test]

@@ -41,6 +41,8 @@ pub struct Fixture {
     pub scans: Mutex<Vec<TableScan>>,
     pub failure: Mutex<Option<QueryError>>,
     pub shares: Mutex<Shares>,
+    /// The time that summaries are taken to answer, for estimates.
+    pub summarised: Mutex<Intervals>,
     /// What a scan of more rows than its budget is given. `MIN` and `MAX` of `cost` are taken to be summarised.
     sampling: Option<Sampling>,
     segments: Vec<Segment>,
@@ -79,6 +81,7 @@ impl Fixture {
         Arc::new(Self {
             segments,
             sampling,
+            summarised: Mutex::default(),
             spec: Mutex::new(Arc::new(TableSpec::from_json(SPEC).unwrap())),
             now: Mutex::new(time::parse("2026-11-01T07:00").unwrap()),
             scans: Mutex::default(),
@@ -184,6 +187,10 @@ impl Snapshot for Fixture {
             Need::Rows => sampling,
             Need::Values(column) => Sampling { method: Method::Values { column: column.clone() }, ..sampling },
         }))
+    }
+
+    fn summarised(&self, _: &TableScan, _: u64) -> Intervals {
+        self.summarised.lock().clone()
     }
 
     fn estimate_basis(&self, _: &str) -> Option<EstimateBasis> {
