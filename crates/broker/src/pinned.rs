@@ -26,13 +26,14 @@ use tokio::sync::mpsc::Sender;
 /// A later stage runs on the thread that answers requests if it can take at most this long, in nanoseconds.
 const QUICK_STAGE_NANOS: usize = 500_000;
 
-/// An estimate's default budget reaches this many rows in a cluster of this many servers.
-const FULL_ROW_BUDGET: f64 = 50e6;
-const FULL_BUDGET_SERVERS: usize = 120;
+/// An estimate's default budget with one server. Errors depend on the rows that are read, however small the cluster.
+const LEAST_ROW_BUDGET: u64 = 20_000_000;
+/// Each further server adds so many rows, up to the full budget at 121 servers.
+const ROWS_PER_SERVER: u64 = 250_000;
+const FULL_ROW_BUDGET: u64 = 50_000_000;
 
-/// A smaller cluster gets less, but not in proportion: errors depend on the rows that are read, whatever reads them.
 fn default_row_budget(servers: usize) -> u64 {
-    (FULL_ROW_BUDGET * (servers.clamp(1, FULL_BUDGET_SERVERS) as f64 / FULL_BUDGET_SERVERS as f64).sqrt()) as u64
+    (LEAST_ROW_BUDGET + ROWS_PER_SERVER * servers.saturating_sub(1) as u64).min(FULL_ROW_BUDGET)
 }
 
 pub(crate) struct Pinned {
