@@ -17,7 +17,8 @@ pub(crate) fn error(table: &Table, scan: &Scan, gone: &Intervals) -> QueryError 
 
 fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
     let Some(leaf) = table.leaves(gone).next() else { return "its raw rows have been rolled up".into() };
-    let (kept, finest) = (table.kept_in(leaf), Closing::LEVELS[0]);
+    let (samples, kept): (Vec<_>, Vec<_>) = table.kept_in(leaf).iter().partition(|it| it.definition.is_sample());
+    let finest = Closing::LEVELS[0];
     let leaves_end = table.leaves(Interval::ALL).map(|leaf| leaf.file.spans.hull().to).max().unwrap_or(gone.to);
     let raw_from = time::format(Level::Day.grain().bucket(leaves_end - 1).to);
     let hours = Intervals::from(gone).widen(&finest.grain()).hull();
@@ -35,7 +36,10 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
     } else {
         "allow summaries".into()
     };
-    format!("only summaries are left: {way_out}; or start the window at {raw_from}, from which on all rows are raw")
+    let or_estimate = if samples.is_empty() { "" } else { "; or allow an estimate, from the sample that is left" };
+    format!(
+        "only summaries are left: {way_out}{or_estimate}; or start the window at {raw_from}, from which on all rows are raw"
+    )
 }
 
 fn described(summary: &Summary) -> String {

@@ -261,7 +261,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         if answering.is_empty() {
             return Usable { summaries: Vec::new(), levels: Vec::new() };
         }
-        let has_rows = |summary: &Summary| summary.is_copy() || summary.sample_level().is_some();
+        let has_rows = |summary: &Summary| summary.is_copy() || summary.is_sample();
         let of_copies =
             answering.iter().filter(|it| has_rows(&it.definition)).flat_map(|it| it.definition.sort_column());
         let seekable = physical.current_layout().1.seekable_columns().map(String::as_str).chain(of_copies);
@@ -269,7 +269,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         let summaries = answering.iter().map(|kept| Candidate {
             id: kept.id,
             has_rows: has_rows(&kept.definition),
-            is_sample: kept.definition.sample_level().is_some(),
+            is_sample: kept.definition.is_sample(),
             picked: kept.definition.values_picked_by(filter),
             has_rival: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),
         });

@@ -37,7 +37,7 @@ pub struct Closing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClosedDays {
     pub days: Intervals,
-    /// What these days keep, each at all of [`Closing::LEVELS`]. At least one of them has no filter.
+    /// What these days keep: samples, and summaries of groups at all of [`Closing::LEVELS`]. At least one has no filter.
     pub summaries: Vec<KeptSummary>,
 }
 
@@ -144,6 +144,7 @@ impl Closing {
 impl Table {
     /// What a day that closes now would keep: the declared summaries of groups and, unless one of them covers all
     /// rows, a count of the rows. What tuning chose is left out, since its keys could make a deletion impossible.
+    /// That does not hold for samples, which have all columns.
     pub(crate) fn summaries_to_keep(&self) -> Vec<KeptSummary> {
         let declared = self.physical.summaries.iter().filter(|it| it.is_declared && !it.definition.is_copy());
         let mut kept: Vec<_> = declared.cloned().collect();
@@ -151,6 +152,7 @@ impl Table {
             let count = Summary::groups(Filter::TRUE, Vec::new(), []);
             kept.push(KeptSummary { id: count.id(), definition: Arc::new(count), is_declared: false });
         }
+        kept.extend(self.samples_to_keep().cloned());
         kept.sort_by_key(|it| it.id);
         kept
     }
@@ -215,7 +217,7 @@ impl Table {
 pub(crate) fn obstacle<'a>(summaries: &'a [KeptSummary], filter: &'a Filter) -> Option<(&'a Summary, &'a Expr)> {
     let mut inputs = Vec::new();
     filter.for_each_input(&mut |input| inputs.push(input));
-    summaries.iter().find_map(|KeptSummary { definition, .. }| {
+    summaries.iter().filter(|it| !it.definition.is_sample()).find_map(|KeptSummary { definition, .. }| {
         let is_stored_column = |input: &Expr| input.as_column().is_some_and(|column| column.name != TIME);
         let lacking = inputs.iter().find(|input| !is_stored_column(input) || !definition.keys().contains(input))?;
         Some((&**definition, *lacking))

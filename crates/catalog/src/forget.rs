@@ -55,7 +55,7 @@ fn reads_any(filter: &Filter, columns: &[String]) -> bool {
 }
 
 fn holds_any(summary: &Summary, columns: &[String]) -> bool {
-    let mut holds = false;
+    let mut holds = summary.is_sample();
     summary.for_each_input(&mut |input| holds |= is_among(input, columns));
     holds
 }
@@ -63,6 +63,9 @@ fn holds_any(summary: &Summary, columns: &[String]) -> bool {
 /// Whether a summary can be made what it would be if `columns` were null in the rows that match `filter`. They may be
 /// its keys, if the keys tell which cells match. They may have sketches of distinct values, if the filter lists the values.
 fn can_forget(summary: &Summary, filter: &Filter, columns: &[String]) -> bool {
+    if summary.is_sample() {
+        return true;
+    }
     let depends_on_them = |value: &Expr| {
         let mut depends = false;
         value.for_each_input(&mut |input| depends |= is_among(input, columns));

@@ -2,12 +2,13 @@
 //!
 //! A leaf is a root of the timeline, with no children and no attachments. It lies within consecutive closed days that
 //! have one list, and has that list's summaries at all of [`Closing::LEVELS`]. It lacks a summary only if none of its
-//! rows passed that summary's filter.
+//! rows passed that summary's filter. The list's samples have leaves of their own: see `sample_leaves`.
 
 use crate::{
     Closing, FilePiece, KeptSummary, Origin, Part, Plan, PlannedPart, Refusal, Table,
     closing::{midnight_before, obstacle},
     commit::{Step, require},
+    sample_leaves::{sample_in, sample_to_read},
 };
 use baton_types::{
     Content, FileId, Interval, Intervals, Level, PartFile, Summary, SummaryId, Version,
@@ -41,12 +42,23 @@ impl Table {
         answers: impl Fn(&Summary) -> bool,
         plan: &mut Plan<'a>,
     ) {
-        let Some(FilePiece { file, intervals, hidden, .. }) = self.rows_of(leaf, wanted) else { return };
+        // A sample that answers has all the wanted rows of these days in its own leaves.
+        let sample = sample_to_read(self.kept_in(leaf), scan, &answers);
+        if sample != leaf.rolled_up_sample() {
+            return;
+        }
+        let Some(piece) = self.rows_of(leaf, wanted) else { return };
+        if sample.is_some() {
+            return plan.parts.push(PlannedPart { part: leaf, piece });
+        }
+        let FilePiece { file, intervals, hidden, .. } = piece;
         let spans = &leaf.file.spans;
         let answering: Vec<_> = self
             .kept_in(leaf)
             .iter()
-            .filter(|it| answers(&it.definition) && !self.closing.miscounts(&it.definition, scan))
+            .filter(|it| {
+                !it.definition.is_sample() && answers(&it.definition) && !self.closing.miscounts(&it.definition, scan)
+            })
             .collect();
         let has_no_rows = |it: &KeptSummary| !it.definition.filter.is_true() && !self.timeline.has_section(leaf, it.id);
         if answering.iter().any(|it| has_no_rows(it)) {
@@ -90,6 +102,10 @@ impl Table {
         require!(inputs.iter().all(|part| !part.is_derived()), Invalid, "only originals are rolled up");
         require!(inputs.iter().all(|part| !self.is_frozen(part, read_at)), Stale, "a replacement is in the way");
         require!(self.closing.reopened_at <= read_at, Stale, "closed days have been reopened meanwhile");
+        if inputs.iter().any(|part| part.rolled_up_sample().is_some()) {
+            return self.merge_sample_leaves(read_at, &inputs, outputs, step);
+        }
+        let (samples, outputs): (Vec<_>, Vec<_>) = outputs.into_iter().partition(|file| sample_in(file).is_some());
         let (raw, mut leaves): (Vec<_>, Vec<_>) =
             outputs.into_iter().partition(|file| matches!(file.content, Content::Rows { .. }));
         let leaf = leaves.pop();
@@ -101,6 +117,10 @@ impl Table {
         require!(stay_raw <= had, Invalid, "{had} rows went in, {stay_raw} came out");
         require!(leaf.is_some() || stay_raw == had || !is_whole, Invalid, "rows would go without their summaries");
         let deletes_raw_rows = inputs.iter().any(|part| !part.is_rolled_up());
+        let is_within_leaf =
+            |file: &PartFile| leaf.as_ref().is_some_and(|it| it.spans.hull().covers(file.spans.hull()));
+        let are_of_rolled_up_rows = samples.iter().all(|file| deletes_raw_rows && is_within_leaf(file));
+        require!(are_of_rolled_up_rows, Invalid, "a sample has rows that are not being rolled up");
         if let Some(leaf) = &leaf {
             self.require_sound_leaf(leaf, read_at, &inputs)?;
             let is_due = leaf.spans.hull().to <= self.closing.due_before;
@@ -115,6 +135,7 @@ impl Table {
         for file in raw {
             self.timeline.insert(Part::new(file, Origin::Compacted { rewrites, shard: false }, read_at))?;
         }
+        self.add_sample_leaves(samples, read_at)?;
         let Some(leaf) = leaf else { return Ok(()) };
         if deletes_raw_rows {
             // What brokers have cached is still right, but whether a query is answered must not depend on a cache.
@@ -130,7 +151,7 @@ impl Table {
         let (_, summaries) = stretch.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
         let Content::Summaries(sections) = &leaf.content else { unreachable!("the caller set raw files apart") };
         let mut listed_sections = 0;
-        for KeptSummary { id, definition, .. } in summaries {
+        for KeptSummary { id, definition, .. } in summaries.iter().filter(|it| !it.definition.is_sample()) {
             let levels: Vec<_> = sections.iter().filter(|it| it.summary == *id).map(|it| it.level).collect();
             let has_no_rows = levels.is_empty() && !definition.filter.is_true();
             require!(levels == Closing::LEVELS.map(Some) || has_no_rows, Invalid, "the leaf lacks the {definition}");

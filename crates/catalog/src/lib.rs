@@ -24,6 +24,7 @@ mod plan;
 mod receipt;
 mod rejects;
 mod replica;
+mod sample_leaves;
 mod sampling;
 mod snapshots;
 mod sound;

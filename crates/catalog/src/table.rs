@@ -116,7 +116,7 @@ impl Table {
     /// Whether the file belongs in deep storage alone: it has raw rows or a second copy of them, and all are older than
     /// `keep.local`. Summaries and samples stay on servers.
     pub fn is_cold(&self, file: &PartFile) -> bool {
-        let is_sample = |id| self.definition_of(id).is_some_and(|it| it.sample_level().is_some());
+        let is_sample = |id| self.definition_of(id).is_some_and(|it| it.is_sample());
         let has_rows = || match &file.content {
             Content::Rows { .. } => true,
             Content::Summaries(sections) => sections.iter().any(|it| it.level.is_none() && !is_sample(it.summary)),

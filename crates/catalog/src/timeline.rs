@@ -50,7 +50,7 @@ pub enum Origin {
     Attached {
         rows: u64,
     },
-    /// Summaries that have taken the place of at most this many raw rows. Nothing else has them.
+    /// Summaries that have taken the place of at most this many raw rows, or so many rows of a sample. Nothing else has them.
     RolledUp {
         rows: u64,
     },
@@ -84,7 +84,7 @@ impl Part {
         matches!(self.file.content, Content::Summaries(_))
     }
 
-    /// Whether it is a leaf of summaries, whose raw rows have gone.
+    /// Whether it is a leaf of summaries or of a sample, whose raw rows have gone.
     pub fn is_rolled_up(&self) -> bool {
         matches!(self.origin, Origin::RolledUp { .. })
     }

@@ -350,7 +350,7 @@ impl World {
     /// The sample that an estimate of the last so many days gets, the pieces of its plan, and their rows.
     fn estimate(&self, days: i64, row_budget: u64) -> (Sampling, usize, u64) {
         let (table, window) = (self.table(), Intervals::from(Interval::new(LATER - days * DAY, LATER)));
-        let answers = |it: &Summary, scan: &Scan| it.sample_level().is_some() && scan.filter.implies(&it.filter);
+        let answers = |it: &Summary, scan: &Scan| it.is_sample() && scan.filter.implies(&it.filter);
         let exact = Scan::count(Filter::TRUE);
         let sampling = Sampler::new(&table, &exact, &window, row_budget, &answers).choose(&Need::Rows).unwrap();
         let scan = Scan::count(sampling.filter());

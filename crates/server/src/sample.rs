@@ -4,9 +4,11 @@ use crate::{
     Server,
     compact::Selection,
     job::{Run, failed, largest_bytes},
+    source::private,
 };
-use baton_scan::Input;
-use baton_types::{Hidden, Interval, PartFile, SummaryShape, scan::Filter};
+use baton_scan::{Input, ScanError, visible_rows};
+use baton_segment::{Rows, Split};
+use baton_types::{Hidden, Interval, PartFile, SummaryShape, TableSpec, scan::Filter};
 use baton_wire::{CallError, Cut, SampleSource};
 use std::sync::Arc;
 
@@ -14,17 +16,16 @@ impl Server {
     /// Only the first sample reads the source's inputs. Each of the others reads the one before it.
     pub(crate) async fn write_samples(&self, run: &Run, source: &SampleSource) -> Result<Vec<PartFile>, CallError> {
         let (mut inputs, mut files) = (run.opened.inputs(&source.inputs), Vec::new());
+        if inputs.iter().flat_map(|input| &input.hidden).any(|hidden| !hidden.blank.is_empty()) {
+            let spec = run.spec.clone();
+            let blank = move || inputs.into_iter().map(|input| blanked(&spec, input)).collect::<Result<Vec<_>, _>>();
+            inputs = self.step(run, run.memory, blank).await?.0.map_err(failed)?.concat();
+        }
         for sample in &source.samples {
             let SummaryShape::Sample { layout, .. } = &sample.shape else {
                 return Err(failed(format!("the {sample} is not a sample")));
             };
-            let others = Hidden {
-                blank: Vec::new(),
-                interval: Interval::ALL,
-                below: None,
-                filter: Filter::Not(Box::new(sample.filter.clone())),
-            };
-            inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
+            inputs.iter_mut().for_each(|input| input.hidden.push(all_but(&sample.filter)));
             // Finding the rows takes a copy of one input at a time, and a number for each row that is kept.
             let selecting = largest_bytes(&inputs) + run.limits.rows * size_of::<u32>() as u64;
             let selection = self.step(run, selecting, move || Selection::of(&inputs)).await?.0.map_err(failed)?;
@@ -37,4 +38,28 @@ impl Server {
         }
         Ok(files)
     }
+}
+
+fn all_but(filter: &Filter) -> Hidden {
+    Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(filter.clone())), blank: Vec::new() }
+}
+
+/// Inputs with the same rows, in which the values that are to be forgotten are null. The rows that have such values are
+/// written anew, without those columns.
+fn blanked(spec: &TableSpec, input: Input) -> Result<Vec<Input>, ScanError> {
+    let (blanking, hidden): (Vec<_>, Vec<_>) = input.hidden.iter().cloned().partition(|it| !it.blank.is_empty());
+    let mut inputs = vec![Input { hidden, ..input }];
+    for forgotten in blanking {
+        let columns = spec.columns.iter().filter(|it| !forgotten.blank.contains(&it.name)).cloned().collect();
+        let mut rewritten = Rows::new(&TableSpec { columns, ..spec.with_layout(Default::default()) });
+        for input in &mut inputs {
+            let mut matching = private(input);
+            matching.intervals = matching.intervals.intersect(&forgotten.interval.into());
+            matching.hidden.push(all_but(&forgotten.filter));
+            rewritten.push_section(&input.segment, input.section, visible_rows(&matching)?)?;
+            input.hidden.push(Hidden { blank: Vec::new(), ..forgotten.clone() });
+        }
+        inputs.extend(rewritten.write(&Split::default())?.into_iter().map(|segment| Input::whole(segment, 0)));
+    }
+    Ok(inputs)
 }

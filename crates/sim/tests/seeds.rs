@@ -53,7 +53,9 @@ const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
 
 const SAMPLE_SEEDS: u64 = 200;
 
-const MUST_HAPPEN_TO_SAMPLES: [&str; 3] = [
+const MUST_HAPPEN_TO_SAMPLES: [&str; 5] = [
+    "masked sample leaves in answers",
+    "sample leaves in answers",
     "answers from a sample that the broker chose",
     "answers that used a sample of raw files",
     "answers that used a sample of summaries",

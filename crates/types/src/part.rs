@@ -167,7 +167,7 @@ pub struct Hidden {
     pub below: Option<Offset>,
     pub filter: Filter,
     /// If there are any, the rows stay, and only their values in these columns are hidden: they read as null.
-    /// That is only for the summaries of a rolled-up leaf.
+    /// That is only for rolled-up leaves.
     pub blank: Vec<String>,
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{
     DeclaredSummary, Layout, Millis, Summary, TIME, TuningMode,
-    sample::Ladder,
+    sample::{self, Ladder},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use arrow_schema::{DataType, Field, Schema, TimeUnit};
@@ -303,12 +303,23 @@ pub struct Keep {
     /// Older raw rows leave the servers, and are only in deep storage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub local: Option<Span>,
-    /// Older raw rows are deleted, which leaves their summaries.
+    /// Older raw rows are deleted, which leaves their summaries and samples.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub raw: Option<Span>,
+    /// The densest sample that outlives raw rows has one in so many of them. With 0, none does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sample: Option<u64>,
 }
 
 impl Keep {
+    /// The third level, which with the sparser ones is 0.2% of the rows.
+    const DEFAULT_SAMPLE: u64 = 512;
+
+    /// The level of the densest sample that outlives raw rows, if any does.
+    pub fn first_sample_level(&self) -> Option<u8> {
+        sample::levels().skip(1).find(|level| 1 << level == self.sample.unwrap_or(Self::DEFAULT_SAMPLE))
+    }
+
     pub fn is_everything(&self) -> bool {
         *self == Self::default()
     }
@@ -317,6 +328,10 @@ impl Keep {
         require!(
             self.local.is_none_or(|local| local.0 >= SECOND),
             "keep.local: must be at least 1s, as in 8d; leave it out to keep all rows on servers"
+        );
+        require!(
+            self.sample == Some(0) || self.first_sample_level().is_some(),
+            "keep.sample: use 64, 512, 4096 or a further power of 8 to keep one in so many rows, or 0 to keep none"
         );
         Ok(())
     }

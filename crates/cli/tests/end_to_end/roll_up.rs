@@ -209,3 +209,58 @@ fn a_person_is_forgotten_in_rolled_up_days_and_deleted_from_the_others() {
     assert_eq!([START, second_day].map(reach), [1, 2]);
     eventually("no file has the name", || !is_in_a_file(site.cluster.dir(), PEOPLE[0]));
 }
+
+#[test]
+fn samples_outlive_raw_rows_and_forget_as_summaries_do() {
+    const PERSON: &str = "Ada~Lovelace";
+    let samples = json!({"weights": [{"column": "small", "scale": 8}], "distinct": ["name"]});
+    let settings = json!({"tuning": "off", "summaries": [], "samples": samples});
+    let mut site = Site::start(settings, &["--expiry-undo", "1s", "--garbage-grace", "3s"]);
+    let mut rows = site.dice.rows_within(12_000, START, START + 3 * DAY);
+    rows.iter_mut().step_by(3).for_each(|row| row["name"] = json!(PERSON));
+    rows.chunks(4_000).for_each(|rows| site.load(rows));
+    site.settle();
+    let sampled = |site: &Site| json!(site.rows("SELECT id, name, label FROM t WHERE __draw >= 6 ORDER BY 1, 2, 3"));
+    let estimated = |site: &Site, sql: &str, row_budget: u64| {
+        let request = json!({"query": sql, "estimate": true, "estimate_rows": row_budget, "timeout_ms": 120_000});
+        let (status, answer) = site.cluster.post("/v1/sql", &request.to_string());
+        assert_eq!((status, &answer["exact"]), (200, &json!(false)), "{answer}");
+        assert_eq!(answer["estimate"]["samples"][0]["level"], 6, "{answer}");
+        answer["rows"].clone()
+    };
+    let (sums, reach) =
+        (format!("SELECT tenant, SUM(small) FROM t {IN_ORDER}"), "SELECT APPROX_COUNT_DISTINCT(name) FROM t");
+    let estimates = |site: &Site, row_budget| [&sums, reach].map(|sql| estimated(site, sql, row_budget));
+    let (mut sample, before) = (sampled(&site), estimates(&site, 700));
+
+    site.spec["keep"] = json!({"raw": "30d", "sample": 64});
+    update(&site, &["--yes"]);
+    eventually("no raw row is left", || site.segments("origin <> 'rollup'") == 0);
+    // However large the budget is, this is now the densest sample that there is.
+    assert_eq!((sampled(&site), estimates(&site, 1_000_000)), (sample.clone(), before));
+    assert_gone(&site, &sums, Mode::ALL[0], "allow an estimate");
+    assert_gone(&site, "SELECT id FROM t WHERE __draw >= 3", Mode::ALL[0], "allow an estimate");
+
+    // Without jobs the leaves stay as they are, and queries must blank the values themselves.
+    eventually("it has settled", || site.cluster.get("/v1/status").1["settled"] == true);
+    site.cluster.restart_with(&[("BATON_JOB_SLOTS", "0")]);
+    site.succeed(&[
+        "table",
+        "delete",
+        "t",
+        "--where",
+        &format!("name = '{PERSON}'"),
+        "--forget",
+        "name,label",
+        "--yes",
+    ]);
+    for row in sample.as_array_mut().unwrap().iter_mut().filter(|row| row[1] == PERSON) {
+        (row[1], row[2]) = (Value::Null, Value::Null);
+    }
+    assert!(is_in_a_file(site.cluster.dir(), PERSON));
+    assert_eq!(sampled(&site), sample);
+    let blanked = estimates(&site, 1_000_000);
+    site.cluster.restart_with(&[]);
+    eventually("no file has the name", || !is_in_a_file(site.cluster.dir(), PERSON));
+    assert_eq!((sampled(&site), estimates(&site, 1_000_000)), (sample, blanked));
+}

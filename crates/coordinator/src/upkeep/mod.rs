@@ -185,6 +185,7 @@ impl Task {
         let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
         let (spans, mut spec, mut limits) =
             (spans.coarsen(PartFile::MAX_SPANS), table.physical.spec.clone(), self.limits);
+        let mut samples = sample::sources(table, &self.samples, &parts);
         let job = match &self.work {
             &Work::Compact { cut } => {
                 let kept = table.kept().into();
@@ -212,11 +213,14 @@ impl Task {
                 Job::Compact { inputs, cut: Cut::Nowhere }
             }
             Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
-            &Work::RollUp { days } => roll_up::job(table, &parts, days),
+            &Work::RollUp { days } => {
+                let (job, of_leaves) = roll_up::job(table, &parts, days);
+                samples = of_leaves;
+                job
+            }
             Work::Sample => Job::OnlySamples,
             Work::Dissolve(_) => return None,
         };
-        let samples = sample::sources(table, &self.samples, &parts);
         Some(RunJob { limits, memory_bytes: u64::MAX, read_at: self.read_at, spec, job, samples })
     }
 

@@ -1,9 +1,9 @@
 //! When raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
-use super::{Task, View, Work, erase, runs, tier};
+use super::{Task, View, Work, erase, runs, sample, tier};
 use baton_catalog::{Closing, FilePiece, Part, Table};
-use baton_types::{Interval, Intervals, Level, Millis, PartFile};
-use baton_wire::{Job, LeafSource};
+use baton_types::{Interval, Intervals, Level, Millis, PartFile, SummaryId};
+use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Leaves are merged up to this share of a file's bytes. A job holds all the cells of one summary in memory, where they
@@ -13,7 +13,6 @@ const LEAF_SHARE_OF_A_FILE: u64 = 8;
 /// `parts` are those that no job has locked.
 pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
     let View { table, version, policy, .. } = *view;
-    let is_masked = |part: &Part| table.masks.iter().any(|mask| mask.over(part).is_some());
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
     let mut families = BTreeMap::<(Interval, Millis), Vec<&Part>>::new();
     for &part in parts.iter().filter(|part| !part.is_derived()) {
@@ -27,15 +26,19 @@ pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
     let mut tasks = Vec::new();
     for ((days, _), family) in families {
         let task = |kind, parts: &[&Part], days| view.task(kind, parts, Work::RollUp { days });
+        let (samples, family): (Vec<&Part>, Vec<&Part>) =
+            family.into_iter().partition(|it| it.rolled_up_sample().is_some());
         let (leaves, mut raw): (Vec<&Part>, Vec<&Part>) = family.into_iter().partition(|part| part.is_rolled_up());
         // Deleted rows are purged first, so that a roll-up which keeps failing does not keep them in their files.
-        raw.retain(|part| !is_masked(part));
+        raw.retain(|part| !is_masked(table, part));
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         let due_days = Interval::new(days.from, days.to.min(table.closing.due_before));
         let raw_runs = runs(&raw, |part| policy.fill(part), policy.file.rows);
         tasks.extend(raw_runs.map(|run| task("roll up", run, due_days)));
 
-        let (masked, clean): (Vec<&Part>, Vec<&Part>) = leaves.into_iter().partition(|leaf| is_masked(leaf));
+        tasks.extend(due_for_samples(view, samples, days, raw.is_empty()));
+
+        let (masked, clean): (Vec<&Part>, Vec<&Part>) = leaves.into_iter().partition(|leaf| is_masked(table, leaf));
         let purge = |leaf| Task { is_deferred: erase::may_wait(view, leaf), ..task("purge leaf", &[leaf], days) };
         tasks.extend(masked.into_iter().map(purge));
         let (bytes, most_bytes) = (|leaf: &Part| leaf.file.decoded_bytes, policy.file.bytes / LEAF_SHARE_OF_A_FILE);
@@ -43,6 +46,32 @@ pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
         let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
         let merges = runs(&merged, bytes, most_bytes).filter(|run| run.len() > 1);
         tasks.extend(merges.map(|run| task("merge leaves", run, days)));
+    }
+    tasks
+}
+
+fn is_masked(table: &Table, part: &Part) -> bool {
+    table.masks.iter().any(|mask| mask.over(part).is_some())
+}
+
+/// Purges and merges the leaves of each sample. Every roll-up adds some, so until the last one they are merged many at a time.
+fn due_for_samples(view: &View, leaves: Vec<&Part>, days: Interval, is_last: bool) -> Vec<Task> {
+    let View { table, policy, .. } = *view;
+    let task = |kind, parts: &[&Part]| view.task(kind, parts, Work::RollUp { days });
+    let (mut by_sample, mut tasks) = (BTreeMap::<Option<SummaryId>, Vec<&Part>>::new(), Vec::new());
+    let most_fill = policy.file.rows / 2;
+    let fill = |leaf: &Part| policy.fill(leaf);
+    for leaf in leaves {
+        if is_masked(table, leaf) {
+            tasks.push(Task { is_deferred: erase::may_wait(view, leaf), ..task("purge sample", &[leaf]) });
+        } else if policy.compaction && fill(leaf) < most_fill / 2 {
+            by_sample.entry(leaf.rolled_up_sample()).or_default().push(leaf);
+        }
+    }
+    let fan_in = if is_last { 2 } else { policy.fan_in };
+    for small in by_sample.into_values() {
+        let merged = tier(small, fill, |count, total, largest| count >= fan_in && total >= largest + largest / 4);
+        tasks.extend(runs(&merged, fill, most_fill).filter(|run| run.len() > 1).map(|run| task("merge samples", run)));
     }
     tasks
 }
@@ -55,15 +84,24 @@ fn first_days(table: &Table, part: &Part) -> Option<(Millis, Interval)> {
     Some((start, days))
 }
 
-/// Rolls up what the parts have within `days`, which have one list. Their other rows stay raw.
-pub(super) fn job(table: &Table, parts: &[&Arc<Part>], days: Interval) -> Job {
-    let (_, summaries) = table.closing.stretch_at(days.from).expect("planned");
+/// Rolls up what the parts have within `days`, which have one list. Their other rows stay raw. The parts are all raw,
+/// all leaves of summaries, or all leaves of one sample.
+pub(super) fn job(table: &Table, parts: &[&Arc<Part>], days: Interval) -> (Job, Vec<SampleSource>) {
+    let (_, list) = table.closing.stretch_at(days.from).expect("planned");
+    let (samples, summaries): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());
     let kept = Intervals::from(table.kept());
     let (within, outside) = (kept.intersect(&days.into()), kept.subtract(&days.into()));
     let rolled: Vec<_> = parts.iter().filter_map(|part| Some((*part, table.rows_of(part, &within)?))).collect();
     let spans = rolled
         .iter()
         .fold(Intervals::default(), |spans, (part, piece)| spans.union(&part.file.spans.intersect(&piece.intervals)));
+
+    let is_written = |id| !parts[0].is_rolled_up() || parts[0].rolled_up_sample() == Some(id);
+    let samples = samples.into_iter().filter(|it| is_written(it.id)).map(|it| it.definition.clone()).collect();
+    let samples = sample::chains(samples, |_| rolled.iter().map(|(_, piece)| piece.clone()).collect());
+    if parts[0].rolled_up_sample().is_some() {
+        return (Job::OnlySamples, samples);
+    }
 
     let finest = Closing::LEVELS[0];
     let sources = summaries.iter().map(|summary| {
@@ -77,9 +115,10 @@ pub(super) fn job(table: &Table, parts: &[&Arc<Part>], days: Interval) -> Job {
         };
         LeafSource { summary: summary.definition.clone(), inputs: rolled.iter().filter_map(input).collect() }
     });
-    Job::RollUp {
+    let job = Job::RollUp {
         summaries: sources.collect(),
         spans: spans.coarsen(PartFile::MAX_SPANS),
         stay_raw: parts.iter().filter_map(|part| table.rows_of(part, &outside)).collect(),
-    }
+    };
+    (job, samples)
 }

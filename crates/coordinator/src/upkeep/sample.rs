@@ -5,7 +5,7 @@
 //! writing it again whenever summaries merge would cost too much.
 
 use super::{Task, View, Work, summarise::is_stale};
-use baton_catalog::{KeptSummary, Part, Table, TableOp};
+use baton_catalog::{FilePiece, KeptSummary, Part, Table, TableOp};
 use baton_types::{
     Content, FileId, Interval, Intervals, Millis, PartFile, Summary, SummaryId, Version,
     sample::{FIRST_LEVEL, LEVEL_STEP},
@@ -137,17 +137,29 @@ pub(super) fn can_be_absorbed(view: &View, summaries: &[&Part]) -> bool {
     attachments.filter_map(|part| held_by(table, part)).all(|sample| fits(view, rows, level_of(sample)))
 }
 
-/// Chains the samples, which are in the table's order, so that each method reads the rows in and below `tops` once.
+/// Chains the samples so that each method reads its `inputs` once, for its densest level.
+pub(super) fn chains(mut samples: Vec<Arc<Summary>>, inputs: impl Fn(&Summary) -> Vec<FilePiece>) -> Vec<SampleSource> {
+    samples.sort_by_key(|sample| sample.sample_level());
+    let mut sources = Vec::<SampleSource>::new();
+    for sample in samples {
+        let holds_it = |denser: &Arc<Summary>| sample.filter.implies(&denser.filter);
+        match sources.iter_mut().find(|source| source.samples.last().is_some_and(holds_it)) {
+            Some(source) => source.samples.push(sample),
+            None => sources.push(SampleSource { inputs: inputs(&sample), samples: vec![sample] }),
+        }
+    }
+    sources
+}
+
+/// For these of the table's samples, of the rows in and below `tops`.
 pub(super) fn sources(table: &Table, samples: &[SummaryId], tops: &[&Arc<Part>]) -> Vec<SampleSource> {
-    let samples: Vec<_> =
-        samples.iter().map(|id| table.physical.sample(*id).expect("planned").definition.clone()).collect();
-    let source = |chain: &[Arc<Summary>]| {
-        let scan = Scan::count(chain[0].filter.clone());
-        let holds_it = |other: &Summary| other.sample_level().is_some() && scan.filter.implies(&other.filter);
+    let samples = samples.iter().map(|id| table.physical.sample(*id).expect("planned").definition.clone());
+    chains(samples.collect(), |densest| {
+        let scan = Scan::count(densest.filter.clone());
+        let holds_it = |other: &Summary| other.is_sample() && scan.filter.implies(&other.filter);
         let planned = table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), holds_it);
-        SampleSource { samples: chain.to_vec(), inputs: planned.into_iter().map(|it| it.piece).collect() }
-    };
-    samples.chunk_by(|denser, next| next.filter.implies(&denser.filter)).map(source).collect()
+        planned.into_iter().map(|it| it.piece).collect()
+    })
 }
 
 /// The attachments of `covers` that hold one of the samples.

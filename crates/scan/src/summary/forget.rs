@@ -1,4 +1,4 @@
-//! Reads a summary without the values that a deletion has forgotten: see [`Hidden::blank`].
+//! Reads a summary or a sample without the values that a deletion has forgotten: see [`Hidden::blank`].
 
 use crate::{
     Partial,
@@ -12,9 +12,9 @@ use baton_types::{
 };
 use std::ops::Bound;
 
-/// The scan, which names the summary's own columns, with forgotten keys read as null. `None` if nothing is forgotten.
-pub(super) fn blank_keys(scan: &Scan, summary: &Summary, hidden: &[Hidden]) -> Option<Scan> {
-    let Output::Groups { keys, aggregates } = &scan.output else { return None };
+/// The scan, which names the section's own columns, with forgotten values read as null. `None` if nothing is forgotten.
+/// Of a `summary` of groups only keys can be blanked, and of rows any column.
+pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[Hidden]) -> Option<Scan> {
     if hidden.iter().all(|it| it.blank.is_empty()) {
         return None;
     }
@@ -26,15 +26,20 @@ pub(super) fn blank_keys(scan: &Scan, summary: &Summary, hidden: &[Hidden]) -> O
         }
         Some(Aggregate { function, filter: blanker.filter(filter)? })
     };
-    let keys = keys.iter().map(|key| blanker.expr(key)).collect::<Option<_>>()?;
-    let output = Output::Groups { keys, aggregates: aggregates.iter().map(aggregate).collect::<Option<_>>()? };
+    let each = |values: &[Expr]| values.iter().map(|value| blanker.expr(value)).collect::<Option<_>>();
+    let output = match &scan.output {
+        Output::Groups { keys, aggregates } => {
+            Output::Groups { keys: each(keys)?, aggregates: aggregates.iter().map(aggregate).collect::<Option<_>>()? }
+        }
+        Output::Rows(values) => Output::Rows(each(values)?),
+    };
     Some(Scan { filter: blanker.filter(&scan.filter)?, output, top: scan.top.clone(), sieve: scan.sieve.clone() })
 }
 
 /// Its methods never give `None`. They return an option because `map_children` asks for one.
 #[derive(Clone, Copy)]
 struct Blanker<'a> {
-    summary: &'a Summary,
+    summary: Option<&'a Summary>,
     hidden: &'a [Hidden],
 }
 
@@ -44,7 +49,7 @@ impl Blanker<'_> {
     }
 
     fn expr(self, value: &Expr) -> Option<Expr> {
-        let Some(key) = value.as_column().filter(|_| self.summary.keys().contains(value)) else {
+        let Some(key) = value.as_column().filter(|_| self.summary.is_none_or(|it| it.keys().contains(value))) else {
             return value.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it));
         };
         let cells: Vec<_> = self.hidden.iter().filter(|it| it.blank.contains(&key.name)).map(matching_cells).collect();

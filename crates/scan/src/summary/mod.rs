@@ -100,7 +100,10 @@ pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
     let mut known = Vec::<(SummaryId, Option<Arc<Scan>>)>::new();
     for input in inputs {
         let Ok(section) = input.section() else { continue };
-        let (Some((id, _)), Some(summary)) = (section.summary(), section.definition()) else { continue };
+        let (Some((id, _)), Some(summary)) = (section.summary(), section.definition()) else {
+            input.rewritten = forget::blank_columns(scan, None, &input.hidden).map(Arc::new);
+            continue;
+        };
         let position = known.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
             let rewritten = if is_plain(summary) { None } else { rewrite::rewrite(summary, scan) };
             known.push((id, rewritten.map(Arc::new)));
@@ -110,7 +113,7 @@ pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
         // A scan that the summary does not answer stays without a rewriting, which is how that is noticed.
         let answered = rewritten.as_deref().or(is_plain(summary).then_some(scan));
         input.rewritten =
-            answered.and_then(|it| forget::blank_keys(it, summary, &input.hidden)).map(Arc::new).or(rewritten);
+            answered.and_then(|it| forget::blank_columns(it, Some(summary), &input.hidden)).map(Arc::new).or(rewritten);
     }
 }
 

@@ -71,6 +71,9 @@ fn rolled_up(model: &Model, window: Interval) -> Intervals {
 /// The time for which a query may be told that its rows are gone.
 fn may_be_gone(model: &Model, Asked { shape, sample, window, options, .. }: &Asked) -> Intervals {
     let rolled_up = rolled_up(model, *window);
+    if options.summaries && sample.as_ref().is_some_and(|sample| sample.outlives_raw_rows()) {
+        return Intervals::default();
+    }
     if !(options.summaries && shape.outlives_raw_rows()) || sample.is_some() {
         return rolled_up;
     }

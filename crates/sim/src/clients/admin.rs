@@ -4,7 +4,7 @@ use super::{
     TABLE, TABLE_ID,
     events::{HAUNT_LENGTH, HAUNTS, KEYS},
     queries::key_is,
-    samples::any_ladder,
+    samples::{KEPT_LEVEL, any_ladder},
 };
 use crate::{check::Proposal, cluster::Cluster, scenario::Change, world::ms};
 use baton_catalog::{FilePiece, Op, Role, TableOp};
@@ -42,6 +42,9 @@ pub async fn create_table(cluster: &Cluster) {
         spec["keep"]["raw"] = json!(dice.one_of(["1s", "1d"]));
         spec["retention"] = json!(dice.one_of([None, Some("100d")]));
         spec["summaries"] = json!([summary(&["key", "origin"], "value")]);
+    }
+    if scenario.samples {
+        spec["keep"]["sample"] = json!(1 << KEPT_LEVEL);
     }
     if scenario.samples && dice.chance(0.6) {
         spec["samples"] = json!(any_ladder(dice));

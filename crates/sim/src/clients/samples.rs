@@ -10,6 +10,9 @@ use baton_types::{
 /// Values are below 2^40, so these scales give half of the rows a weight, or nearly all of them a large one.
 const SCALES: [f64; 2] = [(1u64 << 39) as f64, (1u64 << 35) as f64];
 
+/// The densest level that outlives raw rows.
+pub const KEPT_LEVEL: u8 = 6;
+
 /// How a query comes by its sample.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Sample {
@@ -19,6 +22,16 @@ pub enum Sample {
         need: Need,
         row_budget: u64,
     },
+}
+
+impl Sample {
+    /// Whether all closed days can answer with it, whatever ladder they closed with.
+    pub fn outlives_raw_rows(&self) -> bool {
+        match self {
+            Self::Given(Sampling { method, level }) => *method == Method::UNWEIGHTED && *level >= KEPT_LEVEL,
+            Self::Chosen { need, .. } => *need == Need::Rows,
+        }
+    }
 }
 
 fn value_column() -> Column {

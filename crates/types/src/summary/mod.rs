@@ -64,6 +64,10 @@ impl Summary {
         Self { filter: sampling.filter(), shape: SummaryShape::Sample { level: sampling.level, layout } }
     }
 
+    pub fn is_sample(&self) -> bool {
+        self.sample_level().is_some()
+    }
+
     /// `None` unless it is a sample.
     pub fn sample_level(&self) -> Option<u8> {
         if let SummaryShape::Sample { level, .. } = self.shape { Some(level) } else { None }
