@@ -106,14 +106,22 @@ pub fn refuse_offset(window: &WindowFunction) -> Result<()> {
     }
 }
 
-/// Refuses a frame that measures time in a bare number, for which it would pick a unit. Types must not be resolved yet.
+/// Refuses a frame that measures time in a bare number, for which it would pick a unit, and one that reaches a negative
+/// distance, on which it panics. Types must not be resolved yet.
 pub fn refuse_ranges(plan: &LogicalPlan) -> Result<()> {
     let is_bare = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim().parse::<f64>().is_ok());
+    let is_negative = |bound: &WindowFrameBound| matches!(bound, Preceding(Utf8(Some(text))) | Following(Utf8(Some(text))) if text.trim_start().starts_with('-'));
     let check = |node: &LogicalPlan| {
         let LogicalPlan::Window(node) = node else { return Ok(TreeNodeRecursion::Continue) };
         let is_time = |key: &Expr| key.get_type(node.input.schema()).is_ok_and(|kind| kind.is_temporal());
         node.window_expr.apply_elements(|expr| {
             expr.apply(|expr| match expr {
+                Expr::WindowFunction(it)
+                    if is_negative(&it.params.window_frame.start_bound)
+                        || is_negative(&it.params.window_frame.end_bound) =>
+                {
+                    Err(unsupported("a frame's offset cannot be negative; swap PRECEDING and FOLLOWING"))
+                }
                 Expr::WindowFunction(it)
                     if it.params.order_by.iter().any(|order| is_time(&order.expr))
                         && (is_bare(&it.params.window_frame.start_bound)
