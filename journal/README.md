@@ -52,6 +52,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |
 | [idempotency](idempotency.md) | Repeating a change after a lost reply |
 | [long-queries](long-queries.md) | Asynchronous queries, exports, and the lease on their version |
+| [estimates](estimates.md) | Bounds that hold: heavy tails, ratios, and the winners of a top-N |
 | [console](console.md) | The console |
 | [first-use](first-use.md) | What stopped someone who followed the README |
 | **Checking** | |

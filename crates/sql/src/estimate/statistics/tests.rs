@@ -14,11 +14,16 @@ const DISTRIBUTIONS: [(&str, Distribution); 7] = [
     ("ones", |_| 1.0),
     ("narrow", |rng| rng.random_range(999.0..1_001.0)),
     ("log-uniform", |rng| rng.random_range(0.0..6.0_f64).exp()),
-    ("Pareto", |rng| rng.random::<f64>().powf(-1.0 / 1.2)),
+    ("Pareto", pareto),
     ("mostly zero", |rng| if rng.random_bool(0.02) { 500.0 } else { 0.0 }),
     ("both signs", |rng| rng.random_range(-50.0..51.0)),
     ("rare refunds", |rng| if rng.random_bool(0.003) { -2_000.0 } else { 10.0 }),
 ];
+
+/// Its mean is finite, and its variance is not.
+fn pareto(rng: &mut StdRng) -> f64 {
+    rng.random::<f64>().powf(-1.0 / 1.2)
+}
 
 /// Values with their inverse probabilities.
 struct Population {
@@ -171,4 +176,36 @@ fn the_true_quantile_lies_between_those_of_the_sample() {
 fn a_group_beyond_the_bound_for_unseen_ones_is_all_but_sure_to_be_seen() {
     let nothing = Total { estimate: 0.0, variance: 0.0, reach: Span::new(0.0, INVERSE), floor: 0.0 };
     assert!((1.0 - 1.0 / INVERSE).powf(nothing.bounds(UNSEEN_Z).high) < 1e-9);
+}
+
+/// Why the catalog keeps the true ranges of columns.
+#[test]
+fn a_sample_alone_cannot_bound_a_heavy_tail() {
+    let mut rng = StdRng::seed_from_u64(5);
+    let mut held = [Vec::new(), Vec::new(), Vec::new()];
+    for _ in 0..TRIALS {
+        let population = Population::new((0..12_000).map(|_| pareto(&mut rng)).collect(), false);
+        let total = population.sample(&mut rng).dividend;
+        // The root of the variance is a little more than the largest sampled row adds.
+        let reaches = [Span::ZERO, Span::new(0.0, total.variance.sqrt()), total.reach];
+        for (held, reach) in held.iter_mut().zip(reaches) {
+            held.push(Total { reach, ..total }.bounds(ORDINARY_Z).contains(population.sum()));
+        }
+    }
+    let [textbook, by_sample, by_range] = held.map(|held| share(held.into_iter()));
+    println!("textbook: {textbook}; padded by the sample's largest row: {by_sample}; by the true range: {by_range}");
+    assert!(textbook < CONFIDENCE && by_sample < CONFIDENCE && by_range >= CONFIDENCE);
+}
+
+#[test]
+fn an_average_is_narrower_than_its_sum_over_its_count() {
+    let mut rng = StdRng::seed_from_u64(6);
+    for (name, distribution) in &DISTRIBUTIONS[1..] {
+        let average = Population::new((0..100_000).map(|_| distribution(&mut rng)).collect(), false).sample(&mut rng);
+        let divided = average.dividend.bounds(ORDINARY_Z).combine(Operator::Divide, average.divisor.bounds(ORDINARY_Z));
+        let fieller = average.bounds(ORDINARY_Z);
+        let times = (divided.high - divided.low) / (fieller.high - fieller.low);
+        println!("{name}: dividing the bounds is {times:.2} times as wide");
+        assert!(times > 0.99, "{name}: {times}");
+    }
 }
