@@ -19,7 +19,7 @@ const CHEAP_ROWS: f64 = 4.0 * PIECE_ROWS;
 /// Rows are skipped in blocks of this many.
 const BLOCK_ROWS: f64 = 1_024.0;
 /// A row that an index leads to costs this many rows that are read in order.
-pub(crate) const INDEXED_ROW_COST: f64 = 20.0;
+pub const INDEXED_ROW_COST: f64 = 20.0;
 /// A comparison looks at most this many generations down. Upkeep builds forests that are shallower.
 const COMPARISON_DEPTH: u8 = 8;
 

@@ -35,6 +35,7 @@ mod timeline;
 mod user;
 
 pub use bookmark::{Bookmark, Bookmarks, Digest};
+pub use choose::INDEXED_ROW_COST;
 pub use clock::PacedClock;
 pub use closing::{ClosedDays, Closing, raw_from};
 pub use cluster::{Catalog, Node, Role};

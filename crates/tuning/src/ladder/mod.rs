@@ -163,8 +163,7 @@ impl<'a> Round<'a> {
 
     /// Whether the budget has room for the samples in as few orders as they can have.
     fn fits(&self) -> bool {
-        let orders = self.declared().orders.len().max(1) as f64;
-        orders * self.bytes_share_of_an_order() <= self.inputs.policy.sample_bytes_share
+        self.bytes(&[]) * self.bytes_share_of_an_order() <= self.inputs.policy.sample_bytes_share
     }
 
     fn choose_weights(&mut self) {

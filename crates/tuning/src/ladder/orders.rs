@@ -1,14 +1,21 @@
 //! The orders that samples are kept in. An estimate that can skip rows reads a denser level within its budget, and so is
 //! more precise.
+//!
+//! The densest level has most of the bytes, and is kept in the first order alone, so that one gets indexes. Each further
+//! order is a cheap copy of the sparser levels.
 
 use super::{Round, Use};
 use crate::workload::{Demand, Workload};
-use baton_types::{ChoiceId, Layout, sample::Ladder};
+use baton_catalog::INDEXED_ROW_COST;
+use baton_types::{
+    ChoiceId, Layout,
+    sample::{LEVEL_STEP, Ladder},
+};
 
-/// A row that an index finds costs as much as so many that lie together.
-const INDEXED_ROW_COST: f64 = 4.0;
+/// The share of a sample's bytes that its sparser levels have.
+const SPARSER_LEVELS_SHARE: f64 = 1.0 / (1 << LEVEL_STEP) as f64;
 /// What an index adds to the bytes of a sample.
-const INDEX_BYTES_SHARE: f64 = 0.08;
+const INDEX_BYTES_SHARE: f64 = 0.05;
 /// Reading less than this share of the rows gains no more, since the answer is then mostly exact.
 const MIN_SHARE_READ: f64 = 1e-3;
 /// The shares of the reading that must be saved: by each order or index, and by a design that gives up what was built.
@@ -23,7 +30,8 @@ fn share_read(workload: &Workload, demand: &Demand, layout: &Layout) -> f64 {
 }
 
 fn bytes_in_orders(orders: &[Layout]) -> f64 {
-    orders.iter().map(|order| 1.0 + INDEX_BYTES_SHARE * order.indexes.len() as f64).sum()
+    let shares = std::iter::once(1.0).chain(std::iter::repeat(SPARSER_LEVELS_SHARE));
+    orders.iter().zip(shares).map(|(order, share)| share * (1.0 + INDEX_BYTES_SHARE * order.indexes.len() as f64)).sum()
 }
 
 impl Round<'_> {
@@ -33,23 +41,32 @@ impl Round<'_> {
     }
 
     /// The geometric mean of the shares that the demands read. An arithmetic one would ignore the small tenants.
+    /// Each demand counts once as if it read the densest level, and once as if it read another.
     fn reading(&self, chosen: &[Layout]) -> f64 {
         let (orders, demands) = (self.all_orders(chosen), &self.workload.demands);
-        let least = |demand| orders.iter().map(|it| share_read(&self.workload, demand, it)).fold(1.0, f64::min);
-        let logarithms: f64 = demands.iter().map(|it| it.weight * least(it).max(MIN_SHARE_READ).ln()).sum();
+        let logarithm = |demand, orders: &[Layout]| {
+            let least = orders.iter().map(|it| share_read(&self.workload, demand, it)).fold(1.0, f64::min);
+            least.max(MIN_SHARE_READ).ln()
+        };
+        let of_both = |demand| (logarithm(demand, &orders[..1]) + logarithm(demand, &orders)) / 2.0;
+        let logarithms: f64 = demands.iter().map(|it| it.weight * of_both(it)).sum();
         (logarithms / demands.iter().map(|it| it.weight).sum::<f64>().max(f64::MIN_POSITIVE)).exp()
     }
 
-    /// `room` is the budget, in orders without indexes.
+    /// In units of a first order without indexes.
+    pub(super) fn bytes(&self, chosen: &[Layout]) -> f64 {
+        bytes_in_orders(&[&self.declared().orders, chosen].concat()).max(1.0)
+    }
+
+    /// `room` is the budget, in the units of [`Self::bytes`].
     fn has_room(&self, chosen: &[Layout], room: f64) -> bool {
-        let orders = self.all_orders(chosen);
-        orders.len() <= Ladder::MAX_ENTRIES && bytes_in_orders(&orders) <= room
+        self.declared().orders.len() + chosen.len() <= Ladder::MAX_ENTRIES && self.bytes(chosen) <= room
     }
 
     /// Adds the order or the index that saves most for its bytes, for as long as one fits and saves enough.
     fn extended(&self, mut chosen: Vec<Layout>, columns: &[&String], room: f64) -> Vec<Layout> {
         loop {
-            let (reading, bytes) = (self.reading(&chosen), bytes_in_orders(&chosen));
+            let (reading, bytes) = (self.reading(&chosen), self.bytes(&chosen));
             let mut steps = Vec::new();
             for &name in columns {
                 steps.push([chosen.clone(), vec![sorted_by(name)]].concat());
@@ -60,7 +77,7 @@ impl Round<'_> {
                 }
             }
             steps.retain(|step| self.has_room(step, room) && self.reading(step) < (1.0 - STEP_GAIN) * reading);
-            let worth = |step: &[Layout]| (reading / self.reading(step)).ln() / (bytes_in_orders(step) - bytes);
+            let worth = |step: &[Layout]| (reading / self.reading(step)).ln() / (self.bytes(step) - bytes);
             match steps.into_iter().max_by(|a, b| worth(a).total_cmp(&worth(b))) {
                 Some(best) => chosen = best,
                 None => return chosen,

@@ -20,6 +20,7 @@ fn seekable(world: &World) -> Vec<&str> {
     let orders = &world.table().physical.ladder.orders;
     let mut names: Vec<_> = orders.iter().flat_map(Layout::seekable_columns).map(String::as_str).collect();
     names.sort();
+    names.dedup();
     names
 }
 
@@ -32,6 +33,7 @@ fn estimates_get_weights_orders_and_samples_of_values_in_one_change_and_nothing_
     assert!((1_000.0..40_000.0).contains(&choices.samples.weights[0].scale), "{:?}", choices.samples);
     assert_eq!(choices.samples.distinct, ["person"]);
     assert_eq!(seekable(&world), ["country", "site", "tenant"]);
+    assert_eq!((choices.samples.orders.len(), choices.samples.orders[0].indexes.len()), (3, 2));
     assert!(ChoiceId::of_samples(&choices.samples).iter().all(|id| choices.notes.note(id).is_some()));
     assert!(choices.summaries.is_empty() && choices.layout == Layout::default());
     assert_eq!(world.changes.len(), 1);

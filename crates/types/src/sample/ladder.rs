@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub struct Ladder {
     /// The sample of rows favours those with large values in these columns, which makes their sums more precise.
     pub weights: Vec<WeightedColumn>,
-    /// Each sample is kept once in each of these layouts. Without any, it has the table's own.
+    /// Each sample is kept once in each of these layouts, but its densest level only in the first. Without any, it has the table's own.
     pub orders: Vec<Layout>,
     /// The columns that are sampled by value, for counts of their distinct values.
     pub distinct: Vec<String>,
@@ -60,14 +60,15 @@ impl Ladder {
     }
 
     /// The definitions of all its samples, by method and then from dense to sparse. `table` has the layout of raw rows.
-    /// An empty ladder lacks the densest level, which alone would add an eighth to the table's bytes.
+    /// The densest level adds an eighth to the table's bytes, so it is kept in the first order alone, and an empty ladder lacks it.
     pub fn samples(&self, table: &TableSpec) -> Vec<Summary> {
         let orders = if self.orders.is_empty() { vec![table.layout()] } else { self.orders.clone() };
         let mut samples = Vec::new();
         for method in self.methods(table) {
             for level in super::levels().filter(|level| *level > FIRST_LEVEL || !self.is_empty()) {
                 let sampling = Sampling { method: method.clone(), level };
-                samples.extend(orders.iter().map(|layout| Summary::sample(&sampling, layout.clone())));
+                let kept = if level == FIRST_LEVEL { &orders[..1] } else { &orders };
+                samples.extend(kept.iter().map(|layout| Summary::sample(&sampling, layout.clone())));
             }
         }
         samples
