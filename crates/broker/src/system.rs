@@ -152,8 +152,8 @@ impl<R> Columns<R> {
         self.with(name, |rows| Arc::new(Int64Array::from_iter(rows.iter().map(|row| Some(value(row).into()? as i64)))))
     }
 
-    pub fn double(self, name: &'static str, value: impl Fn(&R) -> f64) -> Self {
-        self.with(name, |rows| Arc::new(Float64Array::from_iter_values(rows.iter().map(value))))
+    pub fn double<T: Into<Option<f64>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {
+        self.with(name, |rows| Arc::new(Float64Array::from_iter(rows.iter().map(|row| value(row).into()))))
     }
 
     pub fn time<T: Into<Option<Millis>>>(self, name: &'static str, value: impl Fn(&R) -> T) -> Self {

@@ -5,8 +5,8 @@ use arrow_array::RecordBatch;
 use baton_catalog::{Catalog, Coverage, Table};
 use baton_tuning::log::{CacheUse, LoggedScan};
 use baton_types::{
-    ChoiceId, Content, DeclaredSummary, Layout, Millis,
-    sample::{Method, Sampling},
+    ChoiceId, Content, DeclaredSummary, Layout, Millis, SummaryId,
+    sample::{self, Method, Sampling},
     scan::{Output, Scan},
 };
 use std::collections::BTreeMap;
@@ -69,7 +69,8 @@ struct Row {
     since: Option<Millis>,
     /// Sort keys and indexes are inside the raw files, and have no size of their own.
     built: Option<Coverage>,
-    covered_rows: u64,
+    /// `None` for the choices of samples, which are built together, level by level.
+    covered_rows: Option<u64>,
     /// The logged scans that read it, or that pick values of its first column.
     uses: f64,
     cpu_us: f64,
@@ -147,6 +148,28 @@ fn sample_rows<'a>(table: &Table, entries: impl Iterator<Item = &'a LoggedScan>)
     rows
 }
 
+/// All the samples at one level, by every method and in every order. `None` if nothing of them is stored.
+fn level_row<'a>(
+    table: &Table,
+    level: u8,
+    coverage: &BTreeMap<SummaryId, Coverage>,
+    entries: impl Iterator<Item = &'a LoggedScan>,
+) -> Option<Row> {
+    let samples = table.physical.samples.iter().filter(|kept| kept.definition.sample_level() == Some(level));
+    let each: Vec<_> = samples.map(|kept| coverage.get(&kept.id)).collect();
+    let (bytes, rows) = each.iter().flatten().fold((0, 0), |(bytes, rows), it| (bytes + it.bytes, rows + it.rows));
+    let row = Row {
+        kind: "sample level",
+        definition: level.to_string(),
+        origin: "derived",
+        built: Some(Coverage { bytes, rows, ..Coverage::default() }),
+        covered_rows: each.iter().map(|built| built.map_or(0, |it| it.covered_rows)).min(),
+        ..Row::default()
+    };
+    let uses = entries.filter(|entry| Sampling::of(&entry.scan.filter).is_some_and(|(it, _)| it.level == level));
+    (bytes > 0).then(|| row.used_by(uses))
+}
+
 fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
     let (physical, mut coverage, mut rows) = (&table.physical, table.coverage(), Vec::new());
     let entries = || log.iter().filter(|entry| entry.table == table.id);
@@ -154,7 +177,7 @@ fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
         let column = layout.seekable_columns().next().expect("it has a column");
         let uses = entries()
             .filter(|it| it.scan.filter.values_of(column).is_some() && it.cost.is_some_and(|it| it.raw_rows > 0));
-        rows.push(Row { covered_rows: rows_laid_out(table, &layout), ..row.used_by(uses) });
+        rows.push(Row { covered_rows: Some(rows_laid_out(table, &layout)), ..row.used_by(uses) });
     };
     if let Some(definition) = joined(&physical.spec.sort_by) {
         let row =
@@ -173,9 +196,10 @@ fn rows_of(table: &Table, log: &[LoggedScan]) -> Vec<Row> {
         let (row, built) =
             (row.used_by(entries().filter(|it| it.summaries.contains(&kept.id))), coverage.remove(&kept.id));
         let built = built.unwrap_or_default();
-        rows.push(Row { covered_rows: built.covered_rows, built: Some(built), ..row });
+        rows.push(Row { covered_rows: Some(built.covered_rows), built: Some(built), ..row });
     }
     rows.extend(sample_rows(table, entries()));
+    rows.extend(sample::levels().filter_map(|level| level_row(table, level, &coverage, entries())));
     for rejection in &physical.choices.notes.rejected {
         let kind = if matches!(rejection.id, ChoiceId::Index(_)) { "index" } else { "summary" };
         let (definition, reason) = (rejection.definition.clone(), Some(rejection.reason.clone()));
@@ -193,7 +217,9 @@ pub(crate) fn tuning(catalog: &Catalog, log: &[LoggedScan]) -> RecordBatch {
         .time("since", |(_, row)| row.since)
         .long("bytes", |(_, row)| row.built.as_ref().map(|built| built.bytes))
         .long("num_rows", |(_, row)| row.built.as_ref().map(|built| built.rows))
-        .double("coverage", |(table, row)| row.covered_rows as f64 / table.timeline.rows().max(1) as f64)
+        .double("coverage", |(table, row)| {
+            row.covered_rows.map(|rows| rows as f64 / table.timeline.rows().max(1) as f64)
+        })
         .long("uses", |(_, row)| row.uses.round() as u64)
         .time("last_used", |(_, row)| row.last_used)
         .long("cpu_us_per_use", |(_, row)| (row.uses > 0.0).then(|| (row.cpu_us / row.uses) as u64))

@@ -165,14 +165,18 @@ fn a_bare_table_gets_the_samples_that_its_estimates_need() {
     let rows = site.dice.rows(20_000, |dice| NEW_YEAR + dice.below(MINUTE));
     site.load(&rows);
     let (sum, reach) = ("SELECT SUM(small) FROM t WHERE tenant = 'bolt'", "SELECT APPROX_COUNT_DISTINCT(id) FROM t");
-    let ask_both = || [sum, reach].map(|sql| ask(&site, sql, Some(ROW_BUDGET / 10)).1);
+    let ask_both = |site: &Site| [sum, reach].map(|sql| ask(site, sql, Some(ROW_BUDGET / 10)).1);
     let chosen = "SELECT kind FROM sys.tuning WHERE origin = 'chosen' AND uses > 0 AND reason LIKE '% of the estimates %' ORDER BY 1";
     eventually("tuning has chosen, and its choices are in use", || {
-        ask_both();
-        json!(site.rows(chosen)) == json!([["sample of values"], ["sample order"], ["sample weight"]])
+        let [of_sum, _] = ask_both(&site);
+        of_sum["estimate"]["samples"][0]["weights"][0]["column"] == "small"
+            && json!(site.rows(chosen)) == json!([["sample of values"], ["sample order"], ["sample weight"]])
     });
-    let [weighted, _] = ask_both();
-    assert_eq!(weighted["estimate"]["samples"][0]["weights"][0]["column"], "small", "{weighted}");
     let advice: Value = serde_json::from_slice(&site.run(&["advise", "t"]).stdout).unwrap();
     assert_eq!(advice["samples"]["distinct"], json!(["id"]), "{advice}");
+    // This comes last, since settling asks exact queries, for which tuning builds summaries.
+    site.settle();
+    assert!(
+        site.number("SELECT COUNT(*) FROM sys.tuning WHERE kind = 'sample level' AND bytes > 0 AND coverage > 0") > 0
+    );
 }

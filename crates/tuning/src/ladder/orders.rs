@@ -121,7 +121,7 @@ impl Round<'_> {
         let reason = |asked: &Use| {
             let (percent, times) = (asked.percent(), before / after);
             let text = format!(
-                "{percent} pick its values. With the orders of then, a typical one reads {times:.1} times less"
+                "{percent} pick its values. With all that was chosen then, a typical estimate reads {times:.1} times less"
             );
             (ChoiceId::SampleOrder(asked.column.name.clone()), text)
         };
