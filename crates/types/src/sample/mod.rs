@@ -19,11 +19,11 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Bound};
 
 /// The densest level, which keeps one row in eight. Lower draws are all stored as 0, which makes the column small.
-pub const FIRST_LEVEL: u8 = 4;
+pub const FIRST_LEVEL: u8 = 3;
 /// Each level that is stored or read is this much above the one before, and so has an eighth of its rows.
-pub const LEVEL_STEP: u8 = 4;
+pub const LEVEL_STEP: u8 = 3;
 /// The sparsest level. It leaves 26,000 of 28 trillion rows.
-pub const LAST_LEVEL: u8 = 32;
+pub const LAST_LEVEL: u8 = 30;
 
 /// The levels that are stored and read, densest first.
 pub fn levels() -> impl DoubleEndedIterator<Item = u8> + Clone {
