@@ -29,6 +29,13 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in parti
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["COUNT(DISTINCT) answered in partitions", "partial answers", "changes: rollback", "appends held to 15 s"]
 COLD_EVIDENCE = ["cold files at the end", "servers: deep_range_requests_total", "servers: cached_range_bytes_total"]
+ESTIMATE_EVIDENCE = ["estimates from stored samples", "estimates with weights", "estimates by value", "estimates of a top-N",
+                     "estimates by ESTIMATE()", "exact answers where an estimate was allowed"]
+LONG_ESTIMATE_EVIDENCE = ["estimates from stored samples, with weights", "estimates by two brokers at one version",
+                          "right estimates by native", "right estimates by druid-sql", "right estimates by pg", "estimated certain rows",
+                          "estimates beside summaries"]
+# The first table declares this ladder. The second has the default one, until tuning chooses another.
+LADDER = dict(weights=[dict(column="v", scale=1000)], orders=[dict(sort_by=["skew"]), dict(sort_by=["country"])], distinct=["uid"])
 SHORT = dict(seconds=30, rate=400, history=200_000, partitions=8, ingesters=2, brokers=2, pace=2.5, timings=False)
 HOSTILE = dict(seconds=3600, rate=100, partitions=2, ingesters=2, servers=2, brokers=2, small_memory=None)
 SHORT_HOSTILE = dict(seconds=40, event_mb=60, trials=4)
@@ -51,6 +58,7 @@ def parse_options():
     add("--kafka", action="store_true", help="feed the second table from Kafka")
     add("--clocks", action="store_true", help="let the nodes' wall clocks jump during storms; needs a C compiler")
     add("--long-queries", action="store_true", help="also ask asynchronous queries, and export rows")
+    add("--estimates", action="store_true", help="also allow estimates, from tables that store samples")
     add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it")
@@ -84,6 +92,8 @@ def parse_options():
         add(f"--{name}", type=type(default), default=default, help=meaning)
     if {"--short", "--plants"} & set(sys.argv):
         parser.set_defaults(**SHORT)
+    if "--plants" in sys.argv:
+        parser.set_defaults(estimates=True)
     if "--hostile" in sys.argv:
         parser.set_defaults(**HOSTILE | (SHORT_HOSTILE if "--short" in sys.argv else {}))
     options = parser.parse_args()
@@ -135,7 +145,8 @@ class Run:
         definition = dict(retention=retention.RETENTION) if options.retention else {}
         if options.keep_local:
             definition["keep"] = dict(local=f"{options.keep_local}s")
-        tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew", **definition),
+        ladder = dict(samples=LADDER) if options.estimates else {}
+        tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew", **definition, **ladder),
                   Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka, **definition)]
         nemesis = Nemesis(self.cluster, self.record, tables, self.fork(), self.spawn)
         watcher = self.spawn(ending.watch, nemesis, over)
@@ -153,6 +164,9 @@ class Run:
                 threads.append(self.spawn(asker, table, self.fork(), options.pace, self.stop))
         if options.redefine_gap:
             threads += [self.spawn(redefine, table, self.fork(), options.redefine_gap, self.stop) for table in tables]
+        for table in tables * options.estimates:
+            for asker in [askers.estimator] * 5 + [askers.foreign_estimator]:
+                threads.append(self.spawn(asker, table, self.fork(), min(options.pace, 1), self.stop))
         try:
             nemesis.run(options.seconds)
         finally:
@@ -191,6 +205,8 @@ def needed_evidence(options):
     needed += ["right answers from a table that is rolled up", "refusals as rows_gone", "right answers about a forgotten value"] * bool(options.roll_ups)
     needed += ["erasures that rewrote one file"] * bool(options.erasures)
     needed += ["right answers by async", "right answers by export"] * options.long_queries
+    needed += (ESTIMATE_EVIDENCE + LONG_ESTIMATE_EVIDENCE * (options.seconds >= 600)) * options.estimates
+    needed += ["right estimates from leaves", "right estimates after values were forgotten"] * bool(options.estimates and options.roll_ups)
     needed += COLD_EVIDENCE * bool(options.keep_local) + ["erasures from all time"] * bool(options.erasure_gap)
     needed += [f"S3 requests with {illness}" for illness in s3_proxy.ILLNESSES if options.s3_faults >= len(s3_proxy.ILLNESSES)]
     return needed
@@ -207,7 +223,7 @@ def main():
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
         settings = campaign.SETTINGS if options.hostile else SETTINGS + roll_up.SETTINGS * bool(options.roll_ups or options.retention)
-        with Cluster(options, settings) as cluster:
+        with Cluster(options, settings + ["--sample-rows=10000"] * options.estimates) as cluster:
             if not cluster.network.private:
                 print("no network namespaces here, so no partitions")
             run = Run(cluster)

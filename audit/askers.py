@@ -1,5 +1,7 @@
 """The clients that ask. Each runs in a thread until `stop` is set."""
 
+import concurrent.futures
+import functools
 import threading
 import time
 
@@ -19,6 +21,12 @@ def sliding(rng):
     width, speed = rng.choice([(20 * MINUTE, 20), (90 * MINUTE, 60), (26 * HOUR, 300)])
     end = began - rng.randrange(speed * 40 * SECOND, speed * 120 * SECOND)
     return lambda: [(to := end + (now_ms() - began) * speed) - width, to]
+
+
+def wide(rng):
+    """Like `sliding`, but mostly with more rows than an estimate may read."""
+    width = rng.choice([HOUR, 3 * HOUR, DAY, 3 * DAY, 6 * DAY])
+    return rng.choice([sliding(rng), lambda: questions.ALL_TIME] + [lambda: [(now := now_ms()) - width, now + MINUTE]] * 3)
 
 
 def dashboard(table, rng, pace, stop):
@@ -71,6 +79,31 @@ def foreigner(table, rng, pace, stop):
             table.ask(q | dict(window=window()), host, via)
             if stop.wait(rng.expovariate(1 / pace)):
                 break
+
+
+def estimator(table, rng, pace, stop):
+    """Allows estimates. It follows one question for a while as a dashboard does, or puts it to all brokers at once."""
+    while not stop.is_set():
+        q, window, hosts = questions.estimable(rng), wide(rng), table.cluster.brokers
+        q |= rng.choice([{}] * 18 + [dict(estimate=None, aggs=[questions.COUNT], order=[], limit=None, keys=[], offset=0), dict(budget=None)])
+        how = dict(cache=rng.random() < .5, summaries=rng.random() < .8, partial=rng.random() < .4,
+                   via="async" if table.cluster.options.long_queries and rng.random() < .1 else "v1")
+        how["partial"] &= how["via"] == "v1"
+        hosts = hosts if rng.random() < .25 else [rng.choice(hosts)]
+        for _ in range(rng.choice([1, 2, 4, 12]) if how["cache"] else 1):
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                list(pool.map(functools.partial(table.ask, q | dict(window=window()), **how), hosts))
+            if stop.wait(rng.expovariate(1 / pace)):
+                break
+
+
+def foreign_estimator(table, rng, pace, stop):
+    """Allows estimates as Druid's and PostgreSQL's clients do. As with `foreigner`, it asks only about batches that are known to be saved."""
+    while not stop.wait(rng.expovariate(1 / pace)):
+        q = questions.estimable(rng, named_sample=False)
+        q |= dict(window=wide(rng)(), where=q["where"] + [["batch", "<", table.first_unsaved_batch()]])
+        protocols = ["pg", "pg-prepared"] if q["estimate"] == "functions" else ["native"] * 2 * native.can_put(q)
+        table.ask(q, via=rng.choice(protocols + ["druid-sql"]), cache=rng.random() < .5)
 
 
 def patient(table, rng, pace, stop):

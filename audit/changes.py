@@ -4,6 +4,7 @@ A probe before and after each shows where its fence fell, and whether it happene
 """
 
 import json
+import random
 import re
 import subprocess
 import time
@@ -79,8 +80,23 @@ class Changer:
         rows = data.generate(self.numbers, np.sort(times), self.src)
         self.table.record.rows(self.table.name, rows)
         patience = self.rng.uniform(.05, .4) if impatient else None
-        return self.make("replace" if replace else "load", window, [], self.src,
+        made = self.make("replace" if replace else "load", window, [], self.src,
                          lambda: self.send_rows(rows, replace and window, patience), lambda before, after: self.src in after)
+        if made and self.table.cluster.options.estimates:
+            self.read_draws(window, n)
+        return made
+
+    def read_draws(self, window, size):
+        """Records the draws of the last load, before any other change can remove its rows."""
+        def attempt():
+            status, reply = web.call(random.choice(self.table.cluster.brokers), "/v1/sql", dict(query=sql, cache=False, summaries=False))
+            return status == 200 and reply
+
+        conditions = questions.sql_conditions(questions.census(window=window, where=[["src", "=", self.src], ["__draw", "<>", 0]]))
+        sql = f"SELECT seq, __draw FROM {self.table.name} WHERE {' AND '.join(conditions)}"
+        rows = wait("a load's draws are read", attempt)["rows"]
+        self.table.record.add("draws", table=self.table.name, src=self.src, size=size,
+                              positions=[seq for seq, _ in rows], draws=[draw for _, draw in rows])
 
     def delete(self, window, where):
         body = dict(interval=questions.interval(window), **{"where": questions.sql_condition(*c) for c in where})

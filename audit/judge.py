@@ -10,11 +10,11 @@ import re
 
 import numpy as np
 
-from . import questions, record
+from . import estimates, questions, record
 from .data import LOADED
 from .model import NEVER, Model, differs, millis, parse
 
-ANSWERS, MODELS = [], {}  # Shared with the processes that judge answers.
+ANSWERS, MODELS, PLAUSIBLE_SAMPLES = [], {}, {}  # Shared with the processes that judge answers.
 EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline", "export_failed"}
 CLAIM = r"about (\d+) groups and (\d+) distinct"
 PG_FAULTS = ("pg_08", "pg_53", "pg_57", "pg_58")  # Connections, resources, cancellation and the system.
@@ -75,7 +75,8 @@ def check_refusal(e, model, version, offsets):
 def check_errors(entries):
     for e in entries:
         error = e.get("error")
-        if error and not (error.get("code") in EXPECTED_ERRORS or str(error.get("code")).startswith(PG_FAULTS) or too_large(e)):
+        if error and not (error.get("code") in EXPECTED_ERRORS or str(error.get("code")).startswith(PG_FAULTS) or too_large(e)
+                          or estimates.may_be_refused(e)):
             yield "honest-errors", e, f"{e['status']} {error}"
         if error and error.get("code") == "missing_data" and e.get("via") == "v1" and not error.get("missing"):
             yield "honest-errors", e, "missing_data names no interval"
@@ -93,7 +94,7 @@ def check_service(entries, periods, counts):
         counts[f"answers while {period['state']}"] += len(answers)
         for e in answers:
             overloaded = e.get("error", {}).get("code") in ("overloaded", "pg_53000")
-            if not e.get("complete", e["status"] == 200) and not overloaded and not too_large(e):
+            if not e.get("complete", e["status"] == 200) and not overloaded and not too_large(e) and not estimates.may_be_refused(e):
                 yield "no-failed-query", e, f"while {period['state']}: {e.get('error') or e['missing']}"
         if period["state"] == "healthy" or period.get("fresh"):
             answers = sorted((e for e in answers if "offsets" in e), key=lambda e: e["start"])
@@ -106,13 +107,13 @@ def check_service(entries, periods, counts):
 
 
 def check_answer(index):
-    """Why that answer is wrong in every state that it may have seen, or None; and how many rows and groups it is about."""
+    """Why that answer is wrong in every state that it may have seen, or None; and the evidence that it gives."""
     e = ANSWERS[index]
     q, model, offsets = e["question"], MODELS[e["table"]], e.get("offsets")
     try:
-        got = parse(q, e["rows"])
+        got = parse(q, estimates.split_ends(e))
     except (ValueError, TypeError) as error:
-        return ("exact", f"unreadable: {error}"), 0, 0
+        return ("exact", f"unreadable: {error}"), {}
     if offsets is None:
         low, high = e["offsets_between"]
         reached = {int(row[0]): row[2] + 1 for row in got} if q["kind"] == "census" else {}
@@ -122,11 +123,16 @@ def check_answer(index):
     problem = "exact", "its version is out of order"
     for k in model.states(*e["versions_between"]):
         rows = model.select(window, q["where"], k, offsets, missing)
+        if estimates.allowed(q):
+            problem, counts = estimates.check(e, model, rows, got, PLAUSIBLE_SAMPLES[e["table"]])
+            if not problem:
+                return None, counts
+            continue
         groups = model.answer(q, rows)
         if not (why := differs(q, got, groups)):
-            return None, len(rows), len(groups[0])
+            return None, evidence(e, len(rows), len(groups[0]))
         problem = "partial" if missing else name_fault(q, got, groups), f"after {k} changes: {why}"
-    return problem, 0, 0
+    return problem, {}
 
 
 def name_fault(q, got, groups):
@@ -140,14 +146,14 @@ def name_fault(q, got, groups):
     return "no-duplicate" if surplus > 0 else "no-loss" if surplus < 0 else "exact"
 
 
-def count_answer(counts, e, rows, groups):
+def evidence(e, rows, groups):
     """Evidence that the run met what it is meant to test."""
     q, read = e["question"], e.get("stats", {}).get("rows_read")
     large = q["kind"] == "top" and groups >= 10_000
     spared = read is not None and bool(q["keys"]) and read < rows * .8
     cached, summarised = spared and not e["summaries"] and e["cache"], spared and e["summaries"] and not e["cache"]
     partitioned = e["small"] and not q["where"] and rows >= 100_000 and bool(e.get("stats", {}).get("partitioned_bytes"))
-    for name, happened in {
+    return {
         "top-N answered in partitions": partitioned and q["kind"] == "top",
         "HAVING answered in partitions": partitioned and bool(q["having"]),
         "COUNT(DISTINCT) answered in partitions": partitioned and q["kind"] == "distinct",
@@ -157,8 +163,7 @@ def count_answer(counts, e, rows, groups):
         "top-N over many groups, in small memory": large and e["small"], "COUNT(DISTINCT) in small memory": q["kind"] == "distinct" and e["small"],
         "answers over 3 million rows, from a cache": cached and rows > 3_000_000,
         "answers from a cache, without summaries": cached, "answers from summaries, without a cache": summarised,
-    }.items():
-        counts[name] += happened
+    }
 
 
 def judge(directory):
@@ -178,6 +183,9 @@ def judge(directory):
         seen = {e["version"]: e["offsets"] for e in entries if "version" in e and "offsets" in e}
         MODELS[table] = Model(directory / f"{table}.rows", [e for e in entries if e["kind"] == "change"], seen)
         counts["rows"] += len(MODELS[table].born)
+        findings += estimates.add_draws(MODELS[table], table, entries)
+        findings += estimates.check_marks(entries)
+        PLAUSIBLE_SAMPLES[table] = estimates.plausible_samples(entries)
         for e in entries:
             if too_large(e) and re.search(CLAIM, e["error"]["message"]):
                 counts["refusals for the number of groups"] += 1
@@ -188,11 +196,12 @@ def judge(directory):
                 ANSWERS.append(e)
 
     with multiprocessing.get_context("fork").Pool(min(8, len(os.sched_getaffinity(0)))) as pool:
-        for e, (problem, rows, groups) in zip(ANSWERS, pool.imap(check_answer, range(len(ANSWERS)), 50)):
+        for e, (problem, shown) in zip(ANSWERS, pool.imap(check_answer, range(len(ANSWERS)), 50)):
             if problem:
                 findings.append((problem[0], e, problem[1]))
             else:
-                count_answer(counts, e, rows, groups)
+                counts.update(shown)
+    findings += estimates.check_coverage(counts)
 
     for e in history:
         if e["kind"] == "fault":

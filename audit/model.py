@@ -90,37 +90,49 @@ class Model:
             keep[slice(*np.searchsorted(self.columns["__time"][span], gap))] = False
         return span.start + np.flatnonzero(keep)
 
-    def answer(self, q, rows):
-        """Every group of those rows, as one array for each column, before ORDER BY and LIMIT."""
+    def groups(self, q, rows):
+        """Each row's group, how many groups there are, and their keys."""
         keys = [self.columns["__time"][rows] // key if key in PERIODS else self.columns[key][rows] for key in q["keys"]]
         group, n = number(keys, len(rows)) if keys else (np.zeros(len(rows), int), 1)
         example = np.zeros(n, int)
         example[group] = np.arange(len(rows))
-        result = [np.where(values[example] == NULL, NONE, values[example] * float(key if key in PERIODS else 1))
-                  for key, values in zip(q["keys"], keys)]
+        return group, n, [np.where(values[example] == NULL, NONE, values[example] * float(key if key in PERIODS else 1))
+                          for key, values in zip(q["keys"], keys)]
+
+    def answer(self, q, rows):
+        """Every group of those rows, as one array for each column, before ORDER BY and LIMIT."""
+        group, n, result = self.groups(q, rows)
         result += [self.aggregate(rows, group, n, *agg) for agg in q["aggs"]]
         if q["having"]:
             keep = np.bincount(group, minlength=n) >= q["having"]
             result = [column[keep] for column in result]
         return result
 
-    def aggregate(self, rows, group, n, function, column, only):
-        if not column and not only:
-            return np.bincount(group, minlength=n).astype(float)
+    def values(self, rows, column, only):
+        """An aggregate's inputs, and which of them count."""
         values = self.columns[column or "seq"][rows]
-        keep = (values != NULL) & self.matches(rows, [only] if only else [])
-        group, values = group[keep], values[keep]
-        if function == "DISTINCT":
+        return values, (values != NULL) & self.matches(rows, [only] if only else [])
+
+    def aggregate(self, rows, group, n, function, column, only, stands_for=None):
+        """For an estimate, `stands_for` says as how many rows each one counts."""
+        if not column and not only:
+            return np.bincount(group, stands_for, n).astype(float)
+        values, keep = self.values(rows, column, only)
+        if stands_for is not None:
+            keep &= stands_for > 0
+            stands_for = stands_for[keep]
+        group, values, factor = group[keep], values[keep], 1 if stands_for is None else stands_for
+        if function in ("DISTINCT", "SKETCH"):
             pairs = np.sort(group.astype("i8") << 32 | values.view("u4"))
-            return np.bincount(pairs[np.diff(pairs, prepend=-1) != 0] >> 32, minlength=n).astype(float)
-        counts, values = np.bincount(group, minlength=n), values / (4 if column == "d" else 1)
+            return np.bincount(pairs[np.diff(pairs, prepend=-1) != 0] >> 32, minlength=n) * np.max(factor, initial=1).astype(float)
+        counts, values = np.bincount(group, stands_for, n), values / (4 if column == "d" else 1)
         if function == "COUNT":
             return counts.astype(float)
         if function in ("MIN", "MAX"):
             result = np.full(n, np.inf if function == "MIN" else -np.inf)
             (np.minimum if function == "MIN" else np.maximum).at(result, group, values)
         else:
-            result = np.bincount(group, values, n) / (np.maximum(counts, 1) if function == "AVG" else 1)
+            result = np.bincount(group, values * factor, n) / (np.maximum(counts, 1) if function == "AVG" else 1)
         return np.where(counts, result, NONE)
 
 

@@ -14,6 +14,8 @@ from .table import now_ms
 from .waiting import wait
 
 TOP = questions.question("top", ["flat"], [questions.COUNT], order=[[1, True]], limit=10)
+# No summary has its condition, so all of it is estimated.
+ESTIMATE = questions.question("groups", [], [questions.COUNT], where=[["uid", "<", 300_000]], estimate="request", budget=5000)
 
 
 def an_event(table):
@@ -78,11 +80,36 @@ def silent_gap(table, changer):
     through_proxy(table, questions.census(), lambda request, forward: forward(request | dict(query=short)))
 
 
+def estimate_through_proxy(table, tamper):
+    through_proxy(table, ESTIMATE, lambda request, forward: tamper(forward(request)))
+
+
+def sampled_twice(table, changer):
+    """An estimate counts one of its sample's rows twice. It is still well within its bounds."""
+    def tamper(reply):
+        reply["rows"][0][0] += 2 ** reply["estimate"]["samples"][0]["level"]
+        return reply
+
+    estimate_through_proxy(table, tamper)
+
+
+def narrow_bounds(table, changer):
+    """An estimate is right, but its bounds are half as wide as they must be."""
+    estimate_through_proxy(table, lambda reply: reply | dict(bounds=[[[(end + reply["rows"][0][0]) // 2 for end in reply["bounds"][0][0]]]]))
+
+
+def unasked_estimate(table, changer):
+    """A query that only sets a budget gets an estimate."""
+    through_proxy(table, ESTIMATE | dict(estimate=None), lambda request, forward: forward(request | dict(estimate=True)))
+
+
 def nothing(table, changer):
     """The control."""
     through_proxy(table, TOP, lambda request, forward: forward(request))
+    estimate_through_proxy(table, lambda reply: reply)
 
 
 # Each plant, and the promise that the judge must find broken.
 PLANTS = {loss: "no-loss", duplicate: "no-duplicate", mix: "one-version", stale: "never-backwards",
-          missed_winner: "exact", silent_gap: "no-loss", nothing: None}
+          missed_winner: "exact", silent_gap: "no-loss", sampled_twice: "estimate", narrow_bounds: "bounded",
+          unasked_estimate: "exact-unless-asked", nothing: None}

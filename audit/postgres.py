@@ -21,12 +21,12 @@ def fields(body):
         yield None if length < 0 else body[at - length:at].decode()
 
 
-def query(host, sql, prepared, timeout=40):
-    """Like `web.call`: 200 and the rows as text, or something else and the error."""
+def query(host, sql, prepared, setting=None, timeout=40):
+    """Like `web.call`: 200 and the rows as text, or something else and the error. `setting` is a SET to run first."""
     fetch = message(b"E", b"\0" + struct.pack("!i", 40)) + message(b"H")
     sql = sql.encode() + b"\0"
     request = message(b"P", b"\0" + sql + bytes(2)) + message(b"B", bytes(8)) + fetch if prepared else message(b"Q", sql)
-    rows = []
+    requests, rows = [message(b"Q", setting.encode() + b"\0"), request] if setting else [request], []
     try:
         with socket.create_connection((host, PG), timeout) as connection, connection.makefile("rb") as replies:
             connection.sendall(STARTUP)
@@ -36,12 +36,12 @@ def query(host, sql, prepared, timeout=40):
                 if len(body) < length - 4:
                     raise OSError("cut short")
                 if tag == b"Z":
-                    connection.sendall(request)
+                    connection.sendall(requests.pop(0))
                 elif tag == b"D":
                     rows.append(list(fields(body)))
                 elif tag == b"s":
                     connection.sendall(fetch)
-                elif tag == b"C":
+                elif tag == b"C" and not requests:
                     return 200, rows
                 elif tag == b"E":
                     error = {part[:1]: part[1:] for part in body.decode().split("\0")}

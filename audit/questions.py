@@ -6,6 +6,8 @@
     window   [from, to) in milliseconds; from NOW() if `relative`
     order    [place in keys + aggs, descending]; then `limit` and `offset`
     having   the least COUNT(*)
+    estimate how one is allowed, if at all: by the "request", or by "functions" in the SQL
+    budget   its `estimate_rows`
 """
 
 import datetime
@@ -20,7 +22,7 @@ PERIODS = {10 * SECOND: "PT10S", MINUTE: "PT1M", HOUR: "PT1H", DAY: "P1D"}
 
 def question(kind, keys, aggs, **more):
     return dict(kind=kind, keys=keys, aggs=aggs, where=[], window=ALL_TIME, relative=False, order=[], limit=None,
-                offset=0, having=None) | more
+                offset=0, having=None, estimate=None, budget=None) | more
 
 
 def census(**more):
@@ -62,6 +64,23 @@ def draw(rng, simple=False):
     return drawn
 
 
+def estimable(rng, named_sample=True):
+    """A question that allows an estimate. Without `named_sample` it is a top-N of totals, which one sample of rows answers alone."""
+    totals = [COUNT, SUM_V, SUM_W, SUM_Z, ["SUM", "d", None]]
+    more = [["COUNT", "z", None], ["AVG", "v", None], ["AVG", "d", None], ["SUM", "v", ["w", "=", 1]], ["COUNT", None, ["v", "<", 0]]]
+    aggs = rng.sample(totals + more * (rng.random() < .5), rng.randrange(1, 4))
+    sketch = ["SKETCH", rng.choice(["uid", "uid", "flat"]), None]
+    keys = rng.choice([[], [], ["country"], ["country"], ["src"], ["w"], [HOUR], [MINUTE, "w"]])
+    ranked = rng.choice([["country"], ["country"], ["skew"], ["flat"], ["country", "w"]])
+    ranking = question("top", ranked, [rng.choice([COUNT, SUM_W, aggs[0]]), *aggs[1:]], order=[[len(ranked), rng.random() < .9]],
+                       limit=rng.choice([1, 5, 20]), offset=rng.choice([0] * 9 + [3]))
+    drawn = ranking if not named_sample else rng.choice([
+        *[ranking] * 3, *[question("groups", keys, aggs)] * 5, question("groups", keys, [sketch]), question("groups", keys, [sketch, *aggs]),
+        rng.choice([top(rng, False), question("groups", ["country"], [["MAX", "v", None], ["AVG", "z", None]])])])
+    where = rng.choice([[], [], [], [condition(rng)], [condition(rng)], [["skew", "=", rng.choice([1, 2, 50]) * 7919 % 200_003]]])
+    return drawn | dict(where=where, estimate=rng.choice(["request", "request", "functions"]), budget=rng.choice([2000, 10_000, 40_000, 100_000]))
+
+
 def iso(millis):
     return (datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=millis)).isoformat(timespec="milliseconds") + "Z"
 
@@ -87,11 +106,14 @@ def sql_conditions(q):
 
 def sql(table, q):
     def aggregate(function, column, only):
-        call = f"COUNT(DISTINCT {column})" if function == "DISTINCT" else f"{function}({column or '*'})"
+        call = dict(DISTINCT="COUNT(DISTINCT ", SKETCH="APPROX_COUNT_DISTINCT(").get(function, f"{function}(") + f"{column or '*'})"
         return call + (f" FILTER (WHERE {sql_condition(*only)})" if only else "")
 
     columns = [f"TIME_FLOOR(__time, '{PERIODS[key]}')" if key in PERIODS else key for key in q["keys"]]
-    columns += [aggregate(*agg) for agg in q["aggs"]]
+    calls = [aggregate(*agg) for agg in q["aggs"]]
+    if q.get("estimate") == "functions":
+        calls = [f"ESTIMATE({call})" for call in calls] + [f"ESTIMATE_{end}({calls[0]})" for end in ("LOW", "HIGH")]
+    columns += calls
     clauses = {"SELECT": ", ".join(f"{column} AS c{i}" for i, column in enumerate(columns)), "FROM": table,
                "WHERE": " AND ".join(sql_conditions(q)),
                "GROUP BY": ", ".join(str(i + 1) for i in range(len(q["keys"]))),

@@ -76,9 +76,11 @@ class Table:
     def ask(self, q, host=None, via="v1", cache=True, summaries=True, partial=False, timeout=20_000, port=web.HTTP):
         host = host or random.choice(self.cluster.brokers)
         sql, context = questions.sql(self.name, q), dict(useCache=cache, useSummaries=summaries, timeout=timeout)
-        start, more = self.record.now(), {}
+        wish = dict(estimate=True) if q["estimate"] == "request" else {}
+        wish |= dict(estimate_rows=q["budget"]) if q["budget"] else {}
+        start, more, headers, context = self.record.now(), {}, {}, context | wish
         if via in ("v1", "async"):
-            body = dict(query=sql, cache=cache, summaries=summaries, allow_partial=partial, timeout_ms=timeout)
+            body = dict(query=sql, cache=cache, summaries=summaries, allow_partial=partial, timeout_ms=timeout, **wish)
             if via == "async":
                 status, reply = long_queries.ask(self.cluster, self.record, host, body)
             else:
@@ -87,18 +89,21 @@ class Table:
                 offsets = reply["as_of"]["offsets"].get(self.name, {})
                 offsets = [offsets.get(str(p), 0) for p in range(self.partitions)]
                 more = dict(version=reply["as_of"]["version"], now=reply["as_of"]["now"], offsets=offsets,
-                            **{key: reply[key] for key in ("complete", "missing", "stats", "query_id")})
+                            **{key: reply[key] for key in ("complete", "missing", "stats", "query_id")}, exact=reply.get("exact"),
+                            **{key: reply[key] for key in ("confidence", "bounds", "estimate") if key in reply})
                 reply = reply["rows"]
         elif via == "export":
             status, reply = long_queries.export(self.cluster, self.record, host, self.name, q)
         elif via == "druid-sql":
-            status, reply = web.call(host, "/druid/v2/sql", dict(query=sql, resultFormat="array", context=context))
+            status, reply = web.call(host, "/druid/v2/sql", dict(query=sql, resultFormat="array", context=context), reply_headers=headers)
         elif via == "native":
             body, rows_of = native.put(self.name, q)
-            status, reply = web.call(host, "/druid/v2", body | dict(context=context))
+            status, reply = web.call(host, "/druid/v2", body | dict(context=context), reply_headers=headers)
             reply = rows_of(reply) if status == 200 else reply
         else:
-            status, reply = postgres.query(host, sql, prepared=via == "pg-prepared")
+            status, reply = postgres.query(host, sql, via == "pg-prepared", q["budget"] and f"SET estimate_rows = {q['budget']}")
+        if status == 200 and headers:
+            more["exact"] = dict(true=True, false=False).get(headers.get("x-baton-exact"))
         more |= dict(rows=json.dumps(reply)) if status == 200 else dict(error=reply)
         entry = self.record.add("answer", start, table=self.name, question=q, via=via, broker=host, cache=cache,
                                 summaries=summaries, partial=partial, timeout=timeout, status=status, **more)

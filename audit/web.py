@@ -6,8 +6,8 @@ import json
 from .cluster import HTTP
 
 
-def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None):
-    """The status and the reply. The status is 0 if no whole reply came."""
+def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None, reply_headers=None):
+    """The status and the reply. The status is 0 if no whole reply came. The reply's headers are put in `reply_headers`, in lower case."""
     connection = http.client.HTTPConnection(host, port, timeout=timeout)
     try:
         if body is not None and not isinstance(body, bytes):
@@ -19,6 +19,8 @@ def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None
         return 0, {"code": "no_reply", "message": repr(error)}
     finally:
         connection.close()
+    if reply_headers is not None:
+        reply_headers.update((name.lower(), value) for name, value in response.getheaders())
     try:
         return response.status, json.loads(content)
     except ValueError:

@@ -9,8 +9,10 @@ import random
 import threading
 import time
 
-from .. import questions, web
-from ..data import DAY, HOUR
+import numpy as np
+
+from .. import questions, sampling, web
+from ..data import DAY, HOUR, NULL
 from ..model import millis
 from ..table import now_ms
 from ..waiting import wait
@@ -34,6 +36,7 @@ class History:
         self.rows, self.present, self.deleted = [], set(), set()
         self.counts, self.is_calm = collections.Counter(), False
         self.forgotten = {}  # For a value of `n`, whether the request to forget it has been answered.
+        self.first_offsets = {}  # Of the streamed batches, whose draws follow from them.
 
     def new_batch(self):
         rng, first = self.rng, self.today - self.rng.randrange(2, ALL_DAYS + 1) * DAY
@@ -44,7 +47,7 @@ class History:
 
     def stream(self):
         number, lines = self.new_batch()
-        self.table.append(number, lines)
+        self.first_offsets[number] = self.table.append(number, lines)
         self.present.add(number)
 
     def load(self):
@@ -114,11 +117,47 @@ class History:
             self.counts["right answers from a table that is rolled up"] += 1
             self.counts["right answers about a forgotten value"] += bool(was_forgotten)
 
-    def keep_asking(self, seed, stop):
+    def estimate(self, rng):
+        """Asks about streamed batches what no summary answers, which the samples that outlive the raw rows must."""
+        present, deleted, is_calm, forgotten = set(self.present), set(self.deleted), self.is_calm, dict(self.forgotten)
+        streamed = sorted((present | deleted) & set(self.first_offsets))
+        if not streamed:
+            return
+        window = sorted(self.today + DAY - rng.randrange((ALL_DAYS + 2) * DAY) for _ in range(2))
+        q = questions.question("groups", ["batch", "n"], [questions.COUNT, questions.SUM_V], window=window,
+                               where=[["batch", "IN", streamed], ["v", ">=", 2**27]])
+        body = dict(query=questions.sql(self.table.name, q), cache=rng.random() < .5, estimate=True, estimate_rows=rng.choice([100, 1000, 10**6]))
+        status, reply = web.call(rng.choice(self.table.cluster.brokers), "/v1/sql", body)
+        all_rows, said = self.rows, f"{body} got {reply.get('estimate')} {json.dumps(reply)[:1500]}"
+        if status != 200:
+            return require(status == 0 or status == 429 or status > 500, "rolled-up", said)
+        if forgotten != self.forgotten or not all(forgotten.values()):
+            return  # The answer may be from before or after a value was forgotten.
+        (sample,) = [dict(level=0, weights=[])] if reply["exact"] else reply["estimate"]["samples"]
+        for number in streamed:
+            got = {n: [count, total] for batch, n, count, total in reply["rows"] if batch == number}
+            if number in deleted or number in self.present or got:
+                right = {} if number in deleted else self.estimate_of(number, all_rows[number], window, sample)
+                require(got == right, "estimate", f"batch {number} has {got}, not {right}: {said}")
+        self.counts["right estimates from leaves"] += is_calm and not reply["exact"] and bool(reply["rows"])
+        self.counts["right estimates after values were forgotten"] += bool(forgotten) and not reply["exact"]
+
+    def estimate_of(self, number, rows, window, sample):
+        """A batch's count and sum by `n`."""
+        columns = dict(zip(["__time", "n", "v"], np.array([(t, NULL if n is None else n, v) for t, n, v in rows]).T))
+        columns["__draw"] = sampling.draws_of_events(self.table.name, 0, self.first_offsets[number] + np.arange(len(rows)))
+        result = {}
+        for (t, n, v), stands_for in zip(rows, sampling.by_row(sample, columns.get).tolist()):
+            if stands_for and window[0] <= t < window[1] and v >= 2**27:
+                count, total = result.get(n, (0, 0))
+                result[n] = [count + stands_for, total + stands_for * v]
+        return result
+
+    def keep_asking(self, ask, seed, stop):
         rng = random.Random(seed)
         while not stop.wait(.05):
             try:
-                self.ask(rng)
+                ask(rng)
             except Breach as breach:
                 return self.record.broken(breach.promise, f"{self.table.name}: {breach}")
 
@@ -131,13 +170,15 @@ class History:
 
 
 def roll_up(nemesis, keep):
+    estimates = nemesis.cluster.options.estimates
+    keep = keep | dict(sample=64) if estimates else keep
     with SideTable(nemesis, "rolled", chunk="10s", summaries=SUMMARIES, keep=keep) as table:
         table.create()
         history, stop = History(nemesis, table), threading.Event()
         for _ in range(3):
             history.load()
         wait("old days are closed", lambda: table.status().get("closed_before"))
-        askers = [nemesis.spawn(history.keep_asking, nemesis.rng.random(), stop) for _ in range(ASKERS)]
+        askers = [nemesis.spawn(history.keep_asking, ask, nemesis.rng.random(), stop) for ask in [history.ask] * ASKERS + [history.estimate] * estimates]
         storm = nemesis.spawn(nemesis.storm, STORM_SECONDS, nemesis.deal(nemesis.menu), nemesis.lengths)
         try:
             while storm.is_alive():

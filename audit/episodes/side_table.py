@@ -68,10 +68,11 @@ class SideTable:
         return number, [json.dumps({"__time": time, "batch": number, "n": n, "v": v}).encode() for n, v in enumerate(values)]
 
     def append(self, number, lines):
-        """Returns once the batch is saved."""
+        """Returns the batch's first offset, once it is saved."""
         status, reply = definite(self.cluster, f"{self.path}/events?partition=0&producer=p&sequence={number}", b"\n".join(lines))
         require(status == 200, "append-once", f"an append got {reply}")
         self.await_saved(reply["to"])
+        return reply["from"]
 
     def await_saved(self, offset):
         wait("a batch is saved", lambda: definite(self.cluster, f"{self.path}/offsets")[1].get("0", {}).get("saved", 0) >= offset)
