@@ -39,3 +39,23 @@ The first guess was that size tiers alone would do, since each leaves at most ni
 nine a tier, in each of 24 hours and 30 days, under each summary. Merging in threes everywhere is no answer either: five
 rewrites would then be spent after 243 seals. Eagerness has to be limited to where nothing more is expected, and to the
 first few rewrites.
+
+## Files follow the density
+
+At 600,000 events/s, files of at most 8 million rows made 5.8 million segments in 18 months ([levelling-off.md](levelling-off.md)), unless the operator knew to raise two settings.
+The limits are now raised for each home by itself, so that a file holds about a minute of that home's rows (`Policy::grown_for`). Going by the table's rate instead would
+give a trickle of late events the same large files. Going by its size alone would give a thin table files of months, which make every window's edges dear. A table must
+also have 250 files' worth of rows first, since a small one is better off spread over many servers.
+
+`cargo test --release -p baton-coordinator --test upkeep eighteen -- --nocapture` runs the policy over eight hours of that stream, with jobs that only make up their files, and
+scales the last four hours to 18 months. It assumes 3.8 million cells of summaries in a minute.
+
+| | Raw | Summaries | Samples | All |
+|---|---|---|---|---|
+| Growing from 1,000 files on, which was not over when the count began; before there were samples | 1,990,000 | 480,000 | | 2,470,000 |
+| From 250 files on; 12 million cells in an hour | 1,280,000 | 260,000 | 170,000 | 1,700,000 |
+| **The same; shards filled to nine tenths, not three quarters; 5 million cells in an hour** | 1,100,000 | 170,000 | 170,000 | **1,440,000** |
+
+The last row changed the code and an assumption at once: 12 million was a guess, and 5 million follows from the cells that we had modelled for the dashboards' summaries.
+**The aim was a million, and the test's first bound 1.3 million; this meets neither.** A section has at most 33.5 million rows, so 850,000 raw files are the floor. The rest probably comes from
+summaries with fewer than eight files below them, which are not cut anew and stay at the 20 million rows of a wave of seals.

@@ -207,7 +207,7 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "The percentage of the servers' threads for giving existing data new summaries, copies and layouts" backfill_cpu_percent: usize = backfill.cpu_percent,
     "That share of so much time can be saved up and spent at once" backfill_burst: Span = backfill.burst,
     "Without it, files are rewritten only to purge deleted rows" compaction: bool = policy.compaction,
-    "Compaction aims at files of up to this many rows" file_rows: Count = policy.file.rows,
+    "Compaction aims at files of up to this many rows, and up to five times as many where a large table is dense" file_rows: Count = policy.file.rows,
     "And of up to this size in memory; both are lowered to fit the least --job-memory of any server" file_bytes: Size = policy.file.bytes,
     "How many files of like size are merged at once" fan_in: Count = policy.fan_in,
     "Fewer rows than this are not summarised on their own" summary_rows: Count = policy.summary_rows,

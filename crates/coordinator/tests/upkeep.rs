@@ -1,6 +1,6 @@
 //! The policy for compaction and summaries, run for days of table time with jobs that only make up their files.
 
-use baton_catalog::{Catalog, Checkpoint, Draft, FilePiece, LogIdentity, Op, Sampler, Table, TableOp};
+use baton_catalog::{Catalog, Checkpoint, Draft, FilePiece, LogIdentity, Op, Part, Sampler, Table, TableOp};
 use baton_coordinator::upkeep::{self, Policy, Task};
 use baton_types::{
     Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Keep, Layout, Level,
@@ -10,7 +10,7 @@ use baton_types::{
     scan::{Filter, Output, Scan},
     time::{DAY, MINUTE},
 };
-use baton_wire::{Job, RunJob};
+use baton_wire::{Cut, Job, RunJob, SectionSource};
 use std::{collections::BTreeSet, sync::Arc};
 
 const TABLE: TableId = TableId(1);
@@ -22,23 +22,32 @@ struct World {
     rows: u64,
     row_bytes: u64,
     rows_read_for_samples: u64,
+    /// How many cells a summary has in each minute, and at most in any longer bucket. Without them it has one in all.
+    cells: Option<(u64, u64)>,
     /// The kind of each task so far, whether it was paced, and where its time ends.
     tasks: Vec<(&'static str, bool, Millis)>,
 }
 
 impl World {
     fn new() -> Self {
+        Self::sorted_by(&[])
+    }
+
+    fn sorted_by(columns: &[&str]) -> Self {
         let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long"}],
             "summaries": [{"aggregates": ["COUNT(*)"]}]}"#;
+        let mut spec = TableSpec::from_json(spec).unwrap();
+        spec.sort_by = columns.iter().map(ToString::to_string).collect();
         let mut world = Self {
             catalog: Catalog::default(),
             files: 0,
             rows: 0,
             row_bytes: 1,
             rows_read_for_samples: 0,
+            cells: None,
             tasks: Vec::new(),
         };
-        world.commit([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]);
+        world.commit([Op::CreateTable(Arc::new(spec))]);
         world
     }
 
@@ -60,8 +69,31 @@ impl World {
             checksum: 0,
             packed: None,
         };
-        let decoded_bytes = if let Content::Rows { rows, .. } = content { rows * self.row_bytes } else { 1 };
+        let decoded_bytes = match &content {
+            Content::Rows { rows, .. } => rows * self.row_bytes,
+            Content::Summaries(sections) => sections.iter().map(|it| it.bytes).sum::<u64>().max(1),
+        };
         PartFile { file, decoded_bytes, spans: spans.coarsen(PartFile::MAX_SPANS), content, ranges: None }
+    }
+
+    /// `None` if it does not pay. Summaries with a filter never do.
+    fn section(&self, source: &SectionSource, spans: &Intervals) -> Option<SummarySection> {
+        const CELL_BYTES: u64 = 10;
+        let (summary, level) = (source.summary.id(), Some(source.level));
+        let Some((per_minute, most)) = self.cells else {
+            let section = SummarySection { summary, level, rows: 1, bytes: 1, rows_per_value: 1 };
+            return source.summary.filter.is_true().then_some(section);
+        };
+        let grain = source.level.grain();
+        let buckets = (spans.widen(&grain).length() / grain.bucket(START).length()).max(1) as u64;
+        let rows = buckets * if source.level == Level::Minute { per_minute } else { most };
+        (5 * rows <= source.rows).then_some(SummarySection {
+            summary,
+            level,
+            rows,
+            bytes: rows * CELL_BYTES,
+            rows_per_value: 1,
+        })
     }
 
     fn hand_off(&mut self, partition: Partition, span: Interval, rows: u64) {
@@ -111,6 +143,15 @@ impl World {
                 };
                 let mut outputs = match job {
                     Job::OnlySamples => Vec::new(),
+                    Job::Compact { cut: Cut::Key, .. } => {
+                        // As on a server, each shard has nine tenths of a file, and rows from all the time.
+                        let count =
+                            task.rows.div_ceil(limits.rows_like(task.rows, task.rows * self.row_bytes) / 10 * 9);
+                        let rows = |i| task.rows * (i + 1) / count - task.rows * i / count;
+                        let layout = || FileLayout { id: spec.layout().id(), ..FileLayout::default() };
+                        let content = |i| Content::Rows { rows: rows(i), key: None, layout: layout() };
+                        (0..count).map(|i| self.file(task.interval.into(), content(i))).collect()
+                    }
                     Job::Compact { .. } => {
                         assert!(task.rows * self.row_bytes <= 3 * limits.bytes, "a merge of {} rows", task.rows);
                         let file_rows = limits.rows_like(task.rows, task.rows * self.row_bytes);
@@ -122,16 +163,8 @@ impl World {
                         (0..count).map(|i| self.file(Interval::new(time(i), time(i + 1)).into(), content(i))).collect()
                     }
                     Job::Summarise { sections, spans } => {
-                        // Summaries with a filter never pay here.
-                        let sections =
-                            sections.iter().filter(|it| it.summary.filter.is_true()).map(|it| SummarySection {
-                                summary: it.summary.id(),
-                                level: Some(it.level),
-                                rows: 1,
-                                bytes: 1,
-                                rows_per_value: 1,
-                            });
-                        vec![self.file(spans, Content::Summaries(sections.collect()))]
+                        let sections = sections.iter().filter_map(|it| self.section(it, &spans)).collect();
+                        vec![self.file(spans, Content::Summaries(sections))]
                     }
                     Job::RollUp { .. } => unreachable!("these tables keep their raw rows"),
                     Job::Repack { sections, spans } => {
@@ -202,6 +235,29 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
     let raw: Vec<_> = table.timeline.iter().filter(|part| !part.is_summary()).collect();
     assert!(raw.iter().all(|part| part.file.decoded_bytes <= limit && part.rewrites() <= 3));
     assert!(raw.len() as u64 <= 10 + world.rows * world.row_bytes / (limit / 2), "{} files", raw.len());
+}
+
+/// The target: 600,000 events/s on 40 partitions, whose summaries have a tenth as many cells in a minute as it has rows.
+#[test]
+fn eighteen_months_of_the_densest_stream_are_under_one_and_a_half_million_files() {
+    const WAVE: Millis = 33_333;
+    const MEASURED: Millis = DAY / 6;
+    let mut world = World { row_bytes: 23, cells: Some((3_800_000, 5_000_000)), ..World::sorted_by(&["n"]) };
+    for now in (START..START + 2 * MEASURED).step_by(WAVE as usize) {
+        (0..40).for_each(|it| world.hand_off(Partition(it % 4), Interval::new(now, now + WAVE), 500_000));
+        world.settle(now + 2 * WAVE);
+    }
+    world.settle(START + 2 * DAY);
+    let table = world.table();
+    assert_eq!(table.timeline.rows(), world.rows);
+    assert!(table.timeline.iter().all(|part| part.rewrites() <= 3));
+    // In the first half the table is still too small for its files to grow.
+    let later: Vec<_> = table.timeline.iter().filter(|it| it.file.spans.hull().from >= START + MEASURED).collect();
+    let in_18_months = |files: usize| files as i64 * 548 * DAY / MEASURED;
+    let count = |is: fn(&Part) -> bool| in_18_months(later.iter().filter(|part| is(part)).count());
+    let (all, raw, samples) = (count(|_| true), count(|it| !it.is_summary()), count(Part::is_attachment));
+    println!("18 months are {all} files: {raw} raw, {samples} of samples, and the rest of summaries");
+    assert!(samples > 0 && all <= 1_500_000, "{all} files");
 }
 
 const LATER: Millis = START + 400 * DAY;

@@ -213,9 +213,10 @@ fn shortened(value: Value) -> Value {
     }
 }
 
-/// Filters that each row meets exactly one of, and that leave about three quarters of a file each. Nulls go first.
+/// Filters that each row meets exactly one of, and that leave about nine tenths of a file each. Nulls go first.
 fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, Error> {
-    const SAMPLES_A_FILE: usize = 256;
+    /// With so many, a shard is seldom over 5% larger than it was meant to be.
+    const SAMPLES_A_FILE: usize = 2_048;
     let (step, mut sample) = ((file_rows as usize / SAMPLES_A_FILE).max(1), Vec::new());
     for input in inputs.iter().map(private) {
         let section = &input.segment.sections()[input.section];
@@ -224,7 +225,7 @@ fn shards(key: Column, inputs: &[Input], file_rows: u64) -> Result<Vec<Filter>, 
         sample.extend((0..section.rows()).step_by(step).map(value));
     }
     sample.sort();
-    let share = (file_rows as usize * 3 / 4 / step).max(1);
+    let share = (file_rows as usize * 9 / 10 / step).max(1);
     let mut starts: Vec<_> = sample.into_iter().step_by(share).skip(1).filter(|start| *start != Value::Null).collect();
     starts.dedup();
     let from =

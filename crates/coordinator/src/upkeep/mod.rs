@@ -13,17 +13,31 @@ mod summarise;
 
 use crate::members::{Member, Standing};
 use baton_catalog::{Origin, Part, Table, TableOp};
-use baton_types::{Content, FileId, FileLimits, Interval, Intervals, Millis, PartFile, SummaryId, Version};
+use baton_types::{
+    Content, FileId, FileLimits, Interval, Intervals, Millis, PartFile, SummaryId, Version, time::MINUTE,
+};
 use baton_wire::{Cut, Job, RunJob};
 use std::collections::{BTreeMap, BTreeSet};
 use {home::Home, std::sync::Arc};
+
+/// With a file for each minute, 18 months are 800,000 files.
+const FILE_SPAN: Millis = MINUTE;
+/// Smaller files spread better over servers and take less memory to write, so a table keeps them until it has so many.
+const FILES_BEFORE_GROWING: u64 = 250;
+/// A file of raw rows is one section, and the format allows no larger.
+const MOST_GROWN_ROWS: u64 = 1 << 25;
+/// Limits grow at most so many times, so that low ones stay low.
+const MOST_GROWTH: f64 = 5.0;
 
 #[derive(Clone, Debug)]
 pub struct Policy {
     /// Off, files are still rewritten to purge deleted rows.
     pub compaction: bool,
-    /// Compaction aims at files that reach half of one of these limits, and pass neither.
+    /// Compaction aims at files that reach half of one of these limits, and pass neither. Both grow with the density of
+    /// a large table.
     pub file: FileLimits,
+    /// The least that any server has for its jobs. No file grows beyond what can be written within it.
+    pub job_bytes: u64,
     /// How many files of like size are merged at once.
     pub fan_in: usize,
     /// Fewer rows than this are quick to read raw, and are not summarised on their own.
@@ -35,7 +49,7 @@ pub struct Policy {
 impl Default for Policy {
     fn default() -> Self {
         let file = FileLimits { rows: 8_000_000, bytes: 512 << 20 };
-        Self { compaction: true, file, fan_in: 10, summary_rows: 200_000, sample_rows: 4_000_000 }
+        Self { compaction: true, file, job_bytes: u64::MAX, fan_in: 10, summary_rows: 200_000, sample_rows: 4_000_000 }
     }
 }
 
@@ -44,7 +58,20 @@ impl Policy {
     pub(crate) fn fitted_to(&self, servers: &[Member]) -> Self {
         let known = servers.iter().filter(|it| it.job_bytes > 0 && it.standing != Standing::Lost && !it.draining);
         let memory = known.map(|server| server.job_bytes).min().unwrap_or(u64::MAX);
-        Self { file: self.file.within(memory), ..self.clone() }
+        Self { file: self.file.within(memory), job_bytes: memory, ..self.clone() }
+    }
+
+    /// With the limits for the files that are made from `parts`. A file is to hold about [`FILE_SPAN`] of dense rows, so
+    /// the number of files follows the time that a table spans rather than its rows.
+    fn grown_for(&self, table: &Table, parts: &[&Part]) -> Self {
+        let rows: u64 = parts.iter().map(|part| part.rows()).sum();
+        let time = parts.iter().flat_map(|part| part.file.spans.iter()).collect::<Intervals>().length();
+        let by_density = rows as f64 * FILE_SPAN as f64 / time.max(1) as f64;
+        let wanted = by_density.min((table.timeline.rows() / FILES_BEFORE_GROWING) as f64).min(MOST_GROWN_ROWS as f64);
+        let growth = (wanted / self.file.rows as f64).clamp(1.0, MOST_GROWTH);
+        let grown = |limit: u64| (limit as f64 * growth) as u64;
+        let file = FileLimits { rows: grown(self.file.rows), bytes: grown(self.file.bytes) };
+        Self { file: file.within(self.job_bytes), ..self.clone() }
     }
 
     /// How much of a file a raw part fills, in rows.
@@ -155,6 +182,8 @@ pub fn due(
         }
     }
     for (home, parts) in families {
+        let policy = &policy.grown_for(table, &parts);
+        let view = View { policy, ..view };
         let mut own = compact::due(&view, home, &parts);
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
         let (merged, rest): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| taken.contains(&part.id()));
