@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
+| [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |
 | [command-line](command-line.md), [access-control](access-control.md) | The HTTP path, `up` and `load`; users and row filters |

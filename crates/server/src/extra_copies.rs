@@ -121,3 +121,30 @@ impl ExtraCopies {
         while self.bytes() > most_bytes && self.evict_idlest(Duration::ZERO) {}
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::FileId;
+    use tokio::time::sleep;
+
+    fn file(nonce: u64, bytes: u64) -> FileRef {
+        FileRef { id: FileId { nonce, ..FileId::default() }, bytes, checksum: 0, packed: None }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_on_their_way_count_and_a_failure_is_not_repeated_at_once() {
+        let mut extra = ExtraCopies::new(u64::MAX);
+        assert!(!extra.begin(file(1, 60)), "there is no room until the coordinator has said so");
+        extra.tidy(100);
+        assert_eq!(
+            [file(1, 60), file(1, 60), file(2, 60), file(3, 40)].map(|it| extra.begin(it)),
+            [true, false, false, true]
+        );
+        extra.finish(file(1, 60), None);
+        assert!(extra.bytes() == 40 && !extra.begin(file(1, 60)));
+        sleep(FAILURE_PAUSE).await;
+        extra.tidy(100);
+        assert!(extra.begin(file(1, 60)));
+    }
+}
