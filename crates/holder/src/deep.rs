@@ -131,18 +131,6 @@ impl Deep {
         Ok(self.packs.read(file).await?)
     }
 
-    /// For an object that is no segment, and has the same bytes whoever writes it.
-    pub async fn replace_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
-        patiently(bytes.len() as u64, self.store.restore(&id.path(), bytes)).await
-    }
-
-    pub async fn fetch_object(&self, id: FileId) -> Result<Option<Bytes>, FetchError> {
-        let bytes = patiently(0, self.store.get_if_exists(&id.path())).await?;
-        counter!("baton_deep_read_bytes_total").increment(bytes.as_ref().map_or(0, |it| it.len() as u64));
-        counter!("baton_deep_range_requests_total").increment(1);
-        Ok(bytes)
-    }
-
     /// Exactly these bytes of a file. The caller must compare them with their checksums.
     pub async fn fetch_range(&self, id: FileId, range: Range<u64>) -> Result<Bytes, FetchError> {
         let (path, size) = (id.path(), range.end - range.start);

@@ -82,7 +82,7 @@ impl Server {
             plans.into_iter().map(|(asked, plan)| (asked, self.ranges.read(plan))).unzip();
         for (asked, read) in asked.into_iter().zip(join_all(reads).await) {
             match read {
-                Ok(excerpts) => round.open.extend(excerpts.into_iter().map(|it| (asked, Source::Excerpt(it)))),
+                Ok(excerpt) => round.open.push((asked, Source::Excerpt(excerpt))),
                 Err(error) => round.failed.push((asked, reason(&error))),
             }
         }

@@ -321,10 +321,7 @@ impl Shelf {
             }
             if let Some(wanted) = in_use.map(Wanted::Exactly) {
                 match wanted.read(&*this.env, &*this.disk).await {
-                    Ok(ours) => {
-                        this.back_up(wanted, ours.clone()).await?;
-                        crate::ranges::row_groups::store(&*this.env, &this.deep, id, ours).await?;
-                    }
+                    Ok(ours) => this.back_up(wanted, ours).await?,
                     Err(FetchError::Damaged(_)) => {}
                     Err(FetchError::Unavailable(why)) => return Err(why),
                 }

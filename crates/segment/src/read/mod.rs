@@ -70,11 +70,6 @@ impl Segment {
         FileRef { id, bytes: self.0.bytes.len() as u64, checksum: self.0.checksum, packed: None }
     }
 
-    /// `None` for a file of summaries.
-    pub fn sort_by(&self) -> Option<&[String]> {
-        if let Holds::Rows(layout) = &self.0.holds { Some(&layout.sort_by) } else { None }
-    }
-
     /// A file of raw rows has exactly one.
     pub fn sections(&self) -> &[Section] {
         &self.0.sections

@@ -176,11 +176,6 @@ impl Rows {
         self.compression = compression;
     }
 
-    /// Columns that it lacks are passed over.
-    pub fn set_sort_by(&mut self, names: &[String]) {
-        self.sort_by = names.iter().filter(|name| self.position(name).is_ok()).cloned().collect();
-    }
-
     pub(crate) fn check_output(&self, bytes: usize) -> Result<()> {
         if bytes > self.output_limit { Err(Error::TooLarge) } else { Ok(()) }
     }

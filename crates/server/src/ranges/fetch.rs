@@ -1,6 +1,6 @@
 //! Fetches extents from deep storage in few requests, many at a time. It checks each, and caches those that are good.
 
-use super::{damaged, disk_cache::DiskCache, row_groups};
+use super::{damaged, disk_cache::DiskCache};
 use baton_holder::{Deep, FetchError};
 use baton_segment::{Contents, Extent, Fetched};
 use baton_storage::Store;
@@ -66,7 +66,6 @@ pub struct Fetcher {
     env: Arc<dyn Env>,
     deep: Deep,
     footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
-    indexes: Cache<FileRef, Option<Arc<[row_groups::Entry]>>>,
     extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
     disk: Arc<DiskCache>,
     requests: Semaphore,
@@ -76,7 +75,6 @@ impl Fetcher {
     pub fn new(env: Arc<dyn Env>, deep: Deep, disk: Arc<dyn Store>, cache: CacheSizes) -> Self {
         let (footer_bytes, write_bytes) = (cache.memory_bytes / FOOTERS_SHARE, cache.memory_bytes / DISK_WRITES_SHARE);
         Self {
-            indexes: Cache::new(1_024),
             footers: cache_of(footer_bytes, BySize),
             extents: cache_of(cache.memory_bytes - footer_bytes - write_bytes, BySize),
             disk: DiskCache::start(env.clone(), disk, cache.disk_bytes, write_bytes),
@@ -84,15 +82,6 @@ impl Fetcher {
             env,
             deep,
         }
-    }
-
-    /// `None` if the file has not been written as row groups.
-    pub async fn row_groups(&self, file: FileRef) -> Result<Option<Arc<[row_groups::Entry]>>, FetchError> {
-        let fetch = async {
-            let index = self.deep.fetch_object(row_groups::index_of(file.id)).await?;
-            Ok(index.and_then(|bytes| baton_catalog::decode::<Vec<_>>(&bytes).ok()).map(Arc::from))
-        };
-        self.indexes.get_or_insert_async(&file, fetch).await
     }
 
     pub async fn contents(&self, file: FileRef) -> Result<Arc<Contents>, FetchError> {

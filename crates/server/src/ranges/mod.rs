@@ -5,13 +5,12 @@
 mod disk_cache;
 mod fetch;
 mod prune;
-pub mod row_groups;
 
 pub use fetch::{CacheSizes, cache_of};
 
 use baton_catalog::FilePiece;
 use baton_holder::{Deep, FetchError};
-use baton_segment::{Contents, Excerpt, Extent, Segment};
+use baton_segment::{Excerpt, Extent, Segment};
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, scan::Expr, scan::Scan};
 use fetch::Fetcher;
@@ -23,8 +22,7 @@ const COPIES: u64 = 2;
 /// What is to be read of one piece.
 pub struct ReadPlan {
     file: FileRef,
-    /// Each with the place in `file` from which its own extents count.
-    excerpts: Vec<(u64, Excerpt)>,
+    excerpt: Excerpt,
     extents: Vec<Extent>,
 }
 
@@ -58,9 +56,6 @@ impl RangeReader {
     /// `None` if no row of the piece can pass the scan's filter.
     pub async fn plan(&self, scan: &Arc<Scan>, piece: &FilePiece) -> Result<Option<ReadPlan>, FetchError> {
         let file = piece.file;
-        if let Some(index) = self.fetcher.row_groups(file).await? {
-            return plan_row_groups(&index, scan, piece).map_err(|error| damaged(file, error));
-        }
         let contents = self.fetcher.contents(file).await?;
         let mut excerpt = Excerpt::of_section(contents, piece.section.into()).map_err(|error| damaged(file, error))?;
         // A summary's columns have other names than the scan uses. It is read from here only while its holders are away.
@@ -82,40 +77,16 @@ impl RangeReader {
                 excerpt.retain_blocks(|block| candidates[block]);
             }
             let extents = excerpt.extents(&fetched)?;
-            Ok((!excerpt.is_empty()).then_some(ReadPlan { file, excerpts: vec![(0, excerpt)], extents }))
+            Ok((!excerpt.is_empty()).then_some(ReadPlan { file, excerpt, extents }))
         });
         planned.await.map_err(|error| damaged(file, error))
     }
 
-    /// Files with one section each, which have all the rows of the piece that the scan can select.
-    pub async fn read(&self, ReadPlan { file, excerpts, extents }: ReadPlan) -> Result<Vec<Segment>, FetchError> {
-        let mut fetched = self.fetcher.extents(file, &extents).await?;
-        let assemble = move |(start, excerpt): (u64, Excerpt)| {
-            let own = fetched.split_off(&Extent { at: start, bytes: 0, checksum: 0 });
-            excerpt.assemble(&own.into_iter().map(|(it, bytes)| (Extent { at: it.at - start, ..it }, bytes)).collect())
-        };
-        let assembled = self.env.compute(move || excerpts.into_iter().rev().map(assemble).collect::<Result<_, _>>());
-        assembled.await.map_err(|error| damaged(file, error))
+    /// A file with one section, which has all the rows of the piece that the scan can select.
+    pub async fn read(&self, ReadPlan { file, excerpt, extents }: ReadPlan) -> Result<Segment, FetchError> {
+        let fetched = self.fetcher.extents(file, &extents).await?;
+        self.env.compute(move || excerpt.assemble(&fetched)).await.map_err(|error| damaged(file, error))
     }
-}
-
-fn plan_row_groups(
-    index: &[row_groups::Entry],
-    scan: &Scan,
-    piece: &FilePiece,
-) -> baton_segment::Result<Option<ReadPlan>> {
-    let (needed, mut excerpts, mut extents) = (needed_columns(scan, piece), Vec::new(), Vec::new());
-    for (start, group, footer, bounds) in index {
-        if row_groups::may_match(bounds, &piece.intervals, &scan.filter) {
-            let mut excerpt = Excerpt::of_section(Contents::read(footer, group)?.into(), 0)?;
-            excerpt.retain_columns(|name| needed.contains(name));
-            let own = excerpt.heads().chain(needed.iter().filter_map(|name| excerpt.dictionary(name)));
-            extents.extend(own.map(|it| Extent { at: it.at + start, ..it }));
-            excerpts.push((*start, excerpt));
-        }
-    }
-    let file = FileRef { id: row_groups::groups_of(piece.file.id), ..piece.file };
-    Ok((!excerpts.is_empty()).then_some(ReadPlan { file, excerpts, extents }))
 }
 
 /// Those that the scan reads, and those that say which rows belong to the piece.
