@@ -20,8 +20,9 @@ That is why a timer may end it.
 lapsed, any broker can answer from the head that it reads anyway, and `Idempotency-Key` works as for any change. The price is a commit every 2 s for
 each running query, which is why their number is bounded.
 
-**A broker's death fails its queries.** Another broker could start them again from the text. That would put queries' literals in the catalog and
-need a way to act for a user without its token. We chose to say so plainly instead.
+**A broker's death** at first failed its queries. Now the broker saves the request and the pinned catalog in deep storage, which keeps literals out of the
+catalog, and the record has that object's hash. Another broker that sees no renewal for 10 s runs it again. The old broker is not fenced, because two runs of one
+version are both right. The rounds that were done are lost: saving partials would need a stored form of every operator above the scan too.
 
 **How an export streams.** The obvious way is a streaming DataFusion plan. But operators run in worker processes with limits on memory and time,
 and hours in one worker would hold it against everybody else. Instead, a plan of only filters and projections is run anew for every 2 MiB of its scan, on a

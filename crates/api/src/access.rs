@@ -7,13 +7,14 @@ use crate::{ApiError, Code};
 use aws_lc_rs::{constant_time, digest};
 use baton_catalog::{Catalog, Grant, Right, User};
 use baton_types::{QueryError, scan::Filter};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// The user whose token is in the brokers' `--admin-token-file`, and not in the catalog.
 pub const ADMIN: &str = "admin";
 
 /// What a client presents, without the secret itself. The default is nothing.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Credential(Option<(Arc<str>, [u8; 32])>);
 
 impl Credential {

@@ -72,6 +72,10 @@ impl Registry {
         found.map(|(_, cancel)| cancel.abort()).count() > 0
     }
 
+    pub fn is_running(&self, id: QueryId) -> bool {
+        self.0.lock().running.contains_key(&id)
+    }
+
     pub fn records(&self, by: &Caller) -> Vec<Record> {
         let queries = self.0.lock();
         let all = queries.running.values().map(|(record, _)| record).chain(&queries.ended);

@@ -195,6 +195,10 @@ impl Service {
         answer
     }
 
+    pub(crate) fn is_running(&self, id: QueryId) -> bool {
+        self.registry.is_running(id)
+    }
+
     /// By its id or its label.
     pub fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
         let unknown = || Code::NotFound.because(format!("this broker is running no query {name:?}; see sys.queries"));

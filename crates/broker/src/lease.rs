@@ -2,7 +2,7 @@
 
 use crate::Broker;
 use baton_catalog::{Catalog, Op, QueryOp, QueryState, Refusal};
-use baton_types::{QueryError, QueryId};
+use baton_types::{Millis, QueryError, QueryId};
 use baton_wire::CallError;
 use std::{
     sync::{
@@ -20,6 +20,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Lease {
     pub id: QueryId,
     pub catalog: Arc<Catalog>,
+    /// What `NOW()` is, if the query was taken over from another broker.
+    pub(crate) began_at: Option<Millis>,
     /// Progress tells how much a scan reads, which a user with a row filter may not know.
     shows_progress: bool,
     planned_rows: AtomicU64,
@@ -30,8 +32,17 @@ pub struct Lease {
 
 impl Lease {
     pub fn new(id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
+        Self::since(None, id, catalog, shows_progress)
+    }
+
+    /// For a query that another broker `began_at`, and that starts again here.
+    pub fn taken_over(began_at: Millis, id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
+        Self::since(Some(began_at), id, catalog, shows_progress)
+    }
+
+    fn since(began_at: Option<Millis>, id: QueryId, catalog: Arc<Catalog>, shows_progress: bool) -> Arc<Self> {
         let (planned_rows, read_rows, highest_progress) = Default::default();
-        Arc::new(Self { id, catalog, shows_progress, planned_rows, read_rows, highest_progress })
+        Arc::new(Self { id, catalog, began_at, shows_progress, planned_rows, read_rows, highest_progress })
     }
 
     pub(crate) fn note_planned(&self, rows: u64) {

@@ -307,7 +307,7 @@ impl Broker {
                 Some(lease) => lease.catalog.clone(),
                 None => self.head().await?,
             };
-            let now = self.env.now();
+            let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
             for round in 1.. {
                 let without = missing.iter().map(|missing| missing.interval).collect();

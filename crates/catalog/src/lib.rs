@@ -46,7 +46,7 @@ pub use erasure::{Probe, Reach};
 pub use expiry::{Expiry, Tick};
 pub use forget::{Forget, Forgetting};
 pub use leaves::has_buckets_made_of;
-pub use long_query::{LongQuery, QueryOp, QueryOwner, QueryState};
+pub use long_query::{LongQuery, QueryOp, QueryOwner, QueryState, StoredObject};
 pub use mask::{Cause, Mask};
 pub use physical::{Coverage, KeptSummary, Physical};
 pub use plan::{FilePiece, Plan, PlannedPart, TailPiece};

@@ -3,6 +3,9 @@
 //! While one runs, its record is a *lease* on the files of the version that it has pinned (rule 7). Its broker renews
 //! the lease, and the leading coordinator ends one that is not renewed. A file that is deleted too early costs the
 //! query its answer, but cannot change it.
+//!
+//! Another broker may take an asynchronous query over, and run it again on the same version. The first broker is not
+//! fenced: both would give a right answer, and the first end that is committed is final.
 
 use crate::{Catalog, Refusal, commit::require};
 use baton_types::{FileId, Millis, QueryId, Version};
@@ -18,6 +21,9 @@ const ABANDONED_AFTER_MS: u64 = 6_000;
 const MAX_RECORDS_PER_OWNER: usize = 100;
 /// All records are in every snapshot of the catalog.
 const MAX_RECORDS: usize = 5_000;
+/// It may be the query that kills its brokers.
+const MAX_TAKEOVERS: u8 = 3;
+const SAVED_SUFFIX: &str = "query";
 const MAX_MESSAGE_BYTES: usize = 1_000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +37,16 @@ pub struct LongQuery {
     pub changed: Version,
     pub changed_at: Millis,
     pub state: QueryState,
+    /// What is at [`Self::saved_path`], once another broker could run the query from that.
+    pub saved: Option<StoredObject>,
+    takeovers: u8,
+}
+
+/// The size and the hash of an object in deep storage.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredObject {
+    pub bytes: u64,
+    pub sha256: [u8; 32],
 }
 
 /// Hashes that stand for whoever started a query.
@@ -46,7 +62,7 @@ pub enum QueryState {
     /// With the thousandths of its rows that it has read.
     Running(u16),
     /// Its result is at [`LongQuery::result_path`].
-    Done { bytes: u64, sha256: [u8; 32] },
+    Done(StoredObject),
     /// With the code and the message of the API's error.
     Failed { code: String, message: String },
 }
@@ -67,6 +83,12 @@ pub enum QueryOp {
     Report(QueryState),
     /// Removes the record, and with it the lease and the result.
     Forget,
+    /// Sets [`LongQuery::saved`].
+    Save(StoredObject),
+    /// Renews the lease for a new broker, if the record is still as it was at the commit `changed`.
+    TakeOver {
+        changed: Version,
+    },
 }
 
 impl LongQuery {
@@ -81,19 +103,37 @@ impl LongQuery {
         self.is_running() && file.stamp <= self.pinned && self.pinned < unused_since
     }
 
-    pub fn result_path(&self, id: QueryId) -> String {
-        format!("{}/{}-{id}", Self::RESULTS_FOLDER, self.began)
+    pub fn can_be_taken_over(&self) -> bool {
+        self.is_running() && self.saved.is_some() && self.takeovers < MAX_TAKEOVERS
+    }
+
+    /// It depends on the result, since two brokers may each store one, with statistics of its own.
+    pub fn result_path(&self, id: QueryId, result: &StoredObject) -> String {
+        let hash: String = result.sha256[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+        self.path(id, &hash)
+    }
+
+    /// Of the request, its owner and the pinned catalog.
+    pub fn saved_path(&self, id: QueryId) -> String {
+        self.path(id, SAVED_SUFFIX)
+    }
+
+    fn path(&self, id: QueryId, suffix: &str) -> String {
+        format!("{}/{}-{id}.{suffix}", Self::RESULTS_FOLDER, self.began)
     }
 }
 
 impl Catalog {
-    /// Whether `path` is the result of a query that has been forgotten. That stays true in all later versions.
+    /// Whether `path` is the result of a query that has been forgotten, or was saved for one that has ended. That stays
+    /// true in all later versions.
     pub fn is_forgotten_result(&self, path: &str) -> bool {
         let parse = || {
-            let (began, id) = path.strip_prefix(LongQuery::RESULTS_FOLDER)?.strip_prefix('/')?.split_once('-')?;
-            Some((Version(began.parse().ok()?), QueryId(id.parse().ok()?)))
+            let (began, rest) = path.strip_prefix(LongQuery::RESULTS_FOLDER)?.strip_prefix('/')?.split_once('-')?;
+            let (id, suffix) = rest.split_once('.').unwrap_or((rest, ""));
+            Some((Version(began.parse().ok()?), QueryId(id.parse().ok()?), suffix))
         };
-        parse().is_some_and(|(began, id)| began <= self.version && !self.long_queries.contains_key(&id))
+        let Some((began, id, suffix)) = parse() else { return false };
+        began <= self.version && self.long_queries.get(&id).is_none_or(|it| suffix == SAVED_SUFFIX && !it.is_running())
     }
 
     /// Refuses if `owner` may not begin another query now.
@@ -121,18 +161,29 @@ impl Catalog {
                 self.require_room_for_query(owner, self.at)?;
                 self.forget_oldest_if_many(owner);
                 let state = QueryState::Running(0);
-                let query = LongQuery { owner, pinned, began: changed, changed, changed_at, state };
+                let query =
+                    LongQuery { owner, pinned, began: changed, changed, changed_at, state, saved: None, takeovers: 0 };
                 self.long_queries.insert(id, Arc::new(query));
             }
-            QueryOp::Report(state) => {
-                let running = self.long_queries.get(&id).filter(|query| query.is_running());
-                let running = running.ok_or_else(|| Refusal::NotFound(format!("query {id} has ended")))?;
-                let query = LongQuery { changed, changed_at, state, ..**running };
-                self.long_queries.insert(id, Arc::new(query));
+            QueryOp::Report(state) => self.renew_long_query(id)?.state = state,
+            QueryOp::Save(saved) => self.renew_long_query(id)?.saved = Some(saved),
+            QueryOp::TakeOver { changed } => {
+                let is_abandoned =
+                    self.long_queries.get(&id).is_some_and(|it| it.changed == changed && it.can_be_taken_over());
+                require!(is_abandoned, Stale, "query {id} has a broker, or cannot be taken over");
+                self.renew_long_query(id)?.takeovers += 1;
             }
             QueryOp::Forget => _ = self.long_queries.remove(&id),
         }
         Ok(())
+    }
+
+    /// Refuses once the query has ended.
+    fn renew_long_query(&mut self, id: QueryId) -> Result<&mut LongQuery, Refusal> {
+        let running = self.long_queries.get_mut(&id).filter(|query| query.is_running());
+        let query = Arc::make_mut(running.ok_or_else(|| Refusal::NotFound(format!("query {id} has ended")))?);
+        (query.changed, query.changed_at) = (self.version, self.at);
+        Ok(query)
     }
 
     fn forget_oldest_if_many(&mut self, owner: QueryOwner) {

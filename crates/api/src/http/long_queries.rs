@@ -5,15 +5,17 @@ use super::{
     guard::Known,
     message::{self, MAX_JSON_BYTES, Name, Reply},
     sql::{self, QUERY_COPIES, Request},
+    takeover,
 };
-use crate::{ApiError, Code, access, buffer};
+use crate::{ApiError, Code, Query, Service, access, buffer};
 use axum::{
     body::Body,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 use baton_broker::Lease;
-use baton_catalog::{LongQuery, Op, QueryOp, QueryOwner, QueryState};
+use baton_catalog::{LongQuery, Op, QueryOp, QueryOwner, QueryState, StoredObject};
+use baton_sql::Parameter;
 use baton_storage::StoreError;
 use baton_types::{Env, QueryError, QueryId, SystemEnv};
 use baton_wire::CallError;
@@ -57,13 +59,12 @@ pub async fn start(by: Known, body: Body) -> Reply {
             Err(error) => return drop(to_client.send(Err(error))),
         };
         _ = to_client.send(Ok(reply));
-        let id = lease.id;
-        let run = async {
-            let answer = by.service.sql(&request.long_query(&by.credential, lease), &parameters).await?;
-            store_result(&by, id, sql::write_answer(answer, id).await?).await
-        };
-        let outcome = run.await.unwrap_or_else(|error| QueryState::failed(error.code.name(), &error.message));
-        commit_end(&by, id, QueryOp::Report(outcome)).await;
+        let saving = takeover::save(&by, &lease, body.clone());
+        let query = request.long_query(&by.credential, lease.clone());
+        tokio::select! {
+            () = run_to_end(&by.service, &query, &parameters) => {}
+            never = saving => match never {},
+        }
     });
     started.await.map_err(|_| Code::Internal.because("a bug; the node's log says where"))?
 }
@@ -76,30 +77,60 @@ pub async fn mark_accepted(mut response: Response) -> Response {
     response
 }
 
-async fn store_result(by: &Known, id: QueryId, result: Bytes) -> Result<QueryState, ApiError> {
-    if result.len() > MAX_RESULT_BYTES {
-        let limit = MAX_RESULT_BYTES >> 20;
-        return Err(Code::TooLarge.because(format!("a kept result may have {limit} MiB; use `baton export`")));
-    }
-    let sha256 = buffer::off_network_thread(result.len(), || access::hash(&result));
-    let (broker, give_up) = (&by.service.broker, Instant::now() + OUTCOME_TIMEOUT);
-    let path = broker.head().await?.long_queries.get(&id).ok_or(QueryError::Cancelled)?.result_path(id);
+/// Runs an asynchronous query, and commits its outcome.
+pub(super) async fn run_to_end(service: &Service, query: &Query<'_>, parameters: &[Parameter]) {
+    let id = query.options.id;
+    let run = async {
+        let result = sql::write_answer(service.sql(query, parameters).await?, id).await?;
+        if result.len() > MAX_RESULT_BYTES {
+            let limit = MAX_RESULT_BYTES >> 20;
+            return Err(Code::TooLarge.because(format!("a kept result may have {limit} MiB; use `baton export`")));
+        }
+        store(service, id, result, |record, stored| record.result_path(id, stored)).await
+    };
+    let outcome =
+        run.await.map_or_else(|error| QueryState::failed(error.code.name(), &error.message), QueryState::Done);
+    commit(service, id, QueryOp::Report(outcome)).await;
+}
+
+/// Stores an object that belongs to a query's record.
+pub(super) async fn store(
+    service: &Service,
+    id: QueryId,
+    object: Bytes,
+    path: impl FnOnce(&LongQuery, &StoredObject) -> String,
+) -> Result<StoredObject, ApiError> {
+    let sha256 = buffer::off_network_thread(object.len(), || access::hash(&object));
+    let stored = StoredObject { bytes: object.len() as u64, sha256 };
+    let (broker, give_up) = (&service.broker, Instant::now() + OUTCOME_TIMEOUT);
+    let path = path(broker.head().await?.long_queries.get(&id).ok_or(QueryError::Cancelled)?, &stored);
     loop {
-        match timeout(OUTCOME_TIMEOUT, broker.deep().create_unique(&path, result.clone())).await {
-            Ok(Ok(()) | Err(StoreError::Exists(_))) => {
-                return Ok(QueryState::Done { bytes: result.len() as u64, sha256 });
-            }
+        match timeout(OUTCOME_TIMEOUT, broker.deep().create_unique(&path, object.clone())).await {
+            Ok(Ok(()) | Err(StoreError::Exists(_))) => return Ok(stored),
             Ok(Err(_)) if Instant::now() < give_up => sleep(RETRY_INTERVAL).await,
             _ => return Err(Code::Unavailable.because("deep storage did not take the query's result")),
         }
     }
 }
 
-/// If this fails, the lease lapses, and the query counts as failed.
-pub async fn commit_end(by: &Known, id: QueryId, end: QueryOp) {
+/// Reads what [`store`] has stored, and checks it.
+pub(super) async fn fetch(service: &Service, path: &str, stored: &StoredObject) -> Result<Bytes, ApiError> {
+    let held = buffer::wait_for_room(stored.bytes as usize).await?;
+    let unreadable = |why: String| Code::Unavailable.because(format!("the result cannot be read: {why}"));
+    let object = timeout(STORE_TIMEOUT, service.broker.deep().get(path)).await;
+    let object = object.map_err(|_| unreadable("deep storage does not answer".into()))?;
+    let object = object.map_err(|error| unreadable(error.to_string()))?;
+    if buffer::off_network_thread(object.len(), || access::hash(&object)) != stored.sha256 {
+        return Err(unreadable("it is damaged, so run the query again".into()));
+    }
+    Ok(buffer::counted(object, held))
+}
+
+/// Tries for a while. If a query's end cannot be committed, its lease lapses, and it counts as failed.
+pub(super) async fn commit(service: &Service, id: QueryId, op: QueryOp) {
     let give_up = Instant::now() + OUTCOME_TIMEOUT;
     while Instant::now() < give_up {
-        match by.service.broker.propose(Op::Query(id, end.clone())).await {
+        match service.broker.propose(Op::Query(id, op.clone())).await {
             Ok(_) | Err(CallError::Refused(_)) => return,
             Err(_) => sleep(RETRY_INTERVAL).await,
         }
@@ -120,15 +151,15 @@ fn find<'a>(by: &'a Known, name: &str) -> Result<(QueryId, &'a LongQuery), ApiEr
 pub async fn show(by: Known, Name(name): Name) -> Reply {
     Ok(axum::Json(match &find(&by, &name)?.1.state {
         QueryState::Running(thousandths) => json!({"state": "running", "progress": f64::from(*thousandths) / 1e3}),
-        QueryState::Done { .. } => json!({"state": "done", "progress": 1.0}),
+        QueryState::Done(_) => json!({"state": "done", "progress": 1.0}),
         QueryState::Failed { code, message } => json!({"state": "failed", "code": code, "message": message}),
     }))
 }
 
 pub async fn result(by: Known, Name(name): Name) -> Result<Response, ApiError> {
     let (id, query) = find(&by, &name)?;
-    let (bytes, sha256) = match &query.state {
-        QueryState::Done { bytes, sha256 } => (*bytes as usize, sha256),
+    let stored = match &query.state {
+        QueryState::Done(stored) => stored,
         QueryState::Running(_) => return Err(Code::Conflict.because("the query is still running")),
         QueryState::Failed { code, message } => {
             return Err(Code::named(code).unwrap_or(Code::Internal).because(message));
@@ -137,16 +168,7 @@ pub async fn result(by: Known, Name(name): Name) -> Result<Response, ApiError> {
     if !by.caller.is_admin() && by.caller.rights_tag() != query.owner.rights {
         return Err(Code::Forbidden.because("your rights have changed since the query began; run it again"));
     }
-    let held = buffer::wait_for_room(bytes).await?;
-    let path = query.result_path(id);
-    let unreadable = |why: String| Code::Unavailable.because(format!("the result cannot be read: {why}"));
-    let stored = timeout(STORE_TIMEOUT, by.service.broker.deep().get(&path)).await;
-    let stored = stored.map_err(|_| unreadable("deep storage does not answer".into()))?;
-    let stored = stored.map_err(|error| unreadable(error.to_string()))?;
-    if buffer::off_network_thread(stored.len(), || access::hash(&stored)) != *sha256 {
-        return Err(unreadable("it is damaged, so run the query again".into()));
-    }
-    Ok(message::respond("application/json", buffer::counted(stored, held)))
+    Ok(message::respond("application/json", fetch(&by.service, &query.result_path(id, stored), stored).await?))
 }
 
 /// Cancels a query of any kind. Of an asynchronous one that has ended, it removes the result.

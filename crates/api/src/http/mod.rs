@@ -16,12 +16,14 @@ mod message;
 mod sample;
 mod sql;
 mod tables;
+mod takeover;
 mod timeline;
 mod users;
 
 pub use cluster::gauges;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
+pub use takeover::keep_taking_over;
 
 use crate::{ApiError, Code, Service};
 use axum::{

@@ -106,8 +106,9 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;
             let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
             let door = Door::new(settings.security.admin_token()?.as_deref());
-            let service = Some(Service::new(broker.clone(), engine, log(), door));
-            Started { service, ..started(broker, Broker::is_ready) }
+            let service = Service::new(broker.clone(), engine, log(), door);
+            tokio::spawn(baton_api::http::keep_taking_over(service.clone()));
+            Started { service: Some(service), ..started(broker, Broker::is_ready) }
         }
     })
 }

@@ -178,3 +178,21 @@ fn an_export_whose_broker_dies_leaves_no_file() {
     export.join().unwrap();
     assert_eq!(files_in(folder.path()), 0);
 }
+
+#[test]
+fn another_broker_runs_a_query_on_its_version_after_its_own_broker_has_died() {
+    let mut cluster = loaded(&["--no-restart", "--brokers", "2"], events(0..ROWS));
+    SERVERS.into_iter().for_each(|server| cluster.signal(server, libc::SIGKILL));
+    let query = start(&cluster, "SELECT COUNT(*), SUM(n) FROM t");
+    let interval = json!({"interval": "1970-01-01T00:00:00Z/1970-01-01T00:01:00Z"}).to_string();
+    assert_eq!(cluster.post("/v1/tables/t/delete", &interval).0, 200);
+    let log = cluster.dir().join("logs/broker-0.log");
+    wait_for("the query to be saved", || {
+        fs::read_to_string(&log).unwrap().contains("can now be taken over").then_some(())
+    });
+
+    cluster.signal("broker-0", libc::SIGKILL);
+    cluster.start_node(SERVERS[0]);
+    let query = format!("{}{query}", cluster.node("broker-1")["url"].as_str().unwrap());
+    assert_eq!(outcome(&cluster, &query).1["rows"], json!([[ROWS, (0..ROWS).sum::<u64>()]]));
+}

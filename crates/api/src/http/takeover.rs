@@ -1,0 +1,92 @@
+//! Lets a broker run an asynchronous query again, on the same version, after the query's own broker has gone.
+
+use super::{
+    guard::Known,
+    long_queries::{commit, fetch, run_to_end, store},
+    message,
+    sql::{QUERY_COPIES, Request},
+};
+use crate::{ApiError, Code, Credential, Service};
+use baton_broker::{Lease, QueryOptions};
+use baton_catalog::{Catalog, LongQuery, Op, QueryOp, decode, encode};
+use baton_types::{Env, EnvExt, Millis, QueryId, SystemEnv, Version};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// A query that ends sooner is not saved, since a catalog can have hundreds of megabytes.
+const SAVE_AFTER: Duration = Duration::from_secs(1);
+/// Five renewals of its lease, and well before the lease lapses.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// All that is needed to run a query again.
+#[derive(Serialize, Deserialize)]
+struct SavedQuery {
+    /// It has the token's hash, and not the token.
+    credential: Credential,
+    request: Bytes,
+    began_at: Millis,
+    /// No broker could rebuild the pinned version once its commits have been trimmed.
+    catalog: Arc<Catalog>,
+}
+
+/// Saves a query that has just begun. It never returns, and is to be dropped when the query ends.
+pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Infallible {
+    let (id, credential, catalog) = (lease.id, by.credential.clone(), lease.catalog.clone());
+    let saved = SavedQuery { credential, request, began_at: SystemEnv.now(), catalog };
+    sleep(SAVE_AFTER).await;
+    let encoded = SystemEnv.background(move || encode(&saved)).await;
+    match store(&by.service, id, encoded, |record, _| record.saved_path(id)).await {
+        Ok(stored) => {
+            commit(&by.service, id, QueryOp::Save(stored)).await;
+            tracing::info!(query = %id, "an asynchronous query can now be taken over");
+        }
+        Err(error) => {
+            tracing::warn!(query = %id, %error, "an asynchronous query cannot be saved, and will fail with this broker")
+        }
+    }
+    std::future::pending().await
+}
+
+/// Takes over the asynchronous queries whose leases are no longer renewed. Of several brokers that try, one succeeds.
+pub async fn keep_taking_over(service: Arc<Service>) {
+    // When each record was first seen as it is now. That takes no wall clock.
+    let mut first_seen = BTreeMap::<(QueryId, Version), Instant>::new();
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let (catalog, earlier) = (service.broker.newest(), std::mem::take(&mut first_seen));
+        for (&id, record) in catalog.long_queries.iter().filter(|(_, record)| record.can_be_taken_over()) {
+            let since = earlier.get(&(id, record.changed)).copied().unwrap_or_else(Instant::now);
+            // After an attempt it is not listed, so the next waits as long again.
+            if since.elapsed() < ABANDONED_AFTER || service.is_running(id) {
+                first_seen.insert((id, record.changed), since);
+                continue;
+            }
+            let (service, record) = (service.clone(), record.clone());
+            tokio::spawn(async move {
+                if let Err(error) = take_over(&service, id, &record).await {
+                    tracing::info!(query = %id, %error, "an asynchronous query was not taken over");
+                }
+            });
+        }
+    }
+}
+
+async fn take_over(service: &Service, id: QueryId, record: &LongQuery) -> Result<(), ApiError> {
+    service.broker.propose(Op::Query(id, QueryOp::TakeOver { changed: record.changed })).await?;
+    let stored = record.saved.ok_or_else(|| Code::Internal.because("the query was not saved"))?;
+    let encoded = fetch(service, &record.saved_path(id), &stored).await?;
+    let saved = SystemEnv.background(move || decode::<SavedQuery>(&encoded)).await;
+    let SavedQuery { credential, request, began_at, catalog } = saved.map_err(|error| Code::Internal.because(error))?;
+    let caller = service.door.identify(&credential, catalog.clone())?;
+    let (request, _held) = message::parse::<Request>(&request, QUERY_COPIES)?;
+
+    let mut query = request.long_query(&credential, Lease::taken_over(began_at, id, catalog, !caller.has_row_filter()));
+    let elapsed = Duration::from_millis(SystemEnv.now().saturating_sub(began_at).try_into().unwrap_or(0));
+    query.options.timeout = query.options.timeout.min(QueryOptions::LONGEST_LEASED).saturating_sub(elapsed);
+    tracing::info!(query = %id, "taking over an asynchronous query from a broker that has gone");
+    run_to_end(service, &query, &request.parameters()?).await;
+    Ok(())
+}
