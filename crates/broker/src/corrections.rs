@@ -1,13 +1,13 @@
-//! Subtracts erased rows from summaries that still count them. See `catalog/src/corrections.rs`.
+//! Subtracts erased rows from the summaries and cached partials that still count them. See `catalog/src/corrections.rs`.
 
 use crate::{
     gather::{Reader, Replies},
     way::Way,
 };
 use baton_catalog::{Plan, PlannedPart, Table};
-use baton_scan::{Input, Limits, run_here};
+use baton_scan::{Input, Limits, Partial, run_here};
 use baton_segment::{Compression, Rows, Segment, Split};
-use baton_types::{FileId, Intervals, QueryError, TableSpec, Version, scan::Scan};
+use baton_types::{FileId, Intervals, QueryError, TableId, TableSpec, Version, scan::Scan};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use quick_cache::{Weighter, sync::Cache};
@@ -18,24 +18,34 @@ const CACHE_BYTES: u64 = 32 << 20;
 /// Joining or scanning a byte of erased rows takes about as long as merging this many bytes of partials.
 const EFFORT_PER_BYTE: usize = 4;
 
+/// The masks of so many versions are joined in one segment, for the cached partials that are behind all of them.
+const BLOCK_VERSIONS: u64 = 64;
+
+/// Names a segment in which erased rows are joined, so that a query opens few however many deletions there have been.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Key {
+    /// Those that a summary file counts, of all its masks up to this one.
+    InSummary(FileId, Version),
+    /// All those of the masks from `first` to `last`. Masks can go, so their number is part of the name.
+    OfMasks { table: TableId, first: Version, last: Version, masks: usize },
+}
+
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<(FileId, Version), Segment> for ByBytes {
-    fn weight(&self, _: &(FileId, Version), rows: &Segment) -> u64 {
+impl Weighter<Key, Segment> for ByBytes {
+    fn weight(&self, _: &Key, rows: &Segment) -> u64 {
         rows.decoded_bytes() + rows.metadata_bytes()
     }
 }
 
-/// For a summary file and the version of a mask, the erased rows of all its masks up to that one, joined in one segment.
-/// A query thus opens one segment for each summary file, however many deletions there have been.
-pub(crate) struct ErasedRowsCache(Cache<(FileId, Version), Segment, ByBytes, FixedState>);
+pub(crate) struct ErasedRowsCache(Cache<Key, Segment, ByBytes, FixedState>);
 
 impl ErasedRowsCache {
     pub fn new() -> Arc<Self> {
         let options = quick_cache::OptionsBuilder::new()
             .shards(1)
-            .estimated_items_capacity(1_024)
+            .estimated_items_capacity(4_096)
             .weight_capacity(CACHE_BYTES)
             .build()
             .expect("the options are complete");
@@ -43,27 +53,44 @@ impl ErasedRowsCache {
     }
 
     /// `None` if the piece needs no correction.
-    fn look_up(&self, table: &Table, planned: &PlannedPart) -> Option<ErasedRows> {
+    fn in_summary(&self, table: &Table, planned: &PlannedPart) -> Option<Batch> {
         let (file, mut masks) = (planned.part.id(), table.erased_in(planned));
-        let (key, intervals) = ((file, masks.last()?.0), planned.piece.intervals.clone());
-        let (mut joined, mut newer) = (None, Vec::new());
+        let (key, intervals) = (Key::InSummary(file, masks.last()?.0), planned.piece.intervals.clone());
+        let (mut joined, mut files) = (None, Vec::new());
         while joined.is_none()
-            && let Some((version, files)) = masks.pop()
+            && let Some((version, its_files)) = masks.pop()
         {
-            joined = self.0.get(&(file, version));
-            newer.extend(files.filter(|_| joined.is_none()).cloned());
+            joined = self.0.get(&Key::InSummary(file, version));
+            files.extend(its_files.filter(|_| joined.is_none()).cloned());
         }
-        Some(ErasedRows { key, intervals, joined, newer })
+        Some(Batch { key, intervals, joined, files })
     }
 
-    fn join(&self, erased: ErasedRows, spec: &TableSpec) -> baton_segment::Result<Input> {
-        let ErasedRows { key, intervals, joined, newer } = erased;
-        // Another piece of this query, or another query, may have joined them since the look-up.
-        let segment = match self.0.get(&key) {
+    /// Those of all masks after `since`: a batch for each whole block of versions, and for each of the other masks.
+    fn since(&self, table: &Table, since: Version, now: Version, intervals: &Intervals) -> Vec<Batch> {
+        let newer = table.masks.iter().filter(|mask| mask.version > since);
+        let with_rows = newer.filter_map(|mask| Some((mask.version, &mask.corrections.as_ref()?.files)));
+        let masks: Vec<_> = with_rows.filter(|(_, files)| !files.is_empty()).collect();
+        let block = |version: Version| version.0 / BLOCK_VERSIONS;
+        let is_whole = |version| block(since) < block(version) && block(version) < block(now);
+        let batch = |masks: &[(Version, &Vec<Bytes>)]| {
+            let key =
+                Key::OfMasks { table: table.id, first: masks[0].0, last: masks[masks.len() - 1].0, masks: masks.len() };
+            let joined = self.0.get(&key);
+            let files =
+                masks.iter().filter(|_| joined.is_none()).flat_map(|(_, files)| files.iter().cloned()).collect();
+            Batch { key, intervals: intervals.clone(), joined, files }
+        };
+        masks.chunk_by(|(a, _), (b, _)| block(*a) == block(*b) && is_whole(*a)).map(batch).collect()
+    }
+
+    fn join(&self, Batch { key, intervals, joined, files }: Batch, spec: &TableSpec) -> baton_segment::Result<Input> {
+        // Another query may have joined them since the look-up.
+        let segment = match joined.clone().filter(|_| files.is_empty()).or_else(|| self.0.get(&key)) {
             Some(segment) => segment,
             None => {
                 let mut rows = Rows::new(spec);
-                for segment in joined.map(Ok).into_iter().chain(newer.into_iter().map(Segment::from_bytes)) {
+                for segment in joined.map(Ok).into_iter().chain(files.into_iter().map(Segment::from_bytes)) {
                     rows.push_section(&segment?, 0, None)?;
                 }
                 let segment = write_one(rows)?;
@@ -75,18 +102,35 @@ impl ErasedRowsCache {
     }
 }
 
-/// Those that one piece counts.
-struct ErasedRows {
-    key: (FileId, Version),
+/// The erased rows within `intervals` that are in `joined` and `files`.
+struct Batch {
+    key: Key,
     intervals: Intervals,
     joined: Option<Segment>,
-    /// The files of the masks that `joined` lacks.
-    newer: Vec<Bytes>,
+    files: Vec<Bytes>,
+}
+
+/// Rows to take out of a partial.
+pub(crate) struct ErasedRows {
+    batches: Vec<Batch>,
+    cache: Arc<ErasedRowsCache>,
+    spec: Arc<TableSpec>,
+    limits: Limits,
 }
 
 impl ErasedRows {
-    fn bytes(&self) -> usize {
-        self.joined.iter().map(Segment::bytes).chain(&self.newer).map(Bytes::len).sum()
+    /// In bytes of partials that take as long to merge.
+    pub fn effort(&self) -> usize {
+        let files = self.batches.iter().flat_map(|batch| batch.joined.iter().map(Segment::bytes).chain(&batch.files));
+        EFFORT_PER_BYTE * files.map(Bytes::len).sum::<usize>()
+    }
+
+    /// `None` if that cannot be done exactly.
+    pub fn subtract_from(self, total: Partial, scan: &Scan) -> Option<Partial> {
+        let inputs: Result<Vec<_>, _> = self.batches.into_iter().map(|it| self.cache.join(it, &self.spec)).collect();
+        let (erased, _) =
+            run_here(&Scan { top: None, sieve: None, ..scan.clone() }, &inputs.ok()?, self.limits).ok()?;
+        total.subtract(&erased)
     }
 }
 
@@ -99,11 +143,21 @@ pub(crate) fn write_one(mut rows: Rows) -> baton_segment::Result<Segment> {
 }
 
 impl<'a> Reader<'a> {
+    fn erased_rows(&self, batches: Vec<Batch>) -> ErasedRows {
+        let (cache, spec) = (self.broker.erased_rows.clone(), self.table.spec.clone());
+        ErasedRows { batches, cache, spec, limits: Limits::of(self.broker.node_bytes) }
+    }
+
+    /// What a [`baton_catalog::CatchUp`] from the version `since` must subtract.
+    pub(crate) fn erased_since(&self, since: Version, intervals: &Intervals) -> ErasedRows {
+        self.erased_rows(self.broker.erased_rows.since(self.table, since, self.catalog.version, intervals))
+    }
+
     /// Reads a plan that needs correction, and subtracts its erased rows. `None` if that cannot be done exactly, so that
     /// it must be planned again without.
     pub(crate) async fn read_corrected(&self, plan: Plan<'a>) -> Result<Option<Replies>, QueryError> {
-        let cache = self.broker.erased_rows.clone();
-        let erased: Vec<_> = plan.parts.iter().filter_map(|planned| cache.look_up(self.table, planned)).collect();
+        let batches = plan.parts.iter().filter_map(|planned| self.broker.erased_rows.in_summary(self.table, planned));
+        let erased = self.erased_rows(batches.collect());
         // Nodes must make every group, since the subtraction can change which are the first.
         let scan = Arc::new(Scan { top: None, ..Scan::clone(self.scan) });
         let replies = match self.read_pieces(plan, &Way::whole(&scan)).await {
@@ -111,15 +165,11 @@ impl<'a> Reader<'a> {
             Err(QueryError::Missing(_) | QueryError::Invalid(_)) => return Ok(None),
             replies => replies?,
         };
-        let effort = replies.bytes() + EFFORT_PER_BYTE * erased.iter().map(ErasedRows::bytes).sum::<usize>();
-        let (spec, reserved) = (self.table.spec.clone(), self.reservation());
-        let limits = Limits::of(self.broker.node_bytes);
-        let probation = replies.probation.clone();
+        let (effort, reserved, probation) =
+            (replies.bytes() + erased.effort(), self.reservation(), replies.probation.clone());
         let subtract = move || {
             let total = replies.merge_into(None, &scan, &reserved)?;
-            let inputs: Result<Vec<_>, _> = erased.into_iter().map(|it| cache.join(it, &spec)).collect();
-            let erased = inputs.ok().and_then(|inputs| run_here(&scan, &inputs, limits).ok());
-            let Some(rest) = erased.and_then(|(erased, _)| total.subtract(&erased)) else { return Ok(None) };
+            let Some(rest) = erased.subtract_from(total, &scan) else { return Ok(None) };
             let mut replies = Replies::of_partial(rest.encode());
             replies.probation = probation;
             Ok(Some(replies))

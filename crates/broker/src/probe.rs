@@ -9,11 +9,11 @@ use arrow_array::{
     types::{Int64Type, TimestampMillisecondType},
 };
 use arrow_schema::{Field, Schema};
-use baton_catalog::{Catalog, Corrections, FilePiece, Op, Part, Plan, PlannedPart, Probe, Table, TableOp};
+use baton_catalog::{Catalog, Corrections, FilePiece, Op, Part, Plan, PlannedPart, Probe, Table, TableOp, TailPiece};
 use baton_segment::Rows;
 use baton_types::{
     Column, Interval, Intervals, Level, Millis, QueryError, QueryId, TableId, Version,
-    scan::{Expr, Filter, Output, Scan, Standing},
+    scan::{Expr, Filter, Output, Scan, Standing, Top},
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -62,7 +62,8 @@ impl Broker {
         let counted = search.count_in_files(filter, &times).await;
         let spared = counted.iter().filter(|(_, matches)| *matches == Some(0)).map(|(part, _)| part.id()).collect();
         let corrections = search.corrections(filter, &times, &counted).await;
-        Some(Probe { read_at: catalog.version, times, spared, corrections })
+        let no_new_match_until = search.catch_up(filter).await.unwrap_or(catalog.version);
+        Some(Probe { read_at: catalog.version, times, spared, no_new_match_until, corrections })
     }
 
     /// After the deletion at `version` has been committed, searches the events that were saved during its probe.
@@ -73,11 +74,7 @@ impl Broker {
         let (filter, tails) = table.unprobed_events(version)?;
         let deadline = Instant::now() + PROBE_TIMEOUT;
         let search = Search { broker: self, catalog: &catalog, table, interval: Interval::ALL, deadline };
-        let counted =
-            search.read(&Arc::new(Scan::count(filter.clone())), Plan { tails, ..Plan::default() }).await.ok()?;
-        if count_of(&counted) > 0 {
-            return None;
-        }
+        search.require_no_match(filter, tails).await?;
         self.propose(Op::Table(table.id, TableOp::FinishProbe(version))).await.ok()
     }
 }
@@ -95,6 +92,21 @@ impl<'a> Search<'a> {
         Ok(starts.iter().map(|start| minute.bucket(*start)).chain(rolled_up.iter()).collect())
     }
 
+    /// The newest version, if no event that has been saved during the search matches. That leaves few for after the commit.
+    async fn catch_up(&self, filter: &Filter) -> Option<Version> {
+        let catalog = self.broker.head().await.ok()?;
+        let table = catalog.tables.get(&self.table.id)?;
+        let tails = table.events_since(self.table, self.interval)?;
+        Search { catalog: &catalog, table, ..*self }.require_no_match(filter, tails).await?;
+        Some(catalog.version)
+    }
+
+    async fn require_no_match(&self, filter: &Filter, tails: Vec<TailPiece>) -> Option<()> {
+        let counted =
+            self.read(&Arc::new(Scan::count(filter.clone())), Plan { tails, ..Plan::default() }).await.ok()?;
+        (count_of(&counted) == 0).then_some(())
+    }
+
     /// The number of matches in each raw file that touches `times`. `None` for a file that was not asked, or did not answer.
     async fn count_in_files(&self, filter: &Filter, times: &Intervals) -> Vec<(&'a Part, Option<u64>)> {
         let scan = Arc::new(Scan::count(filter.clone()));
@@ -109,31 +121,38 @@ impl<'a> Search<'a> {
     async fn count_in(&self, count: &Arc<Scan>, part: &'a Part) -> Option<u64> {
         let intervals = self.interval.into();
         let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
-        self.read_piece(count, PlannedPart { part, piece }).await.as_ref().map(count_of)
+        let plan = Plan { parts: vec![PlannedPart { part, piece }], ..Plan::default() };
+        self.read(count, plan).await.as_ref().ok().map(count_of)
     }
 
-    /// The matching rows that summaries count. `None` if they are too many, or if any file's are not known.
+    /// The matching rows. `None` if they are too many, or if any file's are not known.
     async fn corrections(
         &self,
         filter: &Filter,
         times: &Intervals,
         counted: &[(&'a Part, Option<u64>)],
     ) -> Option<Corrections> {
-        let summarised = || counted.iter().filter(|(part, matches)| part.parent.is_some() && *matches != Some(0));
-        let matches = summarised().map(|(_, matches)| *matches).sum::<Option<u64>>()?;
+        let matches = counted.iter().map(|(_, matches)| *matches).sum::<Option<u64>>()?;
         let columns = self.table.columns_to_correct().filter(|_| matches <= MOST_CORRECTED_ROWS)?;
         let output = Output::Rows(columns.iter().cloned().map(Expr::Column).collect());
-        let scan = Arc::new(Scan { filter: filter.clone(), output, top: None, sieve: None });
+        // The tails' matches have not been counted.
+        let top = Some(Top { order: Vec::new(), limit: Some(MOST_CORRECTED_ROWS + 1) });
+        let scan = Arc::new(Scan { filter: filter.clone(), output, top, sieve: None });
 
         let wanted = times.intersect(&self.table.kept().into());
-        let pieces =
-            summarised().filter_map(|&(part, _)| Some(PlannedPart { part, piece: self.table.rows_of(part, &wanted)? }));
-        let read = |planned: PlannedPart<'a>| async { Some((planned.part, self.read_piece(&scan, planned).await?)) };
-        let asks: Vec<_> = pieces.map(read).collect();
+        let of_file = |&(part, _): &(&'a Part, _)| {
+            let piece = self.table.rows_of(part, &wanted)?;
+            Some((Some(part), Plan { parts: vec![PlannedPart { part, piece }], ..Plan::default() }))
+        };
+        let of_tails = (None, Plan { tails: self.table.plan_tails(&wanted), ..Plan::default() });
+        let plans = counted.iter().filter(|(_, matches)| *matches != Some(0)).filter_map(of_file).chain([of_tails]);
+        let scan = &scan;
+        let asks: Vec<_> =
+            plans.map(|(part, plan)| async move { Some((part, self.read(scan, plan).await.ok()?)) }).collect();
         let mut answers = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE);
         let (mut found, mut moments, mut bytes) = (Vec::new(), Vec::<Millis>::new(), 0);
         while let Some(answer) = answers.next().await {
-            let (part, rows) = answer?;
+            let (part, rows) = answer.filter(|(_, rows)| rows.num_rows() as u64 <= MOST_CORRECTED_ROWS)?;
             if rows.num_rows() > 0 {
                 moments.extend(rows.column(0).as_primitive::<TimestampMillisecondType>().values());
                 let columns = columns.clone();
@@ -142,11 +161,8 @@ impl<'a> Search<'a> {
                 found.push((part, Some(file).filter(|_| bytes <= Corrections::MAX_BYTES)?));
             }
         }
-        self.table.corrections(times, found, moments.into_iter().map(|time| Interval::new(time, time + 1)).collect())
-    }
-
-    async fn read_piece(&self, scan: &Arc<Scan>, planned: PlannedPart<'a>) -> Option<RecordBatch> {
-        self.read(scan, Plan { parts: vec![planned], ..Plan::default() }).await.ok()
+        let moments = moments.into_iter().map(|time| Interval::new(time, time + 1)).collect();
+        self.table.corrections(times, columns, found, moments)
     }
 
     async fn read(&self, scan: &Arc<Scan>, plan: Plan<'a>) -> Result<RecordBatch, QueryError> {

@@ -45,6 +45,8 @@ pub(crate) struct Trace {
     pub second_tries: u64,
     /// Whether erased rows were subtracted from its summaries.
     pub is_corrected: bool,
+    /// Likewise, from what the cache supplied.
+    pub is_cache_corrected: bool,
     /// If it was partitioned: its steps, the bytes of their runs, and how many of those were on disk.
     steps: u64,
     run_bytes: u64,
@@ -153,6 +155,9 @@ impl Trace {
             self.summaries_read().into_iter().filter_map(|id| table.physical.choices.notes.note(&ChoiceId::Summary(id)))
         {
             lines.push(format!("chosen by tuning: {}", note.reason));
+        }
+        if self.is_cache_corrected {
+            lines.push("cache corrected: erased rows were subtracted from it".into());
         }
         if self.is_corrected {
             lines.push("corrected: erased rows were subtracted from the summaries".into());

@@ -4,10 +4,12 @@
 //! summaries out of date. A deletion that matches few rows therefore carries those rows in its mask, and says which
 //! summaries have them. They are subtracted once each: a probe sees no row that an earlier mask hides, and its rows are
 //! discarded at the commit if a change since then may have touched one of them.
+//!
+//! The same rows bring a broker's cached partial past the deletion, which would otherwise have to be computed again.
 
 use crate::{Mask, Part, Plan, PlannedPart, Table};
 use baton_types::{
-    Column, FileId, Intervals, Summary, SummaryId, TIME, Version,
+    Column, FileId, Interval, Intervals, Summary, SummaryId, TIME, Version,
     scan::{Expr, Scan},
 };
 use bytes::Bytes;
@@ -19,8 +21,12 @@ const MAX_TABLE_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Corrections {
-    /// Segment files with the erased rows, one for each raw file that had any. They have only the columns of `summaries`.
+    /// Segment files with the erased rows, one for each raw file that had any, and one for the tails.
     pub files: Vec<Bytes>,
+    /// The only columns that `files` have: those that `summaries` read.
+    columns: Vec<Column>,
+    /// Whether `files` have every row that the mask hides, but for unprobed events.
+    is_complete: bool,
     /// Sorted. The summaries whose sections can be corrected.
     summaries: Vec<SummaryId>,
     /// For a summary part, the positions in `files` of all the erased rows that it counts. Of parts that are not listed,
@@ -69,31 +75,59 @@ impl Table {
         Some(columns)
     }
 
-    /// `found` has the visible matching rows of **every** raw part that has any and lies below a summary. They are at the
-    /// milliseconds in `times`, within the deletion's `reach`. `None` if they are too large.
-    pub fn corrections(&self, reach: &Intervals, found: Vec<(&Part, Bytes)>, times: Intervals) -> Option<Corrections> {
+    /// `found` has the `columns` of **all** visible raw rows that match, within the deletion's `reach`, by part or with
+    /// `None` for the tails. They are at the milliseconds in `times`. `None` if they are too large.
+    pub fn corrections(
+        &self,
+        reach: &Intervals,
+        columns: Vec<Column>,
+        found: Vec<(Option<&Part>, Bytes)>,
+        times: Intervals,
+    ) -> Option<Corrections> {
         let near = self.timeline.descendants(None, reach.hull()).into_iter();
         let reached = near.filter(|part| part.is_derived() && !part.is_attachment() && part.file.spans.meets(reach));
         let mut counted_by: BTreeMap<_, _> = reached.map(|part| (part.id(), Vec::new())).collect();
         let mut files = Vec::new();
         for (raw, file) in found {
             let position = u16::try_from(files.len()).ok()?;
-            self.timeline.ancestors(raw).for_each(|above| counted_by.entry(above.id()).or_default().push(position));
+            for above in raw.into_iter().flat_map(|raw| self.timeline.ancestors(raw)) {
+                counted_by.entry(above.id()).or_default().push(position);
+            }
             files.push(file);
         }
         let mut summaries: Vec<_> = self.grouped_summaries().map(|(id, _)| id).collect();
         summaries.sort_unstable();
-        Some(Corrections { files, summaries, counted_by, times }).filter(|it| it.bytes() <= Corrections::MAX_BYTES)
+        let corrections = Corrections { files, columns, is_complete: false, summaries, counted_by, times };
+        Some(corrections).filter(|it| it.bytes() <= Corrections::MAX_BYTES)
     }
 
     /// What the mask of a deletion that is being committed may keep of the corrections that were made at `read_at`.
-    pub(crate) fn admit_corrections(&self, read_at: Version, corrections: Corrections) -> Option<Corrections> {
+    pub(crate) fn admit_corrections(
+        &self,
+        interval: Interval,
+        read_at: Version,
+        corrections: Corrections,
+    ) -> Option<Corrections> {
+        let changes: Vec<_> = self.changes.after(read_at)?.collect();
         // Another mask that hides one of these rows would have it subtracted twice, or from a summary that lacks it.
-        let mut changes = self.changes.after(read_at)?.filter(|change| change.appended.is_none());
-        let is_contested = changes.any(|change| change.spans.meets(&corrections.times));
+        let is_contested = changes.iter().any(|it| it.appended.is_none() && it.spans.meets(&corrections.times));
         let held: usize = self.masks.iter().flat_map(|mask| &mask.corrections).map(Corrections::bytes).sum();
         let has_room = held + corrections.bytes() <= MAX_TABLE_BYTES;
-        (!is_contested && has_room).then_some(Corrections { times: Intervals::default(), ..corrections })
+        // No probe reads the rows of leaves, nor those that have come into the timeline since.
+        let is_complete = self.leaves(interval).next().is_none()
+            && changes.iter().all(|it| it.only_removes || self.appended_to_tail(it).is_some());
+        (!is_contested && has_room).then_some(Corrections { is_complete, times: Intervals::default(), ..corrections })
+    }
+
+    /// Whether the mask of the deletion at `version` has all the rows that it hides, with the columns that a scan reads.
+    pub(crate) fn has_all_erased_rows(&self, version: Version, scan: &Scan) -> bool {
+        let Ok(position) = self.masks.binary_search_by_key(&version, |mask| mask.version) else { return false };
+        let Mask { corrections: Some(corrections), reach, fence, .. } = &*self.masks[position] else { return false };
+        let mut has_columns = true;
+        scan.for_each_input(&mut |input| {
+            has_columns &= input.as_column().is_none_or(|it| corrections.columns.contains(it))
+        });
+        has_columns && corrections.is_complete && reach.is_all_probed(fence)
     }
 
     /// Hands on the corrections of `sources` to the summary part that a job has made of them. It lacks the masks up to

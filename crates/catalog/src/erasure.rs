@@ -5,7 +5,7 @@
 //! is not rewritten, and summaries and cached partials stay in use outside it. A deletion without a probe reaches all of
 //! its interval. Either way it hides the same rows.
 
-use crate::{Cause, Corrections, Part, Refusal, Table, TailPiece, mask::fence_of};
+use crate::{Cause, Corrections, Part, Refusal, Table, TailPiece, mask::fence_of, table::Change};
 use baton_types::{FileId, Hidden, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -21,6 +21,8 @@ pub struct Probe {
     pub times: Intervals,
     /// Raw files that touch `times` and have no matching row.
     pub spared: Vec<FileId>,
+    /// No event that was saved after `read_at` and up to this version matches.
+    pub no_new_match_until: Version,
     /// From [`Table::corrections`].
     pub corrections: Option<Corrections>,
 }
@@ -74,12 +76,13 @@ impl Table {
     /// The reach of a deletion that is being committed, and the time in which it may change an answer.
     /// `None` if the probe is so old that the table has forgotten what has arrived since.
     pub(crate) fn reach_of(&self, interval: Interval, probe: Probe) -> Option<(Reach, Intervals)> {
-        let Probe { read_at, times, mut spared, .. } = probe;
+        let Probe { read_at, times, mut spared, no_new_match_until, .. } = probe;
         let mut times: Vec<_> = times.iter().collect();
         let (mut probed, mut times_in_tails) = (self.fence(), Vec::new());
-        for change in self.changes.after(read_at)?.filter(|change| !change.only_removes) {
-            match &change.appended {
-                Some((partition, offsets)) if offsets.start >= self.tails[partition.0 as usize].cut => {
+        let is_cleared = |change: &Change| change.appended.is_some() && change.version <= no_new_match_until;
+        for change in self.changes.after(read_at)?.filter(|change| !change.only_removes && !is_cleared(change)) {
+            match self.appended_to_tail(change) {
+                Some((partition, offsets)) => {
                     let first_unseen = &mut probed[partition.0 as usize];
                     *first_unseen = offsets.start.min(*first_unseen);
                     times_in_tails.extend(change.spans.iter());
@@ -99,16 +102,27 @@ impl Table {
     /// `None` if there are none, or if some have left the tail.
     pub fn unprobed_events(&self, version: Version) -> Option<(&Filter, Vec<TailPiece>)> {
         let mask = self.masks.iter().find(|mask| mask.version == version && mask.cause == Cause::Deleted)?;
+        let pieces = self.events_between(&mask.reach.probed, &mask.fence, mask.interval)?;
+        (!pieces.is_empty() && !mask.filter.is_true()).then_some((&mask.filter, pieces))
+    }
+
+    /// The events in `interval` that this version has saved and an `older` one had not. `None` if some have left the tail.
+    pub fn events_since(&self, older: &Self, interval: Interval) -> Option<Vec<TailPiece>> {
+        self.events_between(&older.fence(), &self.fence(), interval)
+    }
+
+    /// Hidden ones included.
+    fn events_between(&self, from: &[Offset], to: &[Offset], interval: Interval) -> Option<Vec<TailPiece>> {
         let mut pieces = Vec::new();
         for (partition, tail) in self.partitions() {
-            let offsets = fence_of(&mask.reach.probed, partition)..fence_of(&mask.fence, partition);
+            let offsets = fence_of(from, partition)..fence_of(to, partition);
             if !offsets.is_empty() {
-                let (intervals, hidden) = (mask.interval.into(), Vec::new());
-                let piece = TailPiece { table: self.id, partition, offsets, intervals, hidden };
+                let piece =
+                    TailPiece { table: self.id, partition, offsets, intervals: interval.into(), hidden: Vec::new() };
                 pieces.push(Some(piece).filter(|piece| piece.offsets.start >= tail.cut)?);
             }
         }
-        (!pieces.is_empty() && !mask.filter.is_true()).then_some((&mask.filter, pieces))
+        Some(pieces)
     }
 
     /// Notes that none of the [`Self::unprobed_events`] matches. Until then the mask is tested on them, with a fence of its
@@ -117,6 +131,7 @@ impl Table {
         let mask = self.masks.iter_mut().find(|mask| mask.version == version);
         let mask = Arc::make_mut(mask.ok_or_else(|| Refusal::NotFound(format!("version {version} has no mask")))?);
         mask.reach.probed = mask.fence.clone();
+        self.changes.narrow(version, mask.reach.times.clone());
         Ok(())
     }
 }

@@ -49,7 +49,7 @@ pub use leaves::has_buckets_made_of;
 pub use long_query::{LongQuery, QueryOp, QueryOwner, QueryState, StoredObject};
 pub use mask::{Cause, Mask};
 pub use physical::{Coverage, KeptSummary, Physical};
-pub use plan::{FilePiece, Plan, PlannedPart, TailPiece};
+pub use plan::{CatchUp, FilePiece, Plan, PlannedPart, TailPiece};
 pub use receipt::{Receipt, RequestKey};
 pub use rejects::{KeptRejects, RejectFile};
 pub use replica::{CatalogError, Replica};

@@ -1,6 +1,6 @@
 //! From one version of a table to the pieces that hold each of its rows exactly once (promises 1 and 2).
 
-use crate::{Part, Table, choose::Chooser, erasure::join_lists, mask::Mask};
+use crate::{Part, Table, Tail, choose::Chooser, erasure::join_lists, mask::Mask, table::Change};
 use baton_types::{
     FileRef, Hidden, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
 };
@@ -48,6 +48,15 @@ pub struct Plan<'a> {
     pub gone: Intervals,
     /// Whether some of its summaries count erased rows, which the reader must subtract: see [`Table::erased_in`].
     pub needs_correction: bool,
+}
+
+/// What brings a partial from an older version to this one.
+#[derive(Clone, Debug, Default)]
+pub struct CatchUp {
+    /// To be added.
+    pub appended: Vec<TailPiece>,
+    /// Whether the rows in the [`crate::Corrections`] of all newer masks are then to be subtracted, within its intervals.
+    pub has_erasures: bool,
 }
 
 impl Plan<'_> {
@@ -116,10 +125,15 @@ impl Table {
         for leaf in self.leaves(wanted.hull()) {
             self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
         }
-        for (partition, tail) in self.partitions() {
-            plan.tails.extend(tail.touching(&wanted).map(|offsets| self.tail_piece(partition, offsets, &wanted)));
-        }
+        plan.tails = self.plan_tails(&wanted);
         plan.parts[in_forest..].iter().all(accepted).then_some(plan)
+    }
+
+    /// The pieces for the tails' rows within `wanted`, in order of partition.
+    pub fn plan_tails(&self, wanted: &Intervals) -> Vec<TailPiece> {
+        let piece =
+            |(partition, tail): (_, &Arc<Tail>)| Some(self.tail_piece(partition, tail.touching(wanted)?, wanted));
+        self.partitions().filter_map(piece).collect()
     }
 
     /// The pieces for the rows in and below `tops`, none of which may be below another or a rolled-up leaf. Jobs plan
@@ -191,20 +205,39 @@ impl Table {
         })
     }
 
+    /// The offsets that a change has added, if it added events and they are still in the tail.
+    pub(crate) fn appended_to_tail<'a>(&self, change: &'a Change) -> Option<&'a (Partition, Offsets)> {
+        change.appended.as_ref().filter(|(partition, offsets)| offsets.start >= self.tails[partition.0 as usize].cut)
+    }
+
     /// The rows in `intervals` that this version has and the older version `since` had not. `None` unless the only
     /// difference is events that are still in the tail. Expiry aside: the caller leaves out what has expired.
     pub fn plan_appended(&self, since: Version, intervals: &Intervals) -> Option<Vec<TailPiece>> {
-        let mut appended: Vec<(Partition, Offsets)> = Vec::new();
+        self.plan_catch_up(since, intervals, None).map(|catch_up| catch_up.appended)
+    }
+
+    /// Likewise, but the versions may also differ by deletions whose rows can be subtracted from a partial of `subtractable`.
+    pub fn plan_catch_up(&self, since: Version, intervals: &Intervals, subtractable: Option<&Scan>) -> Option<CatchUp> {
+        let (mut appended, mut has_erasures) = (Vec::<(Partition, Offsets)>::new(), false);
         for change in self.changes.after(since)?.filter(|change| change.spans.meets(intervals)) {
-            let (partition, offsets) = change.appended.clone()?;
-            if offsets.start < self.tails[partition.0 as usize].cut {
-                return None;
+            if change.only_removes && subtractable.is_some_and(|scan| self.has_all_erased_rows(change.version, scan)) {
+                has_erasures = true;
+                continue;
             }
+            let (partition, offsets) = self.appended_to_tail(change)?.clone();
             match appended.iter_mut().find(|(known, _)| *known == partition) {
                 Some((_, later)) => later.start = offsets.start,
                 None => appended.push((partition, offsets)),
             }
         }
-        Some(appended.into_iter().map(|(partition, offsets)| self.tail_piece(partition, offsets, intervals)).collect())
+        // No mask is applied to them. If one hides any of them in `intervals`, those are among the rows that are subtracted.
+        let piece = |(partition, offsets)| TailPiece {
+            table: self.id,
+            partition,
+            offsets,
+            intervals: intervals.clone(),
+            hidden: Vec::new(),
+        };
+        Some(CatchUp { appended: appended.into_iter().map(piece).collect(), has_erasures })
     }
 }

@@ -243,7 +243,7 @@ pub(crate) struct Changes {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Change {
-    version: Version,
+    pub version: Version,
     pub spans: Intervals,
     /// `None` if it did more than append events from the stream.
     pub appended: Option<(Partition, Offsets)>,
@@ -264,6 +264,14 @@ impl Changes {
 
     pub fn removed(&mut self, version: Version, spans: Intervals) {
         self.push(Change { version, spans, appended: None, only_removes: true });
+    }
+
+    /// Notes that the deletion at `version` has turned out to remove rows only within `spans`.
+    pub fn narrow(&mut self, version: Version, spans: Intervals) {
+        let mut since = self.recent.iter_mut().rev().take_while(|it| it.version >= version);
+        if let Some(change) = since.find(|it| it.version == version && it.only_removes) {
+            change.spans = spans;
+        }
     }
 
     fn push(&mut self, change: Change) {

@@ -80,9 +80,16 @@ impl Fixture {
     fn delete(&self, user: i64, minute: Millis) -> TableOp {
         let (table, time) = (self.table(), OLD_DAY.from + minute * MINUTE);
         let times = Intervals::from(Level::Minute.grain().bucket(time));
-        let found = vec![(&**table.timeline.get(id(RAW)).unwrap(), Bytes::from_static(b"a row"))];
-        let corrections = table.corrections(&times, found, Interval::new(time, time + 1).into());
-        let probe = Some(Probe { read_at: self.0.version, times, spared: Vec::new(), corrections });
+        let found = vec![(table.timeline.get(id(RAW)).map(|raw| &**raw), Bytes::from_static(b"a row"))];
+        let corrections =
+            table.corrections(&times, table.columns_to_correct().unwrap(), found, Interval::new(time, time + 1).into());
+        let probe = Some(Probe {
+            read_at: self.0.version,
+            times,
+            spared: Vec::new(),
+            no_new_match_until: self.0.version,
+            corrections,
+        });
         TableOp::Delete { interval: Interval::ALL, filter: user_is(user), probe }
     }
 

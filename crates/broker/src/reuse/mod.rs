@@ -153,6 +153,7 @@ impl Windows {
             };
             reader.trace.lock().uncached = Some(edge.gained.iter().chain(body.gained.iter()).collect());
             let (is_opening, before) = (!body.adds, reader.trace.lock().effort());
+            reader.trace.lock().is_cache_corrected = edge.subtracts() || body.subtracts();
             if is_repeat {
                 // A report that is computed all over again is expected, but must not take the dashboards' place.
                 let is_costly_again = is_opening && reader.shape == ShapeKind::Costly;

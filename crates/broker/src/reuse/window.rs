@@ -2,13 +2,14 @@
 
 use super::tend::Credit;
 use crate::{
+    corrections::ErasedRows,
     gather::{Reader, Replies},
     memory::Reservation,
     rechecks::Probation,
     way::Way,
 };
 use arrow_array::RecordBatch;
-use baton_catalog::Plan;
+use baton_catalog::{CatchUp, Plan};
 use baton_scan::{
     Partial,
     sieve::{self, Verdict},
@@ -32,16 +33,16 @@ pub(super) struct Covered<T> {
 }
 
 impl<T> Covered<T> {
-    /// The rows in its interval that the pinned version has beyond it. `None` if it cannot be brought to that version,
-    /// or may have been computed from damaged bytes.
-    fn behind<'a>(&self, reader: &Reader<'a>) -> Option<Plan<'a>> {
-        let tails = match reader.catalog.version {
-            _ if self.probation.has_failed() => return None,
-            pinned if self.versions.contains(&pinned) => Vec::new(),
-            pinned if pinned < *self.versions.start() => return None,
-            _ => reader.table.plan_appended(*self.versions.end(), &self.interval.into())?,
-        };
-        Some(Plan { tails, ..Plan::default() })
+    /// How the pinned version differs from it in its interval. `None` if it cannot be brought to that version, or may have
+    /// been computed from damaged bytes.
+    fn behind(&self, reader: &Reader) -> Option<CatchUp> {
+        let subtractable = Some(&**reader.scan).filter(|scan| scan.is_subtractable());
+        match reader.catalog.version {
+            _ if self.probation.has_failed() => None,
+            pinned if self.versions.contains(&pinned) => Some(CatchUp::default()),
+            pinned if pinned < *self.versions.start() => None,
+            _ => reader.table.plan_catch_up(*self.versions.end(), &self.interval.into(), subtractable),
+        }
     }
 }
 
@@ -56,6 +57,8 @@ impl Covered<Partial> {
 /// What must be read, or has been, to bring a partial to an interval and a version.
 pub(super) struct Update<T> {
     rows: T,
+    /// What is then to be subtracted.
+    erased: Option<ErasedRows>,
     /// Whether the rows add to the cached partial, or replace it.
     pub adds: bool,
     /// The time that is read, beside events that were saved since.
@@ -68,6 +71,7 @@ impl<'a> Update<Plan<'a>> {
     pub fn of(cached: &Option<Covered<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
         let anew = || Self {
             rows: reader.plan(&interval.into()),
+            erased: None,
             adds: false,
             gained: interval.into(),
             interval,
@@ -77,15 +81,20 @@ impl<'a> Update<Plan<'a>> {
     }
 
     pub fn extending(cached: &Covered<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
-        let appended = interval.covers(cached.interval).then(|| cached.behind(reader))??;
+        let CatchUp { appended, has_erasures } = interval.covers(cached.interval).then(|| cached.behind(reader))??;
         let gained = Intervals::from(interval).subtract(&cached.interval.into());
         let mut rows = if gained.is_empty() { Plan::default() } else { reader.plan(&gained) };
         // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
         if !rows.gone.is_empty() {
             return None;
         }
-        rows.add_appended(appended.tails);
-        Some(Self { rows, adds: true, gained, interval, version: reader.catalog.version })
+        rows.add_appended(appended);
+        let erased = has_erasures.then(|| reader.erased_since(*cached.versions.end(), &cached.interval.into()));
+        Some(Self { rows, erased, adds: true, gained, interval, version: reader.catalog.version })
+    }
+
+    pub fn subtracts(&self) -> bool {
+        self.erased.is_some()
     }
 
     pub fn needs_correction(&self) -> bool {
@@ -93,33 +102,37 @@ impl<'a> Update<Plan<'a>> {
     }
 
     pub async fn read(self, reader: &Reader<'a>, way: &Way) -> Result<Update<Replies>, QueryError> {
-        let Self { rows, adds, gained, interval, version } = self;
-        Ok(Update { rows: reader.read(rows, way).await?, adds, gained, interval, version })
+        let Self { rows, erased, adds, gained, interval, version } = self;
+        Ok(Update { rows: reader.read(rows, way).await?, erased, adds, gained, interval, version })
     }
 }
 
 impl Update<Replies> {
     pub fn bytes(&self) -> usize {
-        self.rows.bytes()
+        self.rows.bytes() + self.erased.as_ref().map_or(0, ErasedRows::effort)
     }
 
-    /// Takes the cached partial, so that after an error none is left half merged.
+    /// Takes the cached partial, so that after an error none is left half merged. `None` if erased rows cannot be subtracted.
     fn apply(
         self,
         cached: Option<Covered<Partial>>,
         scan: &Scan,
         reserved: &Reservation,
-    ) -> Result<Covered<Partial>, QueryError> {
-        let (cached, Self { rows, interval, version, .. }) = (cached.filter(|_| self.adds), self);
+    ) -> Result<Option<Covered<Partial>>, QueryError> {
+        let (cached, Self { rows, erased, interval, version, .. }) = (cached.filter(|_| self.adds), self);
         let versions = match &cached {
-            Some(same) if same.interval == interval && rows.is_empty() => {
+            Some(same) if same.interval == interval && rows.is_empty() && erased.is_none() => {
                 *same.versions.start()..=version.max(*same.versions.end())
             }
             _ => version..=version,
         };
         let (cached, probation) = cached.map(|it| (it.value, it.probation)).unzip();
         let probation = probation.unwrap_or_default().with(&rows.probation);
-        Ok(Covered { interval, versions, probation, value: rows.merge_into(cached, scan, reserved)? })
+        let value = match (rows.merge_into(cached, scan, reserved)?, erased) {
+            (total, Some(erased)) => erased.subtract_from(total, scan),
+            (total, None) => Some(total),
+        };
+        Ok(value.map(|value| Covered { interval, versions, probation, value }))
     }
 }
 
@@ -155,13 +168,14 @@ impl Window {
     /// A result that still holds.
     pub fn result(&mut self, wanted: Interval, reader: &Reader) -> Option<RecordBatch> {
         let mut alike = self.results.iter_mut().filter(|result| result.interval == wanted);
-        let result = alike.find(|result| result.behind(reader).is_some_and(|plan| plan.is_empty()))?;
+        let result =
+            alike.find(|result| result.behind(reader).is_some_and(|it| it.appended.is_empty() && !it.has_erasures))?;
         result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
         result.probation.forget_confirmed();
         Some(result.value.clone())
     }
 
-    /// The result, or `None` if all must be read again in the way that it has then. Keeps nothing above `largest`.
+    /// The result, or `None` if what it lacks then must be read again, in the way that it has then. Keeps nothing above `largest`.
     pub fn advance(
         &mut self,
         edge: Update<Replies>,
@@ -172,7 +186,13 @@ impl Window {
         let (scan, interval, version) =
             (self.way.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
         let edge = edge.apply(self.edge.take(), &scan, reserved)?;
-        let mut body = body.apply(self.body.take(), &scan, reserved)?;
+        let (edge, mut body) = match (edge, body.apply(self.body.take(), &scan, reserved)?) {
+            (Some(edge), Some(body)) => (edge, body),
+            either => {
+                (self.edge, self.body) = either;
+                return Ok(None);
+            }
+        };
         let probation = edge.probation.clone().with(&body.probation);
         let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
         let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
@@ -212,7 +232,7 @@ impl Window {
     /// Adds to the body alone, or loses it.
     pub fn extend_body(&mut self, update: Update<Replies>, reserved: &Reservation) {
         let (grew, body) = (update.bytes() > 0, update.apply(self.body.take(), &self.way.scan, reserved));
-        self.body = body.ok().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
+        self.body = body.ok().flatten().map(|body| match grew && body.value.heap_bytes() > SMALL_BYTES {
             true => body.lean(),
             false => body,
         });

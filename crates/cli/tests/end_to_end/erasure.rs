@@ -97,3 +97,30 @@ fn erased_rows_are_subtracted_from_summaries_until_those_are_renewed() {
     site.cluster.restart_with(&[]);
     await_purge(&mut site);
 }
+
+#[test]
+fn a_cached_partial_outlives_deletions_from_files_and_from_the_tail() {
+    let summaries = json!([{"by": ["flag"], "aggregates": ["SUM(small)"]}]);
+    // Without jobs, and with events that stay in the tail, the masks stay too.
+    let mut site = Site::start(
+        json!({"tuning": "off", "chunk": "1h", "summaries": summaries}),
+        &["--job-slots", "0", "--seal-lag", "20m"],
+    );
+    let named = |site: &mut Site, count| {
+        let mut rows = site.dice.rows_within(count, NEW_YEAR, NEW_YEAR + DAY);
+        rows.iter_mut().zip(["first", "second"].repeat(10)).for_each(|(row, name)| row["name"] = json!(name));
+        rows
+    };
+    let (loaded, streamed) = (named(&mut site, ROWS_A_FILE), [(); 2].map(|()| named(&mut site, 100)));
+    site.load(&loaded);
+    let sums = "SELECT flag, COUNT(*), SUM(small) FROM t GROUP BY 1 ORDER BY 1 NULLS FIRST";
+    for (name, events) in ["first", "second"].into_iter().zip(streamed) {
+        site.compare(sums, Mode::ALL[0]).unwrap();
+        site.append(0, &events);
+        site.catch_up();
+        erase(&mut site, name);
+        let rows_read = site.ask(sums, Mode::ALL[0]).1["stats"]["rows_read"].as_u64().unwrap();
+        assert!(rows_read <= 200, "only the new events are read, not {rows_read} rows");
+        site.compare(sums, Mode::ALL[0]).unwrap();
+    }
+}

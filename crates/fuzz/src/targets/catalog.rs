@@ -72,7 +72,13 @@ fn ops() -> Result<Vec<Op>> {
         TableOp::Delete {
             interval: hour,
             filter,
-            probe: Some(Probe { read_at: Version(18), times: hour.into(), spared: vec![id(12)], corrections: None }),
+            probe: Some(Probe {
+                read_at: Version(18),
+                times: hour.into(),
+                spared: vec![id(12)],
+                no_new_match_until: Version(18),
+                corrections: None,
+            }),
         },
     ];
     let ended = [

@@ -309,6 +309,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("summary by (CASE", "answers that used a computed key"),
             ("sample of 1 in 8 ", "answers that used a sample of raw files"),
             ("sample of 1 in 64 ", "answers that used a sample of summaries"),
+            ("cache corrected:", "cached partials from which erased rows were subtracted"),
             ("corrected:", "answers from which erased rows were subtracted"),
             ("mirror:", "answers that used a mirror"),
             ("sieve:", "answers that used a sieve"),
