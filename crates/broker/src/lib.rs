@@ -73,7 +73,7 @@ pub struct Config {
     pub mirror_bytes: u64,
     /// Further queries are refused as overload.
     pub max_queries: usize,
-    /// About the most rows that a long query reads at a time.
+    /// About the most rows that a long query reads at a time, for each server; an export of rows, in all.
     pub round_rows: u64,
     pub busy: BusyConfig,
     pub sieves: SieveSizes,

@@ -12,7 +12,7 @@ use crate::{
     way::Way,
 };
 use arrow_array::RecordBatch;
-use baton_catalog::{Plan, PlannedPart, Table, TailPiece};
+use baton_catalog::{Plan, PlannedPart, Role, Table, TailPiece};
 use baton_scan::Partial;
 use baton_types::{Interval, Intervals, QueryError, scan::Scan};
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// Cold files are fetched from deep storage, so a round of many small ones is slow too.
+/// Cold files are fetched from deep storage, so a round of many small ones is slow too. This is for each server.
 const MAX_ROUND_PIECES: usize = 64;
 /// Rounds of rows are sized to give about this many bytes. The first reads this share of the most rows.
 const TARGET_ROUND_BYTES: u64 = 32 << 20;
@@ -107,7 +107,7 @@ fn rows(slices: &[Slice]) -> u64 {
 }
 
 /// Takes the next round from the end of `pending`. It has at least one slice, if there is any.
-fn take_round<'a>(pending: &mut Vec<Slice<'a>>, max_rows: u64, may_split: bool) -> Vec<Slice<'a>> {
+fn take_round<'a>(pending: &mut Vec<Slice<'a>>, max_rows: u64, max_pieces: usize, may_split: bool) -> Vec<Slice<'a>> {
     let mut round = Vec::new();
     while let Some(mut next) = pending.pop() {
         while may_split
@@ -116,7 +116,7 @@ fn take_round<'a>(pending: &mut Vec<Slice<'a>>, max_rows: u64, may_split: bool) 
         {
             pending.push(later);
         }
-        if !round.is_empty() && (round.len() == MAX_ROUND_PIECES || rows(&round) + next.rows > max_rows) {
+        if !round.is_empty() && (round.len() == max_pieces || rows(&round) + next.rows > max_rows) {
             pending.push(next);
             break;
         }
@@ -155,7 +155,10 @@ impl<'a> Rounds<'a> {
         let (mut total, mut held_bytes) = (None::<Partial>, 0);
         let held = OwnedReservation::new(&self.broker.merging);
         loop {
-            let round = take_round(&mut self.pending, self.broker.round_rows, false);
+            // A round of a fixed size would keep only a few servers busy, however many there are.
+            let servers = self.broker.newest().nodes.values().filter(|node| node.role == Role::Server).count().max(1);
+            let max_rows = self.broker.round_rows.saturating_mul(servers as u64);
+            let round = take_round(&mut self.pending, max_rows, MAX_ROUND_PIECES * servers, false);
             let (partial, its_memory) = with_retries(|| self.read(&round)).await?;
             let (scan, bytes) = (self.scan.clone(), held_bytes + partial.heap_bytes());
             let absorb = move || match total {
@@ -182,7 +185,7 @@ impl<'a> Rounds<'a> {
     pub async fn stream(&mut self, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
         let mut max_rows = (self.broker.round_rows / FIRST_ROUND_SHARE).max(1);
         loop {
-            let mut round = take_round(&mut self.pending, max_rows, true);
+            let mut round = take_round(&mut self.pending, max_rows, MAX_ROUND_PIECES, true);
             let read = with_retries(|| async {
                 let (partial, memory) = self.read(&round).await?;
                 self.finish(partial, memory.0.clone()).await.map(|batch| (batch, memory))
