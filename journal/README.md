@@ -23,7 +23,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
 | [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
-| [cold-reads](cold-reads.md) | Old rows in deep storage alone: fetching whole columns, against pages |
+| [cold-reads](cold-reads.md) | Old rows in deep storage alone: whole columns, pages or row groups |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and queries are checked afterwards |
 | [erasure](erasure.md) | How a deletion comes to cost only what it touches |
@@ -84,4 +84,4 @@ In the second:
 | 2 | [Strings as symbols, or in compressed pages](compression.md) | For each column, whichever pays | e74c874 |
 | 3 | [An index, or a second copy in another order](tuning-mechanisms.md) | By the share of rows that a filter picks | Both are kept |
 | 4 | [Checked budgets, or a process that can be killed](runaway-queries.md) | The process, with budgets for small work | 116a17d |
-| 6 | [Cold reads of whole columns, or of pages](cold-reads.md) | Pages | None; the journal names the constant that gives the other |
+| 6 | [Cold reads of pages of the usual files, or of row groups made for object storage](cold-reads.md) | Pages | "server: try row groups as the layout of cold files" |

@@ -1,4 +1,4 @@
-# Cold rows: whole columns, or pages
+# Cold rows: whole columns, pages, or row groups
 
 ## The problem
 
@@ -11,7 +11,7 @@ A cold file is an ordinary part that wants no copies. Placement drops its holder
 checks the original first as it always did ([last-copy](last-copy.md)), and a longer `keep.local` is a repair, with repair's pace. Brokers
 already sent a part without holders to a server chosen by its name. No new state or message was needed, beside one horizon in the catalog.
 
-## The two layouts
+## Two ways to read the files as they are
 
 - **Whole columns.** The files as they were. The smallest range with a checksum is a column, so a scan fetches the columns that it reads.
 - **Pages.** Each long column also has a checksum for every 8 blocks, behind its directory. A scan fetches the directories, prunes, and fetches the pages that are left.
@@ -41,8 +41,28 @@ scripts/cold-reads target/release/baton target/release/baton-testkit DIR TABLE.j
    AND __time >= TIMESTAMP '2026-12-01 00:00:00' AND __time < TIMESTAMP '2027-01-01 00:00:00' GROUP BY 1 ORDER BY 1"
 ```
 
-A third layout was not built: row groups, with all columns of some rows together. It would make one request of a selective query's five,
-but every scan of a few columns would then fetch all of them or make far more requests.
+## A layout made for object storage
+
+The commit "server: try row groups as the layout of cold files" wrote each raw file again when it went cold, as *row groups* of 32,768 rows. A group has all its columns together
+and dictionaries of its own. A small index has every group's footer and bounds, so a scan takes two round trips instead of three. The next commit removes it.
+
+The data, the store and the script are as above. These are two runs of each, on a busy machine, so again the bytes and requests are reliable, and the times rough.
+
+| Query | Pages | Row groups |
+|---|---|---|
+| A small tenant's month, 5 columns | **0.6 and 1.1 s; 7.8 MB** in 261 requests | 0.9 and 1.2 s; 20 to 23 MB in 244 |
+| The same, grouped by URL | 0.7 and 0.9 s; 24 MB in 267 | 0.9 and 1.2 s; 20 MB in 244 |
+| That month's ten slowest spans, with their ids and URLs | 1.9 and 2.2 s; 163 MB in 428 | **1.1 and 1.2 s; 45 MB** in 244 |
+| All rows, 2 narrow columns | **1.1 and 1.2 s; 75 MB in 96** | 2.2 and 2.9 s; 77 MB in 1,852 |
+| All rows, 4 columns | **2.3 and 3.0 s; 179 MB in 177** | 4.2 and 5.7 s; 199 MB in 2,463 |
+| All rows, 4 wide columns | **4.4 and 5.4 s; 423 MB in 282** | 7.2 and 7.8 s; 434 MB in 2,461 |
+| Size of the raw files | 737 MB | 778 MB |
+
+**Pages stay.** Scans of row groups took 9 to 19 times the requests, which a store bills, and about twice the time. The layout is 5% larger, and every file
+would have to be written twice or be read in two formats. We had expected it to win the selective queries by its saved round trip, but a group is four pages long, and it fetched more.
+
+Row groups won where a selective query reads columns of unique strings, since a file's dictionary is fetched whole. **That query misses the aim of 5% of the bytes: it takes 22%.**
+Fetching dictionaries in pieces would mend that without a second layout, and has not been built. Only one size of group was tried.
 
 ## An excerpt, not a file with holes
 
@@ -63,9 +83,29 @@ and asked the other server, whose cache was empty too. It now allows for the fil
 
 **The broker's cache could cut a window inside a day.** It staggers anchors by the hour, which made a window of whole days read cold raw rows where only
 daily summaries exist. A long window that starts at a cold midnight is now cut there. Any other start still reads its ragged edge from deep storage, and
-then from the servers' caches. Dashboards over a cold year have not been measured under load.
+then from the servers' caches.
+
+## Dashboards over a cold year
+
+The cluster is that of [the erasure journal](erasure.md#a-billion-rows): a billion rows over a year, with S3 behind 50 ms, 20,000 events a second and 300 dashboard queries a second.
+With `keep.local` of 8 days, 5.4 GB of 26.2 stayed local. Each row is 45 s, and no query failed.
+
+| Median and p99, in ms | Advertisers | Publishers | The exchange | First openings |
+|---|---|---|---|---|
+| All local | 1.4, 5.2 | 1.5, 5.3 | 1.2, 4.5 | not measured |
+| Cold but for 8 days | 2.4, 15.7 | 2.6, 17.5 | 1.9, 21.2 | 4.4, 57.7 |
+| The next 45 s | 2.3, 17.6 | 2.5, 21.7 | 1.8, 31.1 | 4.6, 89.7 |
+
+```sh
+baton bench ask --classes advertiser,publisher,exchange --qps 300,300 --seconds 45 --turnover 0.05 --check 0
+```
+
+That is within the limits of 100 ms and 1 s. These windows all start in the same few cold files, so after the first queries their edges come from the servers' caches.
+Windows that start anywhere in the year would each wait for three round trips. The answers were not checked, since rows had been erased that the driver's ledger still has.
 
 ## Checks
 
 One simulated seed in four has `keep.local` of 3 s, and brings its files back at the end. `scripts/plant-bugs` has two bugs for it. A broker that reads cold files as empty
 is caught by seed 1, and pruning that is off by one by seed 0, both as a breach of promise 1.
+
+With `--audit` the script plants the first of those in real processes. `audit/run --short --keep-local 20` finds it 10 s into the run, as `no-loss`.

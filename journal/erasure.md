@@ -86,8 +86,33 @@ up to 15 deletions a second, the ingester went from 0.09 to 3.7 cores and a quar
 of its own, so the tests could not be joined. Now a mask skips a tail whose time it does not reach, and after its commit the broker searches the events that arrived during
 its probe and commits that none matched. The same run then took 0.6 cores on the ingester, refused nothing, and wrote each raw file once instead of twice.
 
+## A billion rows
+
+Eight virtual machines: four servers of 4 cores, three of 2 cores for the tests' S3 with 50 ms added, and one of 8 for the other roles and the drivers, where the ingester
+had two threads. One machine's disk cannot hold the table twice, so a patch that is not in this repository spread the files over the three stores by name. The table had a billion
+rows of `baton bench` over a year, in 138 raw files of 21 GB, with 4.8 GB of summaries and samples. 20,000 events a second were streamed. Machines and their speeds vary, and this is one run.
+
+```sh
+baton bench load --rows 1e9 --days 366 --partitions 4
+baton bench plan --events-per-s 20000 --lasting 40m; baton bench feed &
+baton bench ask --classes advertiser,publisher,exchange --qps 300,300,300,300,300,300,300,300 --seconds 30 --check 0 &
+scripts/erase-users URL --qps 1 --at-once 4 --per-second 5
+```
+
+The 1,000 requests kept their pace, with a median of 361 ms, and erased 19,845 rows. The counts were exact afterwards, and 15 panels from corrected summaries equalled those from
+raw rows. Each file was rewritten about once (22.2 GB of raw rows and 4.9 of summaries), and the last was done 9 minutes after the last request. One read in all could not be corrected.
+
+**The first run missed the limit of 100 ms.** Every deletion still dropped nearly all cached partials, so each query read the whole tail, which grew to 4 million rows. The ingester could
+not keep up with that, and 427 queries were refused. Now the same erased rows are subtracted from cached partials too (`Table::plan_catch_up`).
+
+| p99 in ms, for each 30 s of the requests | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Summaries corrected: all dashboards | 12 | 79 | 34 | 149 | refusals | refusals | 33 | 42 |
+| Of those, the whole exchange's | 102 | 217 | 109 | 260 | refusals | refusals | 140 | 155 |
+
+Without deletions p99 was 5.3 ms, and while the files were rewritten 11 to 24 ms.
+
 ## Left open
 
-- A deletion still drops every cached partial whose window holds a match, or an event that arrived during its probe.
 - A probe of cold files fetches the condition's columns whole.
 - A probe that takes over 20 s falls back on the old behaviour. A probe that runs as a long query would suit very large and cold tables.

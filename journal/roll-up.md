@@ -42,6 +42,8 @@ equal the one from all rows, and `rows_gone` is accepted only for time that was 
 `cargo run --release -p baton-sim -- --first 1000200 --seeds 2000` passed, with 104,714 roll-ups, 668 reopenings of closed days, 40,090 refused queries, and
 117,524 leaves in answers, besides 29,690 under a mask. `scripts/plant-bugs raw-rows-go-before-their-summary leaf-dissolved` plants a job that builds only
 some of its list and a tidying that takes a leaf for a childless summary. The first nine seeds catch both.
+`scripts/plant-bugs --audit` plants them in real processes. The audit caught the second at once, and **missed the first**: the summary that was left answered all that it asked.
+Now each summary of its table answers something that the other cannot, and it catches both.
 
 **What it saves, and where it does not.** One trial on real processes loaded a year of the adx workload, 20 million rows, with a summary of sums by advertiser
 and event type, and one with two sketches by country and device. `keep.raw` was then set to 30 days, with `--expiry-undo 1s`. Rolling up 18.3 million rows
