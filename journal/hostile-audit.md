@@ -48,8 +48,8 @@ Each ran alone on a machine of 8 cores.
 |---|---|---|
 | `--hostile --short --seed 1` | Searches of a compressed dictionary kept all of a server's threads for over 20 s after their query had ended | [Binding is charged](scan-bounds.md#binding-is-work-too) to the work budget |
 | `--hostile --seed 701`, at 517 s | Servers of 1 GiB passed 2 GiB over hundreds of small files of 2,000 columns | [Their metadata is bounded](bytes.md#the-metadata-of-files-that-are-in-use) |
-| The same, at 1,340 s | The log node was busy a second after a query. No query reaches that node, and a large table had been dropped 5 s before, so it was probably deleting that table's files. That was not shown | Nothing |
-| `--hostile --seed 707`, at 434 s | Twelve runaway regular expressions over a small table counted as cheap scans. Each kept a thread for its 0.4 s, and two ordinary queries waited over 2 s | Such scans never get the threads of cheap ones. They can still delay scans that cost over 8 ms |
+| The same, at 1,340 s | The log node was busy a second after a query. No query reaches that node, and a large table had been dropped 5 s before, so it was probably deleting that table's files. That was not shown | Later, [deletions were paced](#why-nodes-that-run-no-query-were-busy) |
+| `--hostile --seed 707`, at 434 s | Twelve runaway regular expressions over a small table counted as cheap scans. Each kept a thread for its 0.4 s, and two ordinary queries waited over 2 s | Such scans now have [threads of their own](scan-bounds.md#regular-expressions-have-threads-of-their-own) |
 | `--seed 702 --seconds 600 --etcd --s3 --kafka --kafka-faults 4 --s3-faults 4 --intruders 2 --no-conditional-writes` | `baton catalog take-over` needed a conditional write for its snapshot | It no longer does |
 | The same, after that fix | Servers that started while S3 damaged every body took the record of the owner to be lost, and exited | They read it again |
 
@@ -63,10 +63,37 @@ After those fixes, on b634b47:
 | `--seed 712 --seconds 420 --erasure-gap 5 --no-timings --keep-local 20 --long-queries --roll-ups 1 --redefine-gap 15 --clocks` | Passed: 285 faults, 21,910 |
 | `--short --seed 13 --long-queries` | Passed: 17 faults, 1,210 |
 | `--hostile --seconds 1200`, seeds 701 and 707 | Passed: 7,748 attacks |
-| The same, seed 708 | **Failed once** in 4,678 attacks: a coordinator was busy a second after a query. It runs no part of a query, and the cause is not known |
+| The same, seed 708 | **Failed once** in 4,678 attacks: a coordinator was busy a second after a query. It runs no part of a query, and the cause was found only later (below) |
 | `--seed 704 --seconds 600 --s3 --s3-faults 8` | **No verdict.** With the catalog in the test's S3, that store used 2.4 cores, a fifth of the queries failed, and the run was stopped after 20 minutes |
 
-No hostile run has yet lasted a whole hour.
+## The first whole hours
+
+Each run had a virtual machine of 8 cores to itself. `perf record -a` ran beside the hostile ones, to show what a busy node had been doing.
+
+| Code | Flags | Result |
+|---|---|---|
+| 5f6b608 | `--hostile --seed 803` | **Failed** at 437 s and 447 s: brokers had 1,159 and 1,152 MiB. [Replies counted only once they had arrived](bytes.md#the-sum-of-the-budgets) |
+| 5f6b608 | `--hostile`, seeds 801 and 802 | Nothing had broken when they were stopped, at 1,170 s |
+| With the changes of cf5e7b3 to cf72eab | `--hostile --seed 803` | **Passed the hour:** 11,545 attacks, 50 tables, 27 GB of events. At most 771 MiB on any node, and 0.6 s for an ordinary query |
+| The same | `--hostile --seed 708` | **Passed the hour:** 12,960 attacks, 47 tables, 22 GB of events. At most 735 MiB, and 0.55 s |
+| The same | `--seed 704 --seconds 600 --s3 --s3-faults 8` | Passed: 166 faults, 34,977 right answers and 2,159 errors. [The catalog's trims had been timing out](file-sequence.md#the-head-in-an-object-store) |
+
+Those changes were built before they were rebased, so these three runs had no packs of checkpoints and no stored samples.
+
+### Why nodes that run no query were busy
+
+They were deleting files. A node counts as busy at 150 ms of CPU time in half a second, and a leading coordinator usually takes about 20 to 60.
+
+- The first trim that has anything to delete comes with the third snapshot, and unlinks 4,000 commit files. In seed 803 it came at 955 s, and the coordinator took 160 and
+  230 ms in two half seconds. Other runs had not reached it by 1,100 s, which fits seed 708's failure at 1,178 s.
+- Garbage is due all at once, 90 s after a table is dropped, and the kernel frees each file's cached pages on the thread that deletes it. That took 150 ms in seed 801.
+- The log deletes a dropped table's files in one sweep, within 10 s. That fits seed 701, but we did not catch it in a profile.
+
+None of this is a query's work, so the audit could have excused those nodes. We left its rule alone, since a burst that nobody waits for takes a core from queries all the same.
+A directory now gives deletions a tenth of a core (`storage/src/store/deletion_pace.rs`). The price is that a full disk empties more slowly.
+
+We first paced single files, and guessed that handing one to a thread costs 100 µs. A trim then still took up to 130 ms in a half second, much of it in timers and
+hand-overs. So a thread now deletes for 3 ms at a time (13c4159).
 
 ## Where the audit itself was wrong
 
