@@ -19,6 +19,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [election](election.md) | Who leads, and who is taken for dead |
 | [placement](placement.md) | Each part on its own against placement groups; storms |
 | [summary-forest](summary-forest.md) | What a summary covers, and how history changes |
+| [samples](samples.md) | Draws, where each level of a sample is kept, and what that costs |
 | [tuning-mechanisms](tuning-mechanisms.md) | General summaries, changes that cost only themselves, and an index against a second copy |
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
 | [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |

@@ -194,6 +194,9 @@ fn segments(catalog: &Catalog) -> RecordBatch {
     let sections = |table: &Table, part: &Part| {
         let Content::Summaries(sections) = &part.file.content else { return None };
         joined(sections.iter().filter_map(|section| {
+            if let Some(sample) = table.definition_of(section.summary).filter(|it| it.is_sample()) {
+                return Some(format!("{sample}: {}", section.rows));
+            }
             let index = table.physical.summaries.iter().position(|it| it.id == section.summary)?;
             Some(format!("{index}/{}: {}", section.level.map_or("copy", Level::name), section.rows))
         }))

@@ -236,6 +236,7 @@ fn samples_outlive_raw_rows_and_forget_as_summaries_do() {
     site.spec["keep"] = json!({"raw": "30d", "sample": 64});
     update(&site, &["--yes"]);
     eventually("no raw row is left", || site.segments("origin <> 'rollup'") == 0);
+    assert!(site.segments("summary_rows LIKE 'sample of 1 in 64 rows, weighted by small%'") > 0);
     // However large the budget is, this is now the densest sample that there is.
     assert_eq!((sampled(&site), estimates(&site, 1_000_000)), (sample.clone(), before));
     assert_gone(&site, &sums, Mode::ALL[0], "allow an estimate");
