@@ -48,7 +48,7 @@ baton bench load --rows 32e6 --days 20 --no-summaries --replicas 1
 | Ladder | CPU a row | Level 3 | Level 6 | Levels 9 and up |
 |---|---|---|---|---|
 | Empty | 48 ns, against 5f6b608 | | 1.7% | 0.28% |
-| `cost_micros` weighted at its mean, `user_id` by value, each in three orders, with level 3 in all of them | 370 ns | 86% | 16% | 1.9% |
+| `cost_micros` weighted at its mean, `user_id` by value, each in three orders, with level 3 in all of them (it is now kept only in the first) | 370 ns | 86% | 16% | 1.9% |
 
 The draws' 1.0% comes on top. [A streamed event costs 3,800 ns](../docs/performance-growth.md), so these are about 1% and 10% of ingestion. That ratio
 joins two different runs, and this one was too short for summaries to merge, which writes the sparse levels again.
@@ -74,6 +74,8 @@ that has any candidate. Computing a batch's inverse probabilities once, and not 
   sort key, so a new key read all of history's raw rows again. A test of layouts showed it. Former samples now serve until the new ones
   have been sorted from them.
 - **That the test on packed keys would speed up level 3.** At first it slowed it from 10.6 to 13.4 ms, since all that it passes is kept anyway. There it now is the whole test.
+- **That a partial answer could choose its sample for the time that is left.** The audit saw one broker estimate and two others answer exactly, at one
+  version. The choice is now made for the whole window, and the simulation checks that.
 
 ## Checking it
 

@@ -309,10 +309,18 @@ impl Broker {
             };
             let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
+            let pilots = pinned::Pilots::default();
             for round in 1.. {
                 let without = missing.iter().map(|missing| missing.interval).collect();
-                let pinned =
-                    Arc::new(Pinned::new(self.clone(), catalog.clone(), now, options, without, lease.cloned()));
+                let pinned = Arc::new(Pinned::new(
+                    self.clone(),
+                    catalog.clone(),
+                    now,
+                    options,
+                    without,
+                    lease.cloned(),
+                    pilots.clone(),
+                ));
                 match query(pinned.clone(), catalog.clone()).await {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);

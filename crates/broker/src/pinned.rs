@@ -36,6 +36,9 @@ fn default_row_budget(servers: usize) -> u64 {
     (LEAST_ROW_BUDGET + ROWS_PER_SERVER * servers.saturating_sub(1) as u64).min(FULL_ROW_BUDGET)
 }
 
+/// The pilots that a query has run, with their counts. They outlast a round, so that a partial answer reads the same sample.
+pub(crate) type Pilots = Arc<Mutex<Vec<(TableScan, Vec<i64>)>>>;
+
 pub(crate) struct Pinned {
     broker: Arc<Broker>,
     catalog: Arc<Catalog>,
@@ -44,6 +47,7 @@ pub(crate) struct Pinned {
     /// The time that a partial answer leaves out, of every table.
     without: Intervals,
     lease: Option<Arc<Lease>>,
+    pilots: Pilots,
     named: Mutex<Vec<TableId>>,
     finished: Mutex<Vec<(TableScan, Trace)>>,
     /// Of the system tables that were read, until the query ends.
@@ -58,6 +62,7 @@ impl Pinned {
         options: QueryOptions,
         without: Intervals,
         lease: Option<Arc<Lease>>,
+        pilots: Pilots,
     ) -> Self {
         Self {
             broker,
@@ -66,6 +71,7 @@ impl Pinned {
             options,
             without,
             lease,
+            pilots,
             named: Mutex::default(),
             finished: Mutex::default(),
             system_memory: Mutex::default(),
@@ -87,18 +93,48 @@ impl Pinned {
     }
 
     fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
+        let (reader, intervals) = self.reader_of_all(scan)?;
+        Ok((reader, intervals.subtract(&self.without)))
+    }
+
+    /// With the time of the complete answer, even if this one is to be partial.
+    fn reader_of_all<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         let unknown = || QueryError::Invalid(format!("there is no table {:?}", scan.table));
         let table = self.find(&scan.table).ok_or_else(unknown)?;
-        let intervals = scan.intervals.intersect(&table.retained().into()).subtract(&self.without);
+        let intervals = scan.intervals.intersect(&table.retained().into());
         Ok((Reader::new(&self.broker, &self.catalog, table, &scan.scan, self.options), intervals))
     }
 
     /// The one row of a scan of counts. Tuning does not hear of it, since no client asked for it.
     async fn count(&self, scan: &TableScan) -> Result<Vec<i64>, QueryError> {
+        if let Some((_, counts)) = self.pilots.lock().iter().find(|(ran, _)| ran == scan) {
+            return Ok(counts.clone());
+        }
         let (reader, intervals) = self.reader(scan)?;
         let counts = reader.answer(&intervals).await?;
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
-        Ok(counts.columns().iter().map(|column| column.as_primitive::<Int64Type>().value(0)).collect())
+        let counts: Vec<_> =
+            counts.columns().iter().map(|column| column.as_primitive::<Int64Type>().value(0)).collect();
+        self.pilots.lock().push((scan.clone(), counts.clone()));
+        Ok(counts)
+    }
+
+    /// As [`Snapshot::sampling`], for the scan within `intervals`.
+    async fn sampling_within(
+        &self,
+        table: &Table,
+        scan: &TableScan,
+        intervals: &Intervals,
+        need: &Need,
+        row_budget: u64,
+    ) -> Result<Option<Sampling>, QueryError> {
+        let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
+        let mut sampler = Sampler::new(table, &scan.scan, intervals, row_budget, &answers);
+        if let Some(pilot) = sampler.pilot() {
+            let pilot = TableScan { scan: Arc::new(pilot), stages: Vec::new(), ..scan.clone() };
+            sampler.learn_from_pilot(&self.count(&pilot).await?);
+        }
+        Ok(sampler.choose(need))
     }
 
     /// For a long query, which uses no cache and tells nothing of what dashboards ask.
@@ -210,18 +246,17 @@ impl Snapshot for Pinned {
     }
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
-        let (reader, intervals) = self.reader(scan)?;
-        let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
-        let mut sampler = Sampler::new(reader.table, &scan.scan, &intervals, row_budget, &answers);
-        if let Some(pilot) = sampler.pilot() {
-            let pilot = TableScan { scan: Arc::new(pilot), stages: Vec::new(), ..scan.clone() };
-            sampler.learn_from_pilot(&self.count(&pilot).await?);
+        let (reader, all) = self.reader_of_all(scan)?;
+        let sampling = self.sampling_within(reader.table, scan, &all, need, row_budget).await?;
+        if sampling.is_some() || self.without.is_empty() || reader.plan(&all).gone.is_empty() {
+            return Ok(sampling);
         }
-        Ok(sampler.choose(need))
+        // There is no complete answer to agree with, and the time that is left may yet have a sample.
+        self.sampling_within(reader.table, scan, &all.subtract(&self.without), need, row_budget).await
     }
 
     fn summarised(&self, scan: &TableScan, row_budget: u64) -> Intervals {
-        let Ok((reader, intervals)) = self.reader(scan) else { return Intervals::default() };
+        let Ok((reader, intervals)) = self.reader_of_all(scan) else { return Intervals::default() };
         let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
         Sampler::new(reader.table, &scan.scan, &intervals, row_budget, &answers).summarised()
     }

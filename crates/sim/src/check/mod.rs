@@ -81,6 +81,8 @@ pub struct Answered {
     pub missing: Intervals,
     /// The sample that it read in place of all rows.
     pub sampling: Option<Sampling>,
+    /// The sample that a complete answer would have read, where the catalog alone tells.
+    pub sampling_if_complete: Option<Sampling>,
     pub lines: Lines,
     pub explained: Vec<String>,
 }

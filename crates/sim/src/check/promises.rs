@@ -113,7 +113,9 @@ fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Resul
 
 /// One comparison keeps three promises. What differs says which is broken.
 fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
-    let Answered { version, offsets, missing, sampling, lines, explained } = answered;
+    let Answered { version, offsets, missing, sampling, sampling_if_complete, lines, explained } = answered;
+    let is_same_choice = sampling_if_complete.is_none() || sampling_if_complete == sampling;
+    ensure!(is_same_choice, SAMPLED, "without {missing} it read {sampling:?}, and not {sampling_if_complete:?}");
     for (partition, offset) in (0..).map(Partition).zip(offsets) {
         let saved = model.saved(partition, *version);
         ensure!(*offset == saved, EXACTLY_ONCE, "it claims offset {offset} of partition {partition}, not {saved}");

@@ -3,7 +3,7 @@
 use super::{
     TABLE, TABLE_ID,
     events::{HAUNT_LENGTH, HAUNTS, Row},
-    samples::{Sample, any_sample},
+    samples::{Sample, any_sample, choice_for},
 };
 use crate::{
     check::{Answered, Asked},
@@ -334,6 +334,9 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             offsets: answer.as_of.catalog.tables[&TABLE_ID].tails.iter().map(|tail| tail.saved).collect(),
             missing,
             sampling,
+            sampling_if_complete: sample
+                .as_ref()
+                .and_then(|it| choice_for(table, &shape.scan(), window, it, options.summaries)),
             lines,
             explained,
         }

@@ -2,9 +2,11 @@
 
 use super::{events::Row, queries::column};
 use crate::world::Dice;
+use baton_catalog::{Sampler, Table};
 use baton_types::{
-    Column, Layout, TableSpec,
+    Column, Interval, Layout, TableSpec,
     sample::{Ladder, Method, Need, Sampling, Weight, WeightedColumn, level_of_long},
+    scan::Scan,
 };
 
 /// Values are below 2^40, so these scales give half of the rows a weight, or nearly all of them a large one.
@@ -32,6 +34,15 @@ impl Sample {
             Self::Chosen { need, .. } => *need == Need::Rows,
         }
     }
+}
+
+/// What a broker must choose for this scan of all of `window`, unless that takes a pilot.
+pub fn choice_for(table: &Table, scan: &Scan, window: Interval, sample: &Sample, summaries: bool) -> Option<Sampling> {
+    let Sample::Chosen { need, row_budget } = sample else { return None };
+    let answers = |summary: &_, scan: &_| summaries && baton_scan::summary::answers(summary, scan);
+    let intervals = window.intersect(table.retained()).into();
+    let sampler = Sampler::new(table, scan, &intervals, *row_budget, &answers);
+    sampler.choose(need).filter(|_| sampler.pilot().is_none())
 }
 
 fn value_column() -> Column {
