@@ -101,4 +101,5 @@ Dashboards' p99 in ms of the worst 5 s, which before any fault was 98 to 348, on
 
 The healing deposed etcd's leader, and the election took 590 ms. We had started etcd without `--pre-vote`, against [our own advice](../docs/catalog.md), and did not run it again. The fifteenth broker's machine
 spent 2.7 cores outside Baton, where the others spent 1.5 at most; we do not know why. **Nor do we know why the cut from S3 cost 300 ms** in its first seconds. Later in that cut, analysts asked 20 nodes,
-since the zone's servers could make no extra copies of new files. A broker does not yet remember such declines.
+since the zone's servers could make no extra copies of new files. A broker does not remember such declines. We tried having it pass over a declining server for two seconds. On one machine, with
+11 of 48 servers unable to copy and 15 analysts a second, that gave 4.3 nodes against 4.5, which is noise, so it was not kept. It might pay at higher rates.
