@@ -96,6 +96,21 @@ fn summaries_answer_the_whole_buckets_and_a_sample_the_ragged_start() {
 }
 
 #[test]
+fn a_partial_answer_reads_the_sample_of_the_complete_one() {
+    let mut site = Site::start(json!({}), &["--no-restart"]);
+    let loaded = site.dice.rows(20_000, |dice| NEW_YEAR + dice.below(MINUTE));
+    site.load(&loaded);
+    let sql = "SELECT COUNT(*) FROM t WHERE id >= 0";
+    let complete = estimate(&site, sql);
+    for server in ["server-0", "server-1"] {
+        site.cluster.signal(server, libc::SIGKILL);
+    }
+    let request = json!({"query": sql, "estimate": true, "estimate_rows": ROW_BUDGET, "allow_partial": true, "cache": false, "timeout_ms": 120_000});
+    let (_, partial) = site.cluster.post("/v1/sql", &request.to_string());
+    assert_eq!((&partial["complete"], &partial["estimate"]), (&json!(false), &complete["estimate"]), "{partial}");
+}
+
+#[test]
 fn bounds_allow_for_a_large_value_that_the_sample_missed() {
     let mut site = stocked_site(&[]);
     for (nth, whale) in [1_000_000_000_i64, -1_000_000_000_000].into_iter().enumerate() {
