@@ -72,5 +72,7 @@ own rows, and sums only of columns with a declared weight, would tell nothing. T
 
 - **The default budget** first fell with the root of the number of servers, to 4.6 million rows for one. On 320 million rows of ad events the median error of a total
   was then 1.0%, and 85 of a top 100 were right, for only 15 ms of CPU a query. It now starts at 20 million.
+- **Treating estimates as ordinary values** let one thin group fail a whole query for cost per click, with a division by zero. And a query on `__draw` was
+  estimated like any other, with bounds that were wrong by a factor of eight: it is the one column that is not independent of the sample. Both were found by hand.
 - **The catalog takes the ranges out of a file's description**, to keep them only once. An ingester knew its own checkpoint by comparing whole descriptions, so it
   took each for a rival's, paused, and read again. Answers stayed right, so neither the tests nor the simulation noticed. ebedc5a fixed it, with a test.

@@ -38,7 +38,7 @@ pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Re
 
     let mut groups = finisher.groups(&shown)?;
     for (end, computed) in &query.ends {
-        let values = evaluate(&computed.value, &groups)?;
+        let values = finisher.values(computed, &groups)?;
         let ends = finisher.ends(computed, &values, &evidence, &groups, &z)?;
         let column = ends.map_or(Ok(values.clone()), |[low, high]| {
             cast(if *end == Mark::Low { &low } else { &high }, values.data_type())
@@ -47,7 +47,7 @@ pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Re
     }
     let (mut columns, mut estimated_columns, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for (place, computed) in query.outputs.iter().enumerate() {
-        let values = evaluate(&computed.value, &groups)?;
+        let values = finisher.values(computed, &groups)?;
         if let Some(both) = finisher.ends(computed, &values, &evidence, &groups, &z)? {
             estimated_columns.push(place);
             ends.extend(both);
@@ -117,6 +117,10 @@ impl Finisher<'_> {
             .filter(|it| it.aggregates.iter().any(|place| !self.reading.estimators.is_exact(*place)))
     }
 
+    fn values(&self, computed: &Computed, groups: &RecordBatch) -> Result<ArrayRef> {
+        evaluate(self.formula(computed).map_or(&computed.value, |formula| &formula.value), groups)
+    }
+
     /// The first columns of the groups.
     fn batch(&self, columns: Vec<ArrayRef>) -> Result<RecordBatch> {
         let schema = self.query.groups.project(&(0..columns.len()).collect::<Vec<_>>())?;
@@ -142,7 +146,7 @@ impl Finisher<'_> {
         } else {
             let groups = self.groups(found)?;
             let column = |key: &SortKey| {
-                evaluate(&key.by.value, &groups).map(|values| SortColumn { values, options: Some(key.options) })
+                self.values(&key.by, &groups).map(|values| SortColumn { values, options: Some(key.options) })
             };
             lexsort_to_indices(&self.query.order.iter().map(column).collect::<Result<Vec<_>>>()?, Some(around.end))?
         };
@@ -161,7 +165,7 @@ impl Finisher<'_> {
             return Ok(vec![ORDINARY_Z; kept.len()]);
         }
         let groups = self.groups(candidates)?;
-        let ranks = evaluate(&order[0].by.value, &groups)?;
+        let ranks = self.values(&order[0].by, &groups)?;
         let Some(formula) = self.formula(&order[0].by) else {
             // An estimate only breaks ties.
             let rank = |row| ScalarValue::try_from_array(&ranks, row);

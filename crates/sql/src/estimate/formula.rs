@@ -11,9 +11,13 @@ use datafusion::{
         array::{Float64Array, RecordBatch},
         datatypes::DataType,
     },
-    common::{DFSchema, ScalarValue},
+    common::{
+        DFSchema, ScalarValue,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
     error::Result,
-    logical_expr::{self, BinaryExpr, Case, Expr, ExprSchemable, expr::ScalarFunction},
+    functions::expr_fn::nullif,
+    logical_expr::{self, BinaryExpr, Case, Expr, ExprSchemable, expr::ScalarFunction, lit},
     physical_expr::PhysicalExpr,
 };
 use std::{collections::BTreeSet, sync::Arc};
@@ -33,6 +37,8 @@ const RISING: [(&str, Function); 8] = [
 ];
 
 pub struct Formula {
+    /// Computes the estimate itself. See [`Translator::null_for_zero_divisors`].
+    pub value: Arc<dyn PhysicalExpr>,
     root: Node,
     /// The parts that are computed from the groups' values as they are.
     terms: Vec<Arc<dyn PhysicalExpr>>,
@@ -92,9 +98,28 @@ impl Translator<'_> {
     /// `None` if no bounds can be given for it.
     pub fn formula(&self, expr: &Expr) -> Option<Formula> {
         let (root, terms) = (Node::Constant(Span::ALL), Vec::new());
-        let mut formula = Formula { root, terms, aggregates: BTreeSet::new(), ratios: Vec::new() };
+        let value = super::compile(&self.null_for_zero_divisors(expr).ok()?, self.schema).ok()?;
+        let mut formula = Formula { value, root, terms, aggregates: BTreeSet::new(), ratios: Vec::new() };
         formula.root = self.node(expr, &mut formula)?;
         Some(formula)
+    }
+
+    /// An estimated divisor can be zero where the true one is not. The quotient is then null, and does not fail the query.
+    fn null_for_zero_divisors(&self, expr: &Expr) -> Result<Expr> {
+        use logical_expr::Operator::{Divide, Modulo};
+        let guard = |mut term: Expr| {
+            let divisor = match &mut term {
+                Expr::BinaryExpr(BinaryExpr { op: Divide | Modulo, right, .. }) => Some(&mut **right),
+                Expr::ScalarFunction(call) if matches!(call.name(), "divide" | "remainder") => call.args.last_mut(),
+                _ => None,
+            };
+            if let Some(divisor) = divisor.filter(|divisor| self.reads_estimate(divisor)) {
+                let zero = lit(ScalarValue::new_zero(&divisor.get_type(self.schema)?)?);
+                *divisor = nullif(std::mem::take(divisor), zero);
+            }
+            Ok(Transformed::yes(term))
+        };
+        expr.clone().transform_up(guard).data()
     }
 
     fn term(&self, expr: &Expr, formula: &mut Formula) -> Option<usize> {

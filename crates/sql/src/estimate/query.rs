@@ -60,6 +60,8 @@ pub enum Obstacle {
     MisplacedEnd,
     #[error("a row filter applies, and a sample's level and bounds would tell of the rows that it hides")]
     RowFilter,
+    #[error("a query that names __draw cannot be estimated, since a sample is chosen by that column")]
+    Draws,
 }
 
 impl From<DataFusionError> for Obstacle {

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{cache::Bound, template};
 use baton_types::{
-    EstimateBasis, QueryError, Snapshot, TableScan,
+    DRAW, EstimateBasis, QueryError, Snapshot, TableScan,
     sample::{Need, Sampling},
     scan::{Aggregate, Filter, Order, Output, Scan, Top},
 };
@@ -56,7 +56,10 @@ pub async fn decide(exact: &Bound, row_limit: Option<u64>, snapshot: &dyn Snapsh
         let parts = query.as_ref().map(|query| Part::all_of(query)).unwrap_or_default();
         let need = if let [only] = &parts[..] { only.need_or_rows() } else { &Need::Rows };
         let Some(sampling) = snapshot.sampling(scan, need, row_budget).await? else { continue };
+        let mut reads_draws = false;
+        scan.scan.for_each_input(&mut |input| reads_draws |= input.as_column().is_some_and(|it| it.name == DRAW));
         let reading = match query {
+            Ok(_) if reads_draws => Err(Obstacle::Draws),
             Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading(&parts, sampling).await?,
             Err(obstacle) => Err(*obstacle),
         };

@@ -241,6 +241,36 @@ async fn a_sample_without_a_matching_row_still_bounds_the_answer() {
 }
 
 #[tokio::test]
+async fn a_divisor_that_the_sample_missed_gives_null_with_bounds() {
+    let fixture = EVENTS.sampled(0, PLAIN);
+    let unsampled =
+        fixture.run("SELECT MIN(TIMESTAMP_TO_MILLIS(__time)) FROM events WHERE __draw = 0", &[], Options::default());
+    let few = format!("COUNT(*) FILTER (WHERE __time = MILLIS_TO_TIMESTAMP({}))", lines(&unsampled.await.unwrap())[0]);
+    let sql = format!(
+        "SELECT 'all', SUM(big) / {few}, SUM(price) / {few}, CAST(1e6 / {few} AS BIGINT) FROM events ORDER BY 2"
+    );
+    let rows = fixture.run(&sql, &[], ALLOWED).await.unwrap();
+    assert_eq!(lines(&rows), ["all | NULL | NULL | NULL"]);
+    for (column, value) in truth(&sql).await["all"].iter().enumerate().skip(1) {
+        let [low, high] =
+            rows.accuracy.estimate().unwrap().ends_of(column).unwrap().each_ref().map(|it| numbers(it)[0]);
+        assert!(low.is_some() && low <= *value && *value <= high, "column {column}");
+    }
+}
+
+#[tokio::test]
+async fn a_query_on_the_draws_is_not_estimated() {
+    let fixture = EVENTS.sampled(0, PLAIN);
+    for sql in [
+        "SELECT COUNT(*) FROM events WHERE __draw < 3",
+        "SELECT __draw, COUNT(*) FROM events GROUP BY 1",
+        "SELECT SUM(cost) FILTER (WHERE __draw > 3) FROM events",
+    ] {
+        assert!(matches!(fixture.run(sql, &[], ALLOWED).await.unwrap().accuracy, Accuracy::NotEstimated(_)), "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn explain_shows_the_samples() {
     let sql = "EXPLAIN ANALYZE SELECT won, COUNT(*), APPROX_COUNT_DISTINCT(big), MAX(cost) FROM events GROUP BY 1";
     let mut shown = lines(&EVENTS.sampled(0, weighted()).run(sql, &[], ALLOWED).await.unwrap());
