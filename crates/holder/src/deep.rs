@@ -7,13 +7,15 @@ use baton_types::{Env, EnvExt, FileId, FileRef};
 use bytes::Bytes;
 use metrics::counter;
 use std::{ops::Range, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 
 /// A call is given up after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
 const PATIENCE: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 /// Assumed for a file whose size is not known.
 const LARGE_FILE: u64 = 256 << 20;
+/// Checking a file takes a thread, and one pack can bring hundreds at the same moment.
+const PACK_CHECKS_AT_ONCE: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum FetchError {
@@ -77,11 +79,13 @@ pub struct Deep {
     env: Arc<dyn Env>,
     store: Arc<dyn Store>,
     packs: Arc<PackReader>,
+    pack_checks: Arc<Semaphore>,
 }
 
 impl Deep {
     pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Self {
-        Self { packs: PackReader::new(env.clone(), store.clone()), env, store }
+        let pack_checks = Arc::new(Semaphore::new(PACK_CHECKS_AT_ONCE));
+        Self { packs: PackReader::new(env.clone(), store.clone()), pack_checks, env, store }
     }
 
     /// After a failure, write the segment under a new id: the old write may yet happen.
@@ -114,7 +118,11 @@ impl Deep {
     /// A pack is never written again, so the repaired copy of a file that is damaged there is an object of its own.
     async fn fetch_packed(&self, file: FileRef) -> Result<Segment, FetchError> {
         let wanted = Wanted::Exactly(file);
-        let from_pack = async { wanted.verify(&*self.env, self.packs.read(file).await?).await };
+        let from_pack = async {
+            let bytes = self.packs.read(file).await?;
+            let _thread = self.pack_checks.acquire().await;
+            wanted.verify(&*self.env, bytes).await
+        };
         match from_pack.await {
             Err(FetchError::Damaged(damage)) => match wanted.read(&*self.env, &*self.store).await {
                 Err(FetchError::Damaged(_)) => {
