@@ -15,6 +15,7 @@ use baton_types::{Env, Millis, SystemEnv};
 use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use tokio::runtime::Runtime;
 
 /// The rest of a server's disk is for its cache, for spills, and for copies that are on their way out.
 const DISK_CAPACITY_PERCENT: u64 = 80;
@@ -23,6 +24,8 @@ const DISK_CACHE_PERCENT: u64 = 10;
 /// Nothing counts the few megabytes that a thread takes while it plans, so a small broker has few such threads.
 const MEMORY_PER_SQL_THREAD: usize = 256 << 20;
 
+/// An ingester computes on this many threads, for encoding checkpoints, and on two more for each of its cores.
+const INGEST_COMPUTE_THREADS: usize = 16;
 /// In a bucket, each commit is two objects to pay for. Within this time a checkpoint's commit usually comes to share.
 const BUCKET_COMMIT_LINGER: Duration = Duration::from_secs(1);
 
@@ -38,7 +41,10 @@ fn started<H: Handler>(role: Arc<H>, ready: fn(&H) -> bool) -> Started {
 }
 
 pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: &Admitted) -> anyhow::Result<Started> {
-    let env: Arc<dyn Env> = Arc::new(CrashOnPanic);
+    let is_ingester = node.role == Role::Ingester;
+    let compute =
+        is_ingester.then(|| compute_pool(INGEST_COMPUTE_THREADS + 2 * args.settings.threads())).transpose()?;
+    let env: Arc<dyn Env> = Arc::new(NodeEnv { compute });
     let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(credentials));
     let (settings, coordinators) = (&args.settings, args.coordinators.clone());
     let (threads, memory) = (settings.threads(), settings.memory());
@@ -122,9 +128,20 @@ fn catalog(env: &Arc<dyn Env>, admitted: &Admitted) -> (Arc<Replica>, Arc<dyn St
 
 /// A node that had lost one of its own tasks would look healthy and do nothing, so it stops, to be started again.
 /// Requests run in other tasks, where a panic fails only the request.
-struct CrashOnPanic;
+struct NodeEnv {
+    /// Takes the place of the runtime's own blocking threads for computing.
+    compute: Option<&'static Runtime>,
+}
 
-impl Env for CrashOnPanic {
+/// Blocking threads of a bounded number, for the life of the process. One tick gives an ingester hundreds of tiny tasks, for
+/// which Tokio's own pool would start over a hundred threads. That pool cannot be made smaller: calls to storage hang in it.
+fn compute_pool(threads: usize) -> std::io::Result<&'static Runtime> {
+    let mut pool = tokio::runtime::Builder::new_current_thread();
+    pool.max_blocking_threads(threads).thread_keep_alive(crate::IDLE_THREAD_LIFE).thread_name("compute");
+    Ok(Box::leak(Box::new(pool.build()?)))
+}
+
+impl Env for NodeEnv {
     fn now(&self) -> Millis {
         SystemEnv.now()
     }
@@ -138,6 +155,9 @@ impl Env for CrashOnPanic {
     }
 
     fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>) {
-        SystemEnv.spawn_compute(background, work);
+        match self.compute {
+            Some(pool) if !background => drop(pool.spawn_blocking(work)),
+            _ => SystemEnv.spawn_compute(background, work),
+        }
     }
 }
