@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [logs](logs.md) | Kafka, and the built-in log |
 | [diverged-logs](diverged-logs.md) | Noticing that Kafka no longer has what was read, and finding where; dead brokers |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
+| [requests](requests.md) | Hundreds of thin tables: packs of checkpoints, merges in the tail, and shared Kafka clients |
 | [density](density.md) | What made 600,000 events/s on one machine dear: inputs, early summaries, the log; bursts of queries |
 | [segment-format](segment-format.md) | Our own format against Parquet |
 | [compression](compression.md) | Strings as symbols, ids or compressed pages (e74c874 has each design); runs, tables and lines in blocks; searches that skip |
