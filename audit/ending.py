@@ -8,6 +8,8 @@ from .data import DAY, MINUTE, SECOND
 from .table import now_ms
 from .waiting import wait
 
+STRIPED_SERVERS = 16  # From so many servers on, they keep extra copies (docs/fan-out.md).
+
 
 def settle(nemesis):
     def settled():
@@ -86,8 +88,8 @@ def two_copies(nemesis):
 
 
 def watch(nemesis, stop):
-    """Counts the compaction and summary jobs that were seen to finish, and adds up the brokers' own counters and the servers' for cold reads."""
-    jobs, counters, last = set(), {}, False
+    """Counts the compaction and summary jobs that were seen to finish, and adds up the brokers' own counters and the servers' for cold reads and extra copies."""
+    jobs, counters, last, options = set(), {}, False, nemesis.cluster.options
     while not last:
         last = stop.wait(1)
         status = nemesis.status()
@@ -96,10 +98,13 @@ def watch(nemesis, stop):
             process, (_, metrics) = broker.process, web.call(broker.host, "/metrics", timeout=30 if last else 1)
             for name, value in re.findall(r"^baton_broker_(\w+_total\S*) (\d+)", metrics["message"], re.M):
                 counters[process, f"brokers: {name}"] = int(value)
-        for server in nemesis.cluster.of("server") * bool(nemesis.cluster.options.keep_local):
+        for server in nemesis.cluster.of("server") * bool(options.keep_local or options.servers >= STRIPED_SERVERS):
             process, (_, metrics) = server.process, web.call(server.host, "/metrics", timeout=30 if last else 1)
             for name, value in re.findall(r"^baton_(?:server_)?(\w+_range_\w+_total)\S* (\d+)", metrics["message"], re.M):
                 counters[process, f"servers: {name}"] = int(value)
+            for name, value in re.findall(r"^baton_server_(extra_copy_bytes)\S* (\d+)", metrics["message"], re.M):
+                key = process, f"servers: most {name}"
+                counters[key] = max(counters.get(key, 0), int(value))
     counts = collections.Counter(f"jobs: {kind}" for kind, _, _ in jobs)
     for (_, name), value in counters.items():
         counts[name] += value
