@@ -3,6 +3,10 @@
 Every copy must get the same reply, and the late one must have no second effect.
 """
 
+import http.server
+import json
+import random
+import threading
 import time
 import uuid
 
@@ -17,6 +21,31 @@ LOAD_TIMEOUT_SECONDS = 20  # The cluster's `--load-timeout`.
 
 class LoadTimedOut(Exception):
     """The cluster is so slow that it has rightly abandoned a load."""
+
+
+def load_and_keep_upload(table, broker, lines):
+    """Runs `baton load` through a proxy, and returns the file that it sent. The stored one has draws, and may not be uploaded again."""
+    uploads = []
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def forward(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if self.path.endswith("/files"):
+                uploads.append(body)
+            headers = {name: self.headers[name] for name in ("Idempotency-Key", "Content-Type") if name in self.headers}
+            status, reply = web.call(broker, self.path, body, method=self.command, headers=headers)
+            if status:
+                reply = json.dumps(reply).encode()
+                self.wfile.write(b"HTTP/1.1 %d \r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (status, len(reply), reply))
+
+        do_GET = do_POST = do_DELETE = forward
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        ran = table.load(lines, f"http://127.0.0.1:{proxy.server_port}")
+        proxy.shutdown()
+    require(ran.returncode == 0, "recovers", f"a load failed: {ran.stderr}")
+    return uploads[-1]
 
 
 class Repeater:
@@ -64,9 +93,8 @@ class Repeater:
         """The file to upload is one that `baton load` has made."""
         table = self.table
         number, lines = table.batch(100, self.hour)
-        require(table.load(lines).returncode == 0, "recovers", "a load failed")
+        file = load_and_keep_upload(table, random.choice(self.cluster.brokers), lines)
         self.expect({number: 100}, "nothing")
-        file = (self.cluster.deep / "segments" / table.segments()[0]).read_bytes()
         self.change("POST", f"{self.load(file)}/finish", dict(files=1), keyed=self.rng.random() < .5)
         self.expect({number: 200}, "a load")
         self.change("DELETE", self.load(file), keyed=self.rng.random() < .5)

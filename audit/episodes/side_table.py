@@ -77,11 +77,11 @@ class SideTable:
     def await_saved(self, offset):
         wait("a batch is saved", lambda: definite(self.cluster, f"{self.path}/offsets")[1].get("0", {}).get("saved", 0) >= offset)
 
-    def load(self, lines):
+    def load(self, lines, url=None):
         """The finished `baton load`."""
         file = self.cluster.dir / f"{self.name}.ndjson"
         file.write_bytes(b"\n".join(lines))
-        url = f"http://{random.choice(self.cluster.brokers)}:{web.HTTP}"
+        url = url or f"http://{random.choice(self.cluster.brokers)}:{web.HTTP}"
         ran = subprocess.run([self.cluster.options.baton, "load", self.name, file, "--url", url], capture_output=True, text=True, env=self.cluster.env)
         file.unlink()
         return ran
