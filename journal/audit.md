@@ -149,3 +149,30 @@ The rolled-up tables gave a further 12,164 right answers, and were refused 2,596
 One check was guessed wrongly. It required the result of an asynchronous query to be at the `version` of its 202, and failed for all 46 queries of
 `--short --seed 13 --long-queries`. No document promises that: as for any change, the reply names a commit, and the query reads a version from just
 before it. The check now requires a version that is no later than that commit, and no earlier than anything that finished before the request.
+
+## Estimates
+
+Coverage alone would be a weak test. A row that is counted twice moves an estimate by far less than its bounds, and a run's few hundred totals share one set
+of draws, so their share says little. So the model draws its own sample, from the hashes in [samples.md](../docs/samples.md), and demands equality. It also
+computes each count's and sum's variance, which sets a floor under the width of its bounds that needs no luck. Coverage is judged beside that, over all cells.
+
+The level and the weights are taken from the reply, since they depend on the catalog. Loaded rows' draws are read once, since their seed is not told.
+
+Every run below had `--estimates`. No estimate differed from the model's in any.
+
+| Commit | Further flags | Faults | Right estimates | Verdict |
+|---|---|---|---|---|
+| Before 088cd54 | `--seed 901 --seconds 200 --keep-local 60 --erasure-gap 8 --roll-ups 1 --long-queries --redefine-gap 25 --no-timings` | 107 | 1,291 | **failed** `same-estimate` 6 times |
+| 1f2d7da | `--seed 902 --short --roll-ups 1` | 45 | 798 | **failed** `same-estimate` once |
+| 1f2d7da | `--seed 903 --seconds 1 --etcd --s3 --no-conditional-writes --ingesters 9 --servers 16 --brokers 2 --rate 400 --history 200000 --pace 0.7 --outages 2 --blackouts 1 --losses 1` | 38 | 2,238 | passed, with mirrors of the tail in use |
+| 1f2d7da | `--seed 904 --seconds 1 --etcd --s3 --kafka --kafka-faults 4 --s3-faults 4 --intruders 2 --repeats 1` | 46 | 2,856 | **failed** `repeat-once`, where the audit was wrong |
+| 1f2d7da | `--seed 905 --seconds 1 --keep-local 60 --erasure-gap 8 --roll-ups 1 --long-queries --redefine-gap 25 --rot 2 --retention 2 --erasures 1 --clocks --no-timings --pace 2 --rate 400` | 71 | 1,503 | passed |
+| 6a194b6 | Seed 902 again, and `--short` with the seeds 911 to 913 | | 1,552 | passed |
+
+With seed 901, bounds held for 209 of 212 totals, 99.9% of 128,109 cells of groups and of 9,671 cells of a top-N, and all 88 certain rows.
+
+- **A partial answer chose its sample anew** for the time that was left, so two brokers gave an estimate and an exact answer at one version. Both were right as
+  such. Since 6a194b6 it keeps the choice, unless its pilot's rows are missing. The check now leaves out partial answers that may need a pilot, and still fails both records.
+- **Two more were found by hand,** and fixed in 9abd426. `WHERE __draw < 3` was itself estimated, as 0 to 324 where the truth was 349,885.
+  And a ratio whose divisor the sample had missed failed the query as a division by zero.
+- **`--repeats` uploaded a stored file,** which now has draws and is rightly refused. It takes the file from `baton load` through a proxy instead.
