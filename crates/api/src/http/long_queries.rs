@@ -40,7 +40,10 @@ pub async fn begin(by: &Known) -> Result<(Arc<Lease>, axum::Json<Value>), ApiErr
     let owner = QueryOwner { token: by.credential.log_tag(), rights: by.caller.rights_tag() };
     catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
     let op = Op::Query(id, QueryOp::Begin { owner, pinned: catalog.version });
-    let reply = by.commit_with_reply("start of a long query", op, json!({"id": id.to_string()})).await?;
+    let reply = by.commit_with_reply("start of a long query", op, json!({"id": id.to_string()})).await;
+    // Other queries can take the last room between the check above and the commit, which is its only conflict.
+    let is_full = |error: &ApiError| error.code == Code::Conflict;
+    let reply = reply.map_err(|error| if is_full(&error) { Code::Overloaded.because(error.message) } else { error })?;
     Ok((Lease::new(id, catalog, !by.caller.has_row_filter()), reply))
 }
 

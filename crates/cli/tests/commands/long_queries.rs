@@ -196,3 +196,17 @@ fn another_broker_runs_a_query_on_its_version_after_its_own_broker_has_died() {
     let query = format!("{}{query}", cluster.node("broker-1")["url"].as_str().unwrap());
     assert_eq!(outcome(&cluster, &query).1["rows"], json!([[ROWS, (0..ROWS).sum::<u64>()]]));
 }
+
+#[test]
+fn too_many_queries_are_refused_as_overload_even_if_all_start_at_once() {
+    let mut cluster = loaded(&[], events(0..100));
+    // Without servers, the queries that begin go on running.
+    SERVERS.into_iter().for_each(|server| cluster.signal(server, libc::SIGSTOP));
+    let request = json!({"query": "SELECT SUM(n) FROM t"}).to_string();
+    let statuses: std::collections::BTreeSet<_> = std::thread::scope(|scope| {
+        let starts: Vec<_> = (0..48).map(|_| scope.spawn(|| cluster.post("/v1/queries", &request).0)).collect();
+        starts.into_iter().map(|start| start.join().unwrap()).collect()
+    });
+    SERVERS.into_iter().for_each(|server| cluster.signal(server, libc::SIGCONT));
+    assert_eq!(statuses, [202, 429].into());
+}
