@@ -19,7 +19,7 @@ const PAGE: usize = 4 << 10;
 const HUGE_PAGE: usize = 2 << 20;
 const LARGE: usize = 2 * HUGE_PAGE;
 /// Freed mappings are kept up to this, since fresh pages must be faulted in and cleared.
-const SPARE_BYTES: usize = 128 << 20;
+const SPARE_BYTES: usize = 512 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator(Mutex::new([Mapping::NONE; SPARE_BYTES / LARGE]));

@@ -11,11 +11,20 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Of the node's memory: pressure begins above the first, and ends below the second.
 const BEGIN_PERCENT: usize = 50;
 const END_PERCENT: usize = 40;
+/// A node with at least this much memory keeps freed pages for longer while there is no pressure. Under a steady load it
+/// would otherwise give back, and fault in again, the same pages every second.
+const LARGE_NODE_BYTES: usize = 4 << 30;
+const LARGE_NODE_PURGE_DELAY_MS: libc::c_long = 10_000;
 
 pub fn watch(memory: usize) {
     thread::spawn(move || {
-        // SAFETY: takes a plain integer.
-        let usual_delay = unsafe { mi_option_get(mi_option_purge_delay) };
+        // SAFETY: both take plain integers.
+        let usual_delay = unsafe {
+            if memory >= LARGE_NODE_BYTES {
+                mi_option_set(mi_option_purge_delay, LARGE_NODE_PURGE_DELAY_MS);
+            }
+            mi_option_get(mi_option_purge_delay)
+        };
         let mut is_pressed = false;
         loop {
             let resident = anonymous_bytes().unwrap_or(0);
