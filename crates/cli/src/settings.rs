@@ -188,7 +188,7 @@ role_settings!(Server, "Servers", baton_server::Config {
     "How much of its disk is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,
     "How much of its files' originals in deep storage is checked each second" deep_scrub_rate: Size = deep_scrub_bytes_per_second,
     "The least time that the check takes for a file" scrub_pause: Span = scrub_pause,
-    "How soon the columns that scans have used are checked again; later if that takes over 1% of the threads" recheck_interval: Span = recheck_interval,
+    "How soon the columns that scans have used are checked again; later if that takes over 0.5% of the threads" recheck_interval: Span = recheck_interval,
 });
 
 role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {

@@ -20,8 +20,9 @@ use tokio::{
     time::timeout,
 };
 
-/// For each thread of the server. A core computes checksums about a hundred times as fast, so this costs it 1%.
-const BYTES_PER_SECOND: f64 = 100e6;
+/// Rounds are spaced so that they take at most this share of the server's threads, by their measured CPU time. Beside
+/// scans that fill the memory's bandwidth, checksums are several times slower than on an idle machine.
+const CPU_SHARE: f64 = 0.005;
 
 /// What scans are doing with an open file.
 #[derive(Default)]
@@ -121,7 +122,12 @@ impl Recheck {
                 continue;
             }
             // Not in the background, where a server that is busy with queries would put it off.
-            let (bytes, rotten) = env.compute(move || recheck(scanned)).await;
+            let clock = env.clone();
+            let measured = move || {
+                let started = clock.thread_cpu();
+                (recheck(scanned), clock.thread_cpu().saturating_sub(started))
+            };
+            let ((bytes, rotten), cpu) = env.compute(measured).await;
             for mapped in rotten {
                 let file = mapped.segment.file_ref(mapped.id);
                 tracing::error!(file = %file.id, "a copy was damaged while in use; recent answers may have been wrong");
@@ -131,7 +137,7 @@ impl Recheck {
             }
             self.ended.send_replace(this);
             metrics::counter!("baton_server_rechecked_bytes_total").increment(bytes);
-            pause = interval.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND / threads as f64));
+            pause = interval.max(cpu.div_f64(CPU_SHARE * threads as f64));
         }
     }
 }
