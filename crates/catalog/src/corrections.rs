@@ -7,7 +7,7 @@
 //!
 //! The same rows bring a broker's cached partial past the deletion, which would otherwise have to be computed again.
 
-use crate::{Mask, Part, Plan, PlannedPart, Table};
+use crate::{Mask, Part, Plan, PlannedPart, Probe, Table, table::Change};
 use baton_types::{
     Column, FileId, Interval, Intervals, Summary, SummaryId, TIME, Version,
     scan::{Expr, Scan},
@@ -23,6 +23,8 @@ const MAX_TABLE_BYTES: usize = 16 << 20;
 pub struct Corrections {
     /// Segment files with the erased rows, one for each raw file that had any, and one for the tails.
     pub files: Vec<Bytes>,
+    /// For each of `files`, the raw part that its rows are from, or `None` for the tails.
+    sources: Vec<Option<FileId>>,
     /// The only columns that `files` have: those that `summaries` read.
     columns: Vec<Column>,
     /// Whether `files` have every row that the mask hides, but for unprobed events.
@@ -37,11 +39,11 @@ pub struct Corrections {
 }
 
 impl Corrections {
-    /// Of one deletion's files. Its commit must stay well below what etcd takes in one request.
+    /// Of one deletion's files and times. Its commit must stay well below what etcd takes in one request.
     pub const MAX_BYTES: usize = 512 << 10;
 
     fn bytes(&self) -> usize {
-        self.files.iter().map(Bytes::len).sum()
+        self.files.iter().map(Bytes::len).sum::<usize>() + size_of_val(self.times.as_slice())
     }
 }
 
@@ -84,50 +86,70 @@ impl Table {
         found: Vec<(Option<&Part>, Bytes)>,
         times: Intervals,
     ) -> Option<Corrections> {
-        let near = self.timeline.descendants(None, reach.hull()).into_iter();
-        let reached = near.filter(|part| part.is_derived() && !part.is_attachment() && part.file.spans.meets(reach));
-        let mut counted_by: BTreeMap<_, _> = reached.map(|part| (part.id(), Vec::new())).collect();
-        let mut files = Vec::new();
-        for (raw, file) in found {
-            let position = u16::try_from(files.len()).ok()?;
-            for above in raw.into_iter().flat_map(|raw| self.timeline.ancestors(raw)) {
-                counted_by.entry(above.id()).or_default().push(position);
-            }
-            files.push(file);
-        }
+        let (sources, files): (Vec<_>, Vec<_>) = found.into_iter().map(|(raw, file)| (raw.map(Part::id), file)).unzip();
+        let counted_by = self.counted_by(reach, &sources)?;
         let mut summaries: Vec<_> = self.grouped_summaries().map(|(id, _)| id).collect();
         summaries.sort_unstable();
-        let corrections = Corrections { files, columns, is_complete: false, summaries, counted_by, times };
+        let corrections = Corrections { files, sources, columns, is_complete: false, summaries, counted_by, times };
         Some(corrections).filter(|it| it.bytes() <= Corrections::MAX_BYTES)
     }
 
-    /// What the mask of a deletion that is being committed may keep of the corrections that were made at `read_at`.
-    pub(crate) fn admit_corrections(
-        &self,
-        interval: Interval,
-        read_at: Version,
-        corrections: Corrections,
-    ) -> Option<Corrections> {
-        let changes: Vec<_> = self.changes.after(read_at)?.collect();
+    /// [`Corrections::counted_by`] in this version. `None` if one of the raw parts has gone.
+    fn counted_by(&self, reach: &Intervals, sources: &[Option<FileId>]) -> Option<BTreeMap<FileId, Vec<u16>>> {
+        let near = self.timeline.descendants(None, reach.hull()).into_iter();
+        let reached = near.filter(|part| part.is_derived() && !part.is_attachment() && part.file.spans.meets(reach));
+        let mut counted_by: BTreeMap<_, _> = reached.map(|part| (part.id(), Vec::new())).collect();
+        for (position, raw) in sources.iter().enumerate().filter_map(|(position, raw)| Some((position, (*raw)?))) {
+            for above in self.timeline.ancestors(self.timeline.get(raw)?) {
+                counted_by.entry(above.id()).or_default().push(u16::try_from(position).ok()?);
+            }
+        }
+        Some(counted_by)
+    }
+
+    /// Whether a change may have touched a row at one of these milliseconds. A deletion that has all its rows knows
+    /// theirs. Going by its minutes, one in some hundreds of concurrent deletions would lose its corrections.
+    fn may_have_touched(&self, change: &Change, times: &Intervals) -> bool {
+        let erased = self.complete_corrections(change.version).filter(|_| change.only_removes);
+        change.appended.is_none() && erased.map_or(&change.spans, |it| &it.times).meets(times)
+    }
+
+    /// What the mask of a deletion that is being committed may keep of its probe's corrections.
+    pub(crate) fn admit_corrections(&self, interval: Interval, probe: &mut Probe) -> Option<Corrections> {
+        let mut corrections = probe.corrections.take()?;
+        let changes: Vec<_> = self.changes.after(probe.read_at)?.collect();
         // Another mask that hides one of these rows would have it subtracted twice, or from a summary that lacks it.
-        let is_contested = changes.iter().any(|it| it.appended.is_none() && it.spans.meets(&corrections.times));
+        let is_contested = changes.iter().any(|it| self.may_have_touched(it, &corrections.times));
         let held: usize = self.masks.iter().flat_map(|mask| &mask.corrections).map(Corrections::bytes).sum();
         let has_room = held + corrections.bytes() <= MAX_TABLE_BYTES;
         // No probe reads the rows of leaves, nor those that have come into the timeline since.
-        let is_complete = self.leaves(interval).next().is_none()
+        corrections.is_complete = self.leaves(interval).next().is_none()
             && changes.iter().all(|it| it.only_removes || self.appended_to_tail(it).is_some());
-        (!is_contested && has_room).then_some(Corrections { is_complete, times: Intervals::default(), ..corrections })
+        // Summaries that were committed during the probe would be out of date, and be renewed again and again. Their rows
+        // are known if every match in the timeline is still in the file in which it was found.
+        if corrections.is_complete
+            && corrections.sources.iter().all(Option::is_some)
+            && let Some(counted_by) = self.counted_by(&probe.times, &corrections.sources)
+        {
+            corrections.counted_by = counted_by;
+        }
+        (!is_contested && has_room).then_some(corrections)
+    }
+
+    /// Those of the deletion at `version`, if they have all the rows that it hides.
+    fn complete_corrections(&self, version: Version) -> Option<&Corrections> {
+        let mask = &self.masks[self.masks.binary_search_by_key(&version, |mask| mask.version).ok()?];
+        mask.corrections.as_ref().filter(|it| it.is_complete && mask.reach.is_all_probed(&mask.fence))
     }
 
     /// Whether the mask of the deletion at `version` has all the rows that it hides, with the columns that a scan reads.
     pub(crate) fn has_all_erased_rows(&self, version: Version, scan: &Scan) -> bool {
-        let Ok(position) = self.masks.binary_search_by_key(&version, |mask| mask.version) else { return false };
-        let Mask { corrections: Some(corrections), reach, fence, .. } = &*self.masks[position] else { return false };
+        let Some(corrections) = self.complete_corrections(version) else { return false };
         let mut has_columns = true;
         scan.for_each_input(&mut |input| {
             has_columns &= input.as_column().is_none_or(|it| corrections.columns.contains(it))
         });
-        has_columns && corrections.is_complete && reach.is_all_probed(fence)
+        has_columns
     }
 
     /// Hands on the corrections of `sources` to the summary part that a job has made of them. It lacks the masks up to

@@ -187,8 +187,7 @@ impl Table {
     ) {
         let (version, at, fence) = (step.version, step.at, self.fence());
         let mut probe = probe.filter(|probe| probe.read_at < version && !filter.is_true());
-        let corrections =
-            probe.as_mut().and_then(|it| self.admit_corrections(interval, it.read_at, it.corrections.take()?));
+        let corrections = probe.as_mut().and_then(|it| self.admit_corrections(interval, it));
         let probed = probe.and_then(|probe| self.reach_of(interval, probe));
         let (reach, changed) = probed.unwrap_or_else(|| (Reach::whole(interval), interval.into()));
         self.changes.removed(version, changed);

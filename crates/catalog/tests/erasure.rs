@@ -76,9 +76,9 @@ impl Fixture {
         TableOp::Summarise { read_at: self.0.version, tried: Vec::new(), covers: vec![id(source)], absorbs, file }
     }
 
-    /// A deletion whose probe of this version has found one row, in this minute of the day.
-    fn delete(&self, user: i64, minute: Millis) -> TableOp {
-        let (table, time) = (self.table(), OLD_DAY.from + minute * MINUTE);
+    /// A deletion whose probe of this version has found one row, so long after the start of the day.
+    fn delete(&self, user: i64, after: Millis) -> TableOp {
+        let (table, time) = (self.table(), OLD_DAY.from + after);
         let times = Intervals::from(Level::Minute.grain().bucket(time));
         let found = vec![(table.timeline.get(id(RAW)).map(|raw| &**raw), Bytes::from_static(b"a row"))];
         let corrections =
@@ -105,8 +105,8 @@ impl Fixture {
 fn a_row_that_two_probes_may_both_have_found_is_not_subtracted_twice() {
     let mut fixture = Fixture::new(None);
     fixture.change(fixture.summarise(RAW, 2)).unwrap();
-    let [first, elsewhere, again] = [(7, 0), (8, 1), (7, 0)].map(|(user, minute)| fixture.delete(user, minute));
-    [first, elsewhere].into_iter().for_each(|deletion| fixture.change(deletion).unwrap());
+    let [first, in_the_same_minute, again] = [(7, 0), (8, 1), (7, 0)].map(|(user, after)| fixture.delete(user, after));
+    [first, in_the_same_minute].into_iter().for_each(|deletion| fixture.change(deletion).unwrap());
     assert_eq!(fixture.subtracted(), Some(2));
     fixture.change(again).unwrap();
     assert_eq!(fixture.subtracted(), None);
@@ -123,7 +123,7 @@ fn a_renewed_summary_is_corrected_for_just_the_deletions_that_its_job_did_not_se
     fixture.change(renewal).unwrap();
     assert_eq!(fixture.subtracted(), Some(1));
     fixture.change(probed_before_the_renewal).unwrap();
-    assert_eq!(fixture.subtracted(), None);
+    assert_eq!(fixture.subtracted(), Some(2));
 }
 
 #[test]
