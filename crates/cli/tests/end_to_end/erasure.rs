@@ -124,3 +124,26 @@ fn a_cached_partial_outlives_deletions_from_files_and_from_the_tail() {
         site.compare(sums, Mode::ALL[0]).unwrap();
     }
 }
+
+#[test]
+fn erased_rows_are_not_subtracted_from_the_raw_rows_below_a_lost_summary() {
+    let summaries = json!([{"by": ["flag"], "aggregates": ["COUNT(*)"]}]);
+    let mut site = Site::start(json!({"tuning": "off", "summaries": summaries}), &[]);
+    let mut rows = site.dice.rows_within(ROWS_A_FILE, NEW_YEAR, NEW_YEAR + DAY);
+    rows.iter_mut().take(50).for_each(|row| row["name"] = json!("first"));
+    site.load(&rows);
+    site.settle();
+    site.cluster.restart_with(&[("BATON_JOB_SLOTS", "0")]);
+    erase(&mut site, "first");
+    let lost = files(&site, "origin = 'summary'");
+    site.cluster.stop();
+    for folder in ["deep", "server-0/data", "server-1/data"] {
+        for summary in &lost {
+            let file = site.cluster.dir().join(folder).join("segments").join(summary[0].as_str().unwrap());
+            std::fs::remove_file(file).unwrap();
+        }
+    }
+    site.cluster.restart();
+    assert!(!lost.is_empty());
+    site.compare(BY_FLAG, UNCACHED).unwrap();
+}
