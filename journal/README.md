@@ -86,4 +86,4 @@ In the second:
 | 2 | [Strings as symbols, or in compressed pages](compression.md) | For each column, whichever pays | e74c874 |
 | 3 | [An index, or a second copy in another order](tuning-mechanisms.md) | By the share of rows that a filter picks | Both are kept |
 | 4 | [Checked budgets, or a process that can be killed](runaway-queries.md) | The process, with budgets for small work | 116a17d |
-| 6 | [Cold reads of pages of the usual files, or of row groups made for object storage](cold-reads.md) | Pages | "server: try row groups as the layout of cold files" |
+| 6 | [Cold reads of pages of the usual files, or of row groups made for object storage](cold-reads.md) | Pages | e5b6463 |

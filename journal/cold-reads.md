@@ -43,7 +43,7 @@ scripts/cold-reads target/release/baton target/release/baton-testkit DIR TABLE.j
 
 ## A layout made for object storage
 
-The commit "server: try row groups as the layout of cold files" wrote each raw file again when it went cold, as *row groups* of 32,768 rows. A group has all its columns together
+The commit "server: try row groups as the layout of cold files" (e5b6463) wrote each raw file again when it went cold, as *row groups* of 32,768 rows. A group has all its columns together
 and dictionaries of its own. A small index has every group's footer and bounds, so a scan takes two round trips instead of three. The next commit removes it.
 
 The data, the store and the script are as above. These are two runs of each, on a busy machine, so again the bytes and requests are reliable, and the times rough.

@@ -90,7 +90,7 @@ its probe and commits that none matched. The same run then took 0.6 cores on the
 
 Eight virtual machines: four servers of 4 cores, three of 2 cores for the tests' S3 with 50 ms added, and one of 8 for the other roles and the drivers, where the ingester
 had two threads. One machine's disk cannot hold the table twice, so a patch that is not in this repository spread the files over the three stores by name. The table had a billion
-rows of `baton bench` over a year, in 138 raw files of 21 GB, with 4.8 GB of summaries and samples. 20,000 events a second were streamed. Machines and their speeds vary, and this is one run.
+rows of `baton bench` over a year, in 138 raw files of 21 GB, with 4.8 GB of summaries and samples. 20,000 events a second were streamed. Machines and their speeds vary, and each run was made once.
 
 ```sh
 baton bench load --rows 1e9 --days 366 --partitions 4
@@ -99,7 +99,7 @@ baton bench ask --classes advertiser,publisher,exchange --qps 300,300,300,300,30
 scripts/erase-users URL --qps 1 --at-once 4 --per-second 5
 ```
 
-The 1,000 requests kept their pace, with a median of 361 ms, and erased 19,845 rows. The counts were exact afterwards, and 15 panels from corrected summaries equalled those from
+In the first run the 1,000 requests kept their pace, with a median of 361 ms, and erased 19,845 rows. The counts were exact afterwards, and 15 panels from corrected summaries equalled those from
 raw rows. Each file was rewritten about once (22.2 GB of raw rows and 4.9 of summaries), and the last was done 9 minutes after the last request. One read in all could not be corrected.
 
 **The first run missed the limit of 100 ms.** Every deletion still dropped nearly all cached partials, so each query read the whole tail, which grew to 4 million rows. The ingester could
@@ -109,8 +109,19 @@ not keep up with that, and 427 queries were refused. Now the same erased rows ar
 |---|---|---|---|---|---|---|---|---|
 | Summaries corrected: all dashboards | 12 | 79 | 34 | 149 | refusals | refusals | 33 | 42 |
 | Of those, the whole exchange's | 102 | 217 | 109 | 260 | refusals | refusals | 140 | 155 |
+| Cached partials corrected too: all dashboards | 20 | 54 | 68 | 534 | 1,036 | 5,097 | refusals | refusals |
+| Of those, the whole exchange's | 108 | 137 | 220 | 923 | refusals | refusals | refusals | 8,909 |
 
-Without deletions p99 was 5.3 ms, and while the files were rewritten 11 to 24 ms.
+Without deletions p99 was 5.3 ms, and while the first run's files were rewritten 11 to 24 ms.
+
+**The second run missed it too**, with 463 refusals, and by a mistake of ours it had no stream. After two minutes the summaries began to be renewed, again and again, and
+queries of a year read up to 520 million raw rows. Reading the code gave two causes that fit. A deletion lost its corrections if a concurrent one matched the same *minute* as one of
+its rows, which is to be expected once or twice in a thousand. Its summaries were then renewed after 10 s, and each renewal was unknown to the probes that were under way, which started the next.
+Now concurrent deletions are compared by their rows' milliseconds, and the commit works out which summaries count the rows. Both have a test, but **the billion rows have not been run with
+that change, so the aim is not shown to be met.** The exchange's panels were above 100 ms even before the renewals began, and we do not know why.
+
+The simulation catches a cache that keeps erased rows (`scripts/plant-bugs cache-keeps-erased-rows`, at seed 31). In 3,000 seeds it did not catch rows that two concurrent deletions
+both subtract, so only `catalog/tests/erasure.rs` guards that.
 
 ## Left open
 

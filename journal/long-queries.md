@@ -4,11 +4,24 @@
 in a broker. An exact answer over cold years, or a table's rows for another system, fits neither. [docs/long-queries.md](../docs/long-queries.md) has the result.
 
 None of the alternatives below was built, so the choices rest on reasoning, and the sizes of rounds are guesses.
-In particular, the effect of a long query on dashboards' latency has not been measured.
 
 One run, on a machine that was busy with compilers: `baton export "SELECT * FROM clickstream" out.parquet` of the shop workload's 20 million rows of 28 columns took 44 s
 and wrote 558 MB, with one of two servers killed after 5 s. The client peaked at 140 MiB and used 23 s of CPU, and the broker stayed below the 472 MiB that loading the
 table had taken. Loaded into a second table, the file gave the same count, distinct count and three sums.
+
+**Beside dashboards.** On [a billion rows](erasure.md#a-billion-rows) that were cold but for 8 days, with S3 behind 50 ms, an asynchronous query summed four columns of the whole year.
+It took 5.3 s when all was local. Each figure is one run, and every result was the same.
+
+| | The long query | Dashboards' p99, at 300 queries a second |
+|---|---|---|
+| No long query | | 17 to 19 ms |
+| Rounds of 30 million rows, alone | 99 s | |
+| The same, beside dashboards | 78 s | 20 ms |
+| Rounds of 30 million rows for each server | 57 s | 22 to 23 ms |
+| The same, with one of four servers killed after 9 s and started again 40 s later | 63 s | 24 to 29 ms; none failed |
+
+A round of a fixed size had about four files, so it kept at most four servers busy however many there were. Rounds now grow with the servers. The last two rows had no stream of events,
+and the others 20,000 a second. 57 s is still only about 170 MB/s from three stores, whose own limit was not measured, so the aim of half the network's speed is not shown.
 
 **What holds the version.** A longer grace period would keep every checkpoint of every table for a day. Stopping collection while a lease
 exists would do the same, and overlapping leases would keep erased rows for ever. So a file waits only for the leases whose version lies between
