@@ -44,6 +44,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
+| [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
 | [many-groups](many-groups.md) | Exact answers over very many groups, in one pass that is partitioned by hash |
 | [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
@@ -86,4 +87,5 @@ In the second:
 | 2 | [Strings as symbols, or in compressed pages](compression.md) | For each column, whichever pays | e74c874 |
 | 3 | [An index, or a second copy in another order](tuning-mechanisms.md) | By the share of rows that a filter picks | Both are kept |
 | 4 | [Checked budgets, or a process that can be killed](runaway-queries.md) | The process, with budgets for small work | 116a17d |
+| 5 | [Samples in one order with indexes, or a copy for each key; steps of 8 or 16](choosing-samples.md) | Indexes at the densest level and copies at the others; 8 | 21df610; d0722e4 |
 | 6 | [Cold reads of pages of the usual files, or of row groups made for object storage](cold-reads.md) | Pages | e5b6463 |
