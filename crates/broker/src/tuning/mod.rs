@@ -55,7 +55,7 @@ impl Default for TuningConfig {
             interval: Duration::from_secs(20),
             patience: Duration::from_secs(60),
             bytes_percent: 50,
-            sample_bytes_percent: 50,
+            sample_bytes_percent: 70,
             cpu_percent: 10,
             min_rows: 1_000_000,
             log_bytes: 8 << 20,

@@ -24,6 +24,9 @@ use std::sync::Arc;
 
 /// A column gets a weight or a sample of its values only if this share of the estimates needs that.
 const MIN_DEMAND_SHARE: f64 = 0.02;
+/// A sampled row takes up to so many times the bytes of a raw one, since it shares less with its neighbours. See
+/// docs/performance-estimates.md.
+const SAMPLED_ROW_SIZE: f64 = 1.4;
 /// After a change none is made for this many patiences. That doubles with each further change, until none has been
 /// needed for four such pauses.
 const PAUSE_PATIENCES: Millis = 2;
@@ -158,7 +161,7 @@ impl<'a> Round<'a> {
         };
         let of_rows = 1.0 + ladder.weights.iter().filter_map(growth).sum::<f64>();
         let of_levels: f64 = sample::levels().map(|level| 1.0 / sample::inverse_probability(level, 0)).sum();
-        (of_rows + ladder.distinct.len() as f64) * of_levels
+        (of_rows + ladder.distinct.len() as f64) * of_levels * SAMPLED_ROW_SIZE
     }
 
     /// Whether the budget has room for the samples in as few orders as they can have.

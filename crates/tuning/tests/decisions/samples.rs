@@ -49,9 +49,9 @@ fn exact_scans_change_no_sample() {
 #[test]
 fn samples_keep_to_their_budget() {
     let mut world = World::new(json!({}));
-    world.policy.sample_bytes_share = 0.25;
+    world.policy.sample_bytes_share = 0.35;
     world.run(5, &[estimated("tenant"), reach("tenant")]);
-    assert!(world.choices().samples.distinct.is_empty(), "a second sample would take 0.29 of the raw bytes");
+    assert!(world.choices().samples.distinct.is_empty(), "a second sample would take over 0.4 of the raw bytes");
     assert_eq!(seekable(&world), ["tenant"]);
 }
 
@@ -67,7 +67,7 @@ fn declared_samples_stay_and_are_not_chosen_again() {
 #[test]
 fn estimates_that_keep_changing_have_the_samples_rebuilt_ever_more_rarely() {
     let mut world = World::new(json!({}));
-    world.policy.sample_bytes_share = 0.2;
+    world.policy.sample_bytes_share = 0.28;
     for turn in 0..36 {
         let picks = ["tenant", "site", "country", "browser", "person", "amount"][turn % 6];
         world.run(5, &[Panel { scans_a_round: 100, ..estimated(picks) }]);

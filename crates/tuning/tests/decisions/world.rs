@@ -137,7 +137,7 @@ impl World {
         let mut draft = Draft::new(&Catalog::default(), 0, 0);
         draft.add([Op::CreateTable(TableSpec::from_json(&spec.to_string()).unwrap().into())]).unwrap();
         let policy =
-            Policy { bytes_share: 0.5, sample_bytes_share: 0.5, cpu_share: 0.1, patience: MINUTE, min_rows: 1 };
+            Policy { bytes_share: 0.5, sample_bytes_share: 0.7, cpu_share: 0.1, patience: MINUTE, min_rows: 1 };
         let (statistics, log, changes) = Default::default();
         let mut world = Self {
             catalog: draft.catalog().clone(),
