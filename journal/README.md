@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tuning-mechanisms](tuning-mechanisms.md) | General summaries, changes that cost only themselves, and an index against a second copy |
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
 | [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |
+| [adx-regression](adx-regression.md) | What bounds, checks and compression cost the tidy workload, and how much was won back |
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [cold-reads](cold-reads.md) | Old rows in deep storage alone: whole columns, pages or row groups |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |

@@ -89,16 +89,7 @@ Two things were outside every budget:
   offered before it is sent, so its scan now reserves for it then. It is charged to the scan's own reservation and not to a common one, so that a
   group-by that is too large by itself is partitioned, and is not told to try again.
 
-## Large summaries are now built one at a time
+## Large summaries
 
-This is an open regression. After a load of 300 million rows of `adx`, 465df4a had its summaries in 21 s. This code had none after 140 s, and had done 7 of its 13 jobs after 270 s.
-
-We first suspected the pacing of backfills, then slower merges, then a short garbage grace. It was none of these. Fifteen copies of 20 million rows did not show it either, and settled
-36 s after their load, presumably because their summaries have few groups.
-
-With the real rows, eight jobs were under way, and each of the two servers used one core of its 16. A server had 19 GiB, so 4.7 GiB for jobs. An attempt with the largest
-allowance reserves four times 768 MiB and its inputs, so only one fits. The jobs' steps take turns, so no job ends early. A summary that outgrows its allowance also starts again from nothing,
-up to twice, and over half of the CPU time went to fresh pages of memory.
-
-What to try: let a reservation grow while its summary is built, in place of guessing and starting again; measure whether four copies of the groups are really needed; and finish the
-oldest job's steps first. A larger `--job-memory` should help meanwhile, but that was not tried.
+An attempt at a summary reserves three times its groups' bytes, and its inputs. So a server with 4.7 GiB for jobs builds about three large ones at a time.
+[adx-regression.md](adx-regression.md) says what that costs after a load.

@@ -35,7 +35,8 @@ mapping does not say when the kernel reads a page again.
 
 Letting a check expire would make the next query pay for whole columns, though it may want one block of each. So the server checks
 *afterwards*, off the queries' path: every 2 s, it compares the columns that scans have used since the last time with their
-checksums. It pauses for longer when that would take over about 1% of its threads, which it takes to be 100 MB a second each.
+checksums. It pauses for longer when that would take over 0.5% of its threads, by the CPU time that the last round took.
+At first it went by a fixed 100 MB a second for each thread, which was meant to be 1% and [measured 2 to 3.5%](adx-regression.md).
 
 A wrong answer can thus be given for some seconds, but is then noticed, and the server replaces its copy.
 
