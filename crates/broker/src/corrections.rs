@@ -7,7 +7,7 @@ use crate::{
 use baton_catalog::{Plan, PlannedPart, Table};
 use baton_scan::{Input, Limits, Partial, run_here};
 use baton_segment::{Compression, Rows, Segment, Split};
-use baton_types::{FileId, Intervals, QueryError, TableId, TableSpec, Version, scan::Scan};
+use baton_types::{FileId, Intervals, QueryError, SummaryId, TableId, TableSpec, Version, scan::Scan};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use quick_cache::{Weighter, sync::Cache};
@@ -24,8 +24,9 @@ const BLOCK_VERSIONS: u64 = 64;
 /// Names a segment in which erased rows are joined, so that a query opens few however many deletions there have been.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Key {
-    /// Those that a summary file counts, of all its masks up to this one.
-    InSummary(FileId, Version),
+    /// Those that one summary of a file counts, of all its masks up to this one. A mask may know only some of a file's
+    /// summaries, so each has a list of its own.
+    InSummary(FileId, SummaryId, Version),
     /// All those of the masks from `first` to `last`. Masks can go, so their number is part of the name.
     OfMasks { table: TableId, first: Version, last: Version, masks: usize },
 }
@@ -54,13 +55,13 @@ impl ErasedRowsCache {
 
     /// `None` if the piece needs no correction.
     fn in_summary(&self, table: &Table, planned: &PlannedPart) -> Option<Batch> {
-        let (file, mut masks) = (planned.part.id(), table.erased_in(planned));
-        let (key, intervals) = (Key::InSummary(file, masks.last()?.0), planned.piece.intervals.clone());
+        let (file, summary, mut masks) = (planned.part.id(), planned.summary()?.summary, table.erased_in(planned));
+        let (key, intervals) = (Key::InSummary(file, summary, masks.last()?.0), planned.piece.intervals.clone());
         let (mut joined, mut files) = (None, Vec::new());
         while joined.is_none()
             && let Some((version, its_files)) = masks.pop()
         {
-            joined = self.0.get(&Key::InSummary(file, version));
+            joined = self.0.get(&Key::InSummary(file, summary, version));
             files.extend(its_files.filter(|_| joined.is_none()).cloned());
         }
         Some(Batch { key, intervals, joined, files })

@@ -137,33 +137,61 @@ impl Table {
 }
 
 /// Joins the conditions that list values of the same expression, so that a thousand erasures are one test of a row.
+/// Those that blank columns stay in the order of their commits, since one may blank a column that an earlier one tests.
 pub(crate) fn join_lists(hidden: Vec<Hidden>) -> Vec<Hidden> {
-    let (mut lists, mut others) = (Vec::<Hidden>::new(), Vec::new());
+    let (mut lists, mut others, mut blanking) = (Vec::new(), Vec::new(), Vec::new());
     for next in hidden {
-        let Filter::In(expr, values) = &next.filter else {
+        if !next.blank.is_empty() {
+            if !blanking.last_mut().is_some_and(|last| join_list(last, &next)) {
+                blanking.push(next);
+            }
+        } else if !matches!(next.filter, Filter::In(..)) {
             others.push(next);
-            continue;
-        };
         // Masks come in the order of their commits, so a list with the same fence is most likely the last.
-        let mut alike = lists
-            .iter_mut()
-            .rev()
-            .filter(|list| (list.interval, list.below, &list.blank) == (next.interval, next.below, &next.blank));
-        let list = alike.find_map(|list| match &mut list.filter {
-            Filter::In(listed, list) if listed == expr => Some(list),
-            _ => None,
-        });
-        match list {
-            Some(list) => list.extend_from_slice(values),
-            None => lists.push(next),
+        } else if !lists.iter_mut().rev().any(|list| join_list(list, &next)) {
+            lists.push(next);
         }
     }
-    for list in &mut lists {
+    for list in lists.iter_mut().chain(&mut blanking) {
         if let Filter::In(_, values) = &mut list.filter {
             values.sort_unstable();
             values.dedup();
         }
     }
-    lists.extend(others);
-    lists
+    lists.into_iter().chain(others).chain(blanking).collect()
+}
+
+/// Adds the values of `next` to `list`, if the two differ in nothing else. Returns whether it did.
+fn join_list(list: &mut Hidden, next: &Hidden) -> bool {
+    let is_alike = (list.interval, list.below, &list.blank) == (next.interval, next.below, &next.blank);
+    match (&mut list.filter, &next.filter) {
+        (Filter::In(listed, values), Filter::In(expr, more)) if is_alike && listed == expr => {
+            values.extend_from_slice(more);
+            true
+        }
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::{Column, ColumnType, Value, scan::Expr};
+
+    fn is(column: &str, values: &[i64]) -> Filter {
+        let column = Expr::Column(Column { name: column.into(), kind: ColumnType::Long });
+        Filter::In(column, values.iter().copied().map(Value::Long).collect())
+    }
+
+    fn blanks(filter: Filter, columns: &[&str]) -> Hidden {
+        Hidden { interval: Interval::ALL, below: None, filter, blank: columns.iter().map(|&it| it.into()).collect() }
+    }
+
+    #[test]
+    fn a_list_does_not_blank_a_column_before_an_earlier_condition_has_tested_it() {
+        let of_user = blanks(Filter::All(vec![is("user", &[7]), is("tenant", &[1])]), &["user", "email"]);
+        let of_devices = |devices: &[i64]| blanks(is("device", devices), &["user", "device"]);
+        let joined = join_lists(vec![of_devices(&[1]), of_user.clone(), of_devices(&[3]), of_devices(&[2])]);
+        assert_eq!(joined, [of_devices(&[1]), of_user, of_devices(&[2, 3])]);
+    }
 }

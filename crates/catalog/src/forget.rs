@@ -26,13 +26,14 @@ pub struct Forget {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forgetting {
     pub columns: Vec<String>,
-    /// Those that hold values of `columns`. A leaf with none of them is not rewritten.
-    holders: Vec<SummaryId>,
+    /// The summaries that are known to hold no values of `columns`. A leaf with only those is not rewritten. Any other
+    /// counts as holding some, since a leaf can still have a summary that its days no longer list.
+    unaffected: Vec<SummaryId>,
 }
 
 impl Forgetting {
     pub(crate) fn changes(&self, leaf: &Part) -> bool {
-        leaf.sections().iter().any(|section| self.holders.contains(&section.summary))
+        leaf.sections().iter().any(|section| !self.unaffected.contains(&section.summary))
     }
 }
 
@@ -193,8 +194,8 @@ impl Table {
         let dropped = self.judge_forgetting(interval, &filter, &forget)?;
         let Forget { columns, .. } = forget;
         // Also of days without a leaf yet: a job may be making one.
-        let holders =
-            self.closing.summaries().filter(|it| holds_any(&it.definition, &columns)).map(|it| it.id).collect();
+        let unaffected =
+            self.closing.summaries().filter(|it| !holds_any(&it.definition, &columns)).map(|it| it.id).collect();
         if self.leaves(interval).next().is_some() {
             let listed = self.lists_in(interval).flat_map(|closed| closed.days.iter()).collect();
             let days = self.rolled_up_days(Interval::ALL).intersect(&listed);
@@ -208,7 +209,7 @@ impl Table {
                 self.changes.rewritten(step.version, days);
             }
         }
-        self.add_deletion(interval, filter, probe, Some(Forgetting { columns, holders }), step);
+        self.add_deletion(interval, filter, probe, Some(Forgetting { columns, unaffected }), step);
         Ok(())
     }
 }
