@@ -178,3 +178,91 @@ impl<'a> Reader<'a> {
         self.work(effort, subtract).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_catalog::{Catalog, Draft, Op, Probe, TableOp};
+    use baton_types::{
+        Content, FileRef, Interval, Level, LoadId, Millis, Offset, PartFile, Summary, SummarySection, Value,
+        scan::Expr, scan::Filter, time::DAY,
+    };
+
+    const TABLE: TableId = TableId(1);
+    const TWO_DAYS: Interval = Interval { from: 0, to: 2 * DAY };
+
+    /// Has a summary by each of `keys`.
+    fn spec(keys: &[&str]) -> Arc<TableSpec> {
+        let summaries: Vec<_> =
+            keys.iter().map(|key| serde_json::json!({"by": [key], "aggregates": ["COUNT(*)"]})).collect();
+        let columns = [("__time", "timestamp"), ("user", "long"), ("shop", "long")]
+            .map(|(name, kind)| serde_json::json!({"name": name, "type": kind}));
+        let spec =
+            serde_json::json!({"name": "t", "source": {"partitions": 1}, "columns": columns, "summaries": summaries});
+        TableSpec::from_json(&spec.to_string()).unwrap().into()
+    }
+
+    fn file(nonce: u64, content: Content) -> PartFile {
+        let file = FileRef { id: FileId { nonce, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
+        PartFile { file, decoded_bytes: 1, spans: TWO_DAYS.into(), ranges: Default::default(), content }
+    }
+
+    fn commit(catalog: &mut Catalog, op: Op) {
+        let mut draft = Draft::new(catalog, 0, 0);
+        draft.add([op]).unwrap();
+        *catalog = draft.catalog().clone();
+    }
+
+    fn change(catalog: &mut Catalog, op: TableOp) {
+        commit(catalog, Op::Table(TABLE, op));
+    }
+
+    /// A deletion whose probe of this version has found the user's only row, at this time in the file `raw`.
+    fn deletion(catalog: &Catalog, raw: FileId, user: i64, time: Millis) -> TableOp {
+        let (table, read_at) = (&catalog.tables[&TABLE], catalog.version);
+        let mut rows = Rows::new(&table.spec);
+        rows.push_json(format!(r#"{{"__time": {time}, "user": {user}}}"#).as_bytes(), Offset(0)).unwrap();
+        let found = vec![(table.timeline.get(raw).map(|raw| &**raw), write_one(rows).unwrap().bytes().clone())];
+        let times = Intervals::from(Interval::new(time, time + 1));
+        let corrections = table.corrections(&times, table.columns_to_correct().unwrap(), found, times.clone());
+        let probe = Probe { read_at, times, spared: Vec::new(), no_new_match_until: read_at, corrections };
+        let filter = Filter::In(Expr::Column(table.spec.column("user").unwrap().clone()), vec![Value::Long(user)]);
+        TableOp::Delete { interval: Interval::ALL, filter, probe: Some(probe) }
+    }
+
+    #[test]
+    fn two_summaries_in_one_file_do_not_share_their_erased_rows() {
+        let (mut catalog, load) = (Catalog::default(), LoadId(1));
+        commit(&mut catalog, Op::CreateTable(spec(&["user"])));
+        let raw = file(1, Content::Rows { rows: 1_000_000, key: None, layout: Default::default() });
+        let raw_id = raw.file.id;
+        change(&mut catalog, TableOp::BeginLoad { load, replace: None });
+        change(&mut catalog, TableOp::Stage { load, files: vec![raw] });
+        change(&mut catalog, TableOp::FinishLoad { load, files: 1 });
+
+        // The summary by shop is declared and built during the first probe, so only the second mask knows it.
+        let first = deletion(&catalog, raw_id, 7, 0);
+        change(&mut catalog, TableOp::Update(spec(&["user", "shop"])));
+        let [by_user, by_shop] = [0, 1].map(|position| catalog.tables[&TABLE].physical.summaries[position].id);
+        let section =
+            |summary| SummarySection { summary, level: Some(Level::Day), rows: 9, bytes: 9, rows_per_value: 1 };
+        let (read_at, file) = (catalog.version, file(2, Content::Summaries([by_user, by_shop].map(section).into())));
+        change(
+            &mut catalog,
+            TableOp::Summarise { read_at, tried: Vec::new(), covers: vec![raw_id], absorbs: Vec::new(), file },
+        );
+        change(&mut catalog, first);
+        // On another day, since the first mask has put its own day of the summary by shop out of date.
+        let second = deletion(&catalog, raw_id, 8, DAY);
+        change(&mut catalog, second);
+
+        let (table, cache) = (&catalog.tables[&TABLE], ErasedRowsCache::new());
+        let rows_to_subtract = |summary: SummaryId| {
+            let answers = |it: &Summary| it.id() == summary;
+            let plan = table.plan_for_reader(&Scan::count(Filter::TRUE), &Intervals::all(), answers, true);
+            let batches = plan.parts.iter().filter_map(|planned| cache.in_summary(table, planned));
+            batches.map(|batch| cache.join(batch, &table.spec).unwrap().segment.sections()[0].rows()).sum::<usize>()
+        };
+        assert_eq!([by_shop, by_user, by_shop].map(rows_to_subtract), [1, 2, 1]);
+    }
+}

@@ -1,4 +1,4 @@
-//! The races between a deletion, its probe, and the jobs that are under way.
+//! The races between a deletion, its probe, and the jobs that are under way, and which leaves a forgetting must rewrite.
 
 use baton_catalog::{Catalog, Closing, Draft, Forget, Op, Probe, Refusal, Table, TableOp};
 use baton_types::{
@@ -8,6 +8,7 @@ use baton_types::{
     time::{DAY, MINUTE},
 };
 use bytes::Bytes;
+use std::sync::Arc;
 
 const TABLE: TableId = TableId(1);
 const NOW: Millis = 20_000 * DAY;
@@ -30,25 +31,52 @@ fn file(nonce: u64, content: Content) -> PartFile {
     }
 }
 
-fn user_is(user: i64) -> Filter {
-    Filter::In(Expr::Column(Column { name: "user".into(), kind: ColumnType::Long }), vec![Value::Long(user)])
+fn is(column: &str, value: i64) -> Filter {
+    Filter::In(Expr::Column(Column { name: column.into(), kind: ColumnType::Long }), vec![Value::Long(value)])
+}
+
+fn forget_user(interval: Interval, filter: Filter, may_drop_summaries: bool) -> TableOp {
+    let forget = Forget { columns: vec!["user".into()], may_drop_summaries };
+    TableOp::Forget { interval, filter, forget, probe: None }
+}
+
+/// Has a summary by each of `keys`.
+fn spec(keys: &[&str], keep_raw: Option<Span>) -> Arc<TableSpec> {
+    let summaries: Vec<_> =
+        keys.iter().map(|key| format!(r#"{{"by": ["{key}"], "aggregates": ["COUNT(*)"]}}"#)).collect();
+    let spec = r#"{"name": "t", "source": {"partitions": 1}, "summaries": [SUMMARIES],
+                   "columns": [{"name": "__time", "type": "timestamp"}, {"name": "user", "type": "long"},
+                               {"name": "shop", "type": "long"}]}"#;
+    let mut spec = TableSpec::from_json(&spec.replace("SUMMARIES", &summaries.join(", "))).unwrap();
+    spec.keep.raw = keep_raw;
+    spec.into()
 }
 
 impl Fixture {
     /// A table with one raw file.
-    fn new(keep_raw: Option<Span>) -> Self {
-        let spec = r#"{"name": "t", "source": {"partitions": 1}, "summaries": [{"by": ["user"], "aggregates": ["COUNT(*)"]}],
-                       "columns": [{"name": "__time", "type": "timestamp"}, {"name": "user", "type": "long"}]}"#;
-        let mut spec = TableSpec::from_json(spec).unwrap();
-        spec.keep.raw = keep_raw;
+    fn new(keys: &[&str], keep_raw: Option<Span>) -> Self {
         let mut draft = Draft::new(&Catalog::default(), 0, 0);
-        draft.add([Op::CreateTable(spec.into()), Op::StartClocks(NOW)]).unwrap();
-        let (mut fixture, load) = (Self(draft.catalog().clone()), LoadId(1));
-        let raw = file(RAW, Content::Rows { rows: 1_000_000, key: None, layout: Default::default() });
-        fixture.change(TableOp::BeginLoad { load, replace: None }).unwrap();
-        fixture.change(TableOp::Stage { load, files: vec![raw] }).unwrap();
-        fixture.change(TableOp::FinishLoad { load, files: 1 }).unwrap();
+        draft.add([Op::CreateTable(spec(keys, keep_raw)), Op::StartClocks(NOW)]).unwrap();
+        let mut fixture = Self(draft.catalog().clone());
+        fixture.load(RAW, OLD_DAY);
         fixture
+    }
+
+    fn load(&mut self, nonce: u64, day: Interval) {
+        let (load, rows) = (LoadId(nonce), Content::Rows { rows: 1_000_000, key: None, layout: Default::default() });
+        self.change(TableOp::BeginLoad { load, replace: None }).unwrap();
+        self.change(TableOp::Stage { load, files: vec![PartFile { spans: day.into(), ..file(nonce, rows) }] }).unwrap();
+        self.change(TableOp::FinishLoad { load, files: 1 }).unwrap();
+    }
+
+    /// Moves the clock on until the raw rows of [`OLD_DAY`] and all before it are to be rolled up.
+    fn tick_until_due(&mut self) {
+        while self.table().closing.due_before < OLD_DAY.to {
+            let expiry = &self.table().expiry;
+            let clock = expiry.clock.unwrap();
+            let tick = expiry.tick(clock.advanced(MINUTE, NOW + clock.measured() + MINUTE), MINUTE);
+            self.change(TableOp::Tick(tick)).unwrap();
+        }
     }
 
     fn table(&self) -> &Table {
@@ -62,11 +90,20 @@ impl Fixture {
         Ok(())
     }
 
+    /// A file with all the summaries that the table declares.
     fn summaries(&self, nonce: u64, levels: &[Level]) -> PartFile {
-        let summary = self.table().physical.summaries[0].id;
         let section =
-            |level: &Level| SummarySection { summary, level: Some(*level), rows: 9, bytes: 9, rows_per_value: 1 };
-        file(nonce, Content::Summaries(levels.iter().map(section).collect()))
+            |summary, level| SummarySection { summary, level: Some(level), rows: 9, bytes: 9, rows_per_value: 1 };
+        let declared = self.table().physical.summaries.iter();
+        let sections = declared.flat_map(|it| levels.iter().map(|level| section(it.id, *level)));
+        file(nonce, Content::Summaries(sections.collect()))
+    }
+
+    /// The commit of a job that read the version `read_at`, and makes a leaf of a raw file or rewrites a leaf.
+    fn roll_up(&self, source: u64, nonce: u64, read_at: Version) -> TableOp {
+        let spans = self.table().timeline.get(id(source)).unwrap().file.spans.clone();
+        let leaf = PartFile { spans, ..self.summaries(nonce, &Closing::LEVELS) };
+        TableOp::RollUp { read_at, inputs: vec![id(source)], outputs: vec![leaf] }
     }
 
     /// The commit of a job that reads this version, and summarises a raw file or renews a summary.
@@ -90,7 +127,7 @@ impl Fixture {
             no_new_match_until: self.0.version,
             corrections,
         });
-        TableOp::Delete { interval: Interval::ALL, filter: user_is(user), probe }
+        TableOp::Delete { interval: Interval::ALL, filter: is("user", user), probe }
     }
 
     /// How many deletions' rows a count subtracts from the summary. `None` if it reads the raw file instead.
@@ -103,7 +140,7 @@ impl Fixture {
 
 #[test]
 fn a_row_that_two_probes_may_both_have_found_is_not_subtracted_twice() {
-    let mut fixture = Fixture::new(None);
+    let mut fixture = Fixture::new(&["user"], None);
     fixture.change(fixture.summarise(RAW, 2)).unwrap();
     let [first, in_the_same_minute, again] = [(7, 0), (8, 1), (7, 0)].map(|(user, after)| fixture.delete(user, after));
     [first, in_the_same_minute].into_iter().for_each(|deletion| fixture.change(deletion).unwrap());
@@ -114,7 +151,7 @@ fn a_row_that_two_probes_may_both_have_found_is_not_subtracted_twice() {
 
 #[test]
 fn a_renewed_summary_is_corrected_for_just_the_deletions_that_its_job_did_not_see() {
-    let mut fixture = Fixture::new(None);
+    let mut fixture = Fixture::new(&["user"], None);
     fixture.change(fixture.summarise(RAW, 2)).unwrap();
     fixture.change(fixture.delete(7, 0)).unwrap();
     let renewal = fixture.summarise(2, 3);
@@ -128,21 +165,37 @@ fn a_renewed_summary_is_corrected_for_just_the_deletions_that_its_job_did_not_se
 
 #[test]
 fn raw_rows_that_a_forgetting_has_deleted_do_not_come_back_in_a_leaf() {
-    let mut fixture = Fixture::new(Some(Span(DAY)));
-    while fixture.table().closing.due_before < OLD_DAY.to {
-        let expiry = &fixture.table().expiry;
-        let clock = expiry.clock.unwrap();
-        let tick = expiry.tick(clock.advanced(MINUTE, NOW + clock.measured() + MINUTE), MINUTE);
-        fixture.change(TableOp::Tick(tick)).unwrap();
-    }
-    let roll_up = |fixture: &Fixture, read_at: Version| TableOp::RollUp {
-        read_at,
-        inputs: vec![id(RAW)],
-        outputs: vec![fixture.summaries(2, &Closing::LEVELS)],
-    };
+    let mut fixture = Fixture::new(&["user"], Some(Span(DAY)));
+    fixture.tick_until_due();
     let before = fixture.0.version;
-    let forget = Forget { columns: vec!["user".into()], may_drop_summaries: false };
-    fixture.change(TableOp::Forget { interval: Interval::ALL, filter: user_is(7), forget, probe: None }).unwrap();
-    assert!(matches!(fixture.change(roll_up(&fixture, before)), Err(Refusal::Stale(_))));
-    fixture.change(roll_up(&fixture, fixture.0.version)).unwrap();
+    fixture.change(forget_user(Interval::ALL, is("user", 7), false)).unwrap();
+    assert!(matches!(fixture.change(fixture.roll_up(RAW, 2, before)), Err(Refusal::Stale(_))));
+    fixture.change(fixture.roll_up(RAW, 2, fixture.0.version)).unwrap();
+}
+
+#[test]
+fn a_forgetting_waits_for_the_rewrite_of_a_leaf_with_a_summary_that_no_day_lists_any_more() {
+    let (keep_raw, day_before) = (Some(Span(DAY)), Interval::new(OLD_DAY.from - DAY, OLD_DAY.from));
+    let mut fixture = Fixture::new(&["user", "shop"], keep_raw);
+    let by_user = fixture.table().physical.summaries[0].id;
+    fixture.load(2, day_before);
+    fixture.tick_until_due();
+    fixture.change(fixture.roll_up(RAW, 3, fixture.0.version)).unwrap();
+    fixture.change(fixture.roll_up(2, 4, fixture.0.version)).unwrap();
+
+    // Both rolled-up days lose the summary by user, but only the leaf of the day before is rewritten without it.
+    fixture.change(forget_user(day_before, is("shop", 1), true)).unwrap();
+    fixture.change(TableOp::Update(spec(&["shop"], keep_raw))).unwrap();
+    fixture.change(fixture.roll_up(4, 5, fixture.0.version)).unwrap();
+    assert!(fixture.table().closing.summaries().all(|it| it.id != by_user));
+
+    fixture.change(forget_user(Interval::ALL, is("user", 7), false)).unwrap();
+    fixture.change(TableOp::Tidy).unwrap();
+    let table = fixture.table();
+    let out_of_date = table.leaves(Interval::ALL).filter(|leaf| table.masks.iter().any(|it| it.over(leaf).is_some()));
+    assert_eq!(out_of_date.map(|leaf| leaf.id()).collect::<Vec<_>>(), [id(3)]);
+
+    fixture.change(fixture.roll_up(3, 6, fixture.0.version)).unwrap();
+    fixture.change(TableOp::Tidy).unwrap();
+    assert!(fixture.table().masks.is_empty());
 }
