@@ -168,7 +168,11 @@ class History:
         q = questions.question("groups", [], [questions.COUNT], window=[self.today - ALL_DAYS * DAY, self.today - RAW_DAYS * DAY])
         body = dict(query=questions.sql(self.table.name, q), summaries=False, cache=False, allow_partial=True)
         reply = definite(self.table.cluster, "/v1/sql", body)[1]
-        return reply.get("rows") in ([[0]], []) and reply["missing"]
+        if reply.get("rows") not in ([[0]], []) or not reply["missing"]:
+            return False
+        # That answer also leaves out late raw rows in time that has a leaf. The status counts those.
+        in_open_days = questions.sql(self.table.name, q | dict(window=[q["window"][1], questions.ALL_TIME[1]]))
+        return [[self.table.status()["rows"]]] == self.table.rows(in_open_days, summaries=False, cache=False)
 
 
 def roll_up(nemesis, keep):
