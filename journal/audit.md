@@ -158,7 +158,7 @@ computes each count's and sum's variance, which sets a floor under the width of 
 
 The level and the weights are taken from the reply, since they depend on the catalog. Loaded rows' draws are read once, since their seed is not told.
 
-Every run below had `--estimates`. No estimate differed from the model's in any.
+Every run below had `--estimates`. No estimate of the two main tables differed from the model's in any.
 
 | Commit | Further flags | Faults | Right estimates | Verdict |
 |---|---|---|---|---|
@@ -168,6 +168,7 @@ Every run below had `--estimates`. No estimate differed from the model's in any.
 | 1f2d7da | `--seed 904 --seconds 1 --etcd --s3 --kafka --kafka-faults 4 --s3-faults 4 --intruders 2 --repeats 1` | 46 | 2,856 | **failed** `repeat-once`, where the audit was wrong |
 | 1f2d7da | `--seed 905 --seconds 1 --keep-local 60 --erasure-gap 8 --roll-ups 1 --long-queries --redefine-gap 25 --rot 2 --retention 2 --erasures 1 --clocks --no-timings --pace 2 --rate 400` | 71 | 1,503 | passed |
 | 6a194b6 | Seed 902 again, and `--short` with the seeds 911 to 913 | | 1,552 | passed |
+| 6a194b6 | `--seed 906 --seconds 1 --keep-local 60 --bulk 1000000 --erasure-gap 6 --roll-ups 2 --erasures 2 --long-queries --redefine-gap 25 --rot 4 --retention 4 --repeats 1 --clocks` | 109 | 3,644 | **failed** `repeat-once` as above, and `rolled-up` and `estimate`, where the audit was wrong too |
 
 With seed 901, bounds held for 209 of 212 totals, 99.9% of 128,109 cells of groups and of 9,671 cells of a top-N, and all 88 certain rows.
 
@@ -176,3 +177,5 @@ With seed 901, bounds held for 209 of 212 totals, 99.9% of 128,109 cells of grou
 - **Two more were found by hand,** and fixed in 9abd426. `WHERE __draw < 3` was itself estimated, as 0 to 324 where the truth was 349,885.
   And a ratio whose divisor the sample had missed failed the query as a division by zero.
 - **`--repeats` uploaded a stored file,** which now has draws and is rightly refused. It takes the file from `baton load` through a proxy instead.
+- **`--roll-ups` forgot a value while a late batch was still raw,** as `rows_read` showed, so 102 of its rows were rightly deleted. Its wait for leaves had trusted
+  a partial answer, which leaves out raw rows in time that has a leaf. It now also requires the status to count no raw rows but those of open days.
