@@ -58,9 +58,7 @@ def check_marks(entries):
             yield "exact-unless-asked", e, "it is an estimate, although the whole table is within the default budget"
         elif "version" in e and (any(marks) if e["exact"] else not all(marks) or e["confidence"] != CONFIDENCE):
             yield "bounded", e, f"exact is {e['exact']}, and it has of confidence, bounds and estimate {marks}"
-        # docs/samples.md lets a partial answer choose another level if it needs a pilot, whose own rows may be missing.
-        may_lack_pilot = e.get("missing") and any(operator in ("=", "IN") for _, operator, _ in q["where"])
-        if allowed(q) and "version" in e and not may_lack_pilot:
+        if allowed(q) and "version" in e:
             samples = e.get("estimate", {}).get("samples")
             if (first := chosen.setdefault((json.dumps(q), e["summaries"], e["version"]), (e, samples)))[1] != samples:
                 yield "same-estimate", e, f"it read {samples}, but at the same version {first[0]['broker']} read {first[1]}"

@@ -173,7 +173,8 @@ Every run below had `--estimates`. No estimate of the two main tables differed f
 With seed 901, bounds held for 209 of 212 totals, 99.9% of 128,109 cells of groups and of 9,671 cells of a top-N, and all 88 certain rows.
 
 - **A partial answer chose its sample anew** for the time that was left, so two brokers gave an estimate and an exact answer at one version. Both were right as
-  such. Since 6a194b6 it keeps the choice, unless its pilot's rows are missing. The check now leaves out partial answers that may need a pilot, and still fails both records.
+  such. Since 6a194b6 it keeps the choice. At first it could not if its pilot's rows were missing, and the check was made to leave out a quarter of the questions for that.
+  A review found that weaker, so such a query now fails, and the check covers all partial answers again.
 - **Two more were found by hand,** and fixed in 9abd426. `WHERE __draw < 3` was itself estimated, as 0 to 324 where the truth was 349,885.
   And a ratio whose divisor the sample had missed failed the query as a division by zero.
 - **`--repeats` uploaded a stored file,** which now has draws and is rightly refused. It takes the file from `baton load` through a proxy instead.

@@ -77,7 +77,8 @@ Each run had a virtual machine of 8 cores to itself. `perf record -a` ran beside
 | With the changes of cf5e7b3 to cf72eab | `--hostile --seed 803` | **Passed the hour:** 11,545 attacks, 50 tables, 27 GB of events. At most 771 MiB on any node, and 0.6 s for an ordinary query |
 | The same | `--hostile --seed 708` | **Passed the hour:** 12,960 attacks, 47 tables, 22 GB of events. At most 735 MiB, and 0.55 s |
 | The same | `--seed 704 --seconds 600 --s3 --s3-faults 8` | Passed: 166 faults, 34,977 right answers and 2,159 errors. [The catalog's trims had been timing out](file-sequence.md#the-head-in-an-object-store) |
-| 1f2d7da | Those same flags | Passed: 225 faults, 36,927 right answers and 3,412 errors |
+| 13c4159 | `--hostile --seed 804` | **Passed the hour:** 11,657 attacks. At most 756 MiB, and 0.42 s |
+| 1f2d7da | `--seed 704` and its flags again | Passed: 225 faults, 36,927 right answers and 3,412 errors |
 | 1f2d7da | `--hostile --seed 805 --seconds 1000` | Passed: 2,989 attacks. At most 661 MiB, and 0.64 s |
 
 The changes of cf5e7b3 to cf72eab were built before they were rebased, so their three runs had no packs of checkpoints, stored samples or mirrors of tails. 1f2d7da has all of those.

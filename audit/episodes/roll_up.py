@@ -36,6 +36,7 @@ class History:
         self.today = now_ms() // DAY * DAY
         self.rows, self.present, self.deleted = [], set(), set()
         self.counts, self.is_calm = collections.Counter(), False
+        self.asking = []  # A lock for each asker, which it holds while its question is open.
         self.forgotten = {}  # For a value of `n`, whether the request to forget it has been answered.
         self.first_offsets = {}  # Of the streamed batches, whose draws follow from them.
 
@@ -97,7 +98,6 @@ class History:
         if only in self.forgotten and not was_forgotten:
             return  # The answer may be from before or after its value was forgotten.
         present &= self.present
-        is_calm &= self.is_calm
         said = f"{body} got {json.dumps(reply)[:1500]}"
 
         answerable = window[0] >= now_ms() - RAW_DAYS * DAY or body["summaries"] and unit >= HOUR and not needs_rows
@@ -156,12 +156,21 @@ class History:
         return result
 
     def keep_asking(self, ask, seed, stop):
-        rng = random.Random(seed)
+        rng, asking = random.Random(seed), threading.Lock()
+        self.asking.append(asking)
         while not stop.wait(.05):
             try:
-                ask(rng)
+                with asking:
+                    ask(rng)
             except Breach as breach:
                 return self.record.broken(breach.promise, f"{self.table.name}: {breach}")
+
+    def end_calm(self):
+        """Returns once the questions that began in the calm have been answered, so that no fault can reach them."""
+        self.is_calm = False
+        for asking in self.asking:
+            with asking:
+                pass
 
     def only_leaves_are_left(self):
         """Whether no raw row is left in the days that must be closed."""
@@ -194,7 +203,7 @@ def roll_up(nemesis, keep):
             wait("closed days have only leaves", history.only_leaves_are_left)
             history.is_calm = True
             time.sleep(5)  # The askers go on, over leaves alone.
-            history.is_calm = False
+            history.end_calm()
             storm = nemesis.spawn(nemesis.storm, FORGETTING_STORM_SECONDS, nemesis.deal(nemesis.menu), nemesis.lengths)
             for value in history.rng.sample(range(20), 8):
                 history.forget(value)
@@ -202,6 +211,7 @@ def roll_up(nemesis, keep):
             storm.join()
             nemesis.recover()
             wait("the leaves have been rewritten", lambda: not table.status()["masks"])
+            history.is_calm = True
             time.sleep(3)
         finally:
             stop.set()

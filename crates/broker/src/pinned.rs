@@ -106,12 +106,20 @@ impl Pinned {
     }
 
     /// The one row of a scan of counts. Tuning does not hear of it, since no client asked for it.
+    ///
+    /// It counts in all of the scan's time, also for a partial answer. Without some rows it could choose another sample
+    /// than other brokers do, so if they are missing there is no answer.
     async fn count(&self, scan: &TableScan) -> Result<Vec<i64>, QueryError> {
         if let Some((_, counts)) = self.pilots.lock().iter().find(|(ran, _)| ran == scan) {
             return Ok(counts.clone());
         }
-        let (reader, intervals) = self.reader(scan)?;
-        let counts = reader.answer(&intervals).await?;
+        let (reader, intervals) = self.reader_of_all(scan)?;
+        let counts = reader.answer(&intervals).await.map_err(|error| match error {
+            QueryError::Missing(_) if self.options.allow_partial => QueryError::Unavailable(
+                "the rows that decide which sample to read are missing; try again, or ask without an estimate".into(),
+            ),
+            other => other,
+        })?;
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
         let counts: Vec<_> =
             counts.columns().iter().map(|column| column.as_primitive::<Int64Type>().value(0)).collect();
@@ -131,7 +139,8 @@ impl Pinned {
         let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
         let mut sampler = Sampler::new(table, &scan.scan, intervals, row_budget, &answers);
         if let Some(pilot) = sampler.pilot() {
-            let pilot = TableScan { scan: Arc::new(pilot), stages: Vec::new(), ..scan.clone() };
+            let pilot =
+                TableScan { scan: Arc::new(pilot), stages: Vec::new(), intervals: intervals.clone(), ..scan.clone() };
             sampler.learn_from_pilot(&self.count(&pilot).await?);
         }
         Ok(sampler.choose(need))

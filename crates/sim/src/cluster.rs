@@ -149,7 +149,8 @@ impl Cluster {
     pub fn may_lose_copies(&self) -> bool {
         let (catalog, deep) = (self.ledger.catalog(), self.deep.state.lock());
         let is_damaged = |id: FileId| self.damaged.lock().contains(&(id, deep.durable(&id.path())));
-        let is_repaired = |file: &FileRef| file.packed.is_some() && deep.durable(&file.id.path()).is_some();
+        let is_repaired =
+            |file: &FileRef| file.packed.is_some() && deep.durable(&file.id.path()).is_some() && !is_damaged(file.id);
         !catalog.files().any(|file| is_damaged(file.object()) && !is_repaired(&file))
     }
 

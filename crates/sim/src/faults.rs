@@ -202,7 +202,12 @@ impl Cluster {
             };
             files.extend(table.timeline.iter().filter(is_held).map(|part| part.id()));
             let stretches = table.tails.iter().flat_map(|tail| &tail.stretches);
-            let in_tails = stretches.flat_map(|stretch| &stretch.files).map(|file| file.file.object());
+            // A packed checkpoint that has been repaired has an object of its own too.
+            let repaired = |file: &FileRef| {
+                file.packed.and_then(|_| self.deep.state.lock().durable(&file.id.path())).map(|_| file.id)
+            };
+            let objects = |file: &FileRef| [Some(file.object()), repaired(file)].into_iter().flatten();
+            let in_tails = stretches.flat_map(|stretch| &stretch.files).flat_map(|file| objects(&file.file));
             // A handoff may be under way, after which the servers that loaded the file have the only good copies.
             let is_spoilt =
                 |id: &FileId| self.machines.iter().any(|it| it.disk.state.lock().spoilt.contains(&id.path()));

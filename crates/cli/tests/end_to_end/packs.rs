@@ -64,15 +64,34 @@ fn servers_read_checkpoints_out_of_a_pack() {
     assert_readable_from_deep_storage(cluster, &TABLES, rows);
 }
 
-#[test]
-fn the_checkpoints_of_a_lost_pack_are_restored_one_by_one() {
+fn assert_restored_after(damage: impl Fn(&PathBuf)) {
     let (cluster, rows) = sharing_a_pack(&[]);
     let before = objects_with(&cluster, &[]);
-    objects_with(&cluster, &TABLES).iter().for_each(|pack| fs::remove_file(pack).unwrap());
+    objects_with(&cluster, &TABLES).iter().for_each(damage);
     eventually("each table has a new object", || {
         TABLES.iter().all(|table| objects_with(&cluster, &[table]).iter().any(|object| !before.contains(object)))
     });
     assert_readable_from_deep_storage(cluster, &TABLES, rows);
+}
+
+#[test]
+fn the_checkpoints_of_a_lost_pack_are_restored_one_by_one() {
+    assert_restored_after(|pack| fs::remove_file(pack).unwrap());
+}
+
+#[test]
+fn the_checkpoints_of_a_truncated_pack_are_restored() {
+    assert_restored_after(|pack| fs::write(pack, &fs::read(pack).unwrap()[..10]).unwrap());
+}
+
+#[test]
+fn the_checkpoints_of_a_pack_with_flipped_bits_are_restored() {
+    assert_restored_after(|pack| {
+        let mut bytes = fs::read(pack).unwrap();
+        let texts: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"only-in-the-")).collect();
+        texts.into_iter().for_each(|at| bytes[at] ^= 1);
+        fs::write(pack, bytes).unwrap();
+    });
 }
 
 #[test]
