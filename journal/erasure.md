@@ -117,8 +117,19 @@ Without deletions p99 was 5.3 ms, and while the first run's files were rewritten
 **The second run missed it too**, with 463 refusals, and by a mistake of ours it had no stream. After two minutes the summaries began to be renewed, again and again, and
 queries of a year read up to 520 million raw rows. Reading the code gave two causes that fit. A deletion lost its corrections if a concurrent one matched the same *minute* as one of
 its rows, which is to be expected once or twice in a thousand. Its summaries were then renewed after 10 s, and each renewal was unknown to the probes that were under way, which started the next.
-Now concurrent deletions are compared by their rows' milliseconds, and the commit works out which summaries count the rows. Both have a test, but **the billion rows have not been run with
-that change, so the aim is not shown to be met.** The exchange's panels were above 100 ms even before the renewals began, and we do not know why.
+Now concurrent deletions are compared by their rows' milliseconds, and the commit works out which summaries count the rows. Both have a test.
+
+**The third run had that change (758bf0b), and nearly met the limit.** It used the same commands on 16 cores of one machine, with two servers, `--replicas 1`, and deep storage in a
+directory in memory, so it says nothing of S3's delay. Tests were running on the other cores. The requests began in the second step and took 200 s.
+
+| p99 in ms, for each 30 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| All dashboards | 5 | 20 | 24 | 27 | 24 | 22 | 20 | 32 | 11 | 11 |
+| The publishers' | 5 | 19 | 22 | 25 | 29 | 24 | 19 | **102** | 11 | 10 |
+| The whole exchange's | 5 | 74 | 63 | 40 | 19 | 32 | 24 | 45 | 14 | 26 |
+
+No query failed or was refused, and exactly the 19,845 rows were erased. We do not know what slowed the publishers' panels in the eighth step. The raw files
+were written about twice (40 GB, of 21), and the summaries once.
 
 The simulation catches a cache that keeps erased rows (`scripts/plant-bugs cache-keeps-erased-rows`, at seed 31). In 3,000 seeds it did not catch rows that two concurrent deletions
 both subtract, so only `catalog/tests/erasure.rs` guards that.
