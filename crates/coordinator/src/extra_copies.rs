@@ -18,6 +18,8 @@ impl Term {
         let offered = self.members.lock().beat(&server.node.name).map_or(0, |beat| beat.report.extra_copy_bytes);
         match server.capacity_bytes {
             0 => offered,
+            // A heartbeat can reach a new leader before it has worked out what each server holds.
+            _ if !self.is_placing() => offered,
             capacity => offered.min(capacity.saturating_sub(self.placement().holding(server.id).bytes)),
         }
     }

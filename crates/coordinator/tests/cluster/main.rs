@@ -79,6 +79,18 @@ async fn a_standby_on_the_small_side_of_a_cut_leaves_a_working_leader_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_leader_answers_heartbeats_before_it_knows_what_servers_hold() {
+    let mut rig = Rig::new(|_| {}).await;
+    rig.start("server-limited");
+    rig.settle().await;
+    let before = rig.welcome().epoch;
+    rig.hang_compute();
+    rig.process(&rig.leading().await).kill();
+    sleep(seconds(20)).await;
+    assert!(rig.welcome().epoch > before);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lone_leader_that_wakes_from_a_pause_takes_nobody_for_dead() {
     let rig = Rig::new(|_| {}).await;
     rig.load(30).await;

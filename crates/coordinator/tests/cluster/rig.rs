@@ -41,6 +41,8 @@ struct Network {
     /// Each of these reaches only the others among them.
     island: Mutex<BTreeSet<String>>,
     random: AtomicU64,
+    /// Work that is handed to other threads never ends.
+    compute_hangs: AtomicBool,
 }
 
 pub struct Process {
@@ -91,7 +93,7 @@ impl Env for Process {
     }
 
     fn spawn_compute(&self, _: bool, work: Box<dyn FnOnce() + Send>) {
-        work();
+        if self.network.compute_hangs.load(Relaxed) { std::mem::forget(work) } else { work() }
     }
 }
 
@@ -240,7 +242,8 @@ impl Rig {
         } else if name.starts_with("ingester") {
             process.start(ingest(process.clone()));
         } else {
-            heartbeats(&process, Role::Server, Report::default);
+            let capacity_bytes = if name.ends_with("-limited") { 1 << 40 } else { 0 };
+            heartbeats(&process, Role::Server, move || Report { capacity_bytes, ..Report::default() });
         }
         self.network.processes.lock().insert(name.into(), (process, handler));
     }
@@ -259,6 +262,15 @@ impl Rig {
 
     pub async fn table(&self) -> Arc<Table> {
         self.catalog().await.tables[&TABLE].clone()
+    }
+
+    pub fn hang_compute(&self) {
+        self.network.compute_hangs.store(true, Relaxed);
+    }
+
+    /// What the broker's last heartbeat was answered with.
+    pub fn welcome(&self) -> Welcome {
+        self.leader.welcome().unwrap()
     }
 
     pub async fn leading(&self) -> String {
