@@ -21,7 +21,7 @@ A section is written with at most two forms of its groups in memory, so an attem
 |---|---|---|---|
 | 50 million rows: from the load's end until settled, s (once, other work beside it) | 60 | 13 to 17 | 8 |
 | ... the servers' CPU, s | 142 | 66 | |
-| 300 million rows: until settled, s | about 480 | 79 to 86 | 27 to 30 |
+| 300 million rows: until settled, s | about 480 | 68 to 86 | 24 to 30 |
 
 The last row of the new code includes its samples. It is still three times as slow, because memory lets a server build about three large summaries
 at a time, where the old code built as many as it liked and could run out. Next we would reserve only for the columns that a summary reads, and not for whole inputs.
