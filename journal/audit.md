@@ -180,3 +180,21 @@ With seed 901, bounds held for 209 of 212 totals, 99.9% of 128,109 cells of grou
 - **`--repeats` uploaded a stored file,** which now has draws and is rightly refused. It takes the file from `baton load` through a proxy instead.
 - **`--roll-ups` forgot a value while a late batch was still raw,** as `rows_read` showed, so 102 of its rows were rightly deleted. Its wait for leaves had trusted
   a partial answer, which leaves out raw rows in time that has a leaf. It now also requires the status to count no raw rows but those of open days.
+
+### With packs, samples, mirrors and `forget` together
+
+Each run had `--estimates`, and none gave a wrong answer or estimate. The first three had an 8-core machine each.
+
+| Commit | Further flags | Faults | Right answers; estimates | Verdict |
+|---|---|---|---|---|
+| 758bf0b | `--seed 9101 --seconds 780 --etcd --s3 --kafka --kafka-faults 4 --s3-faults 4 --intruders 2 --repeats 1 --long-queries` | 153 | 46,515; 6,502 | passed |
+| 758bf0b | `--seed 9102 --seconds 700 --keep-local 60 --bulk 1000000 --erasure-gap 6 --roll-ups 2 --erasures 1 --long-queries --redefine-gap 25 --rot 2 --retention 2 --repeats 1 --clocks` | 252 | 35,343; 5,024 | **failed** `stays-up` |
+| 758bf0b | `--seed 9103 --seconds 760 --etcd --s3 --no-conditional-writes --ingesters 9 --servers 16 --brokers 2 --rate 400 --history 200000 --pace 0.7 --outages 2 --blackouts 1 --losses 1 --erasure-gap 10` | 210 | 76,861; 9,941 | passed |
+| cf13758 | Seed 901 again | 114 | 12,494; 1,817 | passed |
+| fd6eef2 | Seed 9102 again | 222 | 34,540; 4,859 | **failed** `honest-errors` once |
+
+- **A coordinator panicked** when a heartbeat reached it before it had worked out what the servers hold. It now answers without knowing that.
+- **An asynchronous query's result was gone** 0.2 s after all clocks had leapt a year, since its day was counted by the wall clock alone. A leader now also measures an hour.
+
+Each has a test that failed before its fix. Seed 9102 has not been run since the second.
+On 758bf0b, `--hostile --seed 9104 --seconds 1200` passed with at most 636 MiB a node, and so did 3,000 seeds of the simulation from each of 5000, 905000, 1005000 and 2005000.

@@ -10,6 +10,8 @@ use tokio::time::{Instant, sleep, timeout};
 const LEASE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a query's outcome can be fetched after it has ended.
 const RESULT_RETENTION: Millis = DAY;
+/// The wall clock may leap, so a leader also measures this much time before it removes an outcome.
+const LEAST_MEASURED_RETENTION: Duration = Duration::from_secs(3_600);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 const LAPSED: &str = "the query's broker stopped, or lost touch with the cluster; start the query again";
@@ -23,9 +25,10 @@ pub(crate) async fn end_lapsed(term: Arc<Term>) {
         for (&id, query) in &catalog.long_queries {
             let since = earlier.get(&(id, query.changed)).copied().unwrap_or_else(Instant::now);
             first_seen.insert((id, query.changed), since);
+            let is_old = term.env.now().saturating_sub(query.changed_at) >= RESULT_RETENTION;
             let op = if query.is_running() && since.elapsed() >= LEASE_TIMEOUT {
                 QueryOp::Report(QueryState::failed("unavailable", LAPSED))
-            } else if !query.is_running() && term.env.now().saturating_sub(query.changed_at) >= RESULT_RETENTION {
+            } else if !query.is_running() && is_old && since.elapsed() >= LEAST_MEASURED_RETENTION {
                 QueryOp::Forget
             } else {
                 continue;

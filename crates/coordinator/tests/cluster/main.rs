@@ -410,6 +410,19 @@ async fn a_lease_keeps_its_files_under_a_new_leader_until_it_is_no_longer_renewe
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leap_of_the_clock_does_not_take_a_fresh_result_away() {
+    let rig = Rig::new(|_| {}).await;
+    let (id, pinned) = (QueryId(1), rig.catalog().await.version);
+    rig.propose(Op::Query(id, QueryOp::Begin { owner: QueryOwner::default(), pinned })).await.unwrap();
+    rig.propose(Op::Query(id, QueryOp::Report(QueryState::failed("invalid", "no such table")))).await.unwrap();
+    rig.process(&rig.leading().await).skew.store(365 * DAY, Relaxed);
+    sleep(seconds(3_500)).await;
+    assert!(rig.catalog().await.long_queries.contains_key(&id));
+    sleep(seconds(200)).await;
+    assert!(rig.catalog().await.long_queries.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_first_retention_hides_no_more_than_its_sender_counted() {
     let rig = Rig::new(|config| config.expiry_undo = seconds(1)).await;
     rig.load(3).await;
