@@ -15,6 +15,7 @@ mod snapshot;
 mod summary;
 mod table;
 pub mod time;
+pub mod time_text;
 mod tuning;
 mod value;
 pub mod work_budget;

@@ -2,11 +2,9 @@
 
 pub mod calendar;
 pub mod canonical;
-mod cursor;
 pub mod kernel;
 pub mod moving;
 mod numeric;
-mod pattern;
 mod regexp;
 mod rounding;
 mod scalar;

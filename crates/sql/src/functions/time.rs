@@ -2,14 +2,14 @@
 
 use super::{
     calendar::{self, Length},
-    pattern::Pattern,
     scalar::{Call, Definition, check_length, define},
 };
-use crate::error::invalid;
+use crate::error::{carry, invalid};
 use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
     Grain, Millis, Value,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
+    time_text::Pattern,
 };
 use chrono::{Datelike, SecondsFormat, Timelike};
 use datafusion::{
@@ -68,7 +68,7 @@ pub const FUNCTIONS: &[Definition] = &[
     }),
     define("time_parse", &[Text, Text, Text], 1..=3, Timestamp, |c| {
         let time = match c.optional_text(1) {
-            Some(_) => c.parsed(1, Pattern::parse)?.read(c.text(0), c.zone(2)?),
+            Some(_) => c.parsed(1, pattern)?.read(c.text(0), c.zone(2)?),
             None => calendar::parse_time(c.text(0), c.zone(2)?),
         };
         Ok(time.map_or(Value::Null, Value::Long))
@@ -77,7 +77,7 @@ pub const FUNCTIONS: &[Definition] = &[
         let time = calendar::local(c.time(0)?, c.zone(2)?)?;
         check_length(c.text(1).len() * 8)?;
         Ok(Value::String(match c.optional_text(1) {
-            Some(_) => c.parsed(1, Pattern::parse)?.write(time),
+            Some(_) => c.parsed(1, pattern)?.write(time),
             None => time.to_rfc3339_opts(SecondsFormat::Millis, false),
         }))
     }),
@@ -103,6 +103,10 @@ pub const FUNCTIONS: &[Definition] = &[
         calendar::round_time(c.text(0), c.query_zone(), |_| Millis::MIN).map(Value::Long)
     }),
 ];
+
+fn pattern(text: &str) -> Result<Pattern> {
+    Pattern::parse(text).map_err(carry)
+}
 
 /// Whether it names one of these functions. No other depends on the query's zone.
 pub fn defines(name: &str) -> bool {

@@ -1,6 +1,6 @@
 //! Takes the parts of a written time off the front of a text. Whatever does not fit is left where it is.
 
-use baton_types::{
+use crate::{
     Millis,
     time::{HOUR, MINUTE},
 };

@@ -1,14 +1,12 @@
-//! Patterns in the letters of Joda-Time, as in `yyyy-MM-dd HH:mm`, for `TIME_FORMAT` and `TIME_PARSE`.
+//! Patterns in the letters of Joda-Time, as in `yyyy-MM-dd HH:mm`, for `TIME_FORMAT`, `TIME_PARSE` and a column's `format`.
 
-use super::{calendar, cursor::Cursor};
-use crate::error::unsupported;
-use baton_types::{
-    Millis,
+use super::{cursor::Cursor, instant, week_date};
+use crate::{
+    Millis, QueryError,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use chrono::{DateTime, Datelike, NaiveDate, Timelike};
 use chrono_tz::Tz;
-use datafusion::error::Result;
 
 /// A year of two digits is one of the hundred that start here. Joda's hundred move with the clock; a query's must not.
 const FIRST_TWO_DIGIT_YEAR: i32 = 1950;
@@ -162,7 +160,7 @@ enum Part {
 pub struct Pattern(Vec<Part>);
 
 impl Pattern {
-    pub fn parse(text: &str) -> Result<Self> {
+    pub fn parse(text: &str) -> Result<Self, QueryError> {
         let (mut parts, mut quoted) = (Vec::new(), false);
         let mut letters = text.chars().peekable();
         while let Some(letter) = letters.next() {
@@ -176,7 +174,7 @@ impl Pattern {
             } else {
                 let count = 1 + std::iter::from_fn(|| letters.next_if_eq(&letter)).count();
                 let field = Field::of(letter, count).ok_or_else(|| {
-                    unsupported(format!("the pattern {text:?} has {letter:?}, which is not supported"))
+                    QueryError::Unsupported(format!("the pattern {text:?} has {letter:?}, which is not supported"))
                 })?;
                 parts.push(Part::Field(field, count));
             }
@@ -281,7 +279,7 @@ impl Fields {
         let date = if let Some(day) = self.day_of_year {
             NaiveDate::from_yo_opt(year, day)?
         } else if is_week_date && self.day.is_none() {
-            calendar::week_date(self.week_year.unwrap_or(year), self.week.unwrap_or(1), self.weekday.unwrap_or(1))?
+            week_date(self.week_year.unwrap_or(year), self.week.unwrap_or(1), self.weekday.unwrap_or(1))?
         } else {
             NaiveDate::from_ymd_opt(year, self.month.unwrap_or(1), self.day.unwrap_or(1))?
         };
@@ -299,7 +297,7 @@ impl Fields {
         let wall = self.date()?.and_hms_milli_opt(hour, self.minute, self.second, self.millis)?;
         match self.offset {
             Some(offset) => Some(wall.and_utc().timestamp_millis() - offset),
-            None => calendar::instant(wall, self.zone),
+            None => instant(wall, self.zone),
         }
     }
 }

@@ -1,0 +1,86 @@
+//! Times as text: ISO 8601, and Joda-Time's patterns. SQL's functions and ingestion read them alike.
+
+mod cursor;
+mod pattern;
+
+pub use pattern::Pattern;
+
+use crate::{
+    Millis,
+    time::{DAY, HOUR, MINUTE, SECOND},
+};
+use chrono::{NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, TimeZone, Weekday};
+use chrono_tz::Tz;
+use cursor::Cursor;
+
+/// How far a clock is ahead of UTC, from a text such as `Z` or `+05:30`.
+pub fn read_offset(text: &str) -> Option<Millis> {
+    let mut text = Cursor(text);
+    text.offset().filter(|_| text.0.is_empty())
+}
+
+/// Takes ISO 8601, with a space or a `T`, and cut short anywhere after the year. `zone` counts unless it has an offset.
+///
+/// As in Druid, a field after the year may lack its leading zero, and the last field of the time may have a fraction.
+pub fn parse_time(text: &str, zone: Option<Tz>) -> Option<Millis> {
+    read_time(text, zone).map(|(time, _)| time)
+}
+
+/// Also says whether a fraction of a millisecond was dropped.
+pub fn read_time(text: &str, zone: Option<Tz>) -> Option<(Millis, bool)> {
+    let mut text = Cursor(text.trim());
+    let midnight = read_date(&mut text)?.and_time(NaiveTime::MIN);
+    let (millis, inexact) = if text.word("T") || text.word(" ") { read_time_of_day(&mut text)? } else { (0, false) };
+    let wall = midnight + TimeDelta::milliseconds(millis);
+    let time = match text.0.trim_start() {
+        "" => instant(wall, zone)?,
+        offset => wall.and_utc().timestamp_millis() - read_offset(offset)?,
+    };
+    Some((time, inexact))
+}
+
+/// Takes `2024-03-05`, `2024-W10-2` or `2024-065`.
+fn read_date(text: &mut Cursor) -> Option<NaiveDate> {
+    let year = text.digits(4).filter(|digits| digits.len() == 4)?.parse().ok()?;
+    if let Some(week) = text.number_after("-W", 2) {
+        return week_date(year, week, text.number_after("-", 1).unwrap_or(1));
+    }
+    if !text.word("-") {
+        return NaiveDate::from_yo_opt(year, 1);
+    }
+    match text.digits(3)? {
+        day if day.len() == 3 => NaiveDate::from_yo_opt(year, day.parse().ok()?),
+        month => NaiveDate::from_ymd_opt(year, month.parse().ok()?, text.number_after("-", 2).unwrap_or(1)),
+    }
+}
+
+/// A day of an ISO week. Monday is 1.
+fn week_date(year: i32, week: u32, weekday: u32) -> Option<NaiveDate> {
+    let from_monday = u8::try_from(weekday.checked_sub(1)?).ok()?;
+    NaiveDate::from_isoywd_opt(year, week, Weekday::try_from(from_monday).ok()?)
+}
+
+/// The time since midnight, and whether a fraction of a millisecond was dropped.
+fn read_time_of_day(text: &mut Cursor) -> Option<(Millis, bool)> {
+    let (mut millis, mut last_unit) = (0, None);
+    for (separator, unit, limit) in [("", HOUR, 24), (":", MINUTE, 60), (":", SECOND, 60)] {
+        let Some(number) = text.number_after(separator, 2) else { break };
+        if number >= limit {
+            return None;
+        }
+        millis += i64::from(number) * unit;
+        last_unit = Some(unit);
+    }
+    let (fraction, inexact) = match last_unit {
+        Some(unit) if text.word(".") || text.word(",") => text.fraction(usize::MAX, unit)?,
+        _ => (0, false),
+    };
+    Some((millis + fraction, inexact))
+}
+
+/// When the clock first shows `wall`. A time that the clock skipped is read with the offset from before the skip.
+pub fn instant(wall: NaiveDateTime, zone: Option<Tz>) -> Option<Millis> {
+    let Some(zone) = zone else { return Some(wall.and_utc().timestamp_millis()) };
+    let first = |wall: NaiveDateTime| zone.from_local_datetime(&wall).earliest().map(|it| it.timestamp_millis());
+    first(wall).or_else(|| Some(first(wall.checked_sub_days(chrono::Days::new(1))?)? + DAY))
+}
