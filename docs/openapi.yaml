@@ -480,6 +480,8 @@ components:
               cold_before: *optional
               lag: {type: [integer, "null"]}
               rejected: *integer
+              last_rejected: *optional
+              rejecting: {type: boolean}
               too_old: *integer
               expired_before: *optional
               deleted_before: *optional

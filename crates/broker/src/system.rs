@@ -49,10 +49,11 @@ const SEGMENT_ROW_BYTES: usize = 400;
 /// A reader of the query log has this broker's sample and that of the others.
 const LOG_COPIES: usize = 2;
 
-const TABLES: [(&str, Maker); 9] = [
+const TABLES: [(&str, Maker); 10] = [
     ("segments", Maker::Catalog(segments)),
     ("masks", Maker::Catalog(masks)),
     ("rejected", Maker::Rejects(rejected)),
+    ("ingestion", Maker::Catalog(ingestion)),
     ("skips", Maker::Catalog(skips)),
     ("partitions", Maker::Status(partitions)),
     ("nodes", Maker::Status(nodes)),
@@ -236,6 +237,14 @@ fn rejected(catalog: &Catalog, rejects: &Rejects) -> RecordBatch {
         .long("log_offset", |(_, reject)| reject.offset.0)
         .text("reason", |(_, reject)| reject.reason.clone())
         .text("event", |(_, reject)| reject.sample.clone())
+        .done()
+}
+
+fn ingestion(catalog: &Catalog) -> RecordBatch {
+    per_table(catalog, |_| [()])
+        .long("rejected", |(table, _)| table.rejected)
+        .time("last_rejected", |(table, _)| table.last_rejected_at())
+        .long("too_old", |(table, _)| table.too_old)
         .done()
 }
 

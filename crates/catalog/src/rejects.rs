@@ -42,6 +42,11 @@ impl KeptRejects {
 }
 
 impl Table {
+    /// When a checkpoint last had a rejected event. It is forgotten with that event.
+    pub fn last_rejected_at(&self) -> Option<Millis> {
+        self.rejects.back().map(|kept| kept.at)
+    }
+
     pub(crate) fn keep_rejects(&mut self, kept: KeptRejects, step: &mut Step) -> Result<(), Refusal> {
         step.admit_ref(&kept.rejects.file)?;
         self.rejects.push_back(kept);

@@ -30,6 +30,11 @@ fn describe(status: &Value) -> String {
     for problem in items(&status["problems"]) {
         text += &format!("Problem: {}\n", terminal::cell(problem));
     }
+    for table in items(&status["tables"]).filter(|table| table["rejecting"] == true) {
+        let [name, last] = ["name", "last_rejected"].map(|field| terminal::cell(&table[field]));
+        let events = terminal::count(table["rejected"].as_u64().unwrap_or(0), "event");
+        text += &format!("Warning: table {name} is rejecting events: {events} so far, the last at {last}.\n");
+    }
     text += &section("Nodes", items(&status["nodes"]), "name role state address zone segments bytes problem");
     let columns = "name segments rows bytes lag rejected too_old under_replicated jobs_due loads problem";
     text += &section("Tables", items(&status["tables"]), columns);

@@ -15,6 +15,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
+/// A table is said to be rejecting for this long after it rejected an event, which outlasts the pauses of a slow stream.
+const REJECTING_WINDOW: Millis = 5 * time::MINUTE;
 
 pub async fn leader_status(service: &Service) -> Result<Status, ApiError> {
     let error = match service.broker.status().await {
@@ -89,6 +91,8 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "cold_before": horizon(table.expiry.local_from),
         "lag": lag,
         "rejected": table.rejected,
+        "last_rejected": table.last_rejected_at().map(time::format),
+        "rejecting": table.last_rejected_at().is_some_and(|at| SystemEnv.now() - at < REJECTING_WINDOW),
         "too_old": table.too_old,
         "expired_before": horizon(table.expiry.visible_from),
         "deleted_before": horizon(table.expiry.kept_from),

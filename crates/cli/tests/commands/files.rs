@@ -156,7 +156,10 @@ fn events_and_files_may_have_their_own_name_for_the_time() {
     let times = rows(cluster.command(), "SELECT CAST(__time AS BIGINT) FROM t ORDER BY 1");
     assert_eq!(times, json!([[1], [2], [3], [4]]));
     assert_eq!(rows(cluster.command(), "SELECT reason FROM sys.rejected"), json!([["ts: missing"]]));
-    assert!(baton(&cluster, &["status"]).contains("sys.rejected"));
+    let status = baton(&cluster, &["status"]);
+    assert!(status.contains("is rejecting events: 1 event so far") && status.contains("sys.rejected"), "{status}");
+    let rejecting = "SELECT rejected FROM sys.ingestion WHERE last_rejected IS NOT NULL";
+    assert_eq!(rows(cluster.command(), rejecting), json!([[1]]));
 }
 
 #[test]
