@@ -103,7 +103,8 @@ fn settings_come_from_flags_then_variables_then_a_file() {
 fn the_demo_has_history_and_a_live_stream() {
     let dir = tempfile::tempdir().unwrap();
     let mut demo = Command::new(BATON);
-    demo.args(["demo", "--port", "0", "--threads", "2", "--rows", "3000", "--dir"]).arg(dir.path());
+    demo.args(["demo", "--port", "0", "--threads", "2", "--rows", "3000", "--events-per-s", "100", "--dir"]);
+    demo.arg(dir.path());
     let mut demo = baton_testkit::Process::start(demo, &dir.path().join("demo.log"));
     let said = || fs::read_to_string(dir.path().join("demo.log")).unwrap();
     demo.wait_until(|| said().contains("baton status --url"));
@@ -111,7 +112,9 @@ fn the_demo_has_history_and_a_live_stream() {
     demo.wait_until(|| {
         let mut command = Command::new(BATON);
         command.env("BATON_URL", &url);
-        rows(command, "SELECT COUNT(*) > 3000 FROM events") == json!([[true]])
+        let query = "SELECT COUNT(*) FILTER (WHERE __time < NOW() - INTERVAL '1' DAY) > 2500,
+                            COUNT(*) FILTER (WHERE __time > NOW() - INTERVAL '1' HOUR) > 100 FROM events";
+        rows(command, query) == json!([[true, true]])
     });
     demo.signal(libc::SIGINT);
     demo.run_to_end();
