@@ -45,3 +45,24 @@ draws the broker's own `missing`. That touches every file in view, so it is a bu
 - **A 401 with a Basic challenge** makes a browser open its own password box, unless the request omits credentials.
 - Screenshots of a cluster without servers showed an empty partial list saying "No events in this range". No test had
   minded, because the page's warning was there too.
+
+## Explore asks for the earlier period separately
+
+A comparison could be one query, with `FILTER (WHERE __time ...)` on each aggregate. But "a week before" would then scan the whole
+week between two hours, and a filter on the time inside an aggregate changes at every refresh, so nothing could be reused. With a
+query for each window, both are ordinary sliding windows. A list first finds its top values, and then asks for just those in the
+earlier window, so a value that was not in the earlier top eight still gets its true change. The price is twice the queries.
+
+The earlier window's buckets are moved with it, through the origin of `TIME_FLOOR`. Otherwise a window that was dragged out by hand, and so is
+no whole number of buckets long, would be drawn beside buckets that cover other times.
+
+- `NOT IN` drops the rows where the column is null, which nobody means by "exclude Germany". The filter keeps them.
+- Changes were first green and red. The first screenshot showed latency rising by 14% in green, so they are now blue and brown.
+
+## The demo has a generator of its own
+
+It used the one of `baton bench`, whose events can be recomputed by any checker, and whose names are `c1` and `adv-2`. Its history was flat at
+one event a second, and its stream ran at 2,000, so any chart was either almost empty or one tall bar. The stream now goes on at the rate of
+the history. That is only two events a second, but 2,000 for a month would be five billion rows to load. The five million of the default took 3 s from the
+command to the first answer, on 32 busy cores. The table declares no sort key and no summaries, so that the Tuning page has choices to explain: a sort key
+came about a minute after Explore was left open on one advertiser.

@@ -1,6 +1,7 @@
 // The broker's /v1, as docs/api.md describes it.
 
-export type ColumnType = "timestamp" | "string" | "long" | "double" | "boolean";
+export const COLUMN_TYPES = ["string", "long", "double", "boolean"] as const;
+export type ColumnType = (typeof COLUMN_TYPES)[number] | "timestamp";
 export type Column = { name: string; type: ColumnType };
 /** A long that a JavaScript number cannot hold comes as its digits. */
 export type Value = string | number | boolean | null;
@@ -31,7 +32,18 @@ export type Answer = {
   stats: Record<"rows_read" | "pieces" | "nodes", number | null>;
 };
 
-export type Table = { name: string; columns: Column[]; source: { kafka?: string }; chunk: string; replicas: number };
+/** The fields of a table file that the console looks at. It keeps all others as they are. */
+export type Table = {
+  name: string;
+  columns: Column[];
+  source: { kafka?: string };
+  chunk: string;
+  replicas: number;
+  retention?: string;
+  keep?: { local?: string; raw?: string };
+  indexes?: string[];
+  tuning?: "auto" | "off";
+};
 
 export type Partition = {
   partition: number;
@@ -48,6 +60,7 @@ export type Mask = { version: number; at: string; interval: string; cause: strin
 export type TableStatus = Record<"segments" | "rows" | "bytes" | "rejected" | "too_old", number> & {
   name: string;
   lag: number | null;
+  rejecting: boolean;
   under_replicated: number;
   jobs_due: number;
   problem: string | null;
@@ -103,16 +116,12 @@ export function parseExactly(json: string) {
   return JSON.parse(replaceNumbers(json, (it) => (/^-?\d+$/.test(it) && !Number.isSafeInteger(+it) ? `"${it}"` : it)));
 }
 
-export async function call<T>(
-  method: string,
-  path: string,
-  body?: unknown,
-  signal?: AbortSignal,
-  key?: string,
-): Promise<T> {
-  const headers: Record<string, string> = {};
+type Headers = Record<string, string>;
+
+/** Gives the reply's body, parsed, and its ETag. */
+async function send(method: string, path: string, body?: unknown, signal?: AbortSignal, given?: Headers) {
+  const headers = { ...given };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
-  if (key) headers["Idempotency-Key"] = key;
   let response, text;
   try {
     // With credentials, a 401 would make the browser ask for a password itself.
@@ -123,10 +132,18 @@ export async function call<T>(
       ? new ApiError("cancelled", "The query was cancelled.")
       : new ApiError("unreachable", "The broker does not answer.");
   }
-  if (response.ok) return text && parseExactly(text);
+  if (response.ok) return { reply: text && parseExactly(text), etag: response.headers.get("ETag") };
   if (response.status === 401) token.onRefused();
   const { code, message, missing } = text[0] === "{" ? JSON.parse(text) : ({} as ApiError);
   throw new ApiError(code ?? "internal", message ?? `The reply was ${response.status}.`, missing);
+}
+
+export const call = async <T>(...request: Parameters<typeof send>): Promise<T> => (await send(...request)).reply;
+
+export async function readTable(name: string, signal: AbortSignal): Promise<{ table: Table; revision: string }> {
+  const { reply, etag } = await send("GET", `tables/${name}`, undefined, signal);
+  if (!etag) throw new ApiError("internal", "The reply has no ETag. Does a proxy remove it?");
+  return { table: reply, revision: etag };
 }
 
 /** The errors after which a change may or may not have been made. */
@@ -135,14 +152,14 @@ const CHANGE_RETRY_TIMEOUT_MS = 30_000;
 const CHANGE_RETRY_PAUSE_MS = 500;
 
 /** Sends a request that changes something. It gets a key, so that it can be repeated while its outcome is unknown. */
-export async function change<T>(method: string, path: string, body?: unknown): Promise<T> {
+export async function change<T>(method: string, path: string, body?: unknown, headers?: Headers): Promise<T> {
   // `crypto.randomUUID` is missing on pages that are served over plain HTTP.
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   const deadline = Date.now() + CHANGE_RETRY_TIMEOUT_MS;
   let inDoubt = false;
   for (;;) {
     try {
-      return await call<T>(method, path, body, undefined, key);
+      return await call<T>(method, path, body, undefined, { ...headers, "Idempotency-Key": key });
     } catch (error) {
       const { code } = error as ApiError;
       if (!OUTCOME_UNKNOWN.includes(code) && !(inDoubt && code === "unavailable")) throw error;

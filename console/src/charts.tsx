@@ -1,3 +1,4 @@
+import type { ComponentChildren } from "preact";
 import { useEffect, useMemo, useRef } from "preact/hooks";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
@@ -5,8 +6,8 @@ import { ends, type Bounds, type Value } from "./api";
 import * as format from "./format";
 import { tickLabel, type Interval } from "./time";
 
-/** A null value leaves a gap. Estimated values have `bounds`, which are drawn as a band. */
-export type Series = { name: string; values: (number | null)[]; bounds?: (Bounds | null)[] };
+/** A null value leaves a gap. Estimated values have `bounds`, which are drawn as a band. An earlier period is dashed. */
+export type Series = { name: string; values: (number | null)[]; bounds?: (Bounds | null)[]; isEarlier?: boolean };
 export const MAX_SERIES = 8;
 
 type Props = { times: number[]; series: Series[]; height: number; step?: number; onSelect?: (it: Interval) => void };
@@ -76,6 +77,14 @@ export function TimeChart({ times, series, height, step, onSelect }: Props) {
       width: 0,
       points: { show: false },
     };
+    const earlier = {
+      paths: step ? uPlot.paths.stepped!({ align: 1 }) : undefined,
+      stroke: style("--text"),
+      fill: undefined,
+      width: 1,
+      dash: [3, 3],
+      points: { show: false },
+    };
     const selected = (it: uPlot) => {
       const [from, to] = [0, it.select.width].map((x) => Math.round(it.posToVal(it.select.left + x, "x")));
       if (it.select.width > 4) latest.current.onSelect?.({ from, to });
@@ -83,8 +92,9 @@ export function TimeChart({ times, series, height, step, onSelect }: Props) {
     };
     const isShown = (it: uPlot, i: number) => it.series[i + 1]?.show;
     const drawBands = (it: uPlot) =>
-      latest.current.series.forEach(({ bounds }, i) => {
-        if (bounds && isShown(it, i)) drawBand(it, bounds, step, style(step ? "--text" : `--series-${i}`)());
+      latest.current.series.forEach(({ bounds, isEarlier }, i) => {
+        if (bounds && !isEarlier && isShown(it, i))
+          drawBand(it, bounds, step, style(step ? "--text" : `--series-${i}`)());
       });
     const legend = (value: number | null, bounds?: Bounds | null) =>
       bounds ? `${format.number(value)} ${format.margin(value, bounds)}` : format.number(value);
@@ -94,6 +104,8 @@ export function TimeChart({ times, series, height, step, onSelect }: Props) {
       ms: 1,
       tzDate: (time) => uPlot.tzDate(new Date(time), "UTC"),
       cursor: { y: false, drag: { setScale: !onSelect }, points: { show: !step } },
+      // The legend is not redrawn when the theme changes, so its colours are given as variables.
+      legend: { markers: { stroke: (_, i) => `var(${series[i - 1].isEarlier ? "--text" : `--series-${i - 1}`})` } },
       // A band lies over its bar, but under its line.
       hooks: { setSelect: onSelect ? [selected] : [], [step ? "draw" : "drawAxes"]: [drawBands] },
       scales: {
@@ -119,14 +131,15 @@ export function TimeChart({ times, series, height, step, onSelect }: Props) {
       ],
       series: [
         { label: "Time", value: (_, time) => (time == null ? "–" : format.time(time)) },
-        ...series.map(({ name }, i) => ({
+        ...series.map(({ name, isEarlier }, i) => ({
           label: name,
           stroke: style(`--series-${i}`),
           value: (_: uPlot, value: number, _series: number, at: number | null) =>
             legend(value, latest.current.series[i]?.bounds?.[at ?? -1]),
           ...(step
             ? { ...bars, fill: () => `${style(`--series-${i}`)()}c0` }
-            : { width: 2, points: { size: 4, fill: style(`--series-${i}`) } }),
+            : { width: 1.5, points: { size: 4, fill: style(`--series-${i}`) } }),
+          ...(isEarlier && earlier),
         })),
       ],
     };
@@ -156,32 +169,47 @@ export const Margin = ({ of, bounds }: { of: Value; bounds?: Bounds | null }) =>
     </span>
   ) : null;
 
-export type Ranked = { name: Value; amount: Value; bounds?: Bounds | null };
+export type Ranked = {
+  name: Value;
+  amount: Value;
+  bounds?: Bounds | null;
+  note?: ComponentChildren;
+  isPicked?: boolean;
+};
+type OnValue = (name: Value) => void;
 
-export function Ranking({ rows, onPick }: { rows: Ranked[]; onPick?: (name: Value) => void }) {
+export function Ranking({ rows, onPick, onExclude }: { rows: Ranked[]; onPick?: OnValue; onExclude?: OnValue }) {
   const most = Math.max(...rows.map(({ amount }) => Math.abs(Number(amount)) || 0)) || 1;
   return (
     <ol class="ranking">
-      {rows.map(({ name, amount, bounds }) => {
+      {rows.map(({ name, amount, bounds, note, isPicked }) => {
         const content = (
           <>
             <span class="share" style={{ width: `${(100 * Math.abs(Number(amount))) / most}%` }} />
-            <span class="name">
+            <span class="name" title={String(name)}>
               <Shown value={name} />
             </span>
             <span class="number">
               {format.number(amount)}
               <Margin of={amount} bounds={bounds} />
+              {note}
             </span>
           </>
         );
         return onPick ? (
           <li key={JSON.stringify(name)}>
-            <button onClick={() => onPick(name)}>{content}</button>
+            <button class="row" aria-pressed={isPicked} onClick={() => onPick(name)}>
+              {content}
+            </button>
+            {onExclude && (
+              <button class="quiet" title="Exclude" aria-label={`Exclude ${name}`} onClick={() => onExclude(name)}>
+                −
+              </button>
+            )}
           </li>
         ) : (
           <li>
-            <div>{content}</div>
+            <div class="row">{content}</div>
           </li>
         );
       })}

@@ -20,6 +20,17 @@ export function margin(estimate: Value, bounds: Bounds) {
   return `±${Math.ceil(percent * 10 ** digits) / 10 ** digits}%`;
 }
 
+/** As "+12%", "−3.4%" or "×25". What has grown from nothing is "new". */
+export function change(now: Value, before: Value) {
+  if (now === null || before === null) return "–";
+  const percent = (100 * (Number(now) - Number(before))) / Math.abs(Number(before));
+  if (Number(before) === 0) return Number(now) === 0 ? "0%" : "new";
+  if (!isFinite(percent)) return "–";
+  if (percent >= 900 && Number(before) > 0) return `×${compact(Number(now) / Number(before))}`;
+  const size = +Math.abs(percent).toFixed(Math.abs(percent) < 10 ? 1 : 0);
+  return `${size === 0 ? "" : percent > 0 ? "+" : "−"}${whole.format(size)}%`;
+}
+
 export const range = (bounds: Bounds) => ends(bounds).map(number).join(" to ");
 
 export function bytes(size: number) {
@@ -32,6 +43,11 @@ export function duration(ms: number) {
   const [unit, length] = Object.entries(units).find(([, length]) => ms >= length) ?? ["ms", 1];
   return `${+(ms / length).toFixed(length > 1 ? 1 : 0)} ${unit}`;
 }
+
+const LONGEST_TEXT = 100;
+export const shortened = (text: string) => (text.length > LONGEST_TEXT ? `${text.slice(0, LONGEST_TEXT)}…` : text);
+
+export const cpu = (us: number) => (us < 1_000 ? `${Math.round(us)} µs` : duration(us / 1_000));
 
 export const time = (at: number | string) => (typeof at === "number" ? iso(at) : at).slice(0, 19).replace("T", " ");
 

@@ -57,6 +57,20 @@ export const useTables = () => useLoad((signal) => get<Table[]>("tables", signal
 
 export const link = (page: string, fields: Record<string, string> = {}) => `#${page}?${new URLSearchParams(fields)}`;
 
+/** A field may have several values. An empty text, an empty list and `undefined` each remove it. */
+export type AddressChanges = Record<string, string | string[] | undefined>;
+
+/** The page's present address, with some fields changed. */
+export function addressWith(changes: AddressChanges) {
+  const [page, query] = location.hash.slice(1).split("?");
+  const fields = new URLSearchParams(query);
+  for (const [name, values] of Object.entries(changes)) {
+    fields.delete(name);
+    [values || []].flat().forEach((value) => fields.append(name, value));
+  }
+  return `#${page}?${fields}`;
+}
+
 /** What a page shows is in its address, so that it can be shared and the back button undoes a step. */
 export function useAddress() {
   const [hash, setHash] = useState(location.hash);
@@ -67,10 +81,20 @@ export function useAddress() {
     return () => removeEventListener("hashchange", follow);
   }, []);
   const [page, query] = hash.slice(1).split("?");
-  const fields = new URLSearchParams(query);
-  const change = (changes: Record<string, string | undefined>) => {
-    const all = Object.entries({ ...Object.fromEntries(fields), ...changes });
-    location.hash = link(page, Object.fromEntries(all.flatMap(([name, value]) => (value ? [[name, value]] : []))));
+  const change = (changes: AddressChanges) => void (location.hash = addressWith(changes));
+  return { page, fields: new URLSearchParams(query), change };
+}
+
+/** Runs what a button asks for, and keeps its failure. */
+export function useAction() {
+  const [state, setState] = useState<{ busy?: boolean; error?: ApiError }>({});
+  const act = (work: () => Promise<void>) => (event: Event) => {
+    event.preventDefault();
+    setState({ busy: true });
+    work().then(
+      () => setState({}),
+      (error) => setState({ error }),
+    );
   };
-  return { page, fields, change };
+  return { ...state, act };
 }

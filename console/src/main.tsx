@@ -3,12 +3,14 @@
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { token } from "./api";
-import { useAddress } from "./hooks";
+import { link, useAddress } from "./hooks";
 import { Cluster } from "./pages/cluster";
 import { Explore } from "./pages/explore";
 import { NewTable } from "./pages/new-table";
 import { Query } from "./pages/query";
+import { EditTable } from "./pages/table";
 import { Timeline } from "./pages/timeline";
+import { Tuning } from "./pages/tuning";
 import { Field } from "./ui";
 import "./style.css";
 
@@ -16,6 +18,8 @@ const PAGES = [
   { id: "query", title: "Query", Page: Query },
   { id: "explore", title: "Explore", Page: Explore },
   { id: "timeline", title: "Timeline", Page: Timeline },
+  { id: "tuning", title: "Tuning", Page: Tuning },
+  { id: "table", title: "Table", Page: EditTable },
   { id: "cluster", title: "Cluster", Page: Cluster },
   { id: "new-table", title: "New table", Page: NewTable },
 ];
@@ -60,7 +64,9 @@ function SignIn() {
 }
 
 function Console() {
-  const { page } = useAddress();
+  const { page, fields } = useAddress();
+  // The table that is being looked at stays the same from page to page.
+  const table = fields.get("table");
   const [refused, setRefused] = useState(false);
   token.onRefused = () => setRefused(true);
   const { id, title, Page } = PAGES.find((it) => it.id === page) ?? PAGES[0];
@@ -73,7 +79,11 @@ function Console() {
         </span>
         <nav aria-label="Pages">
           {PAGES.map((it, i) => (
-            <a href={`#${it.id}`} aria-current={it.id === id ? "page" : undefined} accessKey={`${i + 1}`}>
+            <a
+              href={link(it.id, table ? { table } : {})}
+              aria-current={it.id === id ? "page" : undefined}
+              accessKey={`${i + 1}`}
+            >
               {it.title}
             </a>
           ))}

@@ -1,7 +1,7 @@
 // The pieces that the pages share.
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import type { Answer, ApiError, Missing, Table } from "./api";
 import * as format from "./format";
 import { link, useAddress, useTables } from "./hooks";
@@ -27,6 +27,15 @@ export function Card({
 }
 
 export const Badge = ({ tone, children }: Parent & { tone: Tone }) => <span class={`badge ${tone}`}>{children}</span>;
+
+export const Tile = ({ title, value, tone, children }: Parent & { title: string; value: string; tone?: Tone }) => (
+  <div class={`card tile ${tone ?? "plain"}`}>
+    <h2>{title}</h2>
+    <p class="total">{value}</p>
+    <p class="muted">{children}</p>
+  </div>
+);
+
 export const Empty = ({ children }: Parent) => <p class="empty">{children}</p>;
 
 const TONES: Record<string, Tone> = {
@@ -153,6 +162,35 @@ export function Check({ label, value, onChange }: { label: string; value: boolea
       <input type="checkbox" checked={value} onChange={(event) => onChange(event.currentTarget.checked)} />
       {label}
     </label>
+  );
+}
+
+/** A button that opens a panel below it. Escape closes that, and so does a click anywhere else. */
+export function Menu(props: {
+  label: string;
+  title: string;
+  opensLeft?: boolean;
+  children: (close: () => void) => ComponentChildren;
+}) {
+  const [isOpen, setOpen] = useState(false);
+  const host = useRef<HTMLSpanElement>(null);
+  const close = () => (setOpen(false), host.current?.querySelector("button")?.focus());
+  useEffect(() => {
+    const closeIfOutside = (event: Event) => void (event.composedPath().includes(host.current!) || setOpen(false));
+    addEventListener("pointerdown", closeIfOutside);
+    return () => removeEventListener("pointerdown", closeIfOutside);
+  }, []);
+  return (
+    <span class="menu" ref={host} onKeyDown={(event) => event.key === "Escape" && close()}>
+      <button aria-label={props.label} aria-expanded={isOpen} onClick={() => setOpen(!isOpen)}>
+        {props.title}
+      </button>
+      {isOpen && (
+        <div class={props.opensLeft ? "card left" : "card"} role="dialog" aria-label={props.label}>
+          {props.children(close)}
+        </div>
+      )}
+    </span>
   );
 }
 

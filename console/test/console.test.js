@@ -120,17 +120,72 @@ test("Query completes names, marks errors, and shows and exports exact answers",
   await see("Scan: t");
 });
 
-test("Explore filters by a click or a key, and follows the stream", async () => {
-  const total = (text) => page.locator(".total", { hasText: new RegExp(`^${text}$`) }).waitFor();
-  await open("explore?table=t&range=All");
+const total = (text, within = page) => within.locator(".total", { hasText: new RegExp(`^${text}$`) }).waitFor();
+/** A value's row in one of Explore's lists. */
+const listed = (column, text) => card(column).locator(".row", { hasText: text });
+
+test("Explore opens on old rows, and picks, excludes and searches for values", async () => {
+  await open("explore?table=t");
   await total("3,000");
-  await button("it's", card("colour")).click();
+  await listed("colour", "it's").click();
   await total("1,000");
-  await button(MARKUP, card("shape")).press("Enter");
+  await listed("colour", "null").click();
+  await total("2,000");
+  await button("colour: it's, null").click();
+  await total("3,000");
+
+  // Excluding a value keeps the rows that have none.
+  await button("Exclude red").click();
+  await total("2,000");
+  await button("Exclude null").click();
+  await total("1,000");
+  await page.getByLabel("Search shape").fill("IMG");
+  await listed("shape", "box").waitFor({ state: "detached" });
+  await button("Keep", card("shape")).click();
   await total("500");
-  await button("colour: it's").click();
-  await total("1,500");
-  await button("null", card("colour")).click();
+  await button("Remove all").click();
+  await total("3,000");
+  await page.getByLabel("Search colour").fill("'");
+  await card("colour").locator("footer").getByText("Exclude").click();
+  await total("2,000");
+  await page.goBack();
+  await total("3,000");
+});
+
+test("Explore splits several measures, compares them with the period before, and shares all that", async () => {
+  await button("Dates").click();
+  await page.getByLabel("From (UTC)").fill("2020-01-01T00:20:07");
+  await page.getByLabel("Until (UTC)").fill("2020-01-01T00:30:07");
+  await page.keyboard.press("Enter");
+  await total("600");
+  await button("Measures").click();
+  await button("Maximum n").click();
+  await page.keyboard.press("Escape");
+  await page.getByLabel("Compare with").selectOption("period");
+  await see("+50% against 1,206", card("Maximum n"));
+  // The windows are no multiple of a bucket apart, and yet each earlier bucket lies beside its own.
+  await card("Events").locator(".u-over").hover();
+  await see(/Events\s*5\s*Before\s*5$/, card("Events"));
+
+  await page.getByLabel("Split by").selectOption("colour");
+  await button("Hide shape").click();
+  await button("Share").click();
+  const address = await page.getByLabel("This view").inputValue();
+  await open("cluster");
+  await page.goto(address);
+  await card("By colour").getByRole("row", { name: "red 200 0% 1,806 +50%" }).waitFor();
+  await see("it's", card("Maximum n").locator(".u-legend"));
+  assert.equal(await card("shape").count(), 0);
+  await page.getByLabel("Split by").selectOption("n");
+  await button("Pick", card("By n")).first().click();
+  await total("1", card("Events"));
+  await button("Earlier").click();
+  await total("0", card("Events"));
+});
+
+test("Explore follows the stream", async () => {
+  await open("explore?table=t&range=All&is.colour=null");
+  await listed("shape", MARKUP).press("Enter");
   await total("500");
   cluster.run(
     ["produce", "t"],
@@ -223,10 +278,61 @@ test("Cluster shows nodes and rejected events, and cancels a query", async () =>
   await see("ingester-1", card("Nodes"));
   cluster.run(["produce", "t"], '{"__time": 0, "n": "seven"}');
   await see("n: expected a whole number", card("Rejected events"));
+  await see("rejecting", card("Tables"));
+  await open("explore?table=t");
+  await see(/The table t is rejecting events.*1 so far.*n: expected a whole number/, page.getByRole("alert"));
+  await open("cluster");
   const query = "SELECT COUNT(*) FROM t a, t b, t c, t d WHERE a.n + b.n + c.n + d.n < 0";
   const endless = cluster.call("sql", { query, timeout_ms: PATIENCE });
   await button("Cancel", card("Running queries").getByRole("row", { name: "t a, t b" })).click();
   assert.equal((await endless).code, "cancelled");
+});
+
+test("Table changes a table, unless somebody else has, asks before it expires rows, and drops it", async () => {
+  const columns = [{ name: "__time", type: "timestamp" }];
+  await cluster.call("tables", { name: "edited", columns });
+  const rows = lines(3, () => ({ __time: DAY_ONE }));
+  cluster.run(["load", "edited", cluster.file("edited.ndjson", rows)]);
+  await open("table?table=edited");
+  await page.getByLabel("Name of a new column").fill("city");
+  await page.keyboard.press("Enter");
+  await page.getByLabel("Index city").check();
+  await button("Save").click();
+  await see("Saved.");
+  const saved = await cluster.call("tables/edited");
+  assert.deepEqual([saved.columns[1], saved.indexes], [{ name: "city", type: "string" }, ["city"]]);
+
+  await page.getByLabel("Keep rows for").fill("soon");
+  await button("Save").click();
+  await see("is not a duration", page.getByRole("alert"));
+  await page.getByLabel("Keep rows for").fill("30d");
+  await button("Save").click();
+  await see("This expires 3 rows");
+  cluster.run(["table", "update", cluster.file("edited.json", JSON.stringify({ ...saved, replicas: 1 }))]);
+  await button("Save all the same").click();
+  await page.locator(".notice.bad").waitFor();
+  assert.equal((await cluster.call("tables/edited")).retention, undefined);
+  await button("Discard changes").click();
+  await until("the other's change", async () => (await page.getByLabel("Copies").inputValue()) === "1");
+
+  await button("Drop edited").click();
+  assert.ok(await button("Drop for good").isDisabled());
+  await page.getByLabel("This drops edited and its 3 rows").fill("edited");
+  await button("Drop for good").click();
+  await card("Nodes").waitFor();
+  assert.equal((await cluster.call("tables/edited")).code, "not_found");
+});
+
+test("Tuning shows what a table has and why, and what is asked of it", async () => {
+  const summaries = [{ by: ["shape"], aggregates: ["MIN(n)"] }];
+  await open("table?table=large");
+  await page.getByText("The table file").click();
+  await page.getByLabel("The table file").fill(JSON.stringify({ ...(await cluster.call("tables/large")), summaries }));
+  await button("Save").click();
+  await see("Saved.");
+  await page.getByRole("navigation").getByText("Tuning").click();
+  await see(/summary declared.*shape.*MIN\(n\).*The table file asks for it/, card("Choices"));
+  await see("colour", card("What is asked"));
 });
 
 test("New table infers the columns of NDJSON and of CSV", async () => {

@@ -4,7 +4,7 @@ import { useState } from "preact/hooks";
 import { call, get, sql, type ApiError, type Job, type Node, type Status, type TableStatus } from "../api";
 import * as format from "../format";
 import { link, useLoad } from "../hooks";
-import { Badge, Card, Grid, Problem, State, type Tone } from "../ui";
+import { Badge, Card, Grid, Problem, State, Tile, type Tone } from "../ui";
 
 const EVERY = 2_000;
 /** Keeps the look at running queries out of its own answer. */
@@ -43,11 +43,7 @@ function Totals({ nodes, tables, jobs }: Status) {
   const tooOld = sum((it) => it.too_old);
   const notStored = `events could not be read${tooOld ? `; ${format.number(tooOld)} more were too old` : ""}`;
   const tile = (title: string, value: string, about: string, tone: Tone) => (
-    <div class={`card tile ${tone}`}>
-      <h2>{title}</h2>
-      <p class="total">{value}</p>
-      <p class="muted">{about}</p>
-    </div>
+    <Tile {...{ title, value, tone }}>{about}</Tile>
   );
   const totalLag = tables.some((it) => it.lag === null) ? null : sum((it) => it.lag ?? 0);
   const lag = stopped ? `${format.count(stopped, "partition")} stopped` : "events not yet saved";
@@ -70,12 +66,13 @@ function Totals({ nodes, tables, jobs }: Status) {
 const Reason = ({ text }: { text: string | null }) => (text ? <p class="reason">{text}</p> : null);
 
 function Tables({ tables }: { tables: TableStatus[] }) {
-  const ingestion = ({ partitions, problem }: TableStatus) => {
+  const ingestion = ({ partitions, problem, rejecting }: TableStatus) => {
     const worst = ["stopped", "slowed", "starting"].flatMap((state) =>
       partitions.filter((it) => it.state === state),
     )[0];
     return [
       <State of={worst?.state ?? (partitions.length ? "reading" : "starting")} />,
+      rejecting && <State of="rejecting" />,
       <Reason text={problem ?? worst?.reason} />,
     ];
   };
@@ -86,7 +83,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
         size={10}
         empty="There are no tables yet."
         columns={[
-          ["Table", (it) => <a href={link("timeline", { table: it.name })}>{it.name}</a>],
+          ["Table", (it) => <a href={link("table", { table: it.name })}>{it.name}</a>],
           ["Ingestion", ingestion],
           ["Lag", (it) => format.lag(it.lag), "number"],
           ["Rejected", (it) => format.number(it.rejected), "number"],

@@ -1,30 +1,15 @@
 // From a sample of events to a table.
 
 import { useState } from "preact/hooks";
-import { call, change, type ApiError, type ColumnType } from "../api";
+import { COLUMN_TYPES, call, change } from "../api";
 import * as format from "../format";
-import { link, useTables } from "../hooks";
+import { link, useAction, useTables } from "../hooks";
 import { inferFromFile, inferFromJson, type Guess, type Inferred } from "../infer";
 import { Card, Field, Grid, Problem, Select, Switch } from "../ui";
 
 const SOURCES = ["Kafka topic", "File"] as const;
-const TYPES: ColumnType[] = ["string", "long", "double", "boolean"];
 
 type Sample = Inferred & { name: string; source?: { kafka: string; topic: string }; file?: string };
-
-/** Runs what a button asks for, and keeps its failure. */
-function useAction() {
-  const [state, setState] = useState<{ busy?: boolean; error?: ApiError }>({});
-  const act = (work: () => Promise<void>) => (event: Event) => {
-    event.preventDefault();
-    setState({ busy: true });
-    work().then(
-      () => setState({}),
-      (error) => setState({ error }),
-    );
-  };
-  return { ...state, act };
-}
 
 const tableName = (from: string) => from.replace(/[^\w-]/g, "_");
 
@@ -178,7 +163,7 @@ function Draft({ sample }: { sample: Sample }) {
                   <Select
                     label={`Type of ${it.name}`}
                     value={it.type}
-                    options={TYPES}
+                    options={COLUMN_TYPES}
                     onChange={(type) => edit(it, { type })}
                   />
                 ),
