@@ -308,7 +308,10 @@ paths:
                 type: array
                 items:
                   type: object
-                  properties: {name: *string, grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}}
+                  properties:
+                    name: *string
+                    grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+                    limits: {type: object, properties: {queries: {type: [integer, "null"]}, cores: {type: [number, "null"]}}}
         default: *error
     post:
       summary: Adds a user
@@ -329,6 +332,12 @@ paths:
     post:
       summary: Sets a user's rights on a table; an empty list leaves it with none there
       requestBody: {content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}}
+      responses: *committed
+  /v1/users/{user}/limits:
+    parameters: *user
+    post:
+      summary: Sets what a user may take of the whole cluster; a limit that is left out is removed
+      requestBody: {content: {application/json: {schema: {type: object, properties: {queries: *integer, cores: {type: number}}}}}}
       responses: *committed
 
 components:

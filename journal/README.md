@@ -44,6 +44,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
+| [sharing](sharing.md) | Limits for each user across the cluster, and traces |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |

@@ -5,8 +5,10 @@
 
 use crate::{ApiError, Code};
 use aws_lc_rs::{constant_time, digest};
+use baton_broker::Quota;
 use baton_catalog::{Catalog, Grant, Right, User};
 use baton_types::{QueryError, scan::Filter};
+use baton_wire::Owners;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -27,6 +29,13 @@ impl Credential {
     /// What stands for it in the query log.
     pub fn log_tag(&self) -> u64 {
         self.0.as_ref().map_or(0, |(_, token_hash)| baton_broker::user_tag(token_hash))
+    }
+
+    pub fn is_among(&self, owners: &Owners) -> bool {
+        match owners {
+            Owners::All => true,
+            Owners::Token(hash) => self.0.as_ref().is_some_and(|(_, token_hash)| token_hash == hash),
+        }
     }
 
     /// Whom it claims to be.
@@ -97,17 +106,21 @@ impl Caller {
         self.is_admin().then_some(()).ok_or_else(|| Code::Forbidden.because("only an admin of the cluster may do this"))
     }
 
-    /// Whether it may see and cancel the queries that were sent with `credential`. The token is compared, and not the
-    /// name, since a new user can be given the name of a dropped one.
-    pub fn oversees(&self, credential: &Credential) -> bool {
-        let Some((_, user)) = &self.user else { return true };
-        credential.0.as_ref().is_some_and(|(_, token_hash)| *token_hash == user.token_hash)
+    /// Whose queries it may see and cancel.
+    pub fn oversees(&self) -> Owners {
+        self.user.as_ref().map_or(Owners::All, |(_, user)| Owners::Token(user.token_hash))
+    }
+
+    /// An admin of the cluster has no limits.
+    pub fn quota(&self) -> Option<Quota> {
+        self.user.as_ref().and_then(|(name, user)| Quota::of(name, user.limits))
     }
 
     /// Changes whenever its rights do.
     pub fn rights_tag(&self) -> u64 {
         let Some((_, user)) = &self.user else { return 0 };
-        u64::from_le_bytes(*hash(baton_catalog::encode(user)).first_chunk().expect("a hash has 32 bytes"))
+        let rights = User { limits: Default::default(), ..User::clone(user) };
+        u64::from_le_bytes(*hash(baton_catalog::encode(&rights)).first_chunk().expect("a hash has 32 bytes"))
     }
 
     pub fn has_row_filter(&self) -> bool {

@@ -1,9 +1,18 @@
-//! The queries that this broker is running, so that they can be seen and cancelled, and the last few that ended.
+//! The queries that brokers are running, so that they can be seen and cancelled, and the last few that ended.
+//!
+//! Each broker has a registry of its own, and asks the others when a client wants to see or cancel queries.
 
-use crate::{Caller, Code, Credential};
+use crate::{ApiError, Code, Credential};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
-use baton_types::{Millis, QueryId};
-use futures::future::{AbortHandle, AbortRegistration};
+use baton_broker::Broker;
+use baton_catalog::Catalog;
+use baton_types::{Millis, QueryError, QueryId, in_flight::Reservation};
+use baton_wire::{CallError, CancelQueries, ListQueries, ListedQuery, Owners};
+use futures::{
+    StreamExt,
+    future::{AbortHandle, AbortRegistration},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use std::{
     collections::VecDeque,
@@ -13,8 +22,11 @@ use std::{
 
 const ENDED_KEPT: usize = 1_000;
 const TEXT_KEPT: usize = 2_000;
+/// What a row of `sys.queries` takes beside its texts, in bytes.
+const ROW_BYTES: usize = 200;
+/// The `state` of the one row that stands for all queries of a broker that gave no answer.
+const UNREACHABLE: &str = "broker_unreachable";
 
-#[derive(Clone)]
 pub struct Record {
     pub id: QueryId,
     /// The client's own name for it.
@@ -38,11 +50,26 @@ impl Record {
     pub fn shorten(text: &str) -> Arc<str> {
         text[..text.floor_char_boundary(TEXT_KEPT)].into()
     }
+
+    fn listed(&self) -> ListedQuery {
+        ListedQuery {
+            id: self.id,
+            label: self.label.clone(),
+            user: self.user.name().cloned(),
+            state: self.end.map_or("running", |end| end.outcome.map_or_else(Code::name, |_| "done")).into(),
+            started: self.at,
+            took: self.end.map_or_else(|| self.started.elapsed(), |end| end.took),
+            rows_read: self.end.and_then(|end| end.outcome.ok().flatten()),
+            text: self.text.clone(),
+        }
+    }
 }
 
 /// Bounded by the broker's limit on running queries.
-#[derive(Default)]
-pub struct Registry(Mutex<Queries>);
+pub struct Registry {
+    broker: Arc<Broker>,
+    queries: Mutex<Queries>,
+}
 
 #[derive(Default)]
 struct Queries {
@@ -58,34 +85,75 @@ pub struct Entry<'a> {
 }
 
 impl Registry {
+    pub fn new(broker: Arc<Broker>) -> Self {
+        Self { broker, queries: Mutex::default() }
+    }
+
     pub fn enter(&self, record: Record) -> (Entry<'_>, AbortRegistration) {
         let (id, (cancel, cancelled)) = (record.id, AbortHandle::new_pair());
-        self.0.lock().running.insert(id, (record, cancel));
+        self.queries.lock().running.insert(id, (record, cancel));
         (Entry { registry: self, id, outcome: Err(Code::Cancelled) }, cancelled)
     }
 
-    /// Cancels the running queries with this id or label that it `may`, and says whether there were any.
-    pub fn cancel(&self, name: &str, may: impl Fn(&Record) -> bool) -> bool {
-        let (id, queries) = (name.parse().ok().map(QueryId), self.0.lock());
+    pub fn is_running(&self, id: QueryId) -> bool {
+        self.queries.lock().running.contains_key(&id)
+    }
+
+    /// Says whether this broker had any such query.
+    pub fn cancel_here(&self, CancelQueries { name, owners }: &CancelQueries) -> bool {
+        let (id, queries) = (name.parse().ok().map(QueryId), self.queries.lock());
         let named = |record: &Record| Some(record.id) == id || record.label.as_deref() == Some(name);
-        let found = queries.running.values().filter(|(record, _)| named(record) && may(record));
+        let found = queries.running.values().filter(|(record, _)| named(record) && record.user.is_among(owners));
         found.map(|(_, cancel)| cancel.abort()).count() > 0
     }
 
-    pub fn is_running(&self, id: QueryId) -> bool {
-        self.0.lock().running.contains_key(&id)
+    /// Queries on several brokers can have one label, so all are asked even if this one had such a query.
+    pub async fn cancel_everywhere(&self, name: &str, owners: Owners) -> Result<(), ApiError> {
+        let request = CancelQueries { name: Record::shorten(name).to_string(), owners };
+        let mut was_found = self.cancel_here(&request);
+        let mut silent = None;
+        let catalog = self.broker.newest();
+        let mut replies: FuturesUnordered<_> = self.broker.ask_other_brokers(&catalog, request).collect();
+        while let Some((broker, reply)) = replies.next().await {
+            match reply {
+                Ok(had_one) => was_found |= had_one,
+                Err(_) => silent = Some(broker),
+            }
+        }
+        match (was_found, silent) {
+            (true, _) => Ok(()),
+            (false, None) => Err(Code::NotFound.because(format!("no query {name:?} is running; see sys.queries"))),
+            (false, Some(broker)) => {
+                Err(Code::Unavailable.because(format!("{broker} does not answer, and no other is running {name:?}")))
+            }
+        }
     }
 
-    pub fn records(&self, by: &Caller) -> Vec<Record> {
-        let queries = self.0.lock();
+    pub fn list_here(&self, ListQueries { owners }: &ListQueries) -> Vec<ListedQuery> {
+        let queries = self.queries.lock();
         let all = queries.running.values().map(|(record, _)| record).chain(&queries.ended);
-        all.filter(|record| by.oversees(&record.user)).cloned().collect()
+        all.filter(|record| record.user.is_among(owners)).map(Record::listed).collect()
+    }
+
+    /// The table `sys.queries`.
+    pub async fn list_everywhere(&self, catalog: &Catalog, owners: Owners) -> Result<RecordBatch, QueryError> {
+        let request = ListQueries { owners };
+        let mut lists = vec![(self.broker.name(), Ok(self.list_here(&request)))];
+        let mut replies: FuturesUnordered<_> = self.broker.ask_other_brokers(catalog, request).collect();
+        let mut memory = Reservation::default();
+        while let Some((broker, reply)) = replies.next().await {
+            let bytes = |query: &ListedQuery| ROW_BYTES + query.text.len() + query.label.as_deref().map_or(0, str::len);
+            // Once for the reply, and once for the table.
+            memory.grow(2 * reply.iter().flatten().map(bytes).sum::<usize>())?;
+            lists.push((broker, reply));
+        }
+        Ok(table(&lists))
     }
 }
 
 impl Drop for Entry<'_> {
     fn drop(&mut self) {
-        let mut queries = self.registry.0.lock();
+        let mut queries = self.registry.queries.lock();
         let Some((mut record, _)) = queries.running.remove(&self.id) else { return };
         record.end = Some(End { took: record.started.elapsed(), outcome: self.outcome });
         queries.ended.push_front(record);
@@ -93,25 +161,35 @@ impl Drop for Entry<'_> {
     }
 }
 
-/// The table `sys.queries`.
-pub fn table(records: &[Record]) -> RecordBatch {
+/// The table `sys.queries`, from each broker's name and reply.
+pub fn table(lists: &[(&str, Result<Vec<ListedQuery>, CallError>)]) -> RecordBatch {
+    type Row<'a> = (&'a str, Option<&'a ListedQuery>);
+
     fn column<A: FromIterator<Option<T>> + arrow_array::Array + 'static, T>(
-        records: &[Record],
-        value: impl Fn(&Record) -> Option<T>,
+        rows: &[Row],
+        value: impl Fn(&ListedQuery) -> Option<T>,
     ) -> ArrayRef {
-        Arc::new(records.iter().map(value).collect::<A>())
+        Arc::new(rows.iter().map(|(_, query)| query.and_then(&value)).collect::<A>())
     }
-    let state = |it: &Record| it.end.map_or("running", |end| end.outcome.map_or_else(Code::name, |_| "done"));
-    let took = |it: &Record| it.end.map_or_else(|| it.started.elapsed(), |end| end.took);
+
+    let mut rows: Vec<Row> = Vec::new();
+    for (broker, list) in lists {
+        match list {
+            Ok(queries) => rows.extend(queries.iter().map(|query| (*broker, Some(query)))),
+            Err(_) => rows.push((broker, None)),
+        }
+    }
+    let states = rows.iter().map(|(_, query)| query.map_or(UNREACHABLE, |query| &query.state));
     let columns = [
-        ("query_id", column::<StringArray, _>(records, |it| Some(it.id.to_string()))),
-        ("label", column::<StringArray, _>(records, |it| it.label.clone())),
-        ("user_name", column::<StringArray, _>(records, |it| it.user.name().cloned())),
-        ("state", column::<StringArray, _>(records, |it| Some(state(it)))),
-        ("started", column::<TimestampMillisecondArray, _>(records, |it| Some(it.at))),
-        ("duration_ms", column::<Float64Array, _>(records, |it| Some(took(it).as_micros() as f64 / 1e3))),
-        ("rows_read", column::<Int64Array, _>(records, |it| Some(it.end?.outcome.ok()?? as i64))),
-        ("query", column::<StringArray, _>(records, |it| Some(it.text.clone()))),
+        ("query_id", column::<StringArray, _>(&rows, |it| Some(it.id.to_string()))),
+        ("label", column::<StringArray, _>(&rows, |it| it.label.clone())),
+        ("user_name", column::<StringArray, _>(&rows, |it| it.user.clone())),
+        ("state", Arc::new(StringArray::from_iter_values(states))),
+        ("started", column::<TimestampMillisecondArray, _>(&rows, |it| Some(it.started))),
+        ("duration_ms", column::<Float64Array, _>(&rows, |it| Some(it.took.as_micros() as f64 / 1e3))),
+        ("rows_read", column::<Int64Array, _>(&rows, |it| Some(it.rows_read? as i64))),
+        ("query", column::<StringArray, _>(&rows, |it| Some(it.text.clone()))),
+        ("broker", Arc::new(StringArray::from_iter_values(rows.iter().map(|(broker, _)| broker)))),
     ];
     RecordBatch::try_from_iter_with_nullable(columns.map(|(name, array)| (name, array, true))).expect("equally long")
 }

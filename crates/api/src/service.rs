@@ -10,6 +10,8 @@ use baton_broker::{Answer, Broker, Lease, QueryOptions};
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
 use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv};
+use baton_wire::{CallError, CancelQueries, Handler, ListQueries, Owners, Request, Span, TraceContext, answer};
+use bytes::Bytes;
 use chrono_tz::Tz;
 use futures::future::{Abortable, Either};
 use std::{
@@ -30,6 +32,11 @@ const ESTIMATE_ADVICE: &str =
     ". Counts, sums and averages can be estimated from a sample: send \"estimate\": true, or write ESTIMATE(...)";
 const ASYNC_ADVICE: &str = ". It may take hours as an asynchronous query: POST /v1/queries, or `baton sql --async`";
 const EXPORT_ADVICE: &str = ". For a result of very many rows, without ORDER BY, use `baton export`";
+
+tokio::task_local! {
+    /// The client's span, for the time of an HTTP request that came with a `traceparent` header.
+    pub(crate) static CLIENT_SPAN: Option<TraceContext>;
+}
 
 pub struct Service {
     pub broker: Arc<Broker>,
@@ -94,7 +101,8 @@ impl Service {
     pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>, door: Door) -> Arc<Self> {
         let seconds = metrics::histogram!("baton_query_seconds");
         let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
-        Arc::new(Self { broker, engine, log, door, registry: Arc::default(), seconds, complete })
+        let registry = Arc::new(Registry::new(broker.clone()));
+        Arc::new(Self { broker, engine, log, door, registry, seconds, complete })
     }
 
     /// As of the catalog's head.
@@ -160,7 +168,13 @@ impl Service {
             }))),
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
-        let options = QueryOptions { user: query.by.log_tag(), ..query.options };
+        let mut span = Span::of_query(CLIENT_SPAN.try_with(|span| *span).ok().flatten(), id);
+        span.set("db.system.name", || "baton");
+        span.set("db.query.text", || text.clone());
+        span.set("baton.query_id", || id.to_string());
+        // Limits decide only who is served, so they need not wait for the catalog's head.
+        let quota = query.by.name().and_then(|_| identify(self.broker.newest()).ok()?.quota());
+        let options = QueryOptions { user: query.by.log_tag(), quota, trace: span.context(), ..query.options };
         let answer =
             Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), work), cancelled).await;
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
@@ -175,6 +189,8 @@ impl Service {
         }
         entry.outcome =
             answer.as_ref().map(|answer| answer.stats.map(|stats| stats.rows_read)).map_err(|error| error.code);
+        span.set("baton.rows_read", || rows_read.unwrap_or(0) as i64);
+        span.end(&answer);
 
         let took = started.elapsed();
         if query.lease.is_none() {
@@ -199,14 +215,24 @@ impl Service {
         self.registry.is_running(id)
     }
 
-    /// By its id or its label.
-    pub fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
-        let unknown = || Code::NotFound.because(format!("this broker is running no query {name:?}; see sys.queries"));
-        self.registry.cancel(name, |it| by.oversees(&it.user)).then_some(()).ok_or_else(unknown)
+    /// By its id or its label, on whichever broker it runs.
+    pub async fn cancel(&self, name: &str, by: &Caller) -> Result<(), ApiError> {
+        self.registry.cancel_everywhere(name, by.oversees()).await
     }
 
     /// For a label that cannot be guessed, so that knowing it is the right to cancel.
-    pub(crate) fn cancel_by_secret(&self, label: &str) {
-        self.registry.cancel(label, |_| true);
+    pub(crate) async fn cancel_by_secret(&self, label: &str) {
+        _ = self.registry.cancel_everywhere(label, Owners::All).await;
+    }
+}
+
+#[async_trait::async_trait]
+impl Handler for Service {
+    async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
+        match request {
+            Request::ListQueries(request) => answer::<ListQueries>(self.registry.list_here(&request)),
+            Request::CancelQueries(request) => answer::<CancelQueries>(self.registry.cancel_here(&request)),
+            other => self.broker.handle(other).await,
+        }
     }
 }

@@ -106,7 +106,7 @@ impl Snapshot for View {
     /// Others than admins see their own queries, and the rows about tables that they may read whole.
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
         if name == "queries" {
-            return Ok(running::table(&self.registry.records(&self.caller)));
+            return self.registry.list_everywhere(&self.caller.catalog, self.caller.oversees()).await;
         }
         if self.caller.is_admin() {
             return self.pinned.system_table(name).await;

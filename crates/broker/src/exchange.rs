@@ -16,7 +16,7 @@ use baton_types::{
     EnvExt, Intervals, NodeId, QueryError,
     scan::{Grouping, Scan, Standing},
 };
-use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId};
+use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId, Span};
 use futures::future::{select_all, try_join_all};
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use tokio::{
@@ -227,7 +227,10 @@ impl GroupBy<'_> {
         }
         let ask = |(node, partitions): (NodeId, Range<usize>)| {
             let address = |kept: &KeptRuns| (kept.node != node).then(|| kept.peer.address.clone());
+            let mut span = Span::request(reader.options.trace, "merge partitions");
+            span.set("baton.peer", || involved[&node].name.clone());
             let request = Reduce {
+                origin: reader.options.origin(&span),
                 query: reader.query(),
                 groups: groups.clone(),
                 sources: runs.iter().map(|kept| (address(kept), kept.id)).collect(),
@@ -239,7 +242,9 @@ impl GroupBy<'_> {
             };
             let peer = &involved[&node];
             async move {
-                match reader.call(peer, request).await {
+                let reply = reader.call(peer, request).await;
+                span.end(&reply);
+                match reply {
                     Ok(produced) => Ok(reader.accept(node, peer, produced, grouping)?),
                     Err(CallError::Query(error)) => Err(Failure::Query(error)),
                     Err(error) => Err(Failure::Lost(format!("{}: {error}", peer.name))),

@@ -28,7 +28,7 @@ use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
     scan::{Expr, Grouping, Scan, Standing, Trial},
 };
-use baton_wire::{Call, CallError, Piece, Ping, RunScan, Scanned};
+use baton_wire::{Call, CallError, Piece, Ping, RunScan, Scanned, Span};
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -80,7 +80,7 @@ pub(crate) struct Reader<'a> {
     pub catalog: &'a Catalog,
     pub table: &'a Arc<Table>,
     pub scan: &'a Arc<Scan>,
-    options: QueryOptions,
+    pub options: QueryOptions,
     pub affinity: u64,
     /// That of its next read.
     pub standing: Mutex<Standing>,
@@ -218,6 +218,9 @@ impl<'a> Reader<'a> {
             return Ok(Replies::default());
         }
         self.broker.quarantine.check(self.affinity)?;
+        if let Some(account) = self.options.cpu_account().filter(|_| self.options.is_long) {
+            Box::pin(self.broker.quotas.repaid(account)).await;
+        }
         let may_read_below = !plan.needs_correction;
         let Shortcuts { mirror, stripes } = self.shortcuts(&plan, way);
         let mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
@@ -478,7 +481,12 @@ impl<'a> Round<'_, 'a> {
     async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
         let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
+        let mut span = Span::request(self.reader.options.trace, "ask node");
+        span.set("baton.peer", || peer.name.clone());
+        span.set("baton.pieces", || errands.len() as i64);
+        span.set("baton.read_through", || target.read_through);
         let request = RunScan {
+            origin: self.reader.options.origin(&span),
             query: self.reader.options.id,
             scan: self.way.scan.clone(),
             pieces,
@@ -497,6 +505,12 @@ impl<'a> Round<'_, 'a> {
             peers.call(peer, Ping).await?;
         }
         let reply = self.reader.call(peer, request).await;
+        if let Ok(Scanned { read, declined, .. }) = &reply {
+            span.set("baton.rows_read", || (read.raw + read.summarised) as i64);
+            span.set("baton.cpu_us", || read.cpu_us as i64);
+            span.set("baton.declined", || declined.len() as i64);
+        }
+        span.end(&reply);
         if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
             return Err(self.reader.broker.quarantine.add(self.reader.affinity).into());
         }

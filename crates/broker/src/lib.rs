@@ -17,6 +17,7 @@ mod peers;
 mod pinned;
 mod probe;
 mod quarantine;
+mod quota;
 mod rechecks;
 mod rejects;
 mod reuse;
@@ -30,17 +31,20 @@ mod tuning;
 mod way;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
-use baton_catalog::{Catalog, Node, Op, Plan, Receipt, Refusal, Replica, RequestKey, Table, TableOp};
+use baton_catalog::{Catalog, Node, Op, Plan, Receipt, Refusal, Replica, RequestKey, Role, Table, TableOp};
 use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
     Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec,
-    Version,
+    Version, cpu_usage,
     sample::Drawer,
     scan::{Filter, Scan},
 };
-use baton_wire::{CallError, GetStatus, Handler, Leader, Ping, Propose, Report, Request, Status, Transport, answer};
+use baton_wire::{
+    Call, CallError, GetStatus, GetUsage, Handler, Leader, Origin, Ping, Propose, Report, Request, Span, Status,
+    TraceContext, Transport, TransportExt, answer,
+};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -53,6 +57,7 @@ pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use busy::BusyConfig;
 pub use exchange::Partitioning;
 pub use lease::Lease;
+pub use quota::Quota;
 pub use reuse::Tending;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
@@ -123,6 +128,10 @@ pub struct QueryOptions {
     pub user: u64,
     /// Whether it has a [`Lease`]. The broker sets this.
     pub is_long: bool,
+    /// Its user's limits, if it has any.
+    pub quota: Option<Quota>,
+    /// The span that its work belongs to, if it is traced.
+    pub trace: Option<TraceContext>,
 }
 
 impl QueryOptions {
@@ -142,7 +151,19 @@ impl QueryOptions {
             is_logged: true,
             user: 0,
             is_long: false,
+            quota: None,
+            trace: None,
         }
+    }
+
+    /// The account that its CPU time is charged to, if any.
+    fn cpu_account(&self) -> Option<baton_types::AccountId> {
+        self.quota?.cpu_account()
+    }
+
+    /// What a request for this query tells its receiver. `span` is the wait for the reply.
+    fn origin(&self, span: &Span) -> Origin {
+        Origin { account: self.cpu_account(), trace: span.context() }
     }
 }
 
@@ -168,6 +189,8 @@ pub struct AsOf {
 const HEAD_PATIENCE: Duration = Duration::from_secs(5);
 /// A partial answer is planned again for as long as more goes missing, but not for ever.
 const PARTIAL_ROUNDS: usize = 8;
+/// How long one broker waits for another to list or cancel queries.
+const OTHER_BROKER_TIMEOUT: Duration = Duration::from_secs(2);
 const ADMIN_PATIENCE: Duration = Duration::from_secs(30);
 /// The files of a load are copied to servers before its commit.
 const LOAD_PATIENCE: Duration = Duration::from_secs(600);
@@ -177,7 +200,9 @@ const SMALL_UPLOAD: usize = 64 << 10;
 pub const UPLOAD_COPIES: u64 = 2;
 
 pub struct Broker {
+    name: String,
     env: Arc<dyn Env>,
+    transport: Arc<dyn Transport>,
     replica: Arc<Replica>,
     leader: Arc<Leader>,
     deep: Arc<dyn Store>,
@@ -196,6 +221,7 @@ pub struct Broker {
     round_rows: u64,
     sieves: SieveSizes,
     running: Semaphore,
+    quotas: quota::Quotas,
     gate: overload::Gate,
     shapes: shapes::Shapes,
     partitioning: Partitioning,
@@ -220,7 +246,7 @@ impl Broker {
             ),
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
-            peers: Peers::new(env.clone(), transport),
+            peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
             windows: Windows::new(config.cache_bytes, config.tending, env.random()),
             erased_rows: corrections::ErasedRowsCache::new(),
@@ -235,16 +261,37 @@ impl Broker {
             shapes: shapes::Shapes::default(),
             tuning: config.tuning,
             query_log: tuning::QueryLog::new(&name, config.tuning.log_bytes, config.tuning.log_retention, env.random()),
+            quotas: quota::Quotas::default(),
+            name: name.clone(),
+            transport,
             env,
             replica,
             deep,
             pool,
         });
         broker.env.start(busy::keep_reviewing(broker.clone()));
+        broker.env.start(quota::keep_collecting(broker.clone()));
         broker.env.start(reuse::keep_tending(broker.clone()));
         broker.env.start(tuning::keep_saving_log(broker.clone()));
         broker.env.start(tuning::keep_tuning(broker.clone(), name));
         broker
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The calls that send `call` to each other broker. Each ends with that broker's name and its reply.
+    pub fn ask_other_brokers<'a, C: Call + Clone + 'a>(
+        &'a self,
+        catalog: &'a Catalog,
+        call: C,
+    ) -> impl Iterator<Item = impl Future<Output = (&'a str, Result<C::Reply, CallError>)>> {
+        let others = catalog.nodes.values().filter(|node| node.role == Role::Broker && node.name != self.name);
+        others.map(move |node| {
+            let reply = self.transport.call(&node.address, call.clone(), OTHER_BROKER_TIMEOUT);
+            async move { (node.name.as_str(), reply.await) }
+        })
     }
 
     pub fn deep(&self) -> &dyn Store {
@@ -299,13 +346,19 @@ impl Broker {
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
         let is_long = lease.is_some();
+        let _within_quota = options.quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;
         let options = QueryOptions { is_long, allow_partial: options.allow_partial && !is_long, ..options };
         let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
         let deadline = Instant::now() + options.timeout.min(longest);
         let run = async {
             let catalog = match lease {
                 Some(lease) => lease.catalog.clone(),
-                None => self.head().await?,
+                None => {
+                    let span = Span::step(options.trace, "pin version");
+                    let head = self.head().await;
+                    span.end(&head);
+                    head?
+                }
             };
             let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
@@ -337,16 +390,20 @@ impl Broker {
             }
             unreachable!("the last round returns")
         };
-        let lease_ends = async {
-            match lease {
-                Some(lease) => Box::pin(lease.keep_renewing(self)).await,
-                None => std::future::pending().await,
+        let run = std::pin::pin!(run);
+        let must_stop = async {
+            match (lease, options.cpu_account()) {
+                (Some(lease), _) => Box::pin(lease.keep_renewing(self)).await,
+                (None, Some(account)) => Box::pin(self.quotas.far_overdrawn(account)).await,
+                (None, None) => std::future::pending().await,
             }
         };
         tokio::select! {
             biased;
-            outcome = timeout_at(deadline, run) => outcome.unwrap_or(Err(QueryError::Deadline)),
-            error = lease_ends => Err(error),
+            outcome = timeout_at(deadline, cpu_usage::charged_to(options.cpu_account(), run)) => {
+                outcome.unwrap_or(Err(QueryError::Deadline))
+            }
+            error = must_stop => Err(error),
         }
     }
 
@@ -486,6 +543,7 @@ impl Handler for Broker {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(Ping) => answer::<Ping>(()),
+            Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),
             other => Err(other.misdirected()),
         }
     }

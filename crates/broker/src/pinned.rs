@@ -19,6 +19,7 @@ use baton_types::{
     sample::{Need, Sampling},
     scan::{Output, Scan},
 };
+use baton_wire::Span;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc::Sender;
@@ -204,6 +205,9 @@ impl Snapshot for Pinned {
             return Box::pin(self.scan_in_rounds(scan, lease)).await;
         }
         let (mut reader, intervals) = self.reader(scan)?;
+        let mut span = Span::step(self.options.trace, "scan");
+        span.set("db.collection.name", || scan.table.clone());
+        reader.options.trace = span.context();
         let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
         let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
         reader.shape = observed.kind;
@@ -226,11 +230,14 @@ impl Snapshot for Pinned {
             Some(plan) => {
                 // A new reader holds none of the memory that this one reserved.
                 reader = self.reader(scan)?.0;
+                reader.options.trace = span.context();
                 Box::pin(GroupBy { reader: &reader, intervals: &intervals, plan }.answer()).await
             }
             None => rows,
         };
         let trace = reader.trace.into_inner();
+        span.set("baton.cache", || trace.reused.unwrap_or("nothing"));
+        span.end(&rows);
         recording.finish(rows.as_ref().map(|_| &trace));
         let rows = rows?;
         observed.answered(trace.effort());

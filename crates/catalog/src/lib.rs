@@ -59,4 +59,4 @@ pub use sound::filter as check_stored_filter;
 pub use table::{Load, Table};
 pub use tail::{Checkpoint, Cutoff, LogIdentity, Merge, Skip, Stop, Stretch, Tail};
 pub use timeline::{Holders, Origin, Part, Timeline};
-pub use user::{Grant, Right, User, UserOp};
+pub use user::{Grant, Right, User, UserLimits, UserOp};

@@ -3,7 +3,7 @@
 use crate::{Catalog, Refusal, commit::require};
 use baton_types::{TableId, scan::Filter};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
 const MOST_USERS: usize = 100_000;
 
@@ -16,6 +16,16 @@ pub struct User {
     /// By the table's name. An entry without rights keeps `wildcard` away from a table, even one that is yet to be
     /// created. Invariant: an entry with rights was granted on the table that has this name now.
     pub tables: BTreeMap<String, Grant>,
+    pub limits: UserLimits,
+}
+
+/// What a user may take of the whole cluster. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UserLimits {
+    /// Queries that run at a time.
+    pub queries: Option<NonZero<u32>>,
+    /// CPU on average, in thousandths of a core.
+    pub millicores: Option<NonZero<u32>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,6 +55,7 @@ pub enum UserOp {
     Drop,
     /// Removes the entry for the table of this name, so that the grant on `*` holds for it.
     Inherit(String),
+    Limit(UserLimits),
 }
 
 impl User {
@@ -110,6 +121,7 @@ impl Catalog {
                 }
             }
             UserOp::Inherit(table) => drop(user.tables.remove(&table)),
+            UserOp::Limit(limits) => user.limits = limits,
             UserOp::Drop => drop(self.users.remove(&name)),
         }
         Ok(())

@@ -72,7 +72,7 @@ enum Command {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Adds users, and sets their rights
+    /// Adds users, and sets their rights and limits
     User(user::Args),
     /// Makes a cluster's certificates and its admin's token
     Certs(security::CertsArgs),

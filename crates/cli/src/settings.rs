@@ -30,6 +30,12 @@ pub struct Settings {
     /// `text` or `json`
     #[arg(long, value_enum, default_value = "text")]
     pub log_format: LogFormat,
+    /// An OpenTelemetry collector to send the spans of queries to, by OTLP over HTTP, such as `http://localhost:4318`
+    #[arg(long, value_name = "URL")]
+    pub otlp_endpoint: Option<reqwest::Url>,
+    /// The share of queries that a broker traces, besides those whose `traceparent` header asks for it
+    #[arg(long, value_name = "SHARE", default_value = "0.01")]
+    pub traced_share: f64,
     /// What all scans on an ingester or server may use together; their dictionaries and partitioned groups take half as much again [default: 8GiB, or 30% of --memory]
     #[arg(long, value_name = "SIZE")]
     scan_memory: Option<Size>,

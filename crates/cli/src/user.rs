@@ -41,9 +41,19 @@ enum Command {
         #[arg(long)]
         inherit: bool,
     },
+    /// Sets what a user may take of the whole cluster; a limit that is not given is removed
+    Limit {
+        user: String,
+        /// The queries that it may run at a time
+        #[arg(long, value_name = "N")]
+        queries: Option<std::num::NonZero<u32>>,
+        /// The cores that its queries may use on average, such as 8 or 0.5
+        #[arg(long, value_name = "N")]
+        cores: Option<f64>,
+    },
     /// Removes a user
     Drop { user: String },
-    /// Prints the users and their rights
+    /// Prints the users, their rights and their limits
     List,
 }
 
@@ -60,6 +70,9 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
             client
                 .post_change(&["users", &user, "grants"], &json!({"table": table, "rights": [], "inherit": inherit}))
                 .await?
+        }
+        Command::Limit { user, queries, cores } => {
+            client.post_change(&["users", &user, "limits"], &json!({"queries": queries, "cores": cores})).await?
         }
         Command::Drop { user } => client.change(client.request(Method::DELETE, &["users", &user])).await?,
         Command::List => return list(&client).await,
@@ -79,9 +92,16 @@ async fn list(client: &Client) -> anyhow::Result<()> {
         for grant in items(&user["grants"]).chain(user["grants"][0].is_null().then_some(&none)) {
             let rights = items(&grant["rights"]).map(text).collect::<Vec<_>>().join(",");
             let rights = if rights.is_empty() { "none".into() } else { rights };
-            rows.push(vec![text(&user["name"]), text(&grant["table"]), rights, text(&grant["where"])]);
+            rows.push(vec![
+                text(&user["name"]),
+                text(&grant["table"]),
+                rights,
+                text(&grant["where"]),
+                text(&user["limits"]["queries"]),
+                text(&user["limits"]["cores"]),
+            ]);
         }
     }
-    terminal::print(&terminal::table(&["user", "table", "rights", "where"], &rows));
+    terminal::print(&terminal::table(&["user", "table", "rights", "where", "queries", "cores"], &rows));
     Ok(())
 }

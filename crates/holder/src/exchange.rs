@@ -8,8 +8,8 @@ use baton_scan::{
 };
 use baton_types::{Env, EnvExt, scan::Grouping};
 use baton_wire::{
-    Call, CallError, FetchRuns, FetchedRuns, KeepRuns, Produced, Reduce, Request, RunsId, Transport, TransportExt,
-    answer,
+    Call, CallError, FetchRuns, FetchedRuns, GetUsage, KeepRuns, Produced, Reduce, Request, RunsId, Transport,
+    TransportExt, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -77,6 +77,7 @@ impl Exchange {
             Request::KeepRuns(keep) => answer::<KeepRuns>(self.keep(keep).await?),
             Request::FetchRuns(fetch) => self.hand_out(fetch).await,
             Request::Reduce(reduce) => self.reduce(reduce).await,
+            Request::GetUsage(request) => answer::<GetUsage>(request.cpu_usage()),
             other => Err(other.misdirected()),
         }
     }
@@ -178,7 +179,7 @@ impl Exchange {
     }
 
     async fn reduce(self: &Arc<Self>, request: Reduce) -> Result<Bytes, CallError> {
-        let Reduce { query, groups, sources, partitions: asked, next, grouping, memory_bytes, standing } = request;
+        let Reduce { query, groups, sources, partitions: asked, next, grouping, memory_bytes, standing, .. } = request;
         let partitions = checked(&asked)?;
         let get = |(address, id): (Option<String>, RunsId)| {
             let asked = asked.clone();

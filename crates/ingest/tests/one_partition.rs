@@ -187,6 +187,7 @@ impl Rig {
         let pieces =
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
         let request = RunScan {
+            origin: Default::default(),
             striping: None,
             query: QueryId(0),
             scan: scan.clone(),

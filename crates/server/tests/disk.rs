@@ -75,6 +75,7 @@ fn piece(&file: &FileRef) -> FilePiece {
 
 fn request(scan: Arc<Scan>, pieces: Vec<FilePiece>) -> RunScan {
     RunScan {
+        origin: Default::default(),
         striping: None,
         query: QueryId(0),
         scan,

@@ -1,7 +1,7 @@
 //! Threads for planning and for heavy operators, so that neither holds up the threads that serve dashboards.
 
 use crate::error;
-use baton_types::QueryError;
+use baton_types::{QueryError, cpu_usage};
 use futures::FutureExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use tokio::runtime::{Builder, Runtime};
@@ -33,7 +33,9 @@ impl Workers {
     ) -> Result<T, QueryError> {
         let work = || catch_unwind(AssertUnwindSafe(work)).map_err(error::panicked)?.map_err(error::classify);
         let Some(runtime) = &self.0 else { return work() };
-        AbortOnDropHandle::new(runtime.spawn_blocking(work)).await.map_err(|_| QueryError::Cancelled)?
+        AbortOnDropHandle::new(runtime.spawn_blocking(cpu_usage::inherited_call(work)))
+            .await
+            .map_err(|_| QueryError::Cancelled)?
     }
 
     pub async fn execute<T: Send + 'static>(
@@ -43,7 +45,7 @@ impl Workers {
         let work =
             async { AssertUnwindSafe(work).catch_unwind().await.map_err(error::panicked)?.map_err(error::classify) };
         let Some(runtime) = &self.0 else { return work.await };
-        AbortOnDropHandle::new(runtime.spawn(work)).await.map_err(|_| QueryError::Cancelled)?
+        AbortOnDropHandle::new(runtime.spawn(cpu_usage::inherited(work))).await.map_err(|_| QueryError::Cancelled)?
     }
 }
 

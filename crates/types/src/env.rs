@@ -54,6 +54,7 @@ fn offload<E: Env + ?Sized, T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> BoxFuture<'static, T> {
     let (done, result) = tokio::sync::oneshot::channel();
+    let work = crate::cpu_usage::inherited_call(work);
     env.spawn_compute(background, Box::new(move || drop(done.send(work()))));
     result.map(|result| result.expect("offloaded work panicked")).boxed()
 }

@@ -38,6 +38,8 @@ number! {
     LayoutId(u64);
     /// A query, in the logs of every node that works for it. Drawn at random.
     QueryId(u64);
+    /// A user whose work is counted against limits, by the hash of its name.
+    AccountId(u64);
 }
 
 /// A cluster, for all its life. Drawn at random when it is founded.

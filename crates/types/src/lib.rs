@@ -1,6 +1,7 @@
 //! The vocabulary that all other crates share: names, time, tables, files, and the scans that are pushed down to data.
 
 mod budget;
+pub mod cpu_usage;
 mod env;
 mod error;
 pub mod functions;
@@ -24,8 +25,8 @@ pub use budget::{Budget, Reservation};
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
 pub use ids::{
-    ClusterId, Epoch, FileId, LayoutId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId, SummaryId,
-    TableId, Version,
+    AccountId, ClusterId, Epoch, FileId, LayoutId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId,
+    SummaryId, TableId, Version,
 };
 pub use layout::{Choices, Layout, TuningMode};
 pub use part::{

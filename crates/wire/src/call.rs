@@ -1,9 +1,9 @@
 //! Typed calls over a transport that carries bytes.
 
-use crate::Request;
+use crate::{Request, Span};
 use async_trait::async_trait;
 use baton_catalog::Refusal;
-use baton_types::QueryError;
+use baton_types::{QueryError, cpu_usage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -53,7 +53,13 @@ impl dyn Handler {
     /// What a transport does with a request that has arrived.
     pub async fn respond(&self, request: &[u8]) -> Bytes {
         let reply = match decode_request(request) {
-            Ok(request) => self.handle(request).await,
+            Ok(request) => {
+                let origin = request.origin();
+                let span = Span::response(origin.trace, request.name());
+                let reply = cpu_usage::charged_to(origin.account, self.handle(request)).await;
+                span.end(&reply);
+                reply
+            }
             Err(error) => Err(error),
         };
         reply.unwrap_or_else(|error| encode(&Err::<(), _>(error)))

@@ -4,6 +4,7 @@
 //! gives each partition to one node, which fetches the others' chunks of it. Nothing here is needed twice: if any of
 //! it is lost, the broker starts the group-by again.
 
+use crate::Origin;
 use baton_types::{
     QueryId,
     scan::{Grouping, Scan, Standing},
@@ -65,4 +66,5 @@ pub struct Reduce {
     pub grouping: Grouping,
     pub memory_bytes: u64,
     pub standing: Standing,
+    pub origin: Origin,
 }

@@ -8,7 +8,9 @@ mod exchange_messages;
 mod leader;
 mod log_messages;
 mod messages;
+mod origin;
 mod tcp;
+mod user_messages;
 
 pub use call::{AdmitReply, Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
 pub use copy_messages::*;
@@ -16,4 +18,6 @@ pub use exchange_messages::*;
 pub use leader::{HEARTBEAT, Leader};
 pub use log_messages::*;
 pub use messages::*;
+pub use origin::{Origin, Span, TraceContext, set_traced_share};
 pub use tcp::{Credentials, NODE_NAME, TcpTransport, Tls, serve, serve_with};
+pub use user_messages::*;

@@ -1,8 +1,8 @@
 //! Every request that one node can send to another.
 
 use crate::{
-    AppendLog, Call, CallError, CopiedBatch, CopyAhead, CopyTail, FetchLog, FetchRuns, FetchedRuns, KeepRuns, LogReply,
-    Produced, Reduce, ReleaseLog, Striping,
+    AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, FetchLog, FetchRuns, FetchedRuns,
+    GetUsage, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce, ReleaseLog, Striping, Usage,
 };
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -72,9 +72,22 @@ requests! {
     AppendLog -> Result<Offsets, String>;
     FetchLog -> LogReply;
     ReleaseLog -> ();
+    // To servers, ingesters and brokers
+    GetUsage -> Usage;
+    // To brokers
+    ListQueries -> Vec<ListedQuery>;
+    CancelQueries -> bool;
 }
 
 impl Request {
+    /// For whom the work is, if it is a query's.
+    pub(crate) fn origin(&self) -> Origin {
+        match self {
+            Self::RunScan(RunScan { origin, .. }) | Self::Reduce(Reduce { origin, .. }) => *origin,
+            _ => Origin::default(),
+        }
+    }
+
     /// The reply of a node that has another role.
     pub fn misdirected(&self) -> CallError {
         CallError::Failed(format!("this node does not take {} requests; check the addresses", self.name()))
@@ -341,6 +354,7 @@ pub struct RunScan {
     pub standing: Standing,
     /// The result will be committed, so a server checks the columns that it read again before it replies.
     pub verify: bool,
+    pub origin: Origin,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

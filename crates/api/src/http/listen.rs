@@ -50,7 +50,10 @@ async fn respond(mut router: Router, only_local: bool, request: Request<Incoming
     if let Err(refusal) = guard::same_site(request.headers(), only_local) {
         return Ok(refusal.into_response());
     }
-    let response = AssertUnwindSafe(router.call(request)).catch_unwind().await;
+    let traceparent = request.headers().get("traceparent").and_then(|header| header.to_str().ok());
+    let client_span = traceparent.and_then(baton_wire::TraceContext::from_traceparent);
+    let response = crate::service::CLIENT_SPAN.scope(client_span, router.call(request));
+    let response = AssertUnwindSafe(response).catch_unwind().await;
     response.unwrap_or_else(|_| Ok(Code::Internal.because("a bug; the node's log says where").into_response()))
 }
 

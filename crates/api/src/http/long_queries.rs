@@ -182,7 +182,7 @@ pub async fn cancel(by: Known, Name(name): Name) -> Result<Response, ApiError> {
     let cancelled = QueryState::failed(Code::Cancelled.name(), &QueryError::Cancelled.to_string());
     let op = if query.is_running() { QueryOp::Report(cancelled) } else { QueryOp::Forget };
     let reply = by.commit("end of a long query", Op::Query(id, op)).await?;
-    // If another broker runs it, that one finds out when it next renews the lease.
-    _ = by.service.cancel(&name, &by.caller);
+    // A broker that cannot be told finds out when it next renews the lease.
+    _ = by.service.cancel(&name, &by.caller).await;
     Ok((StatusCode::ACCEPTED, reply).into_response())
 }

@@ -93,6 +93,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/users/{user}", delete(users::drop)),
         ("/v1/users/{user}/token", post(users::new_token)),
         ("/v1/users/{user}/grants", post(users::grant)),
+        ("/v1/users/{user}/limits", post(users::limit)),
         ("/druid/v2", post(druid::native)),
         ("/druid/v2/", post(druid::native)),
         ("/druid/v2/{id}", delete(sql::cancel)),

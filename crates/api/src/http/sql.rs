@@ -197,5 +197,5 @@ pub fn parameter(value: &Json) -> Result<Parameter, ApiError> {
 }
 
 pub async fn cancel(by: Known, Name(name): Name) -> Result<StatusCode, ApiError> {
-    by.service.cancel(&name, &by.caller).map(|()| StatusCode::ACCEPTED)
+    by.service.cancel(&name, &by.caller).await.map(|()| StatusCode::ACCEPTED)
 }

@@ -5,9 +5,10 @@ use super::{
     message::{Json, Name, Reply},
 };
 use crate::{Code, access};
-use baton_catalog::{Grant, Op, Right, UserOp};
+use baton_catalog::{Grant, Op, Right, UserLimits, UserOp};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use std::num::NonZero;
 
 /// In place of a table's name: those that the user has no other grant on, and the cluster itself.
 const ALL_TABLES: &str = "*";
@@ -30,6 +31,14 @@ pub struct NewGrant {
     inherit: bool,
 }
 
+/// A limit that is left out is removed.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewLimits {
+    queries: Option<NonZero<u32>>,
+    cores: Option<f64>,
+}
+
 pub async fn list(Admin(by): Admin) -> Reply {
     let catalog = &by.caller.catalog;
     let users = catalog.users.iter().map(|(name, user)| {
@@ -38,7 +47,9 @@ pub async fn list(Admin(by): Admin) -> Reply {
         let grants = grants.map(|(table, Grant { rights, rows })| {
             json!({"table": table, "rights": rights, "where": rows.as_ref().map(|(text, _)| text)})
         });
-        json!({"name": name, "grants": grants.collect::<Value>()})
+        let cores = user.limits.millicores.map(|millicores| f64::from(millicores.get()) / 1e3);
+        let limits = json!({"queries": user.limits.queries, "cores": cores});
+        json!({"name": name, "grants": grants.collect::<Value>(), "limits": limits})
     });
     Ok(users.collect::<Value>().into())
 }
@@ -75,6 +86,12 @@ pub async fn drop(Admin(by): Admin, Name(name): Name) -> Reply {
         return Err(Code::Conflict.because(why));
     }
     by.commit(&format!("the drop of user {name}"), Op::User(name, UserOp::Drop)).await
+}
+
+pub async fn limit(Admin(by): Admin, Name(name): Name, Json(NewLimits { queries, cores }): Json<NewLimits>) -> Reply {
+    let too_few = || Code::BadRequest.because("cores: give 0.001 or more, or leave it out for no limit");
+    let millicores = cores.map(|cores| NonZero::new((cores * 1e3).round() as u32).ok_or_else(too_few)).transpose()?;
+    by.commit(&format!("limits for {name}"), Op::User(name, UserOp::Limit(UserLimits { queries, millicores }))).await
 }
 
 /// An empty list of rights leaves the user with none on the table, whatever it has on `*`.

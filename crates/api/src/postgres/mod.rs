@@ -65,7 +65,7 @@ async fn greet(
             Front::SslNegotiation(_) => link.write(b"N").await?,
             Front::CancelRequest(request) => {
                 if let SecretKey::I32(secret) = request.secret_key {
-                    service.cancel_by_secret(&label(request.pid, secret));
+                    service.cancel_by_secret(&label(request.pid, secret)).await;
                 }
                 return Ok(None);
             }

@@ -115,6 +115,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let node = Node { zone: args.zone.clone().unwrap_or_else(|| name.clone()), name, role, address };
     observe::start_logging(&args.settings)?;
     let metrics = observe::start_metrics(&node)?;
+    observe::start_tracing(&args.settings, &node)?;
     let security = &args.settings.security;
     security.check_exposure(role, args.listen, args.http)?;
     let (node_tls, tls) = (security.between_nodes()?, security.for_clients()?);

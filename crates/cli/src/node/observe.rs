@@ -1,9 +1,12 @@
-//! A node's log and metrics.
+//! A node's log, metrics and traces.
 
 use crate::settings::{LogFormat, Settings};
 use anyhow::Context;
-use baton_catalog::Node;
+use baton_catalog::{Node, Role};
 use metrics_exporter_prometheus::PrometheusBuilder;
+use opentelemetry::KeyValue;
+use opentelemetry_otlp::{SpanExporter, WithExportConfig};
+use opentelemetry_sdk::{Resource, trace::SdkTracerProvider};
 use std::{io::IsTerminal, time::Duration};
 use tracing_subscriber::EnvFilter;
 
@@ -30,12 +33,35 @@ pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Spans are sent in batches by a thread of their own, and dropped if the collector falls behind: no query waits for it.
+pub fn start_tracing(settings: &Settings, node: &Node) -> anyhow::Result<()> {
+    let Some(collector) = &settings.otlp_endpoint else { return Ok(()) };
+    anyhow::ensure!((0.0..=1.0).contains(&settings.traced_share), "--traced-share: give a number from 0 to 1");
+    let endpoint = format!("{}/v1/traces", collector.as_str().trim_end_matches('/'));
+    let exporter = SpanExporter::builder().with_http().with_endpoint(endpoint).build().context("--otlp-endpoint")?;
+    let resource = Resource::builder()
+        .with_service_name(format!("baton-{}", node.role))
+        .with_attribute(KeyValue::new("service.instance.id", node.name.clone()))
+        .with_attribute(KeyValue::new("service.version", env!("CARGO_PKG_VERSION")));
+    let provider = SdkTracerProvider::builder().with_resource(resource.build()).with_batch_exporter(exporter);
+    opentelemetry::global::set_tracer_provider(provider.build());
+    baton_wire::set_traced_share(settings.traced_share);
+    Ok(())
+}
+
 /// Returns what renders them for Prometheus.
 pub fn start_metrics(node: &Node) -> anyhow::Result<impl Fn() -> String + Clone + Send + Sync + use<>> {
     let recorder = PrometheusBuilder::new().set_buckets(&SECONDS)?.install_recorder()?;
     let (name, role) = (node.name.clone(), node.role.to_string());
     metrics::gauge!("baton_node_info", "node" => name, "role" => role, "version" => env!("CARGO_PKG_VERSION")).set(1);
     metrics::counter!("baton_panics_total").increment(0);
+    // A counter that first appears with a count has no rate for that first step.
+    if node.role == Role::Broker {
+        metrics::counter!("baton_broker_second_tries_total").increment(0);
+        for limit in ["cpu", "queries"] {
+            metrics::counter!("baton_user_limit_refusals_total", "limit" => limit).increment(0);
+        }
+    }
     let keeper = recorder.clone();
     // Samples are held until they are put in their buckets, which must not wait for someone to ask.
     tokio::spawn(async move {

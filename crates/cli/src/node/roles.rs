@@ -114,7 +114,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             let door = Door::new(settings.security.admin_token()?.as_deref());
             let service = Service::new(broker.clone(), engine, log(), door);
             tokio::spawn(baton_api::http::keep_taking_over(service.clone()));
-            Started { service: Some(service), ..started(broker, Broker::is_ready) }
+            Started { service: Some(service.clone()), ..started(service, |service| service.broker.is_ready()) }
         }
     })
 }

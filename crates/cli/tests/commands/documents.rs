@@ -15,12 +15,16 @@ fn the_reference_of_settings_is_current() {
 }
 
 #[test]
-fn every_alert_is_on_a_metric_that_the_code_has() {
+fn every_alert_and_every_chart_is_on_a_metric_that_the_code_has() {
     let rules: Value = serde_norway::from_str(&document("alerts.yaml")).unwrap();
     let cluster = cluster(&[]);
     let scrape = |node: &Value| cluster.get(&format!("{}/metrics", node["url"].as_str().unwrap())).1.to_string();
+    run(cluster.command(), &["produce", "t"], &events(0..1)).unwrap();
+    wait_for_count(|| cluster.command(), 1);
     let scraped: String = cluster.nodes().iter().map(scrape).collect();
-    for rule in rules["groups"][0]["rules"].as_array().unwrap() {
+    let dashboard: Value = serde_json::from_str(&document("dashboard.json")).unwrap();
+    let charts = dashboard["panels"].as_array().unwrap().iter().filter_map(|panel| panel["targets"].as_array());
+    for rule in rules["groups"][0]["rules"].as_array().unwrap().iter().chain(charts.flatten()) {
         let words = rule["expr"].as_str().unwrap().split(|c: char| !c.is_alphanumeric() && c != '_');
         for metric in words.filter(|word| word.starts_with("baton_")) {
             assert!(scraped.contains(&format!("TYPE {} ", metric.trim_end_matches("_bucket"))), "no node has {metric}");
@@ -140,6 +144,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/users", "", json!({"name": "u"}), 200);
     call("post /v1/users/{user}/token", "", none(), 200);
     call("post /v1/users/{user}/grants", "", json!({"table": "t", "rights": ["read"], "where": "n > 0"}), 200);
+    call("post /v1/users/{user}/limits", "", json!({"queries": 4, "cores": 0.5}), 200);
     for path in ["status", "users", "tables", "tables/{table}", "tables/{table}/offsets", "tables/{table}/advice"] {
         call(&format!("get /v1/{path}"), "", none(), 200);
     }

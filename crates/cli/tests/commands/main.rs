@@ -10,6 +10,7 @@ mod problems;
 mod repeats;
 mod routes;
 mod secured;
+mod sharing;
 mod up;
 
 use baton_testkit::{Cluster, wait_for};

@@ -26,7 +26,7 @@ const FOR_ANY_USER: [&str; 14] = [
     "GET /status",
 ];
 
-fn certs() -> TempDir {
+pub fn certs() -> TempDir {
     let dir = TempDir::new().unwrap();
     run(Command::new(BATON), &["certs", dir.path().to_str().unwrap()], "").unwrap();
     dir
@@ -37,14 +37,14 @@ fn within(dir: &TempDir, name: &str) -> String {
 }
 
 /// A cluster that asks for tokens, with tables `t` and `u`.
-struct Guarded {
-    cluster: Cluster,
+pub struct Guarded {
+    pub cluster: Cluster,
     certs: TempDir,
-    admin: String,
+    pub admin: String,
 }
 
 impl Guarded {
-    fn start(certs: TempDir, flags: &[&str]) -> Self {
+    pub fn start(certs: TempDir, flags: &[&str]) -> Self {
         let token = within(&certs, "admin.token");
         let cluster = Cluster::start(BATON, &[&["--admin-token-file", &token], flags].concat());
         let this = Self { cluster, certs, admin: fs::read_to_string(token).unwrap().trim().into() };
@@ -63,11 +63,11 @@ impl Guarded {
     }
 
     #[track_caller]
-    fn rule(&self, words: &[&str]) -> String {
+    pub fn rule(&self, words: &[&str]) -> String {
         run(self.by(&self.admin), words, "").unwrap().trim().into()
     }
 
-    fn user(&self, name: &str, grant: &[&str]) -> String {
+    pub fn user(&self, name: &str, grant: &[&str]) -> String {
         let token = self.rule(&["user", "create", name]);
         self.rule(&[&["user", "grant", name], grant].concat());
         token

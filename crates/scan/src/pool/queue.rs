@@ -8,7 +8,7 @@ use super::{
     disk::{Disk, LONG},
     order::Order,
 };
-use baton_types::{ThreadUsage, lower_priority};
+use baton_types::{ThreadUsage, cpu_usage, lower_priority};
 use parking_lot::{Condvar, Mutex};
 use std::{
     future::poll_fn,
@@ -156,6 +156,7 @@ impl Queue {
     pub fn submit(&self, kind: Kind, estimate: Duration, lanes: impl Iterator<Item = Work>) {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {
+            let work = if cpu_usage::current_account().is_some() { Box::pin(cpu_usage::inherited(work)) } else { work };
             let tier = self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, PATIENCE * nth);
             self.0.crew(tier).filled.notify_one();
         }

@@ -5,9 +5,9 @@ use super::{
     protocol::{self, HEADER_BYTES, MAX_REQUEST_BYTES, OUT_OF_MEMORY, Request, SCAN_EXPANSION},
 };
 use crate::{Rows, error};
-use baton_types::{QueryError, in_flight::Reservation};
+use baton_types::{AccountId, QueryError, cpu_usage, in_flight::Reservation};
 use serde::Serialize;
-use std::{fs::File, io, os::unix::fs::FileExt, process::Stdio};
+use std::{fs::File, io, os::unix::fs::FileExt, process::Stdio, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter},
     process::{ChildStdin, ChildStdout, Command},
@@ -48,6 +48,43 @@ pub struct Pipes {
 /// The process's `statm` file, on a system that has one.
 pub struct MemoryGauge(Option<File>);
 
+/// Charges a user for the CPU time of the process, up to the moment when this is dropped.
+pub struct CpuMeter {
+    account: AccountId,
+    pid: u32,
+    charged: Duration,
+}
+
+impl CpuMeter {
+    pub fn charge(&mut self) {
+        if let Some(used) = process_cpu_time(self.pid) {
+            cpu_usage::charge(self.account, used.saturating_sub(self.charged));
+            self.charged = used;
+        }
+    }
+}
+
+impl Drop for CpuMeter {
+    fn drop(&mut self) {
+        self.charge();
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn process_cpu_time(pid: u32) -> Option<Duration> {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: both pointers are to locals that outlive the calls.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(pid as libc::pid_t, &mut clock) == 0 && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn process_cpu_time(_: u32) -> Option<Duration> {
+    None
+}
+
 impl Child {
     pub fn start(config: &Config) -> io::Result<Self> {
         let mut command = Command::new(&config.program);
@@ -58,6 +95,12 @@ impl Child {
         let from = BufReader::new(process.stdout.take().expect("it was piped"));
         let statm = process.id().and_then(|id| File::open(format!("/proc/{id}/statm")).ok());
         Ok(Self { process, pipes: Pipes { to, from }, memory: MemoryGauge(statm) })
+    }
+
+    /// For the caller's account, if it has one, from now on.
+    pub fn cpu_meter(&self) -> Option<CpuMeter> {
+        let (account, pid) = (cpu_usage::current_account()?, self.process.id()?);
+        Some(CpuMeter { account, pid, charged: process_cpu_time(pid)? })
     }
 
     pub fn is_alive(&mut self) -> bool {

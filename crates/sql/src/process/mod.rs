@@ -16,8 +16,8 @@ pub use protocol::OUT_OF_MEMORY;
 pub use worker::serve;
 
 use crate::{Description, Limits, Rows, Statement, error, execute};
-use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, scan::Filter};
-use child::{Child, Failure, MemoryGauge, Pipes};
+use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage, scan::Filter};
+use child::{Child, CpuMeter, Failure, MemoryGauge, Pipes};
 use datafusion::arrow::array::RecordBatch;
 use lane::Lane;
 use parking_lot::Mutex;
@@ -194,12 +194,14 @@ impl Pool {
         preempted: impl Future<Output = ()>,
     ) -> Result<Attempt, QueryError> {
         let mut child = self.idle_or_new()?;
+        let mut cpu = child.cpu_meter();
         let ended = tokio::select! {
             biased;
             ended = host.converse(&mut child.pipes, job) => ended.map(Attempt::Finished),
-            () = outgrown(&child.memory, resident_limit(job.memory_limit)) => Ok(Attempt::OutOfMemory),
+            () = outgrown(&child.memory, resident_limit(job.memory_limit), &mut cpu) => Ok(Attempt::OutOfMemory),
             () = preempted => Ok(Attempt::Preempted),
         };
+        drop(cpu);
         let is_small = || child.memory.private_bytes().is_none_or(|bytes| bytes <= MAX_IDLE_BYTES);
         let had_run_out = if matches!(ended, Ok(Attempt::Finished(_))) && is_small() {
             self.idle.lock().push(child);
@@ -231,10 +233,13 @@ fn resident_limit(memory_limit: usize) -> usize {
     memory_limit + memory_limit / 8 + OVERHEAD_BYTES
 }
 
-/// Ends once the process holds more than `limit` bytes.
-async fn outgrown(memory: &MemoryGauge, limit: usize) {
+/// Ends once the process holds more than `limit` bytes. Until then it charges the CPU time that the process uses.
+async fn outgrown(memory: &MemoryGauge, limit: usize, cpu: &mut Option<CpuMeter>) {
     loop {
         sleep(MEMORY_CHECK_INTERVAL).await;
+        if let Some(cpu) = cpu {
+            cpu.charge();
+        }
         if memory.private_bytes().is_some_and(|bytes| bytes > limit) {
             return;
         }
@@ -295,7 +300,8 @@ impl Host<'_> {
                 Request::FirstShare(scan) => {
                     let (snapshot, (to, arriving)) = (self.snapshot()?.clone(), mpsc::channel(1));
                     // A task of its own, so that it goes on while the worker computes.
-                    let scanning = tokio::spawn(async move { snapshot.scan_in_shares(&scan, to).await });
+                    let scan = async move { snapshot.scan_in_shares(&scan, to).await };
+                    let scanning = tokio::spawn(cpu_usage::inherited(scan));
                     self.shares = Some(Shares { arriving, scanning: AbortOnDropHandle::new(scanning) });
                     send_rows(pipes, self.next_share().await).await?;
                 }

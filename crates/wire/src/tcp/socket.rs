@@ -12,7 +12,7 @@ use tokio::{
 use tokio_util::either::Either;
 
 /// Raise it with any change to the frames or the messages.
-const PROTOCOL: u8 = 4;
+const PROTOCOL: u8 = 5;
 /// Without TLS, and with it.
 const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);

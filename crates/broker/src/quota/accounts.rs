@@ -1,0 +1,179 @@
+//! Decides whether a user is within its limits. It is told the time and what the nodes have reported.
+
+use baton_catalog::UserLimits;
+use baton_types::{AccountId, NodeId};
+use baton_wire::Usage;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+
+/// A user may be ahead of its share of the CPU by this much time, so that a burst of queries is not refused.
+const BURST: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum OverLimit {
+    #[error("this user may run {0} queries at a time, and does so already; try again when one has ended")]
+    Queries(u32),
+    #[error("this user has used up its share of the CPU; try again later, or as an asynchronous query, which waits")]
+    Cpu,
+}
+
+/// How far a user is ahead of its share of the CPU.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub(crate) enum Debt {
+    WithinBurst,
+    /// New queries are refused, and long ones pause.
+    Overdrawn,
+    /// By twice the burst. Running queries are stopped too, so that one of them cannot take the cluster for minutes.
+    FarOverdrawn,
+}
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    accounts: BTreeMap<AccountId, Account>,
+    running_elsewhere: BTreeMap<NodeId, BTreeMap<AccountId, u32>>,
+}
+
+/// A leaky bucket: the CPU time that is used goes in, and the user's share of it drains away.
+struct Account {
+    limits: UserLimits,
+    owed: Duration,
+    drained_at: Instant,
+    running_here: u32,
+}
+
+impl Account {
+    /// The user's share of so much time.
+    fn share_of(&self, time: Duration) -> Duration {
+        self.limits.millicores.map_or(Duration::MAX, |limit| time.mul_f64(f64::from(limit.get()) / 1e3))
+    }
+
+    fn drain(&mut self, now: Instant) {
+        self.owed = self.owed.saturating_sub(self.share_of(now - self.drained_at));
+        self.drained_at = now;
+    }
+
+    fn debt(&mut self, now: Instant) -> Debt {
+        self.drain(now);
+        match self.owed {
+            owed if owed > self.share_of(2 * BURST) => Debt::FarOverdrawn,
+            owed if owed > self.share_of(BURST) => Debt::Overdrawn,
+            _ => Debt::WithinBurst,
+        }
+    }
+}
+
+impl Accounts {
+    /// Takes the limits that a version of the catalog has. Users who are not among them have none any more.
+    pub fn set_limits(&mut self, limits: &BTreeMap<AccountId, UserLimits>, now: Instant) {
+        self.accounts.retain(|id, account| {
+            if !limits.contains_key(id) {
+                account.limits = UserLimits::default();
+            }
+            limits.contains_key(id) || account.running_here > 0
+        });
+        for (id, limits) in limits {
+            self.open(*id, *limits, now);
+        }
+    }
+
+    fn open(&mut self, id: AccountId, limits: UserLimits, now: Instant) {
+        let new = Account { limits, owed: Duration::ZERO, drained_at: now, running_here: 0 };
+        let account = self.accounts.entry(id).or_insert(new);
+        account.drain(now);
+        account.limits = limits;
+    }
+
+    /// Counts one more running query, until [`Self::release`].
+    pub fn admit(&mut self, id: AccountId, limits: UserLimits, now: Instant) -> Result<(), OverLimit> {
+        self.open(id, limits, now);
+        let elsewhere: u32 = self.running_elsewhere.values().filter_map(|running| running.get(&id)).sum();
+        let account = self.accounts.get_mut(&id).expect("just opened");
+        if let Some(most) = limits.queries.filter(|most| account.running_here + elsewhere >= most.get()) {
+            return Err(OverLimit::Queries(most.get()));
+        }
+        if account.debt(now) > Debt::WithinBurst {
+            return Err(OverLimit::Cpu);
+        }
+        account.running_here += 1;
+        Ok(())
+    }
+
+    pub fn release(&mut self, id: AccountId) {
+        self.accounts.get_mut(&id).expect("an account stays while it has queries").running_here -= 1;
+    }
+
+    pub fn debt(&mut self, id: AccountId, now: Instant) -> Debt {
+        self.accounts.get_mut(&id).map_or(Debt::WithinBurst, |account| account.debt(now))
+    }
+
+    pub fn running_here(&self) -> Vec<(AccountId, u32)> {
+        let running = self.accounts.iter().map(|(id, account)| (*id, account.running_here));
+        running.filter(|(_, queries)| *queries > 0).collect()
+    }
+
+    /// Takes a node's reply. The queries of a broker that gives none stop counting: it has probably died with them.
+    pub fn record(&mut self, node: NodeId, usage: Option<Usage>, now: Instant) {
+        self.running_elsewhere.remove(&node);
+        let Some(Usage { cpu, running, .. }) = usage else { return };
+        if !running.is_empty() {
+            self.running_elsewhere.insert(node, running.into_iter().collect());
+        }
+        for (id, cpu) in cpu {
+            if let Some(account) = self.accounts.get_mut(&id) {
+                account.drain(now);
+                account.owed += cpu;
+            }
+        }
+    }
+
+    /// Forgets the queries of brokers that have left the cluster.
+    pub fn retain_nodes(&mut self, exists: impl Fn(NodeId) -> bool) {
+        self.running_elsewhere.retain(|node, _| exists(*node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::num::NonZero;
+
+    const ANN: AccountId = AccountId(1);
+    const BOB: AccountId = AccountId(2);
+
+    fn usage(cpu_seconds: u64, running: u32) -> Option<Usage> {
+        Some(Usage { cpu: vec![(ANN, Duration::from_secs(cpu_seconds))], cursor: 0, running: vec![(ANN, running)] })
+    }
+
+    #[test]
+    fn queries_on_other_brokers_count_for_as_long_as_those_answer() {
+        let (mut accounts, now) = (Accounts::default(), Instant::now());
+        let limits = UserLimits { queries: NonZero::new(3), millicores: None };
+        accounts.record(NodeId(1), usage(1_000, 2), now);
+        assert_eq!(accounts.admit(ANN, limits, now), Ok(()));
+        assert_eq!(accounts.admit(ANN, limits, now), Err(OverLimit::Queries(3)));
+        assert_eq!(accounts.admit(BOB, limits, now), Ok(()));
+        accounts.release(ANN);
+        assert_eq!(accounts.admit(ANN, limits, now), Ok(()));
+        accounts.record(NodeId(1), None, now);
+        assert_eq!(accounts.admit(ANN, limits, now), Ok(()));
+    }
+
+    #[test]
+    fn cpu_beyond_the_burst_is_repaid_at_the_users_rate_or_forgiven_with_the_limit() {
+        let (mut accounts, start) = (Accounts::default(), Instant::now());
+        let two_cores = UserLimits { queries: None, millicores: NonZero::new(2_000) };
+        let after = |seconds| start + Duration::from_secs(seconds);
+        assert_eq!(accounts.admit(ANN, two_cores, start), Ok(()));
+        accounts.record(NodeId(1), usage(59, 0), start);
+        assert_eq!(accounts.debt(ANN, start), Debt::WithinBurst);
+        accounts.record(NodeId(2), usage(71, 0), start);
+        assert_eq!(accounts.debt(ANN, start), Debt::FarOverdrawn);
+        assert_eq!(accounts.admit(ANN, two_cores, after(34)), Err(OverLimit::Cpu));
+        assert_eq!(accounts.admit(BOB, two_cores, after(34)), Ok(()));
+        assert_eq!(accounts.admit(ANN, two_cores, after(36)), Ok(()));
+        accounts.record(NodeId(1), usage(1_000, 0), after(36));
+        accounts.set_limits(&BTreeMap::new(), after(36));
+        assert_eq!(accounts.debt(ANN, after(36)), Debt::WithinBurst);
+        accounts.release(ANN);
+    }
+}

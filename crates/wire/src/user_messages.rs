@@ -1,0 +1,64 @@
+//! What brokers ask, so that users' limits, `sys.queries` and cancellation cover the whole cluster.
+
+use baton_types::{AccountId, Millis, QueryId, cpu_usage};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// Asks a server, an ingester or a broker what users with limits have used there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetUsage {
+    /// From the node's last reply, if there was one.
+    pub cursor: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// Spent since the request's cursor.
+    pub cpu: Vec<(AccountId, Duration)>,
+    pub cursor: u64,
+    /// From brokers: how many queries each user is running there.
+    pub running: Vec<(AccountId, u32)>,
+}
+
+impl GetUsage {
+    /// This process's reply, without running queries.
+    pub fn cpu_usage(&self) -> Usage {
+        let (cpu, cursor) = cpu_usage::charges_since(self.cursor);
+        Usage { cpu, cursor, running: Vec::new() }
+    }
+}
+
+/// Whose queries a request is about.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Owners {
+    All,
+    /// Those that were sent with the token of this hash. A name would not do: a new user can get that of a dropped one.
+    Token([u8; 32]),
+}
+
+/// Asks a broker for the queries that it is running, and the last few that ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListQueries {
+    pub owners: Owners,
+}
+
+/// A row of `sys.queries`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListedQuery {
+    pub id: QueryId,
+    pub label: Option<Arc<str>>,
+    pub user: Option<Arc<str>>,
+    /// `running`, `done`, or the code of its error.
+    pub state: String,
+    pub started: Millis,
+    pub took: Duration,
+    pub rows_read: Option<u64>,
+    pub text: Arc<str>,
+}
+
+/// Has a broker cancel its running queries with this id or label. The reply says whether there were any.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CancelQueries {
+    pub name: String,
+    pub owners: Owners,
+}
