@@ -1,6 +1,7 @@
 //! The vocabulary that all other crates share: names, time, tables, files, and the scans that are pushed down to data.
 
 mod budget;
+pub mod convert;
 pub mod cpu_usage;
 mod env;
 mod error;

@@ -1,7 +1,7 @@
 //! JSON's tokens, read from a record that is known to be UTF-8.
 
 use crate::{Kind, double};
-use baton_types::Interval;
+use baton_types::convert;
 use std::ops::Range;
 
 const ONES: u64 = u64::from_le_bytes([1; 8]);
@@ -107,33 +107,46 @@ impl Cursor<'_> {
 
     #[inline(always)]
     pub fn value(&mut self, kind: Kind, unescaped: &mut Vec<u8>) -> Step<Cell> {
-        match (kind, self.peek()) {
-            (Kind::String, b'"') => self.string(unescaped).map(Cell::Text),
-            (Kind::Long, b'-' | b'0'..=b'9') => self.long().map(Cell::Number),
-            (Kind::Double, b'-' | b'0'..=b'9') => self.double().map(|value| Cell::Number(double::key(value))),
-            (Kind::Boolean, b't') => self.literal(b"true").map(|()| Cell::Number(1)),
-            (Kind::Boolean, b'f') => self.literal(b"false").map(|()| Cell::Number(0)),
-            (_, b'n') => self.literal(b"null").map(|()| Cell::Null),
-            (Kind::String, _) => Err(Fault::Expected("a string")),
-            (Kind::Long, _) => Err(Fault::Expected("a whole number")),
-            (Kind::Double, _) => Err(Fault::Expected("a number")),
-            (Kind::Boolean, _) => Err(Fault::Expected("true or false")),
-            (Kind::Binary, _) => Err(Fault::Expected("null")),
+        let (first, start) = (self.peek(), self.at);
+        let text = match (kind, first) {
+            (_, b'n') => return self.literal(b"null").map(|()| Cell::Null),
+            (_, b'"') => self.string(unescaped)?,
+            (_, b'-' | b'0'..=b'9') => match (kind, self.number()?) {
+                (Kind::Long, Some(whole)) => return Ok(Cell::Number(whole)),
+                (Kind::Double, Some(whole)) => return Ok(Cell::Number(double::key(whole as f64))),
+                _ => Text::InRecord(start..self.at),
+            },
+            (Kind::Boolean, b't') => return self.literal(b"true").map(|()| Cell::Number(1)),
+            (Kind::Boolean, b'f') => return self.literal(b"false").map(|()| Cell::Number(0)),
+            (_, b't' | b'f') => self.skip(0).map(|()| Text::InRecord(start..self.at))?,
+            _ => return Err(Fault::Expected("a string, a number, true or false")),
+        };
+        if kind == Kind::String {
+            return Ok(Cell::Text(text));
         }
+        let text = str::from_utf8(text.get(self.record, unescaped)).map_err(|_| Fault::Malformed)?;
+        let key = match kind {
+            Kind::Long => convert::long(text),
+            Kind::Double => convert::double(text).map(double::key),
+            Kind::Boolean => convert::boolean(text).map(i64::from),
+            Kind::String | Kind::Binary => Err("null"),
+        };
+        key.map(Cell::Number).map_err(Fault::Expected)
     }
 
     #[inline(always)]
     pub fn time(&mut self, unescaped: &mut Vec<u8>) -> Step<i64> {
-        let time = match self.peek() {
-            b'-' | b'0'..=b'9' => Some(self.long()?),
-            b'"' => {
-                let text = str::from_utf8(self.string(unescaped)?.get(self.record, unescaped)).ok();
-                text.and_then(|text| chrono::DateTime::parse_from_rfc3339(text).ok()).map(|it| it.timestamp_millis())
-            }
-            _ => None,
+        let (first, start) = (self.peek(), self.at);
+        let as_text = |bytes| str::from_utf8(bytes).map_err(|_| Fault::Malformed);
+        let time = match first {
+            b'-' | b'0'..=b'9' => match convert::time_in_range(self.number()?) {
+                Ok(time) => Ok(time),
+                Err(_) => convert::time_of_number(as_text(&self.record[start..self.at])?),
+            },
+            b'"' => convert::time_of_text(as_text(self.string(unescaped)?.get(self.record, unescaped))?),
+            _ => Err("a time"),
         };
-        let time = time.ok_or(Fault::Expected("milliseconds since 1970, or an RFC 3339 time"))?;
-        if Interval::ALL.contains(time) { Ok(time) } else { Err(Fault::Expected("a time in the years 1 to 9999")) }
+        time.map_err(Fault::Expected)
     }
 
     /// Reads at least one digit, and gives their value modulo 2^64.
@@ -182,20 +195,6 @@ impl Cursor<'_> {
         }
         let value = if negative { 0i64.checked_sub_unsigned(size) } else { size.try_into().ok() };
         Ok(value.filter(|_| self.at == end && end - start <= 19))
-    }
-
-    #[inline(always)]
-    fn long(&mut self) -> Step<i64> {
-        self.number()?.ok_or(Fault::Expected("a whole number within 64 bits, without a fraction or an exponent"))
-    }
-
-    fn double(&mut self) -> Step<f64> {
-        let start = self.at;
-        let value = match self.number()? {
-            Some(whole) => Some(whole as f64),
-            None => str::from_utf8(&self.record[start..self.at]).ok().and_then(|text| text.parse().ok()),
-        };
-        value.filter(|value| value.is_finite()).ok_or(Fault::Expected("a number within the range of a double"))
     }
 
     /// Moves to the next quote, backslash or control character, or to the end.

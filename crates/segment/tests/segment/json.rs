@@ -2,7 +2,7 @@
 
 use crate::model::{self, Row, for_seeds};
 use baton_segment::{MAX_RECORD_BYTES, Rows, Split};
-use baton_types::{ColumnType, Interval, Offset, TableSpec, Value};
+use baton_types::{ColumnType, Offset, TableSpec, Value, convert};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -30,18 +30,20 @@ fn reference(spec: &TableSpec, record: &[u8]) -> Option<Row> {
     let mut row = vec![Value::Null; spec.columns.len()];
     for (name, raw) in members {
         let Some(i) = spec.columns.iter().position(|column| column.name == name) else { continue };
-        row[i] = match (spec.columns[i].kind, serde_json::from_str(raw.get()).ok()?) {
-            (ColumnType::Timestamp, json) => {
-                let text =
-                    serde_json::Value::as_str(&json).and_then(|it| chrono::DateTime::parse_from_rfc3339(it).ok());
-                let time = text.map(|it| it.timestamp_millis()).or(raw.get().parse().ok());
-                Value::Long(time.filter(|&time| Interval::ALL.contains(time))?)
-            }
-            (_, serde_json::Value::Null) => Value::Null,
-            (ColumnType::Long, _) => Value::Long(raw.get().parse().ok()?),
-            (ColumnType::Double, json) => Value::Double(json.as_f64()? + 0.0),
-            (ColumnType::Boolean, json) => Value::Boolean(json.as_bool()?),
-            (ColumnType::String, json) => Value::String(json.as_str()?.to_owned()),
+        let json: serde_json::Value =
+            match raw.get().starts_with(['-', '0', '1', '2', '3', '4', '5', '6', '7', '8', '9']) {
+                true => raw.get().into(),
+                false => serde_json::from_str(raw.get()).ok()?,
+            };
+        let text = json.as_str().or(json.is_boolean().then_some(raw.get()));
+        row[i] = match spec.columns[i].kind {
+            ColumnType::Timestamp if raw.get().starts_with('"') => Value::Long(convert::time_of_text(text?).ok()?),
+            ColumnType::Timestamp => Value::Long(convert::time_of_number(text?).ok()?),
+            _ if json.is_null() => Value::Null,
+            ColumnType::Long => Value::Long(convert::long(text?).ok()?),
+            ColumnType::Double => Value::Double(convert::double(text?).ok()? + 0.0),
+            ColumnType::Boolean => Value::Boolean(convert::boolean(text?).ok()?),
+            ColumnType::String => Value::String(text?.to_owned()),
         };
     }
     Some(row).filter(|row| row[0] != Value::Null)
@@ -109,9 +111,9 @@ fn reasons_name_the_field() {
     let long = format!(r#"{{"__time":1,"s":"{}"}}"#, "x".repeat(MAX_RECORD_BYTES));
     let mut rows = Rows::new(&model::spec(&[]));
     for (record, reason) in [
-        (&br#"{"__time":1,"l":"1"}"#[..], "l: expected a whole number"),
+        (&br#"{"__time":1,"l":"one"}"#[..], "l: expected a whole number"),
         (br#"{"__time":1,"l":1.5}"#, "l: expected a whole number within 64 bits"),
-        (br#"{"__time":1,"s":1}"#, "s: expected a string"),
+        (br#"{"__time":1,"s":[1]}"#, "s: expected a string"),
         (br#"{"__time":1,"s":"\x"}"#, "s: malformed JSON at byte 18"),
         (br#"{"__time":"yesterday"}"#, "__time: expected milliseconds"),
         (br#"{"__time":253402300800000}"#, "__time: expected a time in the years"),

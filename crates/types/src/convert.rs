@@ -1,0 +1,193 @@
+//! Reads a value that an event gave in another type than its column's. It converts if nothing is lost: `"12"` and `12.0`
+//! fit a long, and `12.5` does not. Times are the exception, in that digits finer than a millisecond are dropped.
+//!
+//! A checkpoint that is rebuilt from the log must get the same rows, so what these functions accept must not change.
+
+use crate::{
+    Interval, Millis,
+    time_text::{self, Pattern},
+};
+use chrono::DateTime;
+use std::{ops::Range, sync::LazyLock};
+
+/// The years 1990 to 2199. A number can be in this range in one unit at most, so its size tells its unit.
+const LIKELY_TIMES: Range<Millis> = 631_152_000_000..7_258_118_400_000;
+/// The start of the year 1000. An earlier year in one of [`USUAL_PATTERNS`] is more likely a day or a month.
+const FOUR_DIGIT_YEARS: Millis = -30_610_224_000_000;
+/// The length of the shortest whole date, `2027-1-5`. SQL takes `2027` as a time too, but an event hardly means that.
+const SHORTEST_DATE_BYTES: usize = 8;
+/// No time that is written in a usual way is longer.
+const LONGEST_TIME_BYTES: usize = 100;
+
+/// Ways to write a time that cannot be misread, beside ISO 8601 and RFC 2822. `01/05/2027` is not one of them.
+static USUAL_PATTERNS: LazyLock<Vec<Pattern>> = LazyLock::new(|| {
+    let patterns = [
+        "yyyyMMdd'T'HHmmssZ",
+        "yyyyMMdd'T'HHmmss",
+        "yyyyMMddHHmmss",
+        "yyyyMMdd",
+        "yyyy/MM/dd HH:mm:ss.SSSSSSSSS",
+        "yyyy/MM/dd HH:mm:ss",
+        "yyyy/MM/dd",
+        "dd/MMM/yyyy:HH:mm:ss Z",
+        "EEE MMM dd HH:mm:ss Z yyyy",
+    ];
+    patterns.into_iter().map(|text| Pattern::parse(text).expect("these patterns are valid")).collect()
+});
+
+/// What an event's value should have been, to follow the word "expected".
+pub type Expected = &'static str;
+
+/// What a time that is written as a number counts, since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeUnit {
+    Second,
+    Milli,
+    Micro,
+    Nano,
+}
+
+impl TimeUnit {
+    /// Rounds down to a millisecond. `None` if `number` is not a decimal number, or is far too large.
+    pub fn read(self, number: &str) -> Option<Millis> {
+        let places = match self {
+            Self::Second => 3,
+            Self::Milli => 0,
+            Self::Micro => -3,
+            Self::Nano => -6,
+        };
+        shift_decimal(number, places).map(|it| it.floor)
+    }
+}
+
+struct Shifted {
+    floor: i64,
+    is_exact: bool,
+}
+
+/// A decimal number times ten to the `places`. It never passes through a double, which would round large numbers.
+fn shift_decimal(number: &str, places: i64) -> Option<Shifted> {
+    let (mantissa, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let unsigned = mantissa.strip_prefix(['-', '+']).unwrap_or(mantissa);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = whole.bytes().chain(fraction.bytes());
+    if whole.len() + fraction.len() == 0 || !digits.clone().all(|digit| digit.is_ascii_digit()) {
+        return None;
+    }
+    let mut before_point = whole.len() as i64 + i64::from(exponent.parse::<i32>().ok()?) + places;
+    let (mut size, mut is_exact) = (0u64, true);
+    for digit in digits {
+        if before_point > 0 {
+            size = size.checked_mul(10)?.checked_add((digit - b'0').into())?;
+            before_point -= 1;
+        } else {
+            is_exact &= digit == b'0';
+        }
+    }
+    if size > 0 && before_point > 0 {
+        size = size.checked_mul(10u64.checked_pow(before_point.try_into().ok()?)?)?;
+    }
+    let floor = match mantissa.starts_with('-') {
+        true => 0i64.checked_sub_unsigned(size)?.checked_sub((!is_exact).into())?,
+        false => size.try_into().ok()?,
+    };
+    Some(Shifted { floor, is_exact })
+}
+
+pub fn long(text: &str) -> Result<i64, Expected> {
+    shift_decimal(text, 0).filter(|it| it.is_exact).map(|it| it.floor).ok_or("a whole number within 64 bits")
+}
+
+pub fn double(text: &str) -> Result<f64, Expected> {
+    text.parse().ok().filter(|value: &f64| value.is_finite()).ok_or("a number within the range of a double")
+}
+
+pub fn boolean(text: &str) -> Result<bool, Expected> {
+    match long(text) {
+        Ok(number @ (0 | 1)) => Ok(number == 1),
+        _ if text.eq_ignore_ascii_case("true") => Ok(true),
+        _ if text.eq_ignore_ascii_case("false") => Ok(false),
+        _ => Err("true, false, 1 or 0"),
+    }
+}
+
+pub fn time_in_range(time: Option<Millis>) -> Result<Millis, Expected> {
+    time.filter(|time| Interval::ALL.contains(*time)).ok_or("a time in the years 1 to 9999")
+}
+
+fn time_by_size(number: &str) -> Option<Millis> {
+    let units = [TimeUnit::Second, TimeUnit::Milli, TimeUnit::Micro, TimeUnit::Nano];
+    units.into_iter().filter_map(|unit| unit.read(number)).find(|time| LIKELY_TIMES.contains(time))
+}
+
+/// For a column without a `format`. An integer is milliseconds if it can be. The size of any other number tells its unit.
+pub fn time_of_number(number: &str) -> Result<Millis, Expected> {
+    time_in_range(number.parse().ok()).or_else(|_| time_in_range(time_by_size(number).or(long(number).ok())))
+}
+
+/// For a column without a `format`. A time without a zone is in UTC.
+pub fn time_of_text(text: &str) -> Result<Millis, Expected> {
+    let time = match DateTime::parse_from_rfc3339(text) {
+        Ok(time) => Some(time.timestamp_millis()),
+        Err(_) if (SHORTEST_DATE_BYTES..=LONGEST_TIME_BYTES).contains(&text.len()) => unusual_time(text),
+        Err(_) => None,
+    };
+    time_in_range(Some(time.ok_or("milliseconds since 1970, or a time such as 2027-01-04T08:00:00Z")?))
+}
+
+fn unusual_time(text: &str) -> Option<Millis> {
+    let by_pattern = |pattern: &Pattern| pattern.read(text, None).filter(|time| *time >= FOUR_DIGIT_YEARS);
+    time_text::parse_time(without_zone_name(text), None)
+        .or_else(|| time_by_size(text))
+        .or_else(|| Some(DateTime::parse_from_rfc2822(text).ok()?.timestamp_millis()))
+        .or_else(|| USUAL_PATTERNS.iter().find_map(by_pattern))
+}
+
+/// Java and Go write a zone's name after its offset, as in `+01:00[Europe/Paris]` and `+0100 CET`.
+fn without_zone_name(text: &str) -> &str {
+    let has_offset = |time: &&str| time.split_once(':').is_some_and(|(_, rest)| rest.contains(['+', '-', 'Z']));
+    let name_start = match text.ends_with(']') {
+        true => text.rfind('['),
+        false => text.rfind(' ').filter(|space| text[space + 1..].bytes().all(|it| it.is_ascii_uppercase())),
+    };
+    name_start.map(|start| &text[..start]).filter(has_offset).unwrap_or(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_convert_only_if_nothing_is_lost() {
+        for twelve in ["12", "+12", "012", "12.0", "12.", "1.2e1", "1200E-2", "0.000012e6"] {
+            assert_eq!(long(twelve), Ok(12), "{twelve}");
+        }
+        assert_eq!(long("9007199254740993.0"), Ok(9_007_199_254_740_993));
+        assert_eq!((long("-9223372036854775808"), long("0e99999")), (Ok(i64::MIN), Ok(0)));
+        for unfit in ["", "-", ".", "12.5", " 12", "1e19", "9223372036854775808", "1e-400", "0x1", "1_0", "NaN", "1e"] {
+            assert!(long(unfit).is_err(), "{unfit}");
+        }
+        assert!(["inf", "NaN", "1e400", ""].iter().all(|text| double(text).is_err()));
+        assert_eq!(["1", "0", "True", "2"].map(|text| boolean(text).ok()), [Some(true), Some(false), Some(true), None]);
+        assert_eq!(TimeUnit::Micro.read("-1"), Some(-1));
+    }
+
+    #[test]
+    fn the_usual_ways_to_write_a_time() {
+        const TIME: Millis = 1_799_049_600_000;
+        for number in ["1799049600000", "1799049600000.0", "1799049600.0", "1799049600000000", "1799049600000000999"] {
+            assert_eq!(time_of_number(number), Ok(TIME), "{number}");
+        }
+        assert_eq!(time_of_number("1799049600"), Ok(1_799_049_600), "an integer is milliseconds");
+        let texts = "2027-01-04T08:00:00Z|2027-01-04T09:00:00.000999+01:00|2027-01-04T08:00:00+0000|2027-01-04T08:00:00|\
+            2027-01-04 08:00:00|2027-01-04 08:00|2027-01-04 08:00:00,000|2027-01-04 08:00:00 UTC|2027-01-04 03:00:00-05|\
+            2027-01-04 09:00:00 +0100 CET|2027-01-04T09:00+01:00[Europe/Paris]|20270104T080000Z|20270104080000|\
+            2027/01/04 08:00:00|Mon, 04 Jan 2027 08:00:00 GMT|04/Jan/2027:00:00:00 -0800|Mon Jan 04 08:00:00 +0000 2027|\
+            1799049600|1799049600000|1799049600000000000";
+        texts.split('|').for_each(|text| assert_eq!(time_of_text(text), Ok(TIME), "{text}"));
+        assert_eq!(["2027-01-04", "20270104"].map(time_of_text), [Ok(TIME - 8 * crate::time::HOUR); 2]);
+        for unclear in ["", "2027", "01/04/2027", "04/01/27", "2027-02-30", "2027-01-04 08:00:00 CET", "123456789"] {
+            assert!(time_of_text(unclear).is_err(), "{unclear}");
+        }
+    }
+}
