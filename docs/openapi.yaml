@@ -214,7 +214,7 @@ paths:
     parameters: [*table]
     post:
       summary: Begins a load, or a replacement of FROM/TO
-      requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string}}}}}
+      requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string, sampled: {type: object, required: [one_in, interval], properties: {one_in: *integer, interval: *string}}}}}}}
       responses:
         "200":
           description: Its id, and the most that one of its files may take in memory
@@ -496,6 +496,7 @@ components:
               deleted_before: *optional
               closed_before: *optional
               rolled_up_before: *optional
+              sampled: {type: array, items: {type: object, properties: {interval: *string, one_in: *integer}}}
               under_replicated: *integer
               jobs_due: *integer
               loads: *integer

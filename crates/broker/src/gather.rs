@@ -170,7 +170,12 @@ impl<'a> Reader<'a> {
 
     pub fn plan(&self, intervals: &Intervals) -> Plan<'a> {
         let can_subtract = self.scan.is_subtractable();
-        self.table.plan_for_reader(self.scan, intervals, |summary| self.answers(summary), can_subtract)
+        let answers = |summary: &_| self.answers(summary);
+        if self.options.is_of_stored_rows {
+            self.table.plan_stored_rows(self.scan, intervals, answers, can_subtract)
+        } else {
+            self.table.plan_for_reader(self.scan, intervals, answers, can_subtract)
+        }
     }
 
     /// The scan's result, without any cache.

@@ -132,6 +132,8 @@ pub struct QueryOptions {
     pub quota: Option<Quota>,
     /// The span that its work belongs to, if it is traced.
     pub trace: Option<TraceContext>,
+    /// Whether it asks what the table stores: see [`Table::plan_stored_rows`]. It then uses no cache.
+    pub is_of_stored_rows: bool,
 }
 
 impl QueryOptions {
@@ -153,6 +155,7 @@ impl QueryOptions {
             is_long: false,
             quota: None,
             trace: None,
+            is_of_stored_rows: false,
         }
     }
 
@@ -473,12 +476,15 @@ impl Broker {
     ) -> Result<u64, CallError> {
         let catalog = self.head().await?;
         let dropped = || Refusal::NotFound("the table has been dropped".into());
-        let spec = catalog.tables.get(&table).ok_or_else(dropped)?.spec.clone();
+        let into = catalog.tables.get(&table).ok_or_else(dropped)?;
+        // The head has every load that has begun. If this one has ended, the catalog will refuse the file.
+        let one_in = into.loads.get(&load).and_then(|load| load.sampled).map_or(1, |sampled| sampled.one_in);
+        let spec = into.spec.clone();
         let max_bytes = self.max_upload_bytes();
         let (id, is_small) = (self.env.new_file(catalog.version), is_small_upload(&upload));
         let check = move || {
             let key = key.map(|key| upload_key(key, &upload));
-            (key, check_upload(upload, &spec, id, max_bytes, upload_drawer(load, key, id)))
+            (key, check_upload(upload, &spec, id, max_bytes, upload_drawer(load, key, id).among_one_in(one_in)))
         };
         let (key, checked) = if is_small { check() } else { self.env.compute(check).await };
         let (file, bytes) =

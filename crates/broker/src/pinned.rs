@@ -212,7 +212,9 @@ impl Snapshot for Pinned {
         let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
         reader.shape = observed.kind;
         let rows = match intervals.as_slice() {
-            [window] if self.options.cache => self.broker.windows.answer(&reader, *window, self.now).await,
+            [window] if self.options.cache && !self.options.is_of_stored_rows => {
+                self.broker.windows.answer(&reader, *window, self.now).await
+            }
             _ => reader.answer(&intervals).await,
         };
         let rows = match rows {

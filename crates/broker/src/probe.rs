@@ -84,7 +84,7 @@ impl<'a> Search<'a> {
         let minute = Level::Minute.grain();
         let output = Output::Groups { keys: vec![Expr::TimeFloor(minute.clone())], aggregates: Vec::new() };
         let scan = Arc::new(Scan { filter: filter.clone(), output, top: None, sieve: None });
-        let mut plan = self.table.plan(&scan, &self.interval.into(), |_| false);
+        let mut plan = self.table.plan_stored_rows(&scan, &self.interval.into(), |_| false, false);
         // Rolled-up leaves are not searched, so all their time counts as having a match.
         let rolled_up = std::mem::take(&mut plan.gone);
         let rows = self.read(&scan, plan).await?;

@@ -1,8 +1,8 @@
-//! What to tell a client whose query needs raw rows that `keep.raw` has deleted.
+//! What to tell a client whose query needs raw rows that `keep.raw` has deleted, or that were never loaded.
 
 use baton_catalog::{Closing, Table, has_buckets_made_of};
 use baton_scan::summary;
-use baton_types::{Interval, Intervals, Level, Missing, QueryError, Summary, scan::Scan, time};
+use baton_types::{DRAW, Interval, Intervals, Level, Missing, QueryError, Summary, scan::Scan, time};
 
 /// An error names at most so many intervals. Beyond that, the time between close ones is named too.
 const MOST_INTERVALS: usize = 64;
@@ -16,6 +16,15 @@ pub(crate) fn error(table: &Table, scan: &Scan, gone: &Intervals) -> QueryError 
 }
 
 fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
+    let sampled = table.sampled_times().filter(|(_, time)| time.overlaps(gone)).max_by_key(|(it, _)| it.one_in);
+    if let Some((sampled, _)) = sampled.filter(|(it, _)| !scan.filter.implies(&it.whole_sample().filter())) {
+        return format!(
+            "only one row in {} was loaded: allow an estimate of counts, sums, averages or quantiles; or add \
+             `{DRAW} >= {}` to the conditions, to read only sampled rows",
+            sampled.one_in,
+            sampled.whole_sample().level
+        );
+    }
     let Some(leaf) = table.leaves(gone).next() else { return "its raw rows have been rolled up".into() };
     let (samples, kept): (Vec<_>, Vec<_>) = table.kept_in(leaf).iter().partition(|it| it.definition.is_sample());
     let finest = Closing::LEVELS[0];

@@ -3,8 +3,8 @@
 //! Ops are stored, so new variants go at the end of their enum.
 
 use crate::{
-    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, Stop, Table,
-    Tick, UserOp,
+    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, SampledLoad,
+    Stop, Table, Tick, UserOp,
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
@@ -213,6 +213,12 @@ pub enum TableOp {
         filter: Filter,
         forget: Forget,
         probe: Option<Probe>,
+    },
+    /// As [`Self::BeginLoad`], for rows that are a sample of those in their time.
+    BeginSampledLoad {
+        load: LoadId,
+        replace: Option<Interval>,
+        sampled: SampledLoad,
     },
 }
 

@@ -1,7 +1,7 @@
 //! Changes to the timeline other than handoff: loads, replacements, deletion and compaction.
 
 use crate::{
-    Cause, Forgetting, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, Table, Tail,
+    Cause, Forgetting, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, SampledLoad, Table, Tail,
     commit::{Step, require},
     mask::fence_of,
     receipt::LoadEnd,
@@ -57,7 +57,14 @@ impl Table {
         Ok(load)
     }
 
-    pub(crate) fn begin_load(&mut self, id: LoadId, replace: Option<Interval>, step: &Step) -> Result<(), Refusal> {
+    pub(crate) fn begin_load(
+        &mut self,
+        id: LoadId,
+        replace: Option<Interval>,
+        sampled: Option<SampledLoad>,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        sampled.map_or(Ok(()), |sampled| sampled.check(replace))?;
         require!(!self.loads.contains_key(&id), Invalid, "the load has begun already");
         if let Some(interval) = replace {
             let chunk = self.spec.chunk;
@@ -71,7 +78,14 @@ impl Table {
         }
         self.loads.insert(
             id,
-            Load { replace, fence: self.fence(), files: Default::default(), uploads: Default::default(), at: step.at },
+            Load {
+                replace,
+                sampled,
+                fence: self.fence(),
+                files: Default::default(),
+                uploads: Default::default(),
+                at: step.at,
+            },
         );
         Ok(())
     }
@@ -89,6 +103,8 @@ impl Table {
             require!(matches!(file.content, Content::Rows { .. }), Invalid, "only raw rows can be loaded");
             let (allowed, rows) = (load.replace.unwrap_or(Interval::ALL), file.spans.hull());
             require!(allowed.covers(rows), Invalid, "rows in {rows} reach outside the replaced interval {allowed}");
+            let allowed = load.sampled.map_or(Interval::ALL, |sampled| sampled.interval);
+            require!(allowed.covers(rows), Invalid, "rows in {rows} reach outside the sampled interval {allowed}");
             load.files.insert(file.file.id, file);
         }
         Ok(())
@@ -115,7 +131,7 @@ impl Table {
         }
         self.require_own_version(step)?;
         let end = LoadEnd::Finished { version: step.version, files: expected };
-        let Load { replace, fence, files, .. } = self.end_load(id, end)?;
+        let Load { replace, sampled, fence, files, .. } = self.end_load(id, end)?;
         require!(files.len() as u64 == expected, Invalid, "{} files were staged, not {expected}", files.len());
         if let Some(file) = files.values().find(|file| self.expiry.was_outdated_by_retention(file)) {
             return Err(self.too_old_to_load(file));
@@ -142,6 +158,9 @@ impl Table {
                     forgetting: None,
                 });
             }
+        }
+        if let Some(sampled) = sampled {
+            self.add_sampled_time(sampled, step.version);
         }
         files.into_iter().try_for_each(|(_, file)| self.timeline.insert(Part::new(file, Origin::Load, step.version)))
     }
@@ -224,6 +243,7 @@ impl Table {
         let unexpired = added.iter().copied().filter(|id| self.timeline.get(*id).is_some());
         let gone: Vec<_> = tainted.chain(unexpired).collect();
         gone.into_iter().try_for_each(|id| self.retire(id, step))?;
+        self.roll_back_sampled_time(version);
         self.rolled_back_at = step.version;
         self.changes.rewritten(step.version, mask.interval.into());
         Ok(())
@@ -236,6 +256,7 @@ impl Table {
 
     pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
         self.dead_parts().into_iter().try_for_each(|id| self.retire(id, step))?;
+        self.tidy_sampled_time();
         self.masks = self.masks.iter().filter(|mask| !self.is_spent(mask)).cloned().collect();
         Ok(())
     }

@@ -44,7 +44,8 @@ impl PlannedPart<'_> {
 pub struct Plan<'a> {
     pub parts: Vec<PlannedPart<'a>>,
     pub tails: Vec<TailPiece>,
-    /// The time whose raw rows are gone, and whose summaries cannot answer. If there is any, the pieces are no answer.
+    /// The time whose raw rows are gone or were never all loaded, and for which nothing else can answer. If there is any,
+    /// the pieces are no answer.
     pub gone: Intervals,
     /// Whether some of its summaries count erased rows, which the reader must subtract: see [`Table::erased_in`].
     pub needs_correction: bool,
@@ -98,6 +99,23 @@ impl Table {
 
     /// As [`Self::plan`]. A reader that `can_subtract` erased rows is also given the buckets that still count some.
     pub fn plan_for_reader(
+        &self,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+        can_subtract: bool,
+    ) -> Plan<'_> {
+        let mut plan = self.plan_stored_rows(scan, intervals, answers, can_subtract);
+        let lacking = self.time_lacking_rows(&scan.filter, intervals);
+        if !lacking.is_empty() {
+            plan.gone = plan.gone.union(&lacking);
+        }
+        plan
+    }
+
+    /// Likewise, but in time that was loaded as a sample it reads the rows that were loaded, as if they were all.
+    /// That is for those who ask what the table stores, such as a deletion, and never for a client's query.
+    pub fn plan_stored_rows(
         &self,
         scan: &Scan,
         intervals: &Intervals,

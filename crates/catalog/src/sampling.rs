@@ -58,7 +58,7 @@ enum Verdict {
         filtered_rows: f64,
     },
     TooLarge,
-    /// It needs rows that have been rolled up.
+    /// It needs rows that have been rolled up, or were never loaded.
     Gone,
 }
 
@@ -176,6 +176,9 @@ impl<'a> Sampler<'a> {
 
     /// It stops planning once the budget is spent, so the time that it takes follows the budget and not the window.
     fn judge(&self, scan: &Scan, level: Option<u8>, row_budget: f64) -> Verdict {
+        if !self.table.time_lacking_rows(&scan.filter, self.intervals).is_empty() {
+            return Verdict::Gone;
+        }
         let (mut rows, mut filtered_rows, mut pieces) = (0.0, 0.0, 0);
         let is_affordable = |planned: &PlannedPart| {
             let (kept, read) = (self.share_kept(planned, level), self.rows_read(planned));
@@ -209,7 +212,9 @@ impl<'a> Sampler<'a> {
         if stored_level.is_none() && planned.part.file.spans.hull().to <= self.table.sample_kept_from(level) {
             return 1.0;
         }
-        sample::inverse_probability(stored_level.unwrap_or(0), 0) / sample::inverse_probability(level, 0)
+        let loaded_one_in = f64::from(self.table.sampled_one_in(planned.part));
+        let stored_one_in = sample::inverse_probability(stored_level.unwrap_or(0), 0).max(loaded_one_in);
+        stored_one_in / sample::inverse_probability(level, 0)
     }
 
     fn definition(&self, planned: &PlannedPart) -> Option<&'a Summary> {

@@ -1,7 +1,8 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, Expiry, KeptRejects, Mask, Part, Physical, Refusal, RequestKey, TableOp, Tail, Timeline,
+    Closing, Expiry, KeptRejects, Mask, Part, Physical, Refusal, RequestKey, SampledLoad, SampledTime, TableOp, Tail,
+    Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
@@ -33,6 +34,8 @@ pub struct Table {
     pub loads: OrdMap<LoadId, Load>,
     pub expiry: Expiry,
     pub closing: Arc<Closing>,
+    /// The time that has only a sample of its rows, oldest load first. Masks may hide some: see [`Table::sampled_times`].
+    pub(crate) sampled: Arc<Vec<SampledTime>>,
     /// Hold every value that was ever saved or staged. They never shrink, so they hold after a rollback too.
     pub ranges: ValueRanges,
     /// The events that were not stored because they were older than the retention when they were read.
@@ -53,6 +56,7 @@ pub struct Table {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Load {
     pub replace: Option<Interval>,
+    pub sampled: Option<SampledLoad>,
     pub fence: Vec<Offset>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub files: OrdMap<FileId, PartFile>,
@@ -86,6 +90,7 @@ impl Table {
             loads: OrdMap::new(),
             expiry: Expiry::default(),
             closing: Arc::default(),
+            sampled: Arc::default(),
             ranges: ValueRanges::default(),
             too_old: 0,
             rejected: 0,
@@ -200,7 +205,8 @@ impl Table {
             TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),
             TableOp::Place { part, holders } => self.timeline.change(part, |part| part.holders = holders),
-            TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, step),
+            TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, None, step),
+            TableOp::BeginSampledLoad { load, replace, sampled } => self.begin_load(load, replace, Some(sampled), step),
             TableOp::Stage { load, files } => self.stage(load, files, step),
             TableOp::StageOnce { load, key, file } => self.stage_once(load, key, file, step),
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),

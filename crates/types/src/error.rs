@@ -34,8 +34,8 @@ pub enum QueryError {
     /// A bug of ours.
     #[error("internal error: {0}")]
     Internal(String),
-    /// It needs raw rows in these intervals, which have been rolled up. Never empty. Asking again will not help.
-    #[error("the query needs raw rows that keep.raw has deleted, in {}", describe(.0))]
+    /// It needs raw rows in these intervals, which have been rolled up or were never loaded. Never empty. Asking again will not help.
+    #[error("the query needs raw rows that the table does not have, in {}", describe(.0))]
     RowsGone(Vec<Missing>),
     /// It limits the rows that it may read, and there is neither an exact answer nor an estimate within that limit.
     #[error("{0}")]

@@ -62,6 +62,7 @@ pub(super) async fn count(
     let scan = &TableScan { table: table.spec.name.clone(), intervals: time.into(), scan, stages: Vec::new() };
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
+    query.options.is_of_stored_rows = true;
     let counted = by.service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
     Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
 }

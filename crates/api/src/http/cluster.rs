@@ -98,6 +98,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "deleted_before": horizon(table.expiry.kept_from),
         "closed_before": horizon(table.closing.end()),
         "rolled_up_before": horizon(table.closing.due_before),
+        "sampled": sampled_times(table),
         "under_replicated": status.map_or(0, |status| status.under_replicated),
         "jobs_due": status.map_or(0, |status| status.jobs_due),
         "loads": table.loads.len(),
@@ -105,6 +106,16 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "partitions": partitions.collect::<Value>(),
         "masks": table.masks.iter().map(|it| mask(it)).collect::<Value>(),
     })
+}
+
+/// The time that has only a sample of its rows.
+fn sampled_times(table: &Table) -> Vec<Value> {
+    let mut listed = Vec::new();
+    for (sampled, time) in table.sampled_times() {
+        let entry = |interval: Interval| json!({"interval": interval.to_string(), "one_in": sampled.one_in});
+        listed.extend(time.intersect(&table.retained().into()).iter().map(entry));
+    }
+    listed
 }
 
 /// A time up to which rows have aged, unless none have.

@@ -8,8 +8,8 @@ use super::{
 use crate::{ApiError, Code};
 use axum::{body::Body, http::HeaderMap};
 use baton_broker::UPLOAD_COPIES;
-use baton_catalog::{Right, TableOp};
-use baton_types::{Env, Interval, LoadId, SystemEnv};
+use baton_catalog::{Right, SampledLoad, TableOp};
+use baton_types::{Env, LoadId, SystemEnv};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -20,6 +20,14 @@ const LEAST_BODY_LIMIT: u64 = 4 << 20;
 #[serde(deny_unknown_fields)]
 pub struct Begin {
     replace: Option<String>,
+    sampled: Option<Sampled>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Sampled {
+    one_in: u32,
+    interval: String,
 }
 
 #[derive(Deserialize)]
@@ -28,22 +36,31 @@ pub struct Finish {
     files: u64,
 }
 
-/// A replacement destroys rows, so each of its steps takes more than the right to write.
-fn check_right(named: &Writing, replace: Option<Interval>) -> Result<(), ApiError> {
-    named.caller.rows(&named.table.spec.name, if replace.is_some() { Right::Admin } else { Right::Write })?;
+/// A replacement destroys rows, and a sampled load ends exact answers for its time. So each of their steps takes more
+/// than the right to write.
+fn check_right(named: &Writing, replaces_or_is_sampled: bool) -> Result<(), ApiError> {
+    named.caller.rows(&named.table.spec.name, if replaces_or_is_sampled { Right::Admin } else { Right::Write })?;
     Ok(())
 }
 
 fn id(named: &Writing, Name(name): Name) -> Result<LoadId, ApiError> {
     let id = LoadId(name.parse().map_err(|_| Code::NotFound.because(format!("{name:?} is not the id of a load")))?);
-    check_right(named, named.table.loads.get(&id).and_then(|load| load.replace)).map(|()| id)
+    let load = named.table.loads.get(&id);
+    check_right(named, load.is_some_and(|load| load.replace.is_some() || load.sampled.is_some())).map(|()| id)
 }
 
 pub async fn begin(named: Writing, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
-    check_right(&named, replace)?;
+    check_right(&named, replace.is_some() || begin.sampled.is_some())?;
     let reply = json!({"load": load.to_string(), "max_file_bytes": named.service.broker.max_upload_bytes()});
-    named.change_with_reply("the start of a load", TableOp::BeginLoad { load, replace }, reply).await
+    let op = match begin.sampled {
+        None => TableOp::BeginLoad { load, replace },
+        Some(Sampled { one_in, interval }) => {
+            let sampled = SampledLoad { one_in, interval: message::interval(&interval)? };
+            TableOp::BeginSampledLoad { load, replace, sampled }
+        }
+    };
+    named.change_with_reply("the start of a load", op, reply).await
 }
 
 pub async fn upload(named: Writing, load: Name, headers: HeaderMap, body: Body) -> Reply {

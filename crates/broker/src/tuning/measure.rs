@@ -90,7 +90,13 @@ impl<'a> Sampler<'a> {
         let scan =
             &TableScan { table: self.table.spec.name.clone(), intervals: window.into(), scan: scan.into(), stages };
         let id = QueryId(self.broker.env.random());
-        let options = QueryOptions { cache: false, summaries: false, is_logged: false, ..QueryOptions::new(id) };
+        let options = QueryOptions {
+            cache: false,
+            summaries: false,
+            is_logged: false,
+            is_of_stored_rows: true,
+            ..QueryOptions::new(id)
+        };
         let answer = self.broker.query(options, |snapshot| async move { snapshot.scan(scan).await }).await?;
         sleep(Duration::from_micros((answer.stats.map_or(0, |stats| stats.cpu_us) as f64 / self.cores) as u64)).await;
         Ok(answer.value)

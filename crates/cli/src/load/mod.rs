@@ -42,6 +42,12 @@ pub struct Args {
     /// Put these rows in the place of all that the table has in this interval; `table rollback` undoes it
     #[arg(long, value_name = "FROM/TO")]
     replace: Option<String>,
+    /// The rows are a sample: each event had one chance in N to be among them. Only estimates can then be asked of their time
+    #[arg(long, value_name = "N", requires = "sampled_time")]
+    sampled_one_in: Option<u32>,
+    /// The time that was sampled, which has all the rows
+    #[arg(long, value_name = "FROM/TO", requires = "sampled_one_in")]
+    sampled_time: Option<String>,
     /// For files whose names do not tell
     #[arg(long, value_enum)]
     format: Option<input::Format>,
@@ -57,7 +63,17 @@ pub struct Args {
 
 impl Args {
     pub fn new(table: String, files: Vec<PathBuf>, connection: Connection) -> Self {
-        Self { table, files, replace: None, format: None, memory: None, yes: false, connection }
+        Self {
+            table,
+            files,
+            replace: None,
+            sampled_one_in: None,
+            sampled_time: None,
+            format: None,
+            memory: None,
+            yes: false,
+            connection,
+        }
     }
 }
 
@@ -82,7 +98,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     bar.enable_steady_tick(Duration::from_millis(200));
 
     let interrupted = machine::stop_requested()?;
-    let begun = client.post_change(&["tables", &args.table, "loads"], &json!({"replace": args.replace})).await;
+    let mut begin = json!({"replace": args.replace});
+    if let Some(one_in) = args.sampled_one_in {
+        begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
+    }
+    let begun = client.post_change(&["tables", &args.table, "loads"], &begin).await;
     let begun = begun.map_err(harmless)?;
     let (id, file_bytes) = (terminal::cell(&begun["load"]), begun["max_file_bytes"].as_u64().unwrap_or(u64::MAX));
     let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });

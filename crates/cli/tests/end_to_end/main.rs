@@ -13,6 +13,7 @@ mod illness;
 mod packs;
 mod queries;
 mod roll_up;
+mod sampled_loads;
 mod stream;
 mod summaries;
 mod support;

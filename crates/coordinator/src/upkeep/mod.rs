@@ -165,7 +165,8 @@ pub fn due(
     policy: &Policy,
 ) -> Vec<Task> {
     let view = View { table, version, now, policy };
-    let mut families = BTreeMap::<Home, Vec<&Part>>::new();
+    // Rows that were loaded as a sample are kept apart from others, so that one rate holds for all rows of a file.
+    let mut families = BTreeMap::<(Home, u32), Vec<&Part>>::new();
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
     let mut parts = table.timeline.descendants(None, window);
     parts.retain(|part| !part.is_attachment());
@@ -178,10 +179,10 @@ pub fn due(
             working.insert(home);
             merging_seals.extend(is_seal(part).then_some(home));
         } else {
-            families.entry(home).or_default().push(part);
+            families.entry((home, table.sampled_one_in(part))).or_default().push(part);
         }
     }
-    for (home, parts) in families {
+    for ((home, _), parts) in families {
         let policy = &policy.grown_for(table, &parts);
         let view = View { policy, ..view };
         let mut own = compact::due(&view, home, &parts);

@@ -8,7 +8,7 @@ use super::{Task, View, Work, summarise::is_stale};
 use baton_catalog::{FilePiece, KeptSummary, Part, Table, TableOp};
 use baton_types::{
     Content, FileId, Interval, Intervals, Millis, PartFile, Summary, SummaryId, Version,
-    sample::{FIRST_LEVEL, LEVEL_STEP},
+    sample::{FIRST_LEVEL, LEVEL_STEP, Method, Sampling},
     scan::Scan,
 };
 use baton_wire::SampleSource;
@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 /// A part that samples can be attached to, or a summary that is about to be made.
 struct Host<'a> {
+    /// From [`rows_stood_for`].
     rows: u64,
     /// The end of its time.
     end: Millis,
@@ -25,14 +26,36 @@ struct Host<'a> {
 }
 
 impl<'a> Host<'a> {
-    fn of(part: &'a Part) -> Self {
-        Self { rows: part.rows(), end: part.file.spans.hull().to, is_raw: !part.is_summary(), sibling: part }
+    fn of(table: &Table, part: &'a Part) -> Self {
+        Self {
+            rows: rows_stood_for(table, part),
+            end: part.file.spans.hull().to,
+            is_raw: !part.is_summary(),
+            sibling: part,
+        }
     }
 
-    fn above(covers: &[&'a Part]) -> Self {
+    fn above(table: &Table, covers: &[&'a Part]) -> Self {
         let end = covers.iter().map(|part| part.file.spans.hull().to).max().unwrap_or(Millis::MIN);
-        Self { rows: covers.iter().map(|part| part.rows()).sum(), end, is_raw: false, sibling: covers[0] }
+        Self {
+            rows: covers.iter().map(|part| rows_stood_for(table, part)).fold(0, u64::saturating_add),
+            end,
+            is_raw: false,
+            sibling: covers[0],
+        }
     }
+}
+
+/// The rows that a part's samples are drawn from, with those that were left out before it was loaded.
+fn rows_stood_for(table: &Table, part: &Part) -> u64 {
+    part.rows().saturating_mul(table.sampled_one_in(part).into())
+}
+
+/// Whether a sample of rows that were loaded as one in `one_in` would be sparser than they are, and could be read.
+fn thins_loaded_rows(sample: &KeptSummary, one_in: u32) -> bool {
+    let is_of_rows = |it: Sampling| matches!(it.method, Method::Rows { .. });
+    1 << level_of(sample) > u64::from(one_in)
+        && Sampling::of_condition(&sample.definition.filter).is_some_and(is_of_rows)
 }
 
 /// A table that has asked for no samples gets them once it is too large to be read raw quickly.
@@ -61,7 +84,8 @@ fn fits(View { table, policy, .. }: &View, rows: u64, level: u8) -> bool {
 
 fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
     let (View { table, policy, .. }, level) = (view, level_of(sample));
-    if host.end <= table.sample_kept_from(level) {
+    let one_in = table.sampled_one_in(host.sibling);
+    if host.end <= table.sample_kept_from(level) || one_in > 1 && !thins_loaded_rows(sample, one_in) {
         return false;
     }
     if level == FIRST_LEVEL {
@@ -70,7 +94,7 @@ fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
     // The smallest summary has the second level. No level is kept with fewer rows than that has.
     let least_rows = (policy.summary_rows >> (FIRST_LEVEL + LEVEL_STEP)).max(1);
     let takes_it = |above: &Arc<Part>| {
-        fits(view, above.rows(), level) && !above.unprofitable.contains(&sample.id)
+        fits(view, rows_stood_for(table, above), level) && !above.unprofitable.contains(&sample.id)
             || table.timeline.has_section(above, sample.id)
     };
     let will_get_a_parent = host.is_raw && host.sibling.parent.is_none();
@@ -81,7 +105,7 @@ fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
 }
 
 fn missing<'a>(view: &'a View, part: &'a Part) -> impl Iterator<Item = &'a KeptSummary> {
-    let (table, host) = (view.table, Host::of(part));
+    let (table, host) = (view.table, Host::of(view.table, part));
     let samples = table.physical.samples.iter().take_while(|_| are_built(view));
     samples.filter(move |sample| belongs_at(view, &host, sample) && !table.has_tried(part, sample.id))
 }
@@ -122,9 +146,10 @@ pub(super) fn is_superfluous(view: &View, host: &Part, attachment: &Part) -> boo
 /// The samples that a new summary above `covers` is made with. If most of its rows still wait for theirs, these are
 /// attached later, at the pace of such work.
 pub(super) fn of_new_summary(view: &View, covers: &[&Part]) -> Vec<SummaryId> {
-    let host = Host::above(covers);
+    let host = Host::above(view.table, covers);
     let is_ready = |part: &&&Part| !part.is_summary() || is_complete(view, part);
-    if !are_built(view) || 2 * covers.iter().filter(is_ready).map(|part| part.rows()).sum::<u64>() < host.rows {
+    let ready_rows: u64 = covers.iter().filter(is_ready).map(|part| part.rows()).sum();
+    if !are_built(view) || 2 * ready_rows < covers.iter().map(|part| part.rows()).sum() {
         return Vec::new();
     }
     view.table.physical.samples.iter().filter(|sample| belongs_at(view, &host, sample)).map(|it| it.id).collect()
@@ -132,7 +157,7 @@ pub(super) fn of_new_summary(view: &View, covers: &[&Part]) -> Vec<SummaryId> {
 
 /// Whether one summary could take over all the samples that these have now.
 pub(super) fn can_be_absorbed(view: &View, summaries: &[&Part]) -> bool {
-    let (table, rows) = (view.table, Host::above(summaries).rows);
+    let (table, rows) = (view.table, Host::above(view.table, summaries).rows);
     let attachments = summaries.iter().flat_map(|part| table.timeline.attachments(part.id()));
     attachments.filter_map(|part| held_by(table, part)).all(|sample| fits(view, rows, level_of(sample)))
 }

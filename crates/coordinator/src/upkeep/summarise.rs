@@ -103,6 +103,10 @@ pub(super) fn sources(
     absorbs: &[FileId],
     hull: Interval,
 ) -> Vec<SectionSource> {
+    // No summary can answer for time that has only a sample of its rows.
+    if covers.iter().all(|part| table.sampled_one_in(part) > 1) {
+        return Vec::new();
+    }
     let is_one_bucket = |level: Level| level.grain().bucket(hull.from).covers(hull);
     let coarsest = Level::FINE_TO_COARSE.into_iter().find(|level| is_one_bucket(*level)).unwrap_or(Level::Month);
     // What will be below the new summary.

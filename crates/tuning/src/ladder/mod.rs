@@ -170,8 +170,9 @@ impl<'a> Round<'a> {
     }
 
     fn choose_weights(&mut self) {
-        // The samples of rolled-up rows cannot be drawn again, and would be of no use with other weights.
-        if self.inputs.table.leaves(Interval::ALL).next().is_some() {
+        // The samples of rolled-up rows, and loaded ones, cannot be drawn again, and would be of no use with other weights.
+        let table = self.inputs.table;
+        if table.leaves(Interval::ALL).next().is_some() || table.sampled_times().next().is_some() {
             return;
         }
         let uses = self.uses(|demand| weights::summed_columns(&demand.entry.scan));

@@ -24,11 +24,19 @@ fn split_mix(seed: u64, position: u64) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Drawer {
     seed: u64,
+    /// The rows are one in so many of those that there were.
+    one_in: u32,
 }
 
 impl Drawer {
     pub fn of_seed(seed: u64) -> Self {
-        Self { seed }
+        Self { seed, one_in: 1 }
+    }
+
+    /// For rows that were sampled at this rate before they came. Their hashes are spread over the lowest share of all
+    /// hashes, as if the rows had been kept for having those.
+    pub fn among_one_in(self, one_in: u32) -> Self {
+        Self { one_in: one_in.max(1), ..self }
     }
 
     /// Rows are numbered by their offsets, so a checkpoint that is built again from the log has the same draws.
@@ -44,7 +52,8 @@ impl Drawer {
     /// At least `k` with the probability 2^-k, for `k` from [`FIRST_LEVEL`] up. A lower draw is 0.
     #[inline(always)]
     pub fn draw(self, row: u64) -> i64 {
-        let zeros = split_mix(self.seed, row).leading_zeros();
+        let hash = split_mix(self.seed, row);
+        let zeros = if self.one_in == 1 { hash } else { hash / u64::from(self.one_in) }.leading_zeros();
         if zeros < FIRST_LEVEL.into() { 0 } else { zeros.into() }
     }
 }
