@@ -2,7 +2,7 @@
 
 use crate::generate::{Event, History, Stream};
 use anyhow::Context;
-use baton_types::{Interval, Millis, TableSpec};
+use baton_types::{Interval, Level, Millis, TableSpec};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, path::Path};
 
@@ -29,7 +29,16 @@ impl Ledger {
         std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Visits the `wanted` events within `window`, of the history and of the log up to `offsets`.
+    /// The first whole minute after the time that has only a sample, and so no exact answers.
+    pub fn complete_from(&self) -> Millis {
+        if self.history.is_sampled() {
+            Level::Minute.grain().bucket(self.history.to - 1).to
+        } else {
+            Interval::ALL.from
+        }
+    }
+
+    /// Visits the `wanted` events within `window`, of the log up to `offsets`, and of the history unless that is sampled.
     pub fn replay(
         &self,
         window: Interval,
@@ -38,7 +47,8 @@ impl Ledger {
         mut visit: impl FnMut(Millis, Event),
     ) {
         let history = &self.history;
-        for number in history.count_before(window.from)..history.count_before(window.to) {
+        let replayed = window.intersect(Interval::new(self.complete_from(), history.to));
+        for number in history.count_before(replayed.from)..history.count_before(replayed.to) {
             let event = Event::new(history.seed, number);
             if wanted(event) {
                 visit(history.time(number), event);

@@ -69,6 +69,9 @@ pub struct LoadArgs {
     /// How many rows of history, such as 50e6
     #[arg(long, default_value_t = 5e6)]
     rows: f64,
+    /// Make and load only a sample of those rows, one in N. A power of 8 lets estimates use them all
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..), conflicts_with = "out")]
+    sampled_one_in: u32,
     /// How many days they span
     #[arg(long, default_value_t = 365.0)]
     days: f64,
@@ -91,7 +94,8 @@ impl LoadArgs {
         let spec = self.table.spec()?;
         let to = self.end.unwrap_or_else(|| now() / SECOND * SECOND);
         let from = to - (self.days * DAY as f64).ceil() as Millis;
-        let history = History { seed: self.seed, rows: self.rows as u64, from, to };
+        let one_in = self.sampled_one_in;
+        let history = History { seed: self.seed, rows: self.rows as u64 / u64::from(one_in), one_in, from, to };
 
         let scratch = tempfile::tempdir()?;
         let folder = self.out.as_deref().unwrap_or(scratch.path());
@@ -120,7 +124,11 @@ impl LoadArgs {
             let files = in_parallel(files, write).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
             if self.out.is_none() {
                 let started = Instant::now();
-                baton(client, ["load", &ledger.table.name], &files).await?;
+                let numbers = firsts[0]..end.min(firsts[firsts.len() - 1] + FILE_ROWS);
+                let sampled = format!("--sampled-one-in {one_in} --sampled-time {}", history.time_of(numbers));
+                let flags = sampled.split(' ').filter(|_| history.is_sampled()).map(OsStr::new);
+                let arguments: Vec<_> = flags.chain(files.iter().map(|file| file.as_os_str())).collect();
+                baton(client, ["load", &ledger.table.name], &arguments).await?;
                 loading += started.elapsed();
                 files.iter().try_for_each(std::fs::remove_file)?;
             }
@@ -130,9 +138,9 @@ impl LoadArgs {
     }
 }
 
-async fn baton(client: &Client, words: [&str; 2], files: &[impl AsRef<OsStr>]) -> anyhow::Result<()> {
+async fn baton(client: &Client, words: [&str; 2], arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<()> {
     let mut command = tokio::process::Command::new(std::env::current_exe()?);
-    let status = command.args(words).args(files).env("BATON_URL", client.url()).status().await?;
+    let status = command.args(words).args(arguments).env("BATON_URL", client.url()).status().await?;
     ensure!(status.success(), "`baton {}` failed", words.join(" "));
     Ok(())
 }

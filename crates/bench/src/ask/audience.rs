@@ -1,6 +1,6 @@
 //! Who asks what, and when. It has no clock and does no I/O: a seed decides it all.
 
-use super::query::{Class, PANELS, Query, Test};
+use super::query::{ANALYST_OF_SAMPLES, Class, PANELS, Query, Test};
 use crate::{
     generate::{Event, Field},
     share,
@@ -68,13 +68,16 @@ pub struct Audience {
     args: AudienceArgs,
     /// How far back a window may reach.
     reach: Option<Millis>,
+    /// Earlier time has only a sample, so dashboards start here at the earliest.
+    complete_from: Millis,
     random: StdRng,
     viewers: Vec<Viewer>,
 }
 
 impl Audience {
-    pub fn new(args: AudienceArgs, reach: Option<Millis>) -> Self {
-        let mut audience = Self { random: StdRng::seed_from_u64(args.seed), args, reach, viewers: Vec::new() };
+    pub fn new(args: AudienceArgs, reach: Option<Millis>, complete_from: Millis) -> Self {
+        let mut audience =
+            Self { random: StdRng::seed_from_u64(args.seed), args, reach, complete_from, viewers: Vec::new() };
         audience.viewers = (0..audience.args.viewers).filter_map(|_| audience.newcomer()).collect();
         audience
     }
@@ -152,7 +155,8 @@ impl Audience {
     }
 
     fn refresh(&mut self, viewer: usize, panel: usize, now: Millis) -> Question {
-        let window = self.window(now, self.viewers[viewer].span, MINUTE);
+        let mut window = self.window(now, self.viewers[viewer].span, MINUTE);
+        window.from = window.from.max(self.complete_from);
         let Viewer { class, tenant, opened, .. } = &mut self.viewers[viewer];
         Question {
             class: *class,
@@ -178,8 +182,10 @@ impl Audience {
             _ => {}
         }
         let span = self.span(ANALYST_SPAN_WEIGHTS);
-        let panel = &Class::Analyst.panels()[self.random.random_range(0..PANELS)];
-        let query = Query { panel, tests, window: self.window(now, span, SECOND) };
+        let (nth, window) = (self.random.random_range(0..PANELS), self.window(now, span, SECOND));
+        let panel =
+            if window.from < self.complete_from { ANALYST_OF_SAMPLES[nth] } else { &Class::Analyst.panels()[nth] };
+        let query = Query { panel, tests, window };
         Question { class: Class::Analyst, query, first_opening: false, largest_tenant: false }
     }
 

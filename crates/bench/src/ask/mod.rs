@@ -2,6 +2,7 @@
 //! then. So a stall shows in every query that it delays.
 
 mod audience;
+mod expected;
 mod oracle;
 mod query;
 mod record;
@@ -54,7 +55,7 @@ pub struct AskArgs {
     no_cache: bool,
     #[arg(long)]
     no_summaries: bool,
-    /// Analysts allow estimates
+    /// Analysts allow estimates. Over a sampled history they always do
     #[arg(long)]
     estimate: bool,
     /// About how many rows an estimate may read, such as 1e6 [default: the cluster's]
@@ -101,11 +102,11 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         ledger: ledger.clone(),
         cache: !args.no_cache,
         summaries: !args.no_summaries,
-        estimate: args.estimate,
+        estimate: args.estimate || ledger.history.is_sampled(),
         estimate_rows: args.estimate_rows.map(|rows| rows as u64),
         sticky: args.sticky,
         connections: Semaphore::new(args.connections as usize),
-        audience: Audience::new(args.audience.clone(), reach(ledger)).into(),
+        audience: Audience::new(args.audience.clone(), reach(ledger), ledger.complete_from()).into(),
         tally: Arc::default(),
         sampler: Sampler::new(args.check).into(),
         regressions: Mutex::default(),

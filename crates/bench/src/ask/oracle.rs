@@ -1,6 +1,9 @@
 //! The right answer, worked out event by event. It shares no code with what answers queries.
 
-use super::query::{Aggregate, Key, Query};
+use super::{
+    expected,
+    query::{Aggregate, Key, Panel, Query},
+};
 use crate::{
     client::Bounds,
     generate::Event,
@@ -22,7 +25,7 @@ const WIDTHS_BEYOND_CHANCE: f64 = 2.0;
 
 /// Says how `rows` differ from the right answer as of `offsets`, if they do.
 pub fn difference(ledger: &Ledger, query: &Query, offsets: &Offsets, rows: &[Vec<Value>]) -> Option<String> {
-    let expected = evaluate(ledger, query, offsets, query.panel.top);
+    let expected = evaluate(ledger, query, offsets);
     let same_row = |right: &[Value], given: &[Value]| {
         right.len() == given.len() && (0..right.len()).all(|i| is_same(query, i, &right[i], &given[i]))
     };
@@ -32,6 +35,13 @@ pub fn difference(ledger: &Ledger, query: &Query, offsets: &Offsets, rows: &[Vec
     Some(format!("row {i} is {}, but should be {}", show(rows.get(i)), show(expected.get(i))))
 }
 
+/// How many cells of estimates had bounds, and how many of those held the true value.
+#[derive(Default)]
+pub struct Coverage {
+    pub cells: u64,
+    pub covered: u64,
+}
+
 /// Says where an estimate is further from the right answer than chance explains, if it is. It may lack groups.
 pub fn misestimate(
     ledger: &Ledger,
@@ -39,25 +49,55 @@ pub fn misestimate(
     offsets: &Offsets,
     rows: &[Vec<Value>],
     bounds: &[Vec<Option<Bounds>>],
+    coverage: &mut Coverage,
 ) -> Option<String> {
-    let (expected, keys) = (evaluate(ledger, query, offsets, None), query.panel.keys.len());
-    let groups: HashMap<_, _> = expected.iter().map(|row| (&row[..keys], row)).collect();
+    let groups = replayed_groups(ledger, query, offsets);
     let is_plausible = |right: &Value, [low, high]: Bounds| {
         let slack = WIDTHS_BEYOND_CHANCE * (high - low);
         right.as_f64().is_none_or(|right| (low - slack..=high + slack).contains(&right))
     };
     rows.iter().enumerate().find_map(|(i, row)| {
-        let (right, bounds) = (row.get(..keys).and_then(|key| groups.get(key)), bounds.get(i));
-        let fits = Option::zip(right, bounds).is_some_and(|(right, bounds)| {
+        let (right, bounds) = (true_row(ledger, query, &groups, row), bounds.get(i));
+        for (right, bounds) in right.iter().flatten().zip(bounds.into_iter().flatten()) {
+            if let Some((right, [low, high])) = right.as_f64().zip(*bounds) {
+                coverage.cells += 1;
+                coverage.covered += u64::from((low..=high).contains(&right));
+            }
+        }
+        let fits = Option::zip(right.as_ref(), bounds).is_some_and(|(right, bounds)| {
             let fits = |column: usize| {
                 is_same(query, column, &right[column], &row[column])
                     || bounds[column].is_some_and(|bounds| is_plausible(&right[column], bounds))
             };
             [row.len(), bounds.len()] == [right.len(); 2] && (0..right.len()).all(fits)
         });
-        let right = right.map_or("absent".to_owned(), |row| Value::from(row.to_vec()).to_string());
+        let right = right.map_or("absent".to_owned(), |row| Value::from(row).to_string());
         (!fits).then(|| format!("row {i} is {} within {bounds:?}, but should be {right}", Value::from(row.clone())))
     })
+}
+
+/// The right row for the group that `row` is of, if there is such a group.
+fn true_row(ledger: &Ledger, query: &Query, groups: &Groups, row: &[Value]) -> Option<Vec<Value>> {
+    let (Panel { keys, aggregates, .. }, mut codes) = (query.panel, [0; 2]);
+    let spelled = row.get(..keys.len())?;
+    for ((key, text), code) in keys.iter().zip(spelled).zip(&mut codes) {
+        *code = match key {
+            Key::Of(field) => field.code(text.as_str()?)?.into(),
+            _ => time::parse(text.as_str()?)?,
+        };
+    }
+    let (group, spelled) = (groups.get(&codes), spelled.iter().cloned());
+    if query.window.from >= ledger.complete_from() {
+        return Some(spelled.chain(group?.finish(aggregates)).collect());
+    }
+    let (sampled_rows, sampled_totals) = expected::totals(&ledger.history, query, codes);
+    let (rows, totals) = group.map_or_else(Default::default, |group| (group.rows, group.values));
+    let rows = rows as f64 + sampled_rows;
+    let value = |((aggregate, sampled), replayed): ((&Aggregate, f64), u64)| {
+        Value::from((sampled + replayed as f64) / if matches!(aggregate, Aggregate::Avg(_)) { rows } else { 1.0 })
+    };
+    let values = aggregates.iter().zip(sampled_totals).zip(totals).map(value);
+    (rows > 0.0 || keys.is_empty()).then(|| spelled.chain(values).collect())
 }
 
 fn is_same(query: &Query, column: usize, right: &Value, given: &Value) -> bool {
@@ -80,9 +120,11 @@ struct Group {
     seen: Vec<u64>,
 }
 
-fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets, limit: Option<usize>) -> Vec<Vec<Value>> {
+type Groups = HashMap<[i64; 2], Group>;
+
+fn replayed_groups(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Groups {
     let (panel, grain) = (query.panel, query.grain().1);
-    let mut groups = HashMap::<[i64; 2], Group>::default();
+    let mut groups = Groups::default();
     if panel.keys.is_empty() {
         groups.insert([0; 2], Group::default());
     }
@@ -95,10 +137,14 @@ fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets, limit: Option<usi
         });
         groups.entry(key).or_default().add(panel.aggregates, event);
     });
+    groups
+}
 
+fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>> {
+    let (panel, groups) = (query.panel, replayed_groups(ledger, query, offsets));
     let rank = |group: &Group| Reverse(panel.top.map_or(0, |_| group.values[0]));
     let mut groups: Vec<_> = groups.into_iter().collect();
-    let limit = limit.unwrap_or(usize::MAX);
+    let limit = panel.top.unwrap_or(usize::MAX);
     if groups.len() > limit {
         // Spell out only the keys that can make it.
         let last = rank(&groups.select_nth_unstable_by_key(limit, |(_, group)| rank(group)).1.1);
@@ -162,7 +208,7 @@ mod tests {
     fn ledger() -> Ledger {
         let first = Stream { late_share: 0.3, late_by: DAY, ..Stream::steady(2, 9 * DAY, 100, 2) };
         let second = Stream { first_offsets: vec![40, 39], ..Stream::steady(3, 10 * DAY, 100, 2) };
-        let history = History { seed: 1, rows: 5_000, from: 0, to: 9 * DAY };
+        let history = History { seed: 1, rows: 5_000, one_in: 1, from: 0, to: 9 * DAY };
         Ledger { table: generate::table(), partitions: 2, history, streams: vec![first, second] }
     }
 
@@ -183,7 +229,7 @@ mod tests {
         let (claimed, read) = (Offsets::from([(0, 70)]), Offsets::from([(0, 69)]));
         for panel in [&CENSUS, &Class::Exchange.panels()[0], &Class::Analyst.panels()[4]] {
             let query = Query { panel, tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
-            let rows = evaluate(&ledger, &query, &read, panel.top);
+            let rows = evaluate(&ledger, &query, &read);
             assert_eq!(difference(&ledger, &query, &read, &rows), None);
             assert!(difference(&ledger, &query, &claimed, &rows).is_some());
             assert!(difference(&ledger, &query, &read, &rows[1..]).is_some());
@@ -194,12 +240,12 @@ mod tests {
     fn an_estimate_is_wrong_if_it_is_far_outside_its_bounds_or_has_a_group_that_does_not_exist() {
         let (ledger, offsets) = (ledger(), Offsets::new());
         let query = Query { panel: &Class::Analyst.panels()[4], tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
-        let right = evaluate(&ledger, &query, &offsets, None).swap_remove(0);
+        let right = evaluate(&ledger, &query, &offsets).swap_remove(0);
         let count = right[1].as_f64().unwrap();
         let judge = |column: usize, value: Value, bounds: Option<Bounds>| {
             let (mut row, mut all_bounds) = (right.clone(), vec![None; right.len()]);
             (row[column], all_bounds[column]) = (value, bounds);
-            misestimate(&ledger, &query, &offsets, &[row], &[all_bounds])
+            misestimate(&ledger, &query, &offsets, &[row], &[all_bounds], &mut Coverage::default())
         };
         let off_by = |error: f64| judge(1, (count + error).into(), Some([-5.0, 5.0].map(|it| count + error + it)));
         assert_eq!(off_by(7.0), None);

@@ -100,6 +100,15 @@ static ANALYST: [Panel; PANELS] = [
     panel("delays", &[Key::Of(Os)], &[Count, Min(LatencyMs), Max(LatencyMs), CountWhere(Test::Above(LatencyMs, 100))]),
 ];
 
+/// A sample of rows bounds neither a count of users nor an extreme, so over sampled time analysts ask totals instead.
+pub static ANALYST_OF_SAMPLES: [&Panel; PANELS] = [
+    &ANALYST[0],
+    &panel("spend", &[], BY_SPEND),
+    &ANALYST[2],
+    &ANALYST[3],
+    &panel("delays", &[Key::Of(Os)], &[Count, CountWhere(Test::Above(LatencyMs, 100))]),
+];
+
 /// The sum of a near-unique column tells a lost and a doubled event from none.
 pub static CENSUS: Panel = panel("census", &[Key::Time], &[Count, Sum(UserId)]);
 
@@ -165,10 +174,19 @@ fn timestamp(time: Millis) -> String {
 
 impl Test {
     pub fn passes(self, event: Event) -> bool {
+        self.holds_for(event.get(self.field()))
+    }
+
+    pub fn field(self) -> Field {
+        let (Self::Is(field, _) | Self::Either(field, ..) | Self::Above(field, _)) = self;
+        field
+    }
+
+    pub fn holds_for(self, value: u32) -> bool {
         match self {
-            Self::Is(field, code) => event.get(field) == code,
-            Self::Either(field, one, other) => [one, other].contains(&event.get(field)),
-            Self::Above(field, bound) => event.get(field) > bound,
+            Self::Is(_, code) => value == code,
+            Self::Either(_, one, other) => [one, other].contains(&value),
+            Self::Above(_, bound) => value > bound,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::{
     audience::Question,
-    oracle,
+    oracle::{self, Coverage},
     query::{CENSUS, Query},
     reach,
 };
@@ -69,7 +69,7 @@ impl Results {
     pub async fn count_everything(&mut self, client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
         let started = Instant::now();
         loop {
-            let from = reach(ledger).map_or(0, |reach| now() - reach);
+            let from = reach(ledger).map_or(0, |reach| now() - reach).max(ledger.complete_from());
             let query = Query { panel: &CENSUS, tests: Vec::new(), window: Interval::new(from, now() + DAY) };
             let request =
                 Request { query: query.sql(&ledger.table.name), cache: true, summaries: true, ..Request::default() };
@@ -93,26 +93,37 @@ impl Results {
         let checked = self.samples.len();
         let check = move |Sample { query, allows_estimate, body }| {
             let table = &ledger.table.name;
+            let mut coverage = Coverage::default();
             let problem = match client::parse::<Answer>(&body) {
                 Ok(answer) => {
                     let offsets = answer.offsets(table);
                     let difference = match answer.bounds.filter(|_| allows_estimate) {
-                        Some(bounds) => oracle::misestimate(&ledger, &query, &offsets, &answer.rows, &bounds),
+                        Some(bounds) => {
+                            oracle::misestimate(&ledger, &query, &offsets, &answer.rows, &bounds, &mut coverage)
+                        }
                         None => oracle::difference(&ledger, &query, &offsets, &answer.rows),
                     };
-                    format!("as of {offsets:?}, {}", difference?)
+                    difference.map(|difference| format!("as of {offsets:?}, {difference}"))
                 }
-                Err(failure) => failure.to_string(),
+                Err(failure) => Some(failure.to_string()),
             };
-            Some(format!("{}\n  {problem}", query.sql(table)))
+            (problem.map(|problem| format!("{}\n  {problem}", query.sql(table))), coverage)
         };
-        self.wrong.extend(in_parallel(self.samples, check).await?.into_iter().flatten());
+        let (mut cells, mut covered) = (0, 0);
+        for (problem, coverage) in in_parallel(self.samples, check).await? {
+            self.wrong.extend(problem);
+            (cells, covered) = (cells + coverage.cells, covered + coverage.covered);
+        }
+        if cells > 0 {
+            println!("the bounds of {covered} of {cells} estimated cells hold the truth");
+        }
         self.wrong.iter().take(WRONG_ANSWERS_SHOWN).for_each(|problem| println!("WRONG: {problem}"));
         let wrong = self.wrong.len();
         let best = self.steps.iter().filter(|step| step.within_limits && wrong == 0).map(|step| step.qps).max();
         println!("checked {checked} answers: {wrong} wrong");
         let summary = serde_json::json!({
             "max_qps_within_limits": best.unwrap_or(0), "checked": checked, "wrong": wrong, "steps": self.steps,
+            "estimated_cells": cells, "covered_cells": covered,
         });
         println!("{summary}");
         ensure!(wrong == 0, "{wrong} wrong answers");

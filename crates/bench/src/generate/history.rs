@@ -2,7 +2,7 @@
 
 use super::{Event, Field};
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, TimestampMillisecondArray, builder::StringBuilder};
-use baton_types::{Millis, TIME};
+use baton_types::{Interval, Millis, TIME};
 use parquet::{
     arrow::ArrowWriter,
     file::properties::{EnabledStatistics, WriterProperties},
@@ -17,11 +17,27 @@ const BATCH_ROWS: usize = 8_192;
 pub struct History {
     pub seed: u64,
     pub rows: u64,
+    /// Unless this is 1, the rows are a sample of so many times as many events.
+    pub one_in: u32,
     pub from: Millis,
     pub to: Millis,
 }
 
 impl History {
+    pub fn is_sampled(&self) -> bool {
+        self.one_in > 1
+    }
+
+    /// With the events that its sample leaves out.
+    pub fn events_per_ms(&self) -> f64 {
+        self.rows as f64 * f64::from(self.one_in) / (self.to - self.from) as f64
+    }
+
+    /// The time of these rows, up to the next row.
+    pub fn time_of(&self, numbers: Range<u64>) -> Interval {
+        Interval::new(self.time(numbers.start), self.time(numbers.end).max(self.time(numbers.end - 1) + 1))
+    }
+
     pub fn time(&self, number: u64) -> Millis {
         self.from + (u128::from(number) * (self.to - self.from) as u128 / u128::from(self.rows)) as Millis
     }

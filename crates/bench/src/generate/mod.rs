@@ -1,6 +1,7 @@
 //! The events of an ad exchange. Each is a pure function of a seed and its number, in integer arithmetic alone, so
 //! that any process on any machine can work out what a query must return.
 
+mod distribution;
 mod event;
 mod history;
 mod stream;

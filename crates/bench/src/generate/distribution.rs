@@ -1,0 +1,86 @@
+//! How often each value of a field occurs. It states in numbers what [`super::Event::get`] does with random bits.
+
+use super::Field::{self, *};
+use std::sync::LazyLock;
+
+impl Field {
+    /// For a field whose value is a rank, or ends in one: how many octaves that has.
+    fn octaves(self) -> Option<u32> {
+        match self {
+            Advertiser => Some(12),
+            Publisher => Some(13),
+            Country => Some(8),
+            Domain => Some(6),
+            Campaign | Os | AdSize => Some(4),
+            Device => Some(3),
+            EventType | UserId | BidMicros | CostMicros | LatencyMs => None,
+        }
+    }
+
+    /// The advertiser of a campaign, or the publisher of a domain.
+    pub fn owner_of(self, code: u32) -> Option<(Self, u32)> {
+        let owner = match self {
+            Campaign => Advertiser,
+            Domain => Publisher,
+            _ => return None,
+        };
+        Some((owner, code >> self.octaves()?))
+    }
+
+    /// Of a field that queries filter by.
+    pub fn greatest_code(self) -> u32 {
+        match self {
+            EventType => 2,
+            LatencyMs => 5 + 64 * 20 + 19,
+            _ => (1 << self.octaves().expect("no query filters by it")) - 1,
+        }
+    }
+
+    /// That an event has this value. For a campaign or a domain, that is given that the event has its owner.
+    pub fn chance_of(self, code: u32) -> f64 {
+        match self {
+            EventType => [0.9, 0.09, 0.01].get(code as usize).copied().unwrap_or(0.0),
+            LatencyMs => code.checked_sub(5).map_or(0.0, |above| 0.5f64.powi(above as i32 / 20 + 1) / 20.0),
+            _ => {
+                let octaves = self.octaves().expect("no query filters by it");
+                chance_of_rank(if self.owner_of(code).is_some() { code % (1 << octaves) } else { code }, octaves)
+            }
+        }
+    }
+
+    /// The inverse of [`Self::text`], for a string field.
+    pub fn code(self, text: &str) -> Option<u32> {
+        match self {
+            EventType => (0..=self.greatest_code()).find(|code| self.text(*code) == text),
+            Device => (1..=self.greatest_code()).find(|code| self.text(*code) == text),
+            _ => {
+                let digits = text.trim_end_matches("00x250").trim_matches(|it: char| !it.is_ascii_digit());
+                digits.parse().ok().filter(|code| self.text(*code) == text)
+            }
+        }
+    }
+
+    pub fn mean_bid() -> f64 {
+        static MEAN: LazyLock<f64> = LazyLock::new(|| mean_over_bids(f64::from));
+        *MEAN
+    }
+
+    /// Of the events that are not mere bids, which cost nothing.
+    pub fn mean_cost_if_won() -> f64 {
+        fn of_bid(bid: u32) -> f64 {
+            (50..100).map(|percent| f64::from(bid * percent / 100)).sum::<f64>() / 50.0
+        }
+        static MEAN: LazyLock<f64> = LazyLock::new(|| mean_over_bids(of_bid));
+        *MEAN
+    }
+}
+
+fn chance_of_rank(rank: u32, octaves: u32) -> f64 {
+    let octave = rank.checked_ilog2().filter(|octave| *octave < octaves);
+    octave.map_or(0.0, |octave| 1.0 / f64::from(octaves << octave))
+}
+
+fn mean_over_bids(value: impl Fn(u32) -> f64) -> f64 {
+    let of_rank = |rank: u32| (0..80).map(|step| value(100 + rank * 80 + step)).sum::<f64>() / 80.0;
+    (1..1 << 9).map(|rank| chance_of_rank(rank, 9) * of_rank(rank)).sum()
+}
