@@ -230,6 +230,8 @@ pub struct Broker {
     partitioning: Partitioning,
     tuning: TuningConfig,
     query_log: tuning::QueryLog,
+    /// How long queries wait for the catalog's head.
+    pin_seconds: metrics::Histogram,
 }
 
 impl Broker {
@@ -267,6 +269,7 @@ impl Broker {
             quotas: quota::Quotas::default(),
             name: name.clone(),
             transport,
+            pin_seconds: metrics::histogram!("baton_broker_pin_seconds"),
             env,
             replica,
             deep,
@@ -352,7 +355,8 @@ impl Broker {
         let _within_quota = options.quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;
         let options = QueryOptions { is_long, allow_partial: options.allow_partial && !is_long, ..options };
         let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
-        let deadline = Instant::now() + options.timeout.min(longest);
+        let arrived = Instant::now();
+        let deadline = arrived + options.timeout.min(longest);
         let run = async {
             let catalog = match lease {
                 Some(lease) => lease.catalog.clone(),
@@ -363,6 +367,7 @@ impl Broker {
                     head?
                 }
             };
+            self.pin_seconds.record(arrived.elapsed());
             let now = lease.and_then(|lease| lease.began_at).unwrap_or_else(|| self.env.now());
             let mut missing: Vec<Missing> = Vec::new();
             let pilots = pinned::Pilots::default();

@@ -18,13 +18,15 @@ use baton_types::Version;
 use bytes::Bytes;
 use members::{HEAVY, Members, QUICK};
 use prost::Message;
-use proto::{Compact, DeleteRange, Equals, Operation, Put, Range, Txn};
+use proto::{Compact, DeleteRange, Entry, Equals, Operation, Put, Range, Txn};
 use tokio_rustls::rustls::ClientConfig;
 
 /// Well below etcd's default limit of 1.5 MiB for a request.
 const PART_BYTES: usize = 256 << 10;
 /// So a response has at most 8 MiB.
 const READ_COMMITS: u64 = 32;
+/// So many commits are read together with the head, in one round trip. A busy broker is seldom further behind.
+const COMMITS_WITH_HEAD: u64 = 2;
 /// An idle catalog is never trimmed, so etcd's history is also compacted after so many pulses, or about an hour.
 const PULSES_PER_COMPACTION: u64 = 2_000;
 
@@ -72,7 +74,7 @@ impl EtcdSequence {
 
     /// Does nothing if there is an identity already.
     pub(crate) async fn set_first_identity(&self, value: Bytes) -> Result<(), StoreError> {
-        let then = vec![Operation { put: Some(Put { key: self.identity_key(), value }) }];
+        let then = vec![Operation::put(self.identity_key(), value)];
         self.members.call(Txn { condition: Some(Equals::absent(self.identity_key())), then }, HEAVY).await.map(drop)
     }
 
@@ -87,7 +89,7 @@ impl EtcdSequence {
     /// Raises the count of a process, and returns it. A request that arrives late cannot lower it again.
     pub(crate) async fn count_pulse(&self, process: &str) -> Result<u64, StoreError> {
         let (key, count) = (self.pulse_key(process), self.pulse_count(process).await? + 1);
-        let then = vec![Operation { put: Some(Put { key: key.clone(), value: count.to_string().into() }) }];
+        let then = vec![Operation::put(key.clone(), count.to_string().into())];
         // If the condition fails, another copy of this request has raised the count.
         let response = self.members.call(Txn { condition: Some(has_number(key, count - 1)), then }, HEAVY).await?;
         if count % PULSES_PER_COMPACTION == 0 {
@@ -130,10 +132,23 @@ impl EtcdSequence {
 
     /// 0 if the key is absent.
     async fn number(&self, key: String) -> Result<u64, StoreError> {
-        let response = self.members.call(Range { key, end: String::new() }, QUICK).await?;
-        let Some(entry) = response.entries.first() else { return Ok(0) };
-        let number = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
-        number.ok_or_else(|| damaged(&entry.key))
+        number_in(&self.members.call(Range { key, end: String::new() }, QUICK).await?.entries)
+    }
+
+    fn commits(&self, from: Version, end: u64) -> Range {
+        Range { key: self.key("commits", from.0), end: self.key("commits", end) }
+    }
+
+    /// The head, and the first [`COMMITS_WITH_HEAD`] commits from `from` on that there are at that head.
+    async fn head_and_commits(&self, from: Version) -> Result<(u64, Vec<Entry>), StoreError> {
+        let ranges =
+            [Range { key: self.head_key(), end: String::new() }, self.commits(from, from.0 + COMMITS_WITH_HEAD)];
+        let response =
+            self.members.call(Txn { condition: None, then: ranges.map(Operation::range).into() }, QUICK).await?;
+        let found: Vec<_> = response.outcomes.into_iter().filter_map(|outcome| outcome.range).collect();
+        let [head, commits] =
+            <[_; 2]>::try_from(found).map_err(|_| StoreError::Failed("etcd answered only a part of a read".into()))?;
+        Ok((number_in(&head.entries)?, commits.entries))
     }
 
     async fn value(&self, key: String) -> Result<Option<Bytes>, StoreError> {
@@ -176,7 +191,7 @@ impl Sequence for EtcdSequence {
         let (key, value) = (self.key("commits", position.0), Bytes::from(stored.encode_to_vec()));
         let condition = has_number(self.head_key(), position.0 - 1);
         let puts = [(self.head_key(), position.to_string().into()), (key.clone(), value.clone())];
-        let then = puts.map(|(key, value)| Operation { put: Some(Put { key, value }) }).into();
+        let then = puts.map(|(key, value)| Operation::put(key, value)).into();
         if self.members.call(Txn { condition: Some(condition), then }, HEAVY).await?.succeeded {
             return Ok(Appended::Yes);
         }
@@ -188,23 +203,23 @@ impl Sequence for EtcdSequence {
     }
 
     async fn read(&self, from: Version) -> Result<Read, StoreError> {
-        let after_head = self.head().await? + 1;
+        let (head, mut entries) = self.head_and_commits(from).await?;
+        let after_head = head + 1;
         if from.0 > after_head {
             return Err(super::ends_before(from));
         }
         let (end, mut commits) = (after_head.min(from.0 + READ_COMMITS), Vec::new());
-        if from.0 < end {
-            let range = Range { key: self.key("commits", from.0), end: self.key("commits", end) };
-            let mut entries =
-                self.members.call(range, if end - from.0 > 2 { HEAVY } else { QUICK }).await?.entries.into_iter();
-            for position in (from.0..end).map(Version) {
-                let commit = match entries.next().filter(|entry| entry.key == self.key("commits", position.0)) {
-                    Some(entry) => self.assemble(position, entry.value).await?,
-                    None => None,
-                };
-                let Some(commit) = commit else { return self.trimmed_or_damaged(position).await };
-                commits.push(commit);
-            }
+        if end - from.0 > COMMITS_WITH_HEAD {
+            entries = self.members.call(self.commits(from, end), HEAVY).await?.entries;
+        }
+        let mut entries = entries.into_iter();
+        for position in (from.0..end).map(Version) {
+            let commit = match entries.next().filter(|entry| entry.key == self.key("commits", position.0)) {
+                Some(entry) => self.assemble(position, entry.value).await?,
+                None => None,
+            };
+            let Some(commit) = commit else { return self.trimmed_or_damaged(position).await };
+            commits.push(commit);
         }
         Ok(Read::Commits { commits, head: end == after_head })
     }
@@ -218,6 +233,13 @@ impl Sequence for EtcdSequence {
         }
         self.compact(revision).await
     }
+}
+
+/// The number in the first entry, or 0 if there is none.
+fn number_in(entries: &[Entry]) -> Result<u64, StoreError> {
+    let Some(entry) = entries.first() else { return Ok(0) };
+    let number = str::from_utf8(&entry.value).ok().and_then(|text| text.parse().ok());
+    number.ok_or_else(|| damaged(&entry.key))
 }
 
 /// An absent key counts as 0.

@@ -93,6 +93,7 @@ pub struct Compact {
     pub revision: i64,
 }
 
+/// One that only reads is linearizable too, and sees a single revision.
 #[derive(Clone, Message)]
 pub struct Txn {
     #[prost(message, tag = 1)]
@@ -107,6 +108,15 @@ pub struct TxnResponse {
     pub header: Option<Header>,
     #[prost(bool, tag = 2)]
     pub succeeded: bool,
+    #[prost(message, repeated, tag = 3)]
+    pub outcomes: Vec<Outcome>,
+}
+
+/// etcd's `ResponseOp`.
+#[derive(Clone, Message)]
+pub struct Outcome {
+    #[prost(message, tag = 1)]
+    pub range: Option<RangeResponse>,
 }
 
 /// etcd's `Compare`, whose default is to test for equality.
@@ -140,6 +150,18 @@ impl Equals {
 
 #[derive(Clone, Message)]
 pub struct Operation {
+    #[prost(message, tag = 1)]
+    range: Option<Range>,
     #[prost(message, tag = 2)]
-    pub put: Option<Put>,
+    put: Option<Put>,
+}
+
+impl Operation {
+    pub fn range(range: Range) -> Self {
+        Self { range: Some(range), put: None }
+    }
+
+    pub fn put(key: String, value: Bytes) -> Self {
+        Self { range: None, put: Some(Put { key, value }) }
+    }
 }
