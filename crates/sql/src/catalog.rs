@@ -14,7 +14,7 @@ use datafusion::{
     error::Result,
     logical_expr::{
         AggregateUDF, HigherOrderUDF, ScalarUDF, TableScan, TableSource, WindowUDF,
-        planner::{ContextProvider, ExprPlanner},
+        planner::{ContextProvider, ExprPlanner, RelationPlanner},
     },
 };
 use std::{any::Any, cell::RefCell, sync::Arc};
@@ -96,6 +96,10 @@ impl ContextProvider for Names<'_> {
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
         &self.library.planners
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        &self.library.relation_planners
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

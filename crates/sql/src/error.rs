@@ -50,6 +50,12 @@ pub fn panicked(cause: Box<dyn Any + Send>) -> QueryError {
     QueryError::Internal(message.unwrap_or("the SQL engine panicked").into())
 }
 
+/// The column that a query names but does not have, if that is the error.
+pub fn missing_column(error: &DataFusionError) -> Option<&str> {
+    let DataFusionError::SchemaError(error, _) = error.find_root() else { return None };
+    if let SchemaError::FieldNotFound { field, .. } = &**error { Some(&field.name) } else { None }
+}
+
 pub fn classify(error: DataFusionError) -> QueryError {
     let mut cause: Option<&(dyn std::error::Error + 'static)> = Some(&error);
     while let Some(error) = cause {

@@ -4,7 +4,9 @@
 use crate::{
     decimals,
     functions::{
-        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, canonical, moving,
+        self, APPROX_DISTINCT, CHECKED, NAMED, WHOLE, canonical,
+        conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
+        moving,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pitfalls,
@@ -159,6 +161,9 @@ impl Rewriter<'_> {
             _ if from == to => value,
             (Some(ColumnType::String), Some(ColumnType::Timestamp)) => {
                 self.call(if lenient { "time_parse" } else { ROUND_DOWN }, vec![value])
+            }
+            (Some(ColumnType::String), Some(ColumnType::Boolean)) => {
+                self.call(if lenient { TRY_TEXT_TO_BOOLEAN } else { TEXT_TO_BOOLEAN }, vec![value])
             }
             (Some(ColumnType::Timestamp), Some(ColumnType::String)) => {
                 self.call("time_format", vec![value, lit("yyyy-MM-dd HH:mm:ss")])

@@ -3,7 +3,7 @@
 use crate::{
     bounds,
     error::{carry, invalid, unsupported},
-    pitfalls, shape,
+    grammar, pitfalls, shape,
 };
 use baton_types::{ColumnType, QueryError};
 use datafusion::{
@@ -34,7 +34,7 @@ pub struct Parsed {
 
 /// Standard SQL and little more, so that few words are reserved.
 #[derive(Debug)]
-struct Baton;
+pub struct Baton;
 
 impl Dialect for Baton {
     fn is_identifier_start(&self, c: char) -> bool {
@@ -47,6 +47,14 @@ impl Dialect for Baton {
 
     fn is_delimited_identifier_start(&self, c: char) -> bool {
         c == '"'
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        grammar::prefix(parser)
+    }
+
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, _precedence: u8) -> Option<Result<Expr, ParserError>> {
+        grammar::infix(parser, left)
     }
 
     fn supports_filter_during_aggregation(&self) -> bool {

@@ -3,8 +3,9 @@
 use crate::{
     Description, bounds,
     catalog::{Names, Source},
+    conversions,
     cost::Cost,
-    error::{invalid, unsupported},
+    error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
     exact,
     execute::Direct,
@@ -181,6 +182,24 @@ impl Planner {
     /// Without `now`, the text is a shape's.
     fn resolve(&self, query: &Shape, now: Option<Millis>, snapshot: &dyn Snapshot) -> Result<Resolved> {
         let mut parsed = parse::query(&query.text, now.is_none())?;
+        match self.resolve_parsed(parsed, query, now, snapshot) {
+            // Druid writes `PI` without brackets. A column of that name comes first.
+            Err(error) if error::missing_column(&error).is_some_and(|name| name.eq_ignore_ascii_case("pi")) => {
+                parsed = parse::query(&query.text, now.is_none())?;
+                rewrite::call_pi(&mut parsed.query);
+                self.resolve_parsed(parsed, query, now, snapshot)
+            }
+            resolved => resolved,
+        }
+    }
+
+    fn resolve_parsed(
+        &self,
+        mut parsed: parse::Parsed,
+        query: &Shape,
+        now: Option<Millis>,
+        snapshot: &dyn Snapshot,
+    ) -> Result<Resolved> {
         if parsed.parameters != query.parameters.len() {
             let given = query.parameters.len();
             return Err(invalid(format!("the query has {} parameters, but {given} were given", parsed.parameters)));
@@ -200,6 +219,7 @@ impl Planner {
     fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
+        let plan = conversions::apply(plan)?;
         exact::expressions(self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?, zone)
     }
 

@@ -1,10 +1,14 @@
 //! Our SQL, which is Druid's, as a syntax tree that DataFusion can plan.
 
+mod clauses;
+mod intervals;
+mod sketches;
+
 use crate::{
     Parameter, bounds,
     decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
-    parse,
+    grammar, parse,
     shape::Argument,
 };
 use baton_types::{Millis, Value};
@@ -25,25 +29,33 @@ const MACROS: &[(&[&str], &[usize], &str)] = &[
     (&["nvl", "ifnull"], &[2], "coalesce($1, $2)"),
     (&["safe_divide"], &[2], "CASE WHEN $2 <> 0 THEN $1 / $2 END"),
     (&["mod"], &[2], "$1 % $2"),
-    (&["div"], &[2], "CAST($1 AS BIGINT) / CAST($2 AS BIGINT)"),
+    (&["div"], &[2], "CAST($1 / $2 AS BIGINT)"),
+    (&["between_symmetric"], &[3], "$1 BETWEEN $2 AND $3 OR $1 BETWEEN $3 AND $2"),
+    (&["greatest", "least"], &[0], "NULL"),
     (&["truncate"], &[1], "trunc($1)"),
     (&["truncate"], &[2], "trunc($1, $2)"),
     (&["earliest"], &[1, 2], "first_value($1 ORDER BY __time ASC NULLS LAST)"),
     (&["latest"], &[1, 2], "first_value($1 ORDER BY __time DESC NULLS LAST)"),
-    (&["earliest_by"], &[2, 3], "first_value($1 ORDER BY $2 ASC NULLS LAST)"),
-    (&["latest_by"], &[2, 3], "first_value($1 ORDER BY $2 DESC NULLS LAST)"),
+    (&["earliest_by"], &[2, 3], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 ASC NULLS LAST)"),
+    (&["latest_by"], &[2, 3], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 DESC NULLS LAST)"),
     (&["any_value"], &[1, 2, 3], "min($1)"),
     (&["variance"], &[1], "var_samp($1)"),
     (&["listagg", "string_agg"], &[1], "string_agg($1, '')"),
     (&["listagg", "string_agg"], &[3], "string_agg($1, $2)"),
     (&["listagg"], &[2], "string_agg($1, $2)"),
-    (&["approx_quantile", "approx_quantile_ds"], &[2, 3], "approx_percentile_cont($1, $2)"),
+    (&["approx_quantile", "approx_quantile_ds", "tdigest_quantile"], &[2, 3], "approx_percentile_cont($1, $2)"),
+    (
+        &["approx_quantile_fixed_buckets"],
+        &[5],
+        "approx_percentile_cont(CASE WHEN $1 >= $4 AND $1 < $5 THEN $1 END, $2)",
+    ),
     (&["approx_median"], &[1], "approx_percentile_cont($1, 0.5)"),
     (
         &[
             "approx_distinct",
             "approx_count_distinct_builtin",
             "approx_count_distinct_ds_hll",
+            "approx_count_distinct_ds_hll_utf8",
             "approx_count_distinct_ds_theta",
         ],
         &[1, 2, 3],
@@ -70,6 +82,17 @@ pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now) -> Res
     tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }).break_value().map_or(Ok(()), Err)
 }
 
+/// Makes a call of each `PI` that has neither brackets nor quotes.
+pub fn call_pi(tree: &mut impl VisitMut) {
+    let _ = visit_expressions_mut(tree, |expr| {
+        if matches!(expr, Expr::Identifier(name) if name.quote_style.is_none() && name.value.eq_ignore_ascii_case("pi"))
+        {
+            *expr = grammar::call("pi", []);
+        }
+        ControlFlow::<()>::Continue(())
+    });
+}
+
 struct Rewriter<'a> {
     parameters: &'a [Argument],
     now: Now,
@@ -93,12 +116,20 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
         name_columns(&mut select.projection);
+        for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
+            if let ast::NamedWindowExpr::WindowSpec(window) = window {
+                clauses::mend_frame(window);
+            }
+        }
+        flow(clauses::flatten_groups(select))?;
         flow(if select.into.is_some() { Err(parse::only_queries()) } else { self.resolve_ordinals(select) })
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.depth += 1;
         balance(expr);
+        flow(self.rewrite_intervals(expr))?;
+        flow(self.rewrite_sketches(expr))?;
         // The sign is part of the literal, or the smallest long could not be written.
         if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: inner } = expr
             && let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = &**inner
@@ -125,6 +156,7 @@ impl Rewriter<'_> {
                         _ => Ok(expr),
                     }
                 }
+                ast::Value::UnicodeStringLiteral(text) => Ok(string(text.clone())),
                 ast::Value::Number(digits, _)
                     if !digits.contains(['.', 'e', 'E']) && digits.parse::<i64>().is_err() =>
                 {
@@ -144,7 +176,6 @@ impl Rewriter<'_> {
             Expr::AtTimeZone { .. } => Err(unsupported(
                 "AT TIME ZONE is not supported; give the zone to DATE_TRUNC, TIME_FLOOR or TIME_FORMAT",
             )),
-            Expr::Position { expr, r#in } => self.expand("strpos($1, $2)", [*r#in, *expr]),
             Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
                 self.expand("concat($1, $2)", [*left, *right])
             }
@@ -156,6 +187,11 @@ impl Rewriter<'_> {
             Expr::Function(function) => self.call(function),
             Expr::Nested(inner) => Ok(*inner),
             mut other => {
+                if let Expr::Case { operand: Some(operand), conditions, .. } = &mut other
+                    && !matches!(**operand, Expr::Tuple(_))
+                {
+                    self.split_branches(conditions)?;
+                }
                 for operand in compared(&mut other) {
                     if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = operand
                         && Neighbours::of(digits).is_some()
@@ -245,9 +281,22 @@ impl Rewriter<'_> {
 
     fn call(&mut self, mut function: ast::Function) -> Result<Expr> {
         let name = function.name.to_string().to_ascii_lowercase();
+        if let Some(ast::WindowType::WindowSpec(window)) = &mut function.over {
+            clauses::mend_frame(window);
+        }
         let mut arguments = arguments(&mut function);
         match (name.as_str(), &mut arguments[..]) {
-            ("now" | "current_timestamp" | "localtimestamp", []) => return self.now(),
+            ("now", []) | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
+            (name, _) if sketches::OPAQUE.split(' ').any(|opaque| opaque == name) => return Err(sketches::refusal()),
+            ("lookup", _) => {
+                return Err(unsupported("there are no lookups; load the pairs as a table, and join it"));
+            }
+            // Druid drops the fraction of a double first.
+            (name, numbers) if name.starts_with("bitwise_") && name != "bitwise_convert_double_to_long_bits" => {
+                for number in numbers {
+                    **number = self.cast(CastKind::Cast, take(number), DataType::BigInt(None))?;
+                }
+            }
             ("current_date", []) => {
                 let now = self.now()?;
                 return self.expand("date_trunc('day', $1)", [now]);
@@ -257,7 +306,7 @@ impl Rewriter<'_> {
             }
             ("timestampadd" | "timestampdiff", [first, ..]) => {
                 if let Expr::Identifier(unit) = first {
-                    **first = string(mem::take(&mut unit.value));
+                    **first = string(unit.value.to_uppercase().replace("SQL_TSI_", ""));
                 }
             }
             // The default would be cast to the value's type, though it may be the wider. Only a string should be.
@@ -301,7 +350,8 @@ impl Rewriter<'_> {
             let Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expr else {
                 return ControlFlow::Continue(());
             };
-            let is_only_use = form.matches(name.as_str()).count() == 1;
+            let is_whole = |(at, _): &(usize, _)| !form[at + name.len()..].starts_with(|c: char| c.is_ascii_digit());
+            let is_only_use = form.match_indices(name.as_str()).filter(is_whole).count() == 1;
             let arguments = arguments.iter_mut().filter(|(it, _)| it == name);
             let argument = arguments.map(|(_, it)| if is_only_use { Ok(take(it)) } else { self.copy(it) }).next();
             flow(argument.map_or(Ok(()), |argument| argument.map(|argument| *expr = argument)))

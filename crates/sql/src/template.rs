@@ -263,7 +263,7 @@ fn span((grain, unit): &(Grain, Millis), from: Bound<&Value>, to: Bound<&Value>)
     let reaching = |value: &Value, more: i64| {
         let Value::Long(count) = value else { return None };
         let time = count.saturating_mul(*unit).saturating_add(more);
-        Some(if time <= grain.floor(first) { first } else { time::ceil(grain, time.min(end)) })
+        Some(if time <= grain.floor(first) { first } else { time::ceil(grain.bucket(time.min(end)), time.min(end)) })
     };
     let edge = |bound, unbounded, past_included: i64| match bound {
         Unbounded => Some(unbounded),

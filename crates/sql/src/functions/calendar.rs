@@ -7,7 +7,7 @@ use baton_types::{
     time::{DAY, HOUR, MINUTE, Period, SECOND},
     time_text::{instant, read_offset},
 };
-use chrono::{DateTime, Months, TimeDelta};
+use chrono::{DateTime, Datelike, Months, TimeDelta};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::compute::kernels::cast_utils::parse_interval_month_day_nano,
@@ -67,11 +67,50 @@ pub fn parse_interval(text: &str) -> Result<Interval, QueryError> {
 
 /// The buckets of `TIME_FLOOR` with these arguments.
 pub fn parse_grain(period: &str, origin: Option<Millis>, zone: Option<Tz>) -> Result<Grain, QueryError> {
-    Length::parse(period).and_then(|length| length.grain(origin, zone)).map_err(classify)
+    match Length::parse(period).and_then(|length| length.buckets(origin, zone)).map_err(classify)? {
+        Buckets::Grain(grain) => Ok(grain),
+        Buckets::Months { .. } => Err(classify(unaligned_months())),
+    }
 }
 
 pub fn local(time: Millis, zone: Option<Tz>) -> Result<DateTime<Tz>> {
     Ok(DateTime::from_timestamp_millis(time).ok_or_else(out_of_range)?.with_timezone(&zone.unwrap_or(Tz::UTC)))
+}
+
+fn unaligned_months() -> DataFusionError {
+    unsupported("only TIME_FLOOR and TIME_CEIL take buckets of months or years that do not follow the calendar's")
+}
+
+/// How `TIME_FLOOR` cuts time.
+pub enum Buckets {
+    Grain(Grain),
+    /// Months that a [`Grain`] cannot count, such as a fiscal year. Each bucket is made of whole `days`.
+    Months {
+        months: i64,
+        origin: Millis,
+        days: Grain,
+    },
+}
+
+impl Buckets {
+    pub fn containing(&self, time: Millis) -> Result<Interval> {
+        let (months, origin, days) = match self {
+            Self::Grain(grain) => return Ok(grain.bucket(time)),
+            Self::Months { months, origin, days } => (*months, *origin, days),
+        };
+        let start = |bucket| Length { months, ..Length::default() }.add_to(origin, bucket, days.zone);
+        let start = |bucket| start(bucket).map(|start| days.floor(start));
+        let mut bucket = (month_number(time, days.zone)? - month_number(origin, days.zone)?).div_euclid(months);
+        if start(bucket)? > time {
+            bucket -= 1;
+        }
+        Ok(Interval::new(start(bucket)?, start(bucket + 1)?))
+    }
+}
+
+/// Counts months from the year 0.
+pub fn month_number(time: Millis, zone: Option<Tz>) -> Result<i64> {
+    local(time, zone).map(|it| i64::from(it.year()) * 12 + i64::from(it.month()))
 }
 
 /// A length of time. Months and days are counted on the wall clock, and the rest as time that passes.
@@ -171,6 +210,20 @@ impl Length {
         add().ok_or_else(out_of_range)
     }
 
+    /// Like [`Self::grain`], but months may have any origin, and without one they are counted from 1970, as in Druid.
+    pub fn buckets(self, origin: Option<Millis>, zone: Option<Tz>) -> Result<Buckets> {
+        if self.months == 0 {
+            return self.grain(origin, zone).map(Buckets::Grain);
+        }
+        let calendar = self.grain(None, zone)?;
+        let origin = origin.or_else(|| instant(DateTime::UNIX_EPOCH.naive_utc(), zone)).ok_or_else(out_of_range)?;
+        if calendar.floor(origin) == origin {
+            return Ok(Buckets::Grain(calendar));
+        }
+        let days = Self { days: 1, ..Self::default() }.grain(Some(origin), zone)?;
+        Ok(Buckets::Months { months: self.months, origin, days })
+    }
+
     /// Buckets of this length, one of which starts at `origin`. Without one, as in Druid, a single week starts
     /// on Monday, and any other length is counted from Thursday, 1 January 1970: `P7D` and `P2W` too.
     pub fn grain(self, origin: Option<Millis>, zone: Option<Tz>) -> Result<Grain> {
@@ -190,7 +243,7 @@ impl Length {
             }
         };
         if wall.is_some_and(|wall| Grain { period, zone: None }.floor(wall) != wall) {
-            return Err(unsupported("buckets of months or years cannot have an origin of their own"));
+            return Err(unaligned_months());
         }
         Ok(Grain { period, zone })
     }

@@ -1,6 +1,6 @@
 //! Runs the scalar functions inside scans, on the nodes that hold the data. See [`baton_types::functions`].
 
-use super::{Library, calendar::parse_zone, regexp, scalar::MAX_STRING_BYTES};
+use super::{Library, address, calendar::parse_zone, printf, regexp, scalar::MAX_STRING_BYTES};
 use crate::{error::classify, values};
 use baton_types::{
     ColumnType, QueryError, Value,
@@ -24,8 +24,9 @@ use std::sync::{Arc, LazyLock};
 /// These give a result for any arguments. Any other is taken to be able to fail, unless [`is_total`] knows better.
 const TOTAL: &str = "acos asin atan atan2 bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
     bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
-    initcap isnan least length ln log log10 log2 lower radians reverse signum sin starts_with strpos tan \
-    timestamp_to_millis try_cast upper";
+    initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
+    timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
+    text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean";
 
 /// A place in a string up to this cannot overflow.
 const MAX_PLACE: i64 = 1 << 30;
@@ -41,7 +42,7 @@ const NUMBER_BYTES: usize = 400;
 const ENDLESS_BYTES: usize = 1 << 40;
 const CHARACTER_BYTES: usize = 4;
 /// Changing the case of a text makes it at most this many times longer, however often that is done.
-const CASE_GROWTH: usize = 3;
+pub const CASE_GROWTH: usize = 3;
 /// How much longer the result of `TIME_FORMAT` can be than its pattern.
 const FORMAT_GROWTH: usize = 32;
 
@@ -62,6 +63,7 @@ fn is_total(name: &str, arguments: &[Expr], kind: ColumnType) -> bool {
         ("btrim" | "ltrim" | "rtrim", [_]) => true,
         ("left" | "right" | "substr", [_, places @ ..]) => places.iter().all(is_small),
         ("split_part", [_, _, place]) => is_small(place),
+        ("ipv4_match" | "ipv6_match", [_, Expr::Literal(Value::String(subnet), _)]) => address::is_subnet(name, subnet),
         ("time_extract", [Expr::TimeFloor(_), Expr::Literal(Value::String(field), _), zone @ ..]) => {
             let is_zone = |zone: &Expr| matches!(zone, Expr::Literal(Value::String(it), _) if parse_zone(it).is_ok());
             super::time::is_field(field) && zone.iter().all(is_zone)
@@ -176,6 +178,13 @@ impl BoundCall {
             // Each of the matches, which may be empty, gets a replacement that may repeat the match.
             "regexp_replace" => capped((2 * text + 1).saturating_mul(bytes_of(2) + 1)),
             "like_escape" => capped(2 * text),
+            "string_format" => {
+                let pattern = self.literals[0].as_ref().and_then(|literal| literal.try_as_str().flatten());
+                printf::longest_result(pattern, bytes)
+            }
+            // Each byte may become a replacement character.
+            "decode_base64_utf8" => CHARACTER_BYTES * text,
+            "ipv4_stringify" => "255.255.255.255".len(),
             "lower" | "upper" | "initcap" => CASE_GROWTH * text,
             "translate" => CHARACTER_BYTES * text,
             "time_format" => NUMBER_BYTES + FORMAT_GROWTH * bytes_of(1),
@@ -198,7 +207,8 @@ impl Kernel for BoundCall {
         let extra_nanos = match name {
             // These may compare each character of one argument with each of another.
             "btrim" | "ltrim" | "rtrim" | "translate" => bytes[0].saturating_mul(bytes.get(1).copied().unwrap_or(1)),
-            "round" | "trunc" => SLOW_CALL_NANOS,
+            "round" | "trunc" | "ipv4_match" | "ipv6_match" | "ipv4_stringify" => SLOW_CALL_NANOS,
+            "string_format" => SLOW_CALL_NANOS * bytes[0],
             _ if is_regexp => {
                 let pattern = self.literals[1].as_ref().and_then(|literal| literal.try_as_str().flatten());
                 regexp::usual_nanos(bytes[0], pattern)

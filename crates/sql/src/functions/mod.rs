@@ -1,10 +1,13 @@
 //! The functions that a query may call: ours, and a chosen list of DataFusion's.
 
+mod address;
 pub mod calendar;
 pub mod canonical;
+pub mod conversion;
 pub mod kernel;
 pub mod moving;
 mod numeric;
+mod printf;
 mod regexp;
 mod rounding;
 mod scalar;
@@ -15,7 +18,7 @@ pub use numeric::CHECKED;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::GROWING;
 
-use crate::{error::unsupported, estimate::marks::MARKS};
+use crate::{conversions, error::unsupported, estimate::marks::MARKS, relations};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::DataType,
@@ -24,7 +27,9 @@ use datafusion::{
     execution::SessionStateDefaults,
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-        Signature, TypeSignature, Volatility, WindowUDF, function::AccumulatorArgs, planner::ExprPlanner,
+        Signature, TypeSignature, Volatility, WindowUDF,
+        function::AccumulatorArgs,
+        planner::{ExprPlanner, RelationPlanner},
     },
 };
 use scalar::Definition;
@@ -36,7 +41,7 @@ use std::{
 /// None of these reads a file or a clock, is random, or can return much more than it was given.
 const SCALARS: &str = "abs acos asin atan atan2 btrim cbrt ceil coalesce cos cot degrees ends_with exp floor greatest \
     initcap isnan least left ln log log10 log2 lower ltrim nullif pi power radians reverse right rtrim signum \
-    sin split_part sqrt starts_with substr tan translate upper";
+    sin split_part starts_with substr tan translate upper";
 
 const AGGREGATES: &str = "approx_percentile_cont avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
     covar_samp first_value grouping last_value max median min percentile_cont stddev stddev_pop string_agg sum var \
@@ -54,6 +59,7 @@ pub struct Library {
     pub aggregates: BTreeMap<String, Arc<AggregateUDF>>,
     pub windows: BTreeMap<String, Arc<WindowUDF>>,
     pub planners: Vec<Arc<dyn ExprPlanner>>,
+    pub relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 macro_rules! by_name {
@@ -82,13 +88,27 @@ impl Library {
             scalars: by_name!(scalars.chain(rounding::functions()).chain(labels)),
             aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
-            planners: SessionStateDefaults::default_expr_planners(),
+            planners: [Arc::new(conversions::Operands) as _]
+                .into_iter()
+                .chain(SessionStateDefaults::default_expr_planners())
+                .collect(),
+            relation_planners: vec![Arc::new(relations::DruidRelations)],
         }
     }
 }
 
 fn definitions() -> impl Iterator<Item = &'static Definition> {
-    [time::FUNCTIONS, text::FUNCTIONS, regexp::FUNCTIONS, numeric::FUNCTIONS].into_iter().flatten()
+    [
+        time::FUNCTIONS,
+        text::FUNCTIONS,
+        regexp::FUNCTIONS,
+        numeric::FUNCTIONS,
+        conversion::FUNCTIONS,
+        address::FUNCTIONS,
+        printf::FUNCTIONS,
+    ]
+    .into_iter()
+    .flatten()
 }
 
 pub fn scalar_names() -> impl Iterator<Item = &'static str> {

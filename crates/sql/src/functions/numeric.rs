@@ -7,7 +7,12 @@ use baton_types::{
     Value,
     scan::Operator,
 };
-use datafusion::{error::Result, logical_expr::Operator as Sql};
+use datafusion::{
+    arrow::{array::AsArray, datatypes::Float64Type},
+    error::Result,
+    logical_expr::Operator as Sql,
+};
+use std::sync::Arc;
 
 /// The functions that stand for operators on longs.
 pub const CHECKED: [(Sql, &str, Operator); 5] = [
@@ -44,6 +49,8 @@ pub const FUNCTIONS: &[Definition] = &[
     define("bitwise_convert_long_bits_to_double", &[Long], 1..=1, Double, |c| {
         Ok(Value::Double(f64::from_bits(c.long(0) as u64)))
     }),
+    define("sqrt", &[Double], 1..=1, Double, |c| Ok(Value::Double(c.double(0).sqrt())))
+        .with_array_form(|doubles| Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::sqrt))),
     readable("human_readable_binary_byte_format", |c| scaled(c, 1024.0, "iB", " B")),
     readable("human_readable_decimal_byte_format", |c| scaled(c, 1000.0, "B", " B")),
     readable("human_readable_decimal_format", |c| scaled(c, 1000.0, "", "")),

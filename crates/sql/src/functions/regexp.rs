@@ -11,9 +11,9 @@ use baton_types::{
 };
 use datafusion::error::Result;
 use regex_automata::{
-    Input,
+    Input, PatternID,
     meta::{Cache, Regex},
-    util::{captures::Captures, iter::Searcher},
+    util::captures::Captures,
 };
 use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
 use std::{cell::RefCell, collections::VecDeque};
@@ -55,6 +55,24 @@ thread_local! {
     static COMPILED: RefCell<VecDeque<Compiled>> = const { RefCell::new(VecDeque::new()) };
 }
 
+/// Escapes the characters that Java's `\Q` and `\E` enclose.
+fn without_quotes(pattern: &str) -> String {
+    let (mut plain, mut rest) = (String::new(), pattern);
+    while let Some((before, escaped)) = rest.split_once('\\') {
+        plain += before;
+        if let Some(quoted) = escaped.strip_prefix('Q') {
+            let (literal, after) = quoted.split_once("\\E").unwrap_or((quoted, ""));
+            regex_syntax::escape_into(literal, &mut plain);
+            rest = after;
+        } else {
+            let mut characters = escaped.chars();
+            plain.extend(['\\'].into_iter().chain(characters.next()));
+            rest = characters.as_str();
+        }
+    }
+    plain + rest
+}
+
 /// About how many states can be live at once: the pattern's characters, with counted repetitions written out.
 fn count_states(pattern: &str) -> usize {
     fn count(ast: &Ast) -> usize {
@@ -77,7 +95,7 @@ fn count_states(pattern: &str) -> usize {
     if pattern.len() > MAX_COUNTED_BYTES {
         return MAX_STATES;
     }
-    ast::parse::Parser::new().parse(pattern).map_or(1, |ast| count(&ast))
+    ast::parse::Parser::new().parse(&without_quotes(pattern)).map_or(1, |ast| count(&ast))
 }
 
 /// What an ordinary search of so many bytes takes at most. A pattern that is not known may have to be compiled for each row.
@@ -95,7 +113,8 @@ impl Compiled {
             return Err(too_big());
         }
         let config = Regex::config().nfa_size_limit(Some(MAX_PROGRAM_BYTES));
-        let regex = Regex::builder().configure(config).build(pattern);
+        let unquoted = without_quotes(pattern);
+        let regex = Regex::builder().configure(config).build(&unquoted);
         let regex = regex.map_err(|error| error.syntax_error().map_or_else(too_big, |it| invalid(it.to_string())))?;
         let states = count_states(pattern);
         if states * regex.captures_len() > MAX_GROUP_STATES {
@@ -161,15 +180,16 @@ fn extract(call: &Call) -> Result<Value> {
 fn replace(call: &Call) -> Result<Value> {
     with_pattern(call, |compiled| {
         let (text, replacement) = (call.text(0), call.text(2));
-        let (mut searcher, mut result, mut copied) = (Searcher::new(Input::new(text)), String::new(), 0);
-        loop {
+        let (mut result, mut copied, mut from) = (String::new(), 0, 0);
+        while from <= text.len() {
             // Finding the next match may read all the rest of the text.
             compiled.spend(text.len() - copied)?;
-            let found = searcher.advance(|input| {
-                compiled.regex.search_captures_with(&mut compiled.cache, input, &mut compiled.groups);
-                Ok(compiled.groups.get_match())
-            });
-            let Some(found) = found else { break };
+            let rest = Input::new(text).range(from..);
+            compiled.regex.search_captures_with(&mut compiled.cache, &rest, &mut compiled.groups);
+            let Some(found) = compiled.groups.get_match() else { break };
+            // As in Java and PostgreSQL, an empty match may follow one that is not empty.
+            let next_character = text[found.end()..].chars().next().map_or(1, char::len_utf8);
+            from = found.end() + if found.is_empty() { next_character } else { 0 };
             spend(replacement.len())?;
             result += &text[copied..found.start()];
             copied = found.end();
@@ -183,7 +203,7 @@ fn replace(call: &Call) -> Result<Value> {
     })
 }
 
-/// `$1` is the first group, and a backslash takes the next character as it is.
+/// `$1` is the first group, `${name}` the one with that name, and a backslash takes the next character as it is.
 fn write_replacement(replacement: &str, text: &str, groups: &Captures, result: &mut String) -> Result<()> {
     let mut replacement = replacement.chars().peekable();
     while let Some(c) = replacement.next() {
@@ -191,6 +211,13 @@ fn write_replacement(replacement: &str, text: &str, groups: &Captures, result: &
             ('$', Some(group)) => {
                 replacement.next();
                 *result += groups.get_group(group as usize).map_or("", |span| &text[span.range()]);
+            }
+            ('$', None) if replacement.next_if_eq(&'{').is_some() => {
+                let name: String = replacement.by_ref().take_while(|c| *c != '}').collect();
+                if groups.group_info().to_index(PatternID::ZERO, &name).is_none() {
+                    return Err(invalid(format!("the regular expression has no group named {name:?}")));
+                }
+                *result += groups.get_group_by_name(&name).map_or("", |span| &text[span.range()]);
             }
             ('\\', _) => result.extend(replacement.next()),
             _ => result.push(c),

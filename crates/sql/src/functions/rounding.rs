@@ -69,7 +69,7 @@ impl Mode {
 }
 
 /// The fewest digits that stand for `number`, and the power of ten of the last one. Infinities and NaN have none.
-fn shortest_decimal(number: f64) -> Option<(i64, i64)> {
+pub fn shortest_decimal(number: f64) -> Option<(i64, i64)> {
     let text = format!("{number:e}");
     let (mantissa, exponent) = text.split_once('e')?;
     let decimals = mantissa.split_once('.').map_or(0, |(_, decimals)| decimals.len());

@@ -20,7 +20,7 @@ use std::{
     cell::RefCell,
     fmt,
     hash::{Hash, Hasher},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
     rc::Rc,
 };
 
@@ -39,9 +39,21 @@ pub struct Definition {
     body: fn(&Call) -> Result<Value>,
     /// For a function of one argument: the same as `body`, for many rows at once.
     for_array: Option<fn(&ArrayRef) -> ArrayRef>,
+    /// The places of the arguments that keep their own type, whatever `takes` says. A boolean becomes 0 or 1.
+    any_type: Range<usize>,
+    /// Whether `body` is called for nulls too.
+    takes_nulls: bool,
 }
 
 impl Definition {
+    pub const fn taking_any_type(self, places: Range<usize>) -> Self {
+        Self { any_type: places, ..self }
+    }
+
+    pub const fn taking_nulls(self) -> Self {
+        Self { takes_nulls: true, ..self }
+    }
+
     pub const fn with_array_form(self, for_array: fn(&ArrayRef) -> ArrayRef) -> Self {
         Self { for_array: Some(for_array), ..self }
     }
@@ -54,7 +66,7 @@ pub const fn define(
     gives: ColumnType,
     body: fn(&Call) -> Result<Value>,
 ) -> Definition {
-    Definition { names, takes, count, gives, body, for_array: None }
+    Definition { names, takes, count, gives, body, for_array: None, any_type: 0..0, takes_nulls: false }
 }
 
 /// One row's arguments.
@@ -69,7 +81,7 @@ type Parsed = Option<(String, Rc<dyn Any>)>;
 
 /// A [`Value`] whose string is borrowed.
 #[derive(Clone, Copy)]
-enum Argument<'a> {
+pub enum Argument<'a> {
     Null,
     Long(i64),
     Double(f64),
@@ -123,6 +135,10 @@ fn wrong_type() -> DataFusionError {
 impl Call<'_> {
     pub fn count(&self) -> usize {
         self.arguments.len()
+    }
+
+    pub fn argument(&self, place: usize) -> Option<Argument<'_>> {
+        self.arguments.get(place).copied()
     }
 
     pub fn optional_long(&self, place: usize) -> Option<i64> {
@@ -208,7 +224,8 @@ impl Scalar {
     }
 
     pub fn evaluate(&self, call: &Call) -> Result<Value> {
-        if call.arguments.iter().take(*self.definition.count.start()).any(|it| matches!(it, Argument::Null)) {
+        let required = if self.definition.takes_nulls { 0 } else { *self.definition.count.start() };
+        if call.arguments.iter().take(required).any(|it| matches!(it, Argument::Null)) {
             return Ok(Value::Null);
         }
         spend(CALL_STEPS + (0..call.count()).map(|place| call.text(place).len()).sum::<usize>())?;
@@ -232,10 +249,14 @@ impl ScalarUDFImpl for Scalar {
 
     fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {
         use ColumnType::*;
-        let Definition { takes, count, .. } = self.definition;
-        let wanted = (0..given.len()).map(|place| takes[place.min(takes.len() - 1)]);
+        let Definition { takes, count, any_type, .. } = self.definition;
+        let wanted = given.iter().enumerate().map(|(place, given)| match values::nearest_kind(given) {
+            _ if !any_type.contains(&place) => takes[place.min(takes.len() - 1)],
+            Boolean => Long,
+            own => own,
+        });
         let fits = |(given, wanted): (&DataType, ColumnType)| match (values::nearest_kind(given), wanted) {
-            (_, String) | (Long, Double) | (String, Timestamp) => true,
+            (_, String) | (Long, Double) | (String, Timestamp) | (Boolean, Long) => true,
             (kind, _) => kind == wanted || given.is_null(),
         };
         if count.contains(&given.len()) && given.iter().zip(wanted.clone()).all(fits) {

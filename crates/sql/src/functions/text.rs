@@ -2,6 +2,10 @@
 
 use super::scalar::{Call, Definition, check_length, define};
 use crate::error::invalid;
+use base64::{
+    Engine, alphabet,
+    engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
+};
 use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
     Value,
@@ -13,7 +17,8 @@ use datafusion::{
 use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
-pub const GROWING: [&str; 7] = ["concat", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
+pub const GROWING: [&str; 8] =
+    ["concat", "string_format", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
 
 pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),
@@ -24,6 +29,8 @@ pub const FUNCTIONS: &[Definition] = &[
     define("strpos", &[Text, Text], 2..=2, Long, |c| {
         Ok(Value::Long(c.text(0).find(c.text(1)).map_or(0, |at| c.text(0)[..at].chars().count() as i64 + 1)))
     }),
+    define("strpos_from", &[Text, Text, Long], 2..=3, Long, position_from),
+    define("decode_base64_utf8", &[Text], 1..=1, Text, decode_base64),
     define("contains_string contains", &[Text, Text], 2..=2, Boolean, |c| {
         Ok(Value::Boolean(c.text(0).contains(c.text(1))))
     }),
@@ -85,7 +92,28 @@ fn concat(call: &Call) -> Result<Value> {
     Ok(Value::String(parts.concat()))
 }
 
+/// As in Druid, a place outside the text, or a null, counts as the nearest end.
+fn position_from(call: &Call) -> Result<Value> {
+    let text = call.text(0);
+    let skipped = call.long(2).max(1) as usize - 1;
+    let start = text.char_indices().nth(skipped).map_or(text.len(), |(at, _)| at);
+    Ok(Value::Long(text[start..].find(call.text(1)).map_or(0, |at| text[..start + at].chars().count() as i64 + 1)))
+}
+
+/// Bytes that are not UTF-8 become the replacement character.
+fn decode_base64(call: &Call) -> Result<Value> {
+    const LENIENT: GeneralPurposeConfig = GeneralPurposeConfig::new()
+        .with_decode_padding_mode(DecodePaddingMode::Indifferent)
+        .with_decode_allow_trailing_bits(true);
+    const BASE64: GeneralPurpose = GeneralPurpose::new(&alphabet::STANDARD, LENIENT);
+    let bytes = BASE64.decode(call.text(0)).map_err(|error| invalid(format!("a string is not Base64: {error}")))?;
+    Ok(Value::String(String::from_utf8_lossy(&bytes).into_owned()))
+}
+
 fn pad(call: &Call, join: fn(&str, String) -> String) -> Result<Value> {
+    if call.count() == 3 && call.optional_text(2).is_none() {
+        return Ok(Value::Null);
+    }
     let length = call.long(1).max(0) as usize;
     check_length(length)?;
     let text: String = call.text(0).chars().take(length).collect();

@@ -1,13 +1,13 @@
 //! Time functions, and what pushdown needs to know about them.
 
 use super::{
-    calendar::{self, Length},
+    calendar::{self, Buckets, Length},
     scalar::{Call, Definition, check_length, define},
 };
 use crate::error::{carry, invalid};
 use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
-    Grain, Millis, Value,
+    Grain, Interval, Millis, Value,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
     time_text::Pattern,
 };
@@ -32,10 +32,10 @@ const TIME_BUCKET_ORIGIN: Millis = 10_959 * DAY;
 
 pub const FUNCTIONS: &[Definition] = &[
     define("time_floor", &[Timestamp, Text, Timestamp, Text], 2..=4, Timestamp, |c| {
-        Ok(Value::Long(period_grain(c)?.floor(c.time(0)?)))
+        Ok(Value::Long(period_bucket(c)?.from))
     }),
     define("time_ceil", &[Timestamp, Text, Timestamp, Text], 2..=4, Timestamp, |c| {
-        Ok(Value::Long(ceil(&period_grain(c)?, c.time(0)?)))
+        Ok(Value::Long(ceil(period_bucket(c)?, c.time(0)?)))
     }),
     define("date_trunc", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
         Ok(Value::Long(unit_grain(c)?.floor(c.time(1)?)))
@@ -47,7 +47,7 @@ pub const FUNCTIONS: &[Definition] = &[
         Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN)?.floor(c.time(1)?)))
     }),
     define("date_ceil", &[Text, Timestamp, Text], 2..=3, Timestamp, |c| {
-        Ok(Value::Long(ceil(&unit_grain(c)?, c.time(1)?)))
+        Ok(Value::Long(ceil(unit_grain(c)?.bucket(c.time(1)?), c.time(1)?)))
     }),
     define("time_shift", &[Timestamp, Text, Long, Text], 3..=4, Timestamp, |c| {
         c.parsed(1, Length::parse)?.add_to(c.time(0)?, c.long(2), c.zone(3)?).map(Value::Long)
@@ -113,9 +113,13 @@ pub fn defines(name: &str) -> bool {
     FUNCTIONS.iter().any(|function| function.names == name)
 }
 
-fn period_grain(call: &Call) -> Result<Grain> {
+fn period_buckets(call: &Call) -> Result<Buckets> {
     let origin = call.optional_long(2).map(|_| call.time(2)).transpose()?;
-    call.parsed(1, Length::parse)?.grain(origin, call.zone(3)?)
+    call.parsed(1, Length::parse)?.buckets(origin, call.zone(3)?)
+}
+
+fn period_bucket(call: &Call) -> Result<Interval> {
+    period_buckets(call)?.containing(call.time(0)?)
 }
 
 fn unit_grain(call: &Call) -> Result<Grain> {
@@ -129,9 +133,8 @@ fn stride_grain(call: &Call, default_origin: Millis) -> Result<Grain> {
     stride.grain(origin.or(stride.fixed().map(|_| default_origin)), None)
 }
 
-/// The first start of a bucket at or after `time`.
-pub fn ceil(grain: &Grain, time: Millis) -> Millis {
-    let bucket = grain.bucket(time);
+/// The first start of a bucket at or after `time`, which is in `bucket`.
+pub fn ceil(bucket: Interval, time: Millis) -> Millis {
     if bucket.from == time { time } else { bucket.to }
 }
 
@@ -141,8 +144,7 @@ fn difference(call: &Call) -> Result<Value> {
     if let Some(length) = unit.fixed() {
         return Ok(Value::Long((to - from) / length));
     }
-    let month =
-        |time| calendar::local(time, call.query_zone()).map(|it| i64::from(it.year()) * 12 + i64::from(it.month()));
+    let month = |time| calendar::month_number(time, call.query_zone());
     let (months, direction) = (month(to)? - month(from)?, (to - from).signum());
     let reached = Length { months, ..Length::default() }.add_to(from, 1, call.query_zone())?;
     let whole = if (reached - to).signum() == direction { months - direction } else { months };
@@ -190,7 +192,10 @@ pub enum Effect {
 pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
     let within = |length, zone| Effect::Within(Grain { period: Period::Fixed { length, origin: 0 }, zone });
     Some(match name {
-        "time_floor" => (0, Effect::Floor(period_grain(call).ok()?)),
+        "time_floor" => match period_buckets(call).ok()? {
+            Buckets::Grain(grain) => (0, Effect::Floor(grain)),
+            Buckets::Months { days, .. } => (0, Effect::Within(days)),
+        },
         "date_trunc" => (1, Effect::Floor(unit_grain(call).ok()?)),
         "date_bin" => (1, Effect::Floor(stride_grain(call, 0).ok()?)),
         "time_bucket" => (1, Effect::Floor(stride_grain(call, TIME_BUCKET_ORIGIN).ok()?)),

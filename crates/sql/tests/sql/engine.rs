@@ -82,7 +82,8 @@ fn a_condition_becomes_a_whole_filter_or_an_error() {
     {
         assert!(!can_fail(text), "{text}");
     }
-    for text in ["REGEXP_LIKE(domain, 'a')", "CAST(domain AS BIGINT) = 1", "SQRT(price) > 1", "REPEAT(domain, 9) = ''"]
+    for text in
+        ["REGEXP_LIKE(domain, 'a')", "CAST(domain AS BIGINT) = 1", "POWER(price, -1) > 1", "REPEAT(domain, 9) = ''"]
     {
         assert!(can_fail(text), "{text}");
     }

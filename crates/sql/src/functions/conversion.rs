@@ -1,0 +1,62 @@
+//! Strings read as numbers and booleans, for [`crate::conversions`] and for `CAST`.
+
+use super::scalar::{Call, Definition, define};
+use crate::error::invalid;
+use baton_types::{
+    ColumnType::{Boolean, Double, Long, String as Text},
+    Value,
+};
+use datafusion::error::Result;
+
+/// These give null for a string that is not a number. They differ in what they do with a fraction.
+pub const TEXT_TO_LONG: &str = "text_to_long";
+pub const TEXT_TO_LONG_FLOOR: &str = "text_to_long_floor";
+pub const TEXT_TO_LONG_CEIL: &str = "text_to_long_ceil";
+/// For a test of equality. A string that no value of the type equals gives the smallest long, or NaN, and not null.
+pub const TEXT_TO_EQUAL_LONG: &str = "text_to_equal_long";
+pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
+pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
+pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
+
+pub const FUNCTIONS: &[Definition] =
+    &[
+        define(TEXT_TO_LONG, &[Text], 1..=1, Long, |c| to_long(c, f64::trunc)),
+        define(TEXT_TO_LONG_FLOOR, &[Text], 1..=1, Long, |c| to_long(c, f64::floor)),
+        define(TEXT_TO_LONG_CEIL, &[Text], 1..=1, Long, |c| to_long(c, f64::ceil)),
+        define(TEXT_TO_EQUAL_LONG, &[Text], 1..=1, Long, |c| {
+            let (floor, ceil) = (to_long(c, f64::floor)?, to_long(c, f64::ceil)?);
+            Ok(if floor == ceil && floor != Value::Null { floor } else { Value::Long(i64::MIN) })
+        }),
+        define(TEXT_TO_EQUAL_DOUBLE, &[Text], 1..=1, Double, |c| {
+            Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))
+        }),
+        define(TRY_TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
+            Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
+        }),
+        define(TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
+            let refusal = || invalid(format!("{:?} is not a boolean; TRY_CAST gives null instead", c.text(0)));
+            boolean(c.text(0)).map(Value::Boolean).ok_or_else(refusal)
+        }),
+    ];
+
+fn number(text: &str) -> Option<f64> {
+    text.trim().parse().ok().filter(|number: &f64| number.is_finite())
+}
+
+/// A number beyond the longs gives the nearest long, which keeps its order with all but that one.
+fn to_long(call: &Call, round: fn(f64) -> f64) -> Result<Value> {
+    let text = call.text(0).trim();
+    Ok(text.parse().ok().or_else(|| Some(round(number(text)?) as i64)).map_or(Value::Null, Value::Long))
+}
+
+/// Takes PostgreSQL's words, and Druid's numbers, of which the positive ones are true.
+fn boolean(text: &str) -> Option<bool> {
+    let is_one_of = |words: [&str; 5]| words.iter().any(|word| word.eq_ignore_ascii_case(text.trim()));
+    if is_one_of(["true", "t", "yes", "y", "on"]) {
+        Some(true)
+    } else if is_one_of(["false", "f", "no", "n", "off"]) {
+        Some(false)
+    } else {
+        number(text).map(|number| number > 0.0)
+    }
+}
