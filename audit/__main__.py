@@ -11,7 +11,7 @@ import threading
 import traceback
 from pathlib import Path
 
-from . import askers, ending, judge, lost_log, network, questions, s3_proxy
+from . import askers, ending, judge, lost_log, network, questions, s3_proxy, upgrade
 from .changes import Changer, redefine
 from .cluster import SETTINGS, Cluster
 from .data import MINUTE, SECOND
@@ -47,6 +47,7 @@ def parse_options():
     add("--short", action="store_true", help="a small run that asserts no timings")
     add("--plants", action="store_true", help="plant wrongs instead of faults, and require that each is found")
     add("--hostile", action="store_true", help="send hostile SQL and events instead of causing faults")
+    add("--upgrade-from", type=os.path.abspath, metavar="BINARY", help="instead of faults: start with this older binary, upgrade, roll back and upgrade")
     add("--replay", type=Path, nargs="+", metavar="FILE", help="with --hostile: only try these attacks, from a failed run's suspects/")
     add("--judge", type=Path, metavar="DIR", help="only judge the record of an earlier run")
     add("--baton", default="target/release/baton", type=os.path.abspath, help="the binary")
@@ -148,7 +149,7 @@ class Run:
         ladder = dict(samples=LADDER) if options.estimates else {}
         tables = [Table(self.cluster, self.record, "bids", 10 * SECOND, "skew", **definition, **ladder),
                   Table(self.cluster, self.record, "clicks", MINUTE, "country", options.kafka, **definition)]
-        nemesis = Nemesis(self.cluster, self.record, tables, self.fork(), self.spawn)
+        nemesis = (upgrade.Upgrader if options.upgrade_from else Nemesis)(self.cluster, self.record, tables, self.fork(), self.spawn)
         watcher = self.spawn(ending.watch, nemesis, over)
         changers = [Changer(table, self.fork()) for table in tables]
         for changer in changers:
@@ -199,6 +200,7 @@ def needed_evidence(options):
     if options.hostile:
         return [] if options.replay else campaign.EVIDENCE
     needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
+    needed += upgrade.EVIDENCE * bool(options.upgrade_from)
     needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
     needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)

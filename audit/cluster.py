@@ -80,12 +80,12 @@ class Cluster:
         settings = {flag.split("=")[0]: flag for flag in settings + [f"--{s}" for s in options.set]}
         self.baton = self.of("log", "coordinator", "ingester", "server", "broker")
         for node in self.baton:
-            node.argv = [options.baton, "node", node.role, "--name", node.name, "--dir", node.dir, *shared,
+            node.argv = [options.upgrade_from or options.baton, "node", node.role, "--name", node.name, "--dir", node.dir, *shared,
                          "--listen", f"{node.host}:{PEER}", "--http", f"{node.host}:{HTTP}", *settings.values()]
         if options.clocks or options.retention:
             clocks.install(self)
         for node in self.of("broker"):
-            node.argv += ["--pg-port", PG]
+            node.argv += ["--pg-port", PG] + ["--stop-delay", "3s"] * bool(options.upgrade_from)
         self.brokers = [node.host for node in self.of("broker")]
         # The last broker gives a query so little memory on each node that large group-bys are partitioned.
         self.small_broker = self.brokers[-1] if options.small_memory else None

@@ -179,7 +179,7 @@ def judge(directory):
         entries = [e for e in history if e.get("table") == table]
         offsets = Progress(entries, "offsets")
         findings += check_order(entries, versions, offsets)
-        findings += check_service(entries, [e for e in history if e["kind"] == "period" and setup["timings"]], counts)
+        findings += check_service(entries, [e for e in history if e["kind"] == "period" and (setup["timings"] or e.get("always"))], counts)
         seen = {e["version"]: e["offsets"] for e in entries if "version" in e and "offsets" in e}
         MODELS[table] = Model(directory / f"{table}.rows", [e for e in entries if e["kind"] == "change"], seen)
         counts["rows"] += len(MODELS[table].born)

@@ -74,7 +74,8 @@ class Table:
         return min(map(of, range(self.partitions)))
 
     def ask(self, q, host=None, via="v1", cache=True, summaries=True, partial=False, timeout=20_000, port=web.HTTP):
-        host = host or random.choice(self.cluster.brokers)
+        if not host or self.cluster.options.upgrade_from and host not in self.cluster.brokers:  # It is out of rotation.
+            host = random.choice(self.cluster.brokers)
         sql, context = questions.sql(self.name, q), dict(useCache=cache, useSummaries=summaries, timeout=timeout)
         wish = dict(estimate=True) if q["estimate"] == "request" else {}
         wish |= dict(estimate_rows=q["budget"]) if q["budget"] else {}

@@ -88,6 +88,8 @@ paths:
     parameters: *node
     post: {summary: Starts a drain, responses: *committed}
     delete: {summary: Ends a drain, responses: *committed}
+  /v1/upgrade/finish:
+    post: {summary: "Allows the newest formats, if every node can read them", responses: *committed}
   /v1/tables:
     get:
       summary: The tables that the caller has a right on
@@ -461,6 +463,8 @@ components:
         settled: *boolean
         leader: *optional
         epoch: *integer
+        format: *integer
+        upgrading: *boolean
         problems: {type: array, items: *string}
         nodes:
           type: array
@@ -472,6 +476,7 @@ components:
               state: {enum: [up, catching_up, away, lost, draining, drained]}
               address: *string
               zone: *string
+              release: *optional
               segments: *integer
               bytes: *integer
               problem: *optional

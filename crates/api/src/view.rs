@@ -15,7 +15,7 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    EstimateBasis, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
+    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
     sample::{Need, Sampling},
     scan::{Filter, Scan},
 };
@@ -54,6 +54,10 @@ impl View {
 impl Snapshot for View {
     fn now(&self) -> Millis {
         self.pinned.now()
+    }
+
+    fn format(&self) -> Format {
+        self.pinned.format()
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {

@@ -15,7 +15,7 @@ use async_trait::async_trait;
 use baton_catalog::{Catalog, Role, Sampler, Table};
 use baton_scan::{partitioned::Plan, run_stage, summary};
 use baton_types::{
-    EnvExt, EstimateBasis, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
+    EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
     sample::{Need, Sampling},
     scan::{Output, Scan},
 };
@@ -100,6 +100,8 @@ impl Pinned {
 
     /// With the time of the complete answer, even if this one is to be partial.
     fn reader_of_all<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
+        // SQL pushes nothing new down during an upgrade, unless there is no other way to compute it.
+        self.catalog.format.check(scan).map_err(|error| QueryError::Unsupported(error.to_string()))?;
         let unknown = || QueryError::Invalid(format!("there is no table {:?}", scan.table));
         let table = self.find(&scan.table).ok_or_else(unknown)?;
         let intervals = scan.intervals.intersect(&table.retained().into());
@@ -190,6 +192,10 @@ async fn run_stages(
 impl Snapshot for Pinned {
     fn now(&self) -> Millis {
         self.now
+    }
+
+    fn format(&self) -> Format {
+        self.catalog.format
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {

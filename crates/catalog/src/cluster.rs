@@ -4,7 +4,7 @@ use crate::{
     LongQuery, RequestKey, Table, User,
     receipt::{RECEIPTS_KEPT, RecentMap},
 };
-use baton_types::{Epoch, FileId, FileRef, Millis, NodeId, QueryId, TableId, Version};
+use baton_types::{Epoch, FileId, FileRef, Format, Millis, NodeId, QueryId, TableId, Version};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, sync::Arc};
@@ -43,6 +43,8 @@ pub struct Catalog {
     pub(crate) receipts: RecentMap<RequestKey, (Version, Vec<u8>), RECEIPTS_KEPT>,
     pub(crate) nodes_ever: u32,
     pub(crate) last_table: TableId,
+    /// The newest format that may be written, which every node can read. Only [`crate::Op::FinishUpgrade`] raises it.
+    pub format: Format,
 }
 
 impl Catalog {

@@ -1,35 +1,34 @@
-//! How commits and snapshots are stored: a format byte, a postcard body, and an XXH3 of both.
+//! How commits, snapshots and other small files are stored: as [`format::encode`] writes them, and then an XXH3 of that.
 
+use baton_types::format::{self, Format, FormatError};
 use bytes::Bytes;
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u8 = 3;
-
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Damaged {
     #[error("its checksum does not match")]
     Checksum,
-    #[error("it has format {0}, and this version of Baton reads format {FORMAT}")]
-    Format(u8),
-    #[error("it cannot be decoded: {0}")]
-    Body(postcard::Error),
+    #[error(transparent)]
+    Format(#[from] FormatError),
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    let mut bytes = postcard::to_extend(value, vec![FORMAT]).expect("catalog types are serialisable");
+    encode_at_least(Format::OLDEST, value)
+}
+
+/// Commits and snapshots name the cluster's format, so that a node which is too old for it stops at the first.
+pub(crate) fn encode_at_least(least: Format, value: &impl Serialize) -> Bytes {
+    let mut bytes = format::encode_at_least(least, value);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damaged> {
     match bytes.split_last_chunk() {
-        Some((checked @ [format, body @ ..], sum)) if xxh3_64(checked) == u64::from_le_bytes(*sum) => match *format {
-            FORMAT => postcard::from_bytes(body).map_err(Damaged::Body),
-            other => Err(Damaged::Format(other)),
-        },
+        Some((checked, sum)) if xxh3_64(checked) == u64::from_le_bytes(*sum) => Ok(format::decode(checked)?),
         _ => Err(Damaged::Checksum),
     }
 }

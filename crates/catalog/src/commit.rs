@@ -1,14 +1,14 @@
 //! Everything that can happen to the catalog, and the checks that are not about one table.
 //!
-//! Ops are stored, so new variants go at the end of their enum.
+//! Ops are stored, so new variants go at the end of their enum, and what an old op does must not change (docs/upgrading.md).
 
 use crate::{
-    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, SampledLoad,
-    Stop, Table, Tick, UserOp,
+    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, Rewrite,
+    SampledLoad, Stop, Table, Tick, UserOp,
 };
 use baton_types::{
-    Choices, Epoch, FileId, FileRef, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition, QueryId,
-    SummaryId, TableId, TableSpec, Version, scan::Filter,
+    Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition,
+    QueryId, SummaryId, TableId, TableSpec, Version, scan::Filter,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -25,6 +25,8 @@ pub struct Commit {
     pub nonce: u64,
     pub at: Millis,
     pub ops: Vec<Op>,
+    /// The cluster's before these ops. That of the first commit is the newest that the cluster's founder knows.
+    pub format: Format,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +66,8 @@ pub enum Op {
     Query(QueryId, QueryOp),
     /// The scrub of cold files has come as far as this part.
     ColdScrubbed(TableId, FileId),
+    /// Allows this format to be written, and so ends the time in which nodes can go back to the release before.
+    FinishUpgrade(Format),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -220,6 +224,7 @@ pub enum TableOp {
         replace: Option<Interval>,
         sampled: SampledLoad,
     },
+    Rewrite(Rewrite),
 }
 
 /// Why an op changed nothing.
@@ -285,7 +290,7 @@ impl Catalog {
     /// The next version. Its writer has checked the commit, so a refusal means damage or a bug.
     pub fn apply(&self, commit: Commit) -> Result<Self, Refusal> {
         require!(commit.version == self.version.next(), Invalid, "it is meant for position {}", commit.version);
-        let mut next = Self { version: commit.version, at: commit.at, ..self.clone() };
+        let mut next = Self { version: commit.version, at: commit.at, format: commit.format, ..self.clone() };
         commit.ops.into_iter().try_for_each(|op| next.perform(op, commit.nonce, &mut Vec::new()))?;
         Ok(next)
     }
@@ -337,7 +342,7 @@ impl Catalog {
                 self.receipts.insert(key, (self.version, reply));
             }
             Op::CreateTable(spec) => {
-                spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
+                crate::sound::spec(&spec)?;
                 let name = &spec.name;
                 require!(
                     self.table(name).is_none(),
@@ -371,6 +376,7 @@ impl Catalog {
             }
             Op::Query(id, op) => self.change_long_query(id, op)?,
             Op::ColdScrubbed(table, part) => self.cold_scrubbed = (table, part),
+            Op::FinishUpgrade(format) => self.format = self.format.max(format),
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
@@ -392,15 +398,19 @@ pub struct Draft {
 impl Draft {
     pub fn new(base: &Catalog, at: Millis, nonce: u64) -> Self {
         let version = base.version.next();
-        let commit = Commit { version, nonce, at, ops: Vec::new() };
-        Self { next: Catalog { version, at, ..base.clone() }, commit, retired: Vec::new() }
+        let format = if base.version == Version::default() { Format::NEWEST } else { base.format };
+        let commit = Commit { version, nonce, at, ops: Vec::new(), format };
+        Self { next: Catalog { version, at, format, ..base.clone() }, commit, retired: Vec::new() }
     }
 
     /// Adds all of `ops` or none.
     pub fn add(&mut self, ops: impl IntoIterator<Item = Op>) -> Result<(), Refusal> {
         let (mut next, mut retired) = (self.next.clone(), Vec::new());
         let ops: Vec<_> = ops.into_iter().collect();
-        ops.iter().try_for_each(|op| next.perform(op.clone(), self.commit.nonce, &mut retired))?;
+        for op in &ops {
+            crate::rules::check(&next, op)?;
+            next.perform(op.clone(), self.commit.nonce, &mut retired)?;
+        }
         self.next = next;
         self.commit.ops.extend(ops);
         self.retired.extend(retired);

@@ -190,7 +190,7 @@ impl Table {
         probe: Option<Probe>,
         step: &Step,
     ) -> Result<(), Refusal> {
-        let interval = self.check_deletion(interval, &filter, step)?;
+        let interval = self.check_deletion(interval, step)?;
         let dropped = self.judge_forgetting(interval, &filter, &forget)?;
         let Forget { columns, .. } = forget;
         // Also of days without a leaf yet: a job may be making one.

@@ -181,16 +181,15 @@ impl Table {
         probe: Option<Probe>,
         step: &Step,
     ) -> Result<(), Refusal> {
-        let interval = self.check_deletion(interval, &filter, step)?;
+        let interval = self.check_deletion(interval, step)?;
         self.require_applicable(interval, &filter)?;
         self.add_deletion(interval, filter, probe, None, step);
         Ok(())
     }
 
     /// What holds for every kind of deletion. Returns the part of the interval in which rows can be.
-    pub(crate) fn check_deletion(&self, interval: Interval, filter: &Filter, step: &Step) -> Result<Interval, Refusal> {
+    pub(crate) fn check_deletion(&self, interval: Interval, step: &Step) -> Result<Interval, Refusal> {
         self.require_own_version(step)?;
-        crate::sound::filter(filter)?;
         let interval = interval.intersect(Interval::ALL);
         require!(!interval.is_empty(), Invalid, "the interval is empty");
         Ok(interval)

@@ -1,9 +1,7 @@
 //! A table's physical design: what its owner declared together with what tuning chose, and how far that is built.
 
-use crate::{Refusal, Table, commit::require};
-use baton_types::{
-    Choices, Content, Intervals, Layout, LayoutId, SpecError, Summary, SummaryId, TableSpec, sample::Ladder,
-};
+use crate::{Refusal, Table, commit::require, rules::invalid};
+use baton_types::{Choices, Content, Intervals, Layout, LayoutId, Summary, SummaryId, TableSpec, sample::Ladder};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -38,10 +36,6 @@ pub struct KeptSummary {
     pub is_declared: bool,
 }
 
-fn invalid(error: SpecError) -> Refusal {
-    Refusal::Invalid(error.0)
-}
-
 impl Physical {
     pub(crate) fn of(declared: &Arc<TableSpec>) -> Result<Self, Refusal> {
         let (choices, summaries, ladder, samples, former_samples, layouts) = Default::default();
@@ -56,16 +50,12 @@ impl Physical {
     pub(crate) fn tuned(&self, declared: &TableSpec, revision: u64, choices: Arc<Choices>) -> Result<Self, Refusal> {
         require!(revision == self.revision, Stale, "the table's design is at revision {}", self.revision);
         require!(declared.tuning.is_auto(), Invalid, "the table's tuning is off");
-        require!(choices.summaries.len() <= TableSpec::MAX_SUMMARIES, Invalid, "too many summaries were chosen");
-        declared.validate_dimensions("sort_by", &choices.layout.sort_by).map_err(invalid)?;
-        declared.validate_dimensions("indexes", &choices.layout.indexes).map_err(invalid)?;
-        choices.samples.validate(declared).map_err(invalid)?;
-        choices.summaries.iter().try_for_each(|summary| summary.validate(declared)).map_err(invalid)?;
         self.next(declared, choices)
     }
 
     fn next(&self, declared: &TableSpec, choices: Arc<Choices>) -> Result<Self, Refusal> {
-        let definitions: Option<Vec<_>> = declared.summary_definitions().map_err(invalid)?.into_iter().collect();
+        let definitions = declared.summaries.iter().map(|summary| summary.definition(declared));
+        let definitions = definitions.collect::<Result<Option<Vec<_>>, _>>().map_err(invalid)?;
         let definitions = definitions.ok_or_else(|| Refusal::Invalid("a summary's SQL was not compiled".into()))?;
         let mut summaries = Vec::<KeptSummary>::new();
         for (position, definition) in definitions.iter().chain(&choices.summaries).enumerate() {

@@ -1,8 +1,8 @@
 //! A node's copy of the catalog: it follows the sequence (rule 2) and, on the leader, extends it.
 
-use crate::{Catalog, Draft, Snapshots, codec};
+use crate::{Catalog, Damaged, Draft, Snapshots, codec};
 use baton_storage::{Appended, FIRST_SNAPSHOTS, Read, Sequence, Store, StoreError};
-use baton_types::{Env, EnvExt, Version};
+use baton_types::{Env, EnvExt, Format, Version, format::FormatError};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -25,6 +25,8 @@ pub enum CatalogError {
     Unreachable(String),
     #[error("the catalog is damaged: {0}; see docs/catalog.md")]
     Damaged(String),
+    #[error("this node is too old for the catalog: {}", FormatError::TooNew(*.0))]
+    TooNew(Format),
     /// Another coordinator has written. Whether our own commit went in before it is unknown.
     #[error("another coordinator leads now")]
     Superseded,
@@ -122,7 +124,10 @@ impl Replica {
             for bytes in commits {
                 let position = catalog.version.next();
                 let damaged = |why: String| CatalogError::Damaged(format!("commit {position}: {why}"));
-                let commit = codec::decode(&bytes).map_err(|error| damaged(error.to_string()))?;
+                let commit = codec::decode(&bytes).map_err(|error| match error {
+                    Damaged::Format(FormatError::TooNew(format)) => CatalogError::TooNew(format),
+                    error => damaged(error.to_string()),
+                })?;
                 catalog = Arc::new(catalog.apply(commit).map_err(|error| damaged(error.to_string()))?);
             }
             self.publish(&catalog);
@@ -146,7 +151,7 @@ impl Replica {
     /// Makes a draft the next version. After a failure it sends the same bytes again, and when the position is taken it
     /// looks at whose they are (rule 1), so it returns only when the outcome is known or no longer ours to act on.
     pub async fn commit(&self, draft: Draft) -> Head {
-        let (position, bytes) = (draft.commit.version, codec::encode(&draft.commit));
+        let (position, bytes) = (draft.commit.version, codec::encode_at_least(draft.next.format, &draft.commit));
         let outcome = self.append(position, bytes).await;
         *self.commit_failure.lock() = None;
         outcome?;

@@ -1,8 +1,8 @@
 //! Whole versions of the catalog in deep storage, from which a replica starts instead of replaying every commit.
 
-use crate::{Catalog, CatalogError, codec, replica::patiently};
+use crate::{Catalog, CatalogError, Damaged, codec, replica::patiently};
 use baton_storage::{Store, StoreError};
-use baton_types::{Env, EnvExt, Version};
+use baton_types::{Env, EnvExt, Version, format::FormatError};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -29,7 +29,10 @@ impl Snapshots {
     /// Returns the snapshot's size.
     pub async fn store(&self, catalog: Arc<Catalog>) -> Result<usize, CatalogError> {
         let path = self.path(catalog.version);
-        let bytes = self.env.compute(move || codec::encode(&*catalog)).await;
+        // A snapshot that the release before cannot read would end the way back to it, once the commits are trimmed.
+        let encode =
+            move || catalog.format.check(&*catalog).map(|()| codec::encode_at_least(catalog.format, &*catalog));
+        let bytes = self.env.compute(encode).await.map_err(|error| CatalogError::Damaged(error.to_string()))?;
         let size = bytes.len();
         match self.store.create_unique(&path, bytes).await {
             Ok(()) | Err(StoreError::Exists(_)) => Ok(size),
@@ -66,6 +69,7 @@ impl Snapshots {
             match self.env.compute(move || codec::decode::<Catalog>(&bytes)).await {
                 Ok(catalog) if catalog.version == version => return Ok(Some(Arc::new(catalog))),
                 Ok(_) => tracing::error!(path, "a snapshot holds another version; trying the one before"),
+                Err(Damaged::Format(FormatError::TooNew(format))) => return Err(CatalogError::TooNew(format)),
                 Err(error) => tracing::error!(path, %error, "a snapshot is damaged; trying the one before"),
             }
         }

@@ -1,7 +1,7 @@
 //! What the rest of this crate relies on. A checksum says only that a file is as it was written, so it is checked too.
 
-use crate::{Refusal, Stretch, Table, Tail, commit::require, decode, encode};
-use baton_types::{Content, FileRef, Interval, Offset, PartFile, TableId, scan::Filter};
+use crate::{Refusal, Stretch, Table, Tail, commit::require};
+use baton_types::{Content, FileRef, Interval, Offset, PartFile, TIME, TableId, TableSpec};
 use imbl::OrdMap;
 use std::sync::Arc;
 
@@ -28,18 +28,11 @@ pub(crate) fn file(PartFile { file, decoded_bytes, spans, content, .. }: &PartFi
     Ok(())
 }
 
-/// Checks a filter that is to be stored, and so applied to queries that did not ask for it: a deletion's or a grant's.
-pub fn filter(filter: &Filter) -> Result<(), Refusal> {
-    // One that could be committed but not read back would stop every replica.
-    require!(decode::<Filter>(&encode(filter)).is_ok(), Invalid, "the filter is nested too deeply");
-    // One that fails on a single row would fail every query that reads the row, and the job that purges it.
-    require!(
-        !filter.can_fail(),
-        Invalid,
-        "the condition could fail on some row, since arithmetic on longs can overflow or divide by zero, and many functions \
-         refuse some arguments; cast operands to DOUBLE, as in CAST(cost AS DOUBLE) / NULLIF(clicks, 0) > 100, and keep to \
-         functions such as LOWER, LENGTH and TRY_CAST"
-    );
+/// The least that the catalog needs of a definition. All else about it is for [`crate::rules`].
+pub(crate) fn spec(spec: &TableSpec) -> Result<(), Refusal> {
+    require!(spec.chunk.0 > 0 && spec.column(TIME).is_some(), Invalid, "the table has no chunks or no time");
+    let partitions = spec.source.builtin_partitions().unwrap_or(0);
+    require!(partitions <= TableSpec::MAX_PARTITIONS, Invalid, "{partitions} partitions are too many");
     Ok(())
 }
 
@@ -53,7 +46,7 @@ fn is_tiled(tail: &Tail) -> bool {
 }
 
 fn table(table: &Table) -> Result<(), Refusal> {
-    table.spec.validate().map_err(|error| Refusal::Invalid(error.0))?;
+    spec(&table.spec)?;
     require!(!table.physical.layouts.is_empty(), Invalid, "the table has no layout");
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);

@@ -166,8 +166,7 @@ impl Table {
     pub(crate) fn perform(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
         match op {
             TableOp::Update(spec) => {
-                require!(spec.name == self.spec.name, Invalid, "name: a table cannot be renamed");
-                self.spec.validate_change(&spec).map_err(|error| Refusal::Invalid(error.0))?;
+                crate::sound::spec(&spec)?;
                 let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.redeclared(&spec)?);
                 if spec.source != self.spec.source {
@@ -195,6 +194,7 @@ impl Table {
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
+            TableOp::Rewrite(rewrite) => self.rewrite_stretch(rewrite, step),
             TableOp::ForgetRejects(before) => {
                 self.forget_rejects(before, step);
                 Ok(())

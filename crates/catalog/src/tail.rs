@@ -22,7 +22,7 @@ pub struct Tail {
     pub sealed: Offset,
     pub saved: Offset,
     pub stretches: Vec<Arc<Stretch>>,
-    /// How many times checkpoints have been merged.
+    /// How many times checkpoints have been merged, or a stretch rewritten.
     pub merges: u64,
     /// The log that `saved` points into, once something has been read.
     pub log: Option<LogIdentity>,
@@ -71,6 +71,17 @@ pub struct Stretch {
     pub at: Millis,
     /// Where events were left out as too old. With these, the log's events give the same files again.
     pub cutoffs: Vec<Cutoff>,
+    pub digest: RowDigest,
+}
+
+/// A hash of some rows' values, however they are ordered or encoded. Those of two sets of rows add up to that of both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowDigest(pub u64);
+
+impl std::iter::Sum for RowDigest {
+    fn sum<I: Iterator<Item = Self>>(digests: I) -> Self {
+        Self(digests.fold(0, |sum, digest| sum.wrapping_add(digest.0)))
+    }
 }
 
 /// Among these offsets, the events with a time before `accepted_from` were not stored.
@@ -117,6 +128,7 @@ pub struct Checkpoint {
     /// How many events were left out for a time before `accepted_from`, which was the table's when they were parsed.
     pub too_old: u64,
     pub accepted_from: Millis,
+    pub digest: RowDigest,
 }
 
 impl Checkpoint {
@@ -132,6 +144,16 @@ pub struct Merge {
     pub merges: u64,
     pub offsets: Offsets,
     pub file: Option<PartFile>,
+}
+
+/// Swaps the files of a stretch, one of which is damaged, for others with the same rows. This is needed only if the damaged file
+/// cannot be written again byte for byte, as when another release wrote it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rewrite {
+    pub partition: Partition,
+    pub damaged: FileId,
+    pub offsets: Offsets,
+    pub files: Vec<PartFile>,
 }
 
 /// The log does not go on from `saved`: it has lost what comes next, or no longer has what was read.
@@ -239,12 +261,14 @@ impl Tail {
         require!(had == has, Invalid, "the new files have {has} rows, but their checkpoints have {had}");
         step.retired.extend(old.iter().map(|old| old.file));
         let cutoffs = self.cutoffs_in(&offsets);
-        self.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at, cutoffs })]);
+        let digest = self.stretches[replaced.clone()].iter().map(|stretch| stretch.digest).sum();
+        self.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at, cutoffs, digest })]);
         Ok(())
     }
 
-    fn extend(&mut self, to: Offset, file: Option<PartFile>, cutoffs: Vec<Cutoff>, at: Millis) {
-        self.stretches.push(Arc::new(Stretch { offsets: self.saved..to, files: Vec::from_iter(file), at, cutoffs }));
+    fn extend(&mut self, to: Offset, file: Option<PartFile>, cutoffs: Vec<Cutoff>, digest: RowDigest, at: Millis) {
+        let (offsets, files) = (self.saved..to, Vec::from_iter(file));
+        self.stretches.push(Arc::new(Stretch { offsets, files, at, cutoffs, digest }));
         self.saved = to;
     }
 }
@@ -303,6 +327,7 @@ impl Table {
             rejects,
             too_old,
             accepted_from,
+            digest,
         } = checkpoint;
         // Promise 7: which events are too old is decided by the retention in force, not by one that has been replaced.
         let dropped_too_many = too_old > 0 && accepted_from > self.expiry.accepted_from;
@@ -320,7 +345,7 @@ impl Table {
         let spans = file.as_ref().map(|file| file.spans.clone());
         let ranges = file.as_mut().and_then(|file| file.ranges.take());
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
-        tail.extend(offsets.end, file, Vec::from_iter(cutoff), step.at);
+        tail.extend(offsets.end, file, Vec::from_iter(cutoff), digest, step.at);
         tail.log = Some(log);
         if bookmarks.as_slice().iter().any(|bookmark| bookmark.follows_unverified) {
             tail.unverified_at = Some(step.at);
@@ -364,6 +389,18 @@ impl Table {
         step.admit_checkpoint(file.as_ref())?;
         tail.merges = merges.saturating_add(1);
         tail.replace(offsets, Vec::from_iter(file), at, step)
+    }
+
+    pub(crate) fn rewrite_stretch(&mut self, rewrite: Rewrite, step: &mut Step) -> Result<(), Refusal> {
+        let Rewrite { partition, damaged, offsets, files } = rewrite;
+        let tail = self.tail_mut(partition)?;
+        let at = match tail.stretches_in(&offsets) {
+            [it] if it.offsets == offsets && it.files.iter().any(|file| file.file.id == damaged) => it.at,
+            _ => return Err(Refusal::Stale(format!("{damaged} is not part of the tail any more"))),
+        };
+        step.admit(&files)?;
+        tail.merges = tail.merges.saturating_add(1);
+        tail.replace(offsets, files, at, step)
     }
 
     pub(crate) fn handoff(&mut self, partition: Partition, to: Offset, step: &mut Step) -> Result<(), Refusal> {
@@ -430,7 +467,7 @@ impl Table {
         let from = tail.log_offset(saved);
         if from < resume {
             require!(saved < tail.our_offset(resume), Invalid, "offset {resume} is out of range");
-            tail.extend(tail.our_offset(resume), None, Vec::new(), step.at);
+            tail.extend(tail.our_offset(resume), None, Vec::new(), RowDigest::default(), step.at);
         } else {
             let shift = saved.0.checked_signed_diff(resume.0);
             tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;

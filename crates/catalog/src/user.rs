@@ -5,8 +5,6 @@ use baton_types::{TableId, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZero, sync::Arc};
 
-const MOST_USERS: usize = 100_000;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct User {
     /// The SHA-256 of the user's token. Tokens are random and long, so a slower hash would add nothing.
@@ -98,7 +96,6 @@ impl Catalog {
 
     pub(crate) fn change_user(&mut self, name: String, op: UserOp) -> Result<(), Refusal> {
         if let UserOp::Create(_) = op {
-            require!(self.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
             require!(self.users.insert(name.clone(), Default::default()).is_none(), Invalid, "user {name} exists");
         }
         let unknown = || Refusal::NotFound(format!("there is no user {name:?}; see `baton user list`"));
@@ -106,9 +103,6 @@ impl Catalog {
         match op {
             UserOp::Create(hash) | UserOp::NewToken(hash) => user.token_hash = hash,
             UserOp::Grant(table, grant) => {
-                if let Some(Grant { rows: Some((_, filter)), .. }) = &grant {
-                    crate::sound::filter(filter)?;
-                }
                 let Some(id) = table else {
                     user.wildcard = grant;
                     return Ok(());

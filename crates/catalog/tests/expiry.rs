@@ -89,6 +89,7 @@ impl Fixture {
             rejects: None,
             too_old: u64::from(time < accepted_from),
             accepted_from,
+            digest: Default::default(),
         })
     }
 

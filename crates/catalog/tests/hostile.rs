@@ -35,6 +35,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         rejects: None,
         too_old: u64::MAX,
         accepted_from: Interval::ALL.from,
+        digest: Default::default(),
     })
 }
 
@@ -157,4 +158,14 @@ fn a_snapshot_must_keep_the_invariants() {
         };
         table.timeline = decode(&encode(&vec![its_own_parent])).unwrap();
     }));
+}
+
+#[test]
+fn a_replica_replays_what_the_rules_of_its_own_release_would_refuse() {
+    let base = draft().catalog().clone();
+    let spec = TableSpec { replicas: 9, ..TableSpec::clone(&base.tables[&TABLE].spec) };
+    let ops = vec![Op::Table(TABLE, TableOp::Update(spec.into()))];
+    assert!(draft().add(ops.clone()).is_err());
+    let next = base.apply(Commit { version: base.version.next(), nonce: 0, at: 0, ops, format: base.format }).unwrap();
+    assert_eq!(decode::<Catalog>(&encode(&next)).unwrap().tables[&TABLE].spec.replicas, 9);
 }

@@ -165,6 +165,7 @@ impl World {
                     rejects,
                     too_old,
                     accepted_from,
+                    digest: Default::default(),
                 };
                 assert!(self.change(TableOp::Checkpoint(checkpoint.clone())));
                 assert!(!self.change(TableOp::Checkpoint(checkpoint)), "rule 1");

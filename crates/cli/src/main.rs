@@ -19,6 +19,7 @@ mod status;
 mod table;
 mod terminal;
 mod up;
+mod upgrade;
 mod user;
 
 use clap::{ArgMatches, CommandFactory, FromArgMatches};
@@ -51,6 +52,9 @@ enum Command {
     /// Puts a restored catalog in charge of a deep storage
     #[command(subcommand)]
     Catalog(catalog::Command),
+    /// Ends an upgrade from one release to the next
+    #[command(subcommand)]
+    Upgrade(upgrade::Command),
     /// Creates, changes and removes tables and their rows
     Table(table::Args),
     /// Loads files into a table, all or nothing, and returns once the rows are queryable
@@ -119,6 +123,7 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
             Command::Up(args) => up::run(args, settings::given(&matches), async |_| Ok(())).await,
             Command::Node(command) => command.run().await,
             Command::Catalog(command) => catalog::run(command).await,
+            Command::Upgrade(command) => upgrade::run(command).await,
             Command::Table(args) => table::run(args).await,
             Command::Load(args) => load::run(args).await,
             Command::Produce(args) => produce::run(args).await,

@@ -35,7 +35,10 @@ fn describe(status: &Value) -> String {
         let events = terminal::count(table["rejected"].as_u64().unwrap_or(0), "event");
         text += &format!("Warning: table {name} is rejecting events: {events} so far, the last at {last}.\n");
     }
-    text += &section("Nodes", items(&status["nodes"]), "name role state address zone segments bytes problem");
+    if status["upgrading"] == true {
+        text += "An upgrade is under way. When every node runs the new release, run `baton upgrade finish`.\n";
+    }
+    text += &section("Nodes", items(&status["nodes"]), "name role state release address zone segments bytes problem");
     let columns = "name segments rows bytes lag rejected too_old under_replicated jobs_due loads problem";
     text += &section("Tables", items(&status["tables"]), columns);
     if items(&status["tables"]).any(|table| table["rejected"] != 0) {

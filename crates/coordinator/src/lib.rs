@@ -39,6 +39,7 @@ mod repair;
 mod retention;
 mod status;
 mod term;
+mod upgrade;
 pub mod upkeep;
 
 pub use config::Config;
@@ -51,8 +52,8 @@ use baton_log::Log;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt};
 use baton_wire::{
-    CallError, CannotStart, GetProblems, GetStatus, Handler, Heartbeat, Leader, Ping, Propose, Report, Request, Save,
-    Transport, WatchTails, answer,
+    CallError, CannotStart, GetFormat, GetProblems, GetStatus, Handler, Heartbeat, Leader, Ping, Propose, Report,
+    Request, Save, Transport, WatchTails, answer,
 };
 use bytes::Bytes;
 use garbage::Garbage;
@@ -135,6 +136,7 @@ impl Handler for Coordinator {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::Heartbeat(beat) => {
+                upgrade::admit(&beat, &self.context.replica.newest())?;
                 let (name, incarnation) = (beat.node.name.clone(), beat.incarnation);
                 self.context.node_problems.lock().note_heartbeat(&beat.node, incarnation, Instant::now());
                 self.context.members.lock().hear(beat, Instant::now()).map_err(CallError::Failed)?;
@@ -145,6 +147,7 @@ impl Handler for Coordinator {
             Request::Propose(proposal) => answer::<Propose>(propose::run(self.term()?, proposal).await?),
             Request::GetStatus(_) => answer::<GetStatus>(status::gather(&*self.term()?).await?),
             Request::GetProblems(_) => answer::<GetProblems>(self.context.cluster_problems()),
+            Request::GetFormat(_) => answer::<GetFormat>(upgrade::cluster_format(&self.context.replica).await?),
             Request::CannotStart(CannotStart { node, reason }) => {
                 self.context.node_problems.lock().note_refusal(&node, &reason, Instant::now());
                 answer::<CannotStart>(())

@@ -4,6 +4,7 @@ use crate::{
     loads,
     members::FRESH,
     term::{TICK, Term},
+    upgrade,
 };
 use baton_catalog::{Op, Refusal, TableOp};
 use baton_types::{Millis, Version, time::MINUTE};
@@ -73,6 +74,13 @@ pub(crate) async fn run(
                     Err(Refusal::Stale(why).into())
                 }
                 None => term.committer.commit(ops).await,
+            }
+        }
+        Op::FinishUpgrade(format) => {
+            let ready = upgrade::check_nodes(&term.catalog(), &term.members.lock(), format);
+            match ready {
+                Ok(()) => term.committer.commit(ops).await,
+                Err(refusal) => Err(refusal.into()),
             }
         }
         _ => term.committer.commit(ops).await,

@@ -39,7 +39,8 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
         let Holding { parts, bytes, .. } = holding;
-        NodeStatus { id: member.id, node: (*member.node).clone(), state, parts, bytes, problem }
+        let build = members.beat(&member.node.name).map(|beat| beat.build.clone());
+        NodeStatus { id: member.id, node: (*member.node).clone(), state, parts, bytes, problem, build }
     };
     let nodes = catalog.nodes.keys().filter_map(|id| members.member(&catalog, *id)).map(node).collect();
 

@@ -273,13 +273,21 @@ impl Term {
         let file_bytes = self.config.policy.fitted_to(&servers).file.bytes;
         let own = catalog.node(name).and_then(|(id, _)| self.members.lock().member(&catalog, id));
         let extra_copy_bytes = self.room_for_extra_copies(if is_broker { &servers } else { own.as_slice() });
-        Ok(Welcome { epoch: self.epoch, version: catalog.version, caught_up, file_bytes, extra_copy_bytes })
+        Ok(Welcome {
+            epoch: self.epoch,
+            version: catalog.version,
+            caught_up,
+            file_bytes,
+            extra_copy_bytes,
+            format: catalog.format,
+        })
     }
 
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {
         match &op {
             TableOp::Checkpoint(checkpoint) if checkpoint.partition == partition => {}
             TableOp::MergeCheckpoints(merge) if merge.partition == partition => {}
+            TableOp::Rewrite(rewrite) if rewrite.partition == partition => {}
             TableOp::Seal { partition: its, .. }
             | TableOp::Stop { partition: its, .. }
             | TableOp::Skip { partition: its, .. }

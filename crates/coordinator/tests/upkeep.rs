@@ -114,6 +114,7 @@ impl World {
             rejects,
             too_old: 0,
             accepted_from: 0,
+            digest: Default::default(),
         };
         let to = offsets.end;
         let seal = TableOp::Seal { partition, epoch, offsets, files: vec![sealed] };

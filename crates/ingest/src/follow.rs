@@ -1,6 +1,6 @@
 //! Fetches the stretches that others have saved. A leader does so too: after a restart, or when a rival's commit won.
 
-use crate::{Ingester, RETRY_PAUSE, held::Held, memory::Charge, policy::Usage, repair::ANOTHER_FILE, slot::Slot};
+use crate::{Ingester, RETRY_PAUSE, held::Held, memory::Charge, policy::Usage, repair::Rebuilt, slot::Slot};
 use baton_catalog::Stretch;
 use baton_holder::{FetchError, Wanted};
 use baton_segment::Segment;
@@ -108,9 +108,12 @@ impl Ingester {
                 sleep(RETRY_PAUSE).await;
             }
             let tail = slot.held.borrow().tail.clone();
-            match self.rebuild(slot, &tail, &stretch.offsets, file).await {
-                Ok(segment) => return slot.held.send_modify(|held| held.supply(file.id, segment, self.clock())),
-                Err(why) if why == ANOTHER_FILE => return std::future::pending().await,
+            match self.rebuild(slot, &tail, stretch, file).await {
+                Ok(Rebuilt::SameFile(segment)) => {
+                    return slot.held.send_modify(|held| held.supply(file.id, segment, self.clock()));
+                }
+                // Other files count only once they are in deep storage and committed.
+                Ok(Rebuilt::SameRows(_) | Rebuilt::OtherRows) => return std::future::pending().await,
                 Err(why) => tracing::debug!(file = %file.id, why, "cannot do without deep storage"),
             }
             sleep(REBUILD_PAUSE).await;
@@ -134,11 +137,12 @@ impl Ingester {
             Err(FetchError::Damaged(damage)) => self.repair(slot, stretch, file).await.map_err(|why| {
                 FetchError::Damaged(format!("{damage}, and it cannot be rebuilt: {why}; see docs/failures.md"))
             }),
-            fetched => fetched,
+            fetched => fetched.map(Some),
         };
         slot.note_fetch(file.id, segment.as_ref().err());
-        let segment = segment?;
-        slot.held.send_modify(|held| held.supply(file.id, segment, self.clock()));
+        if let Some(segment) = segment? {
+            slot.held.send_modify(|held| held.supply(file.id, segment, self.clock()));
+        }
         Ok(())
     }
 }

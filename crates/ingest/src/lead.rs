@@ -79,7 +79,8 @@ impl Ingester {
     }
 
     async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
-        let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge: _until_saved } = unsaved;
+        let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, rejected, charge: _until_saved } =
+            unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
         let Rejected { count: rejected, samples, too_old } = rejected;
         let segments = self.store_segments(slot, Kind::Checkpoint, Packing::Prompt, Vec::from_iter(file));
@@ -98,6 +99,7 @@ impl Ingester {
                 rejects,
                 too_old,
                 accepted_from,
+                digest,
             })
         })
         .await?;

@@ -112,7 +112,7 @@ impl Ingester {
         outcome.await.unwrap_or_else(|_| Err(StoreError::Failed("this node is stopping".into())))
     }
 
-    async fn write_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
+    pub(crate) async fn write_alone(&self, file: &Unwritten) -> Result<FileRef, StoreError> {
         let id = self.new_file();
         self.deep.put_object(id, file.bytes.clone()).await.map(|()| file.named(id))
     }

@@ -8,7 +8,7 @@ use crate::{
     slot::Slot,
     write::{self, Rejected},
 };
-use baton_catalog::{Bookmarks, Cutoff, LogIdentity, Tail};
+use baton_catalog::{Bookmarks, Cutoff, LogIdentity, RowDigest, Tail};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, LogError, Reader, Stream};
 use baton_segment::{Rows, Segment};
 use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile, Reservation};
@@ -33,6 +33,7 @@ pub struct Unsaved<'a> {
     pub columns: u32,
     pub accepted_from: Millis,
     pub file: Option<(PartFile, Segment)>,
+    pub digest: RowDigest,
     pub rejected: Rejected,
     pub charge: Charge<'a>,
 }
@@ -210,10 +211,10 @@ impl Ingester {
             let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
             let mut segments = write::encode(&rows, Kind::Checkpoint)?;
             assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
-            Ok((segments.pop().map(described).transpose()?, rejected))
+            Ok((segments.pop().map(described).transpose()?, RowDigest(rows.digest()), rejected))
         });
-        let (file, rejected) = encoded.await?;
+        let (file, digest, rejected) = encoded.await?;
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize));
-        Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, rejected, charge })
+        Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, rejected, charge })
     }
 }

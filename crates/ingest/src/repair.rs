@@ -1,13 +1,14 @@
 //! Keeps a tail's files whole in deep storage. A damaged one is restored from this node's copy, or written again from
-//! the rows in memory or from the log. Whatever the source, it is used only if it has the checksum that was committed.
+//! the rows in memory or from the log. If that gives the checksum that was committed, the file is restored. If it gives other
+//! bytes for the same rows, as another release's encoder may, a commit swaps the stretch's files for new ones.
 //! A packed file is restored as an object of its own, since no node may have the rest of its pack.
 
-use crate::{Ingester, held::Kind, slot::Slot, write};
-use baton_catalog::{Stretch, Tail};
+use crate::{Ingester, held::Kind, pack::Unwritten, slot::Slot, write};
+use baton_catalog::{Rewrite, RowDigest, Stretch, TableOp, Tail};
 use baton_holder::{FetchError, Wanted, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, PartFile};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, PartFile};
 use futures::future::join_all;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -15,11 +16,19 @@ use tokio::time::{sleep, timeout};
 /// Each has a stretch's rows in memory, unpacked. A node does one for each `WORK_BYTES_PER_REREAD` of its memory for work.
 const MOST_REREADS_AT_ONCE: u64 = 4;
 const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
-/// A rebuilding that fails for this reason will always fail.
-pub const ANOTHER_FILE: &str = "its events give another file now";
 const REREAD_PATIENCE: Duration = Duration::from_secs(60);
 /// So many objects of each round are read in every scrub interval.
 const OBJECTS_PER_CHECK: usize = 16;
+
+/// What writing a stretch again has given.
+pub(crate) enum Rebuilt {
+    /// The file that was asked for.
+    SameFile(Segment),
+    /// All the stretch's rows, in files that differ from those committed.
+    SameRows(Vec<Segment>),
+    /// Its events give other rows now. Trying again will not help.
+    OtherRows,
+}
 
 pub fn rereads_at_once(work_bytes: u64) -> usize {
     (work_bytes / WORK_BYTES_PER_REREAD).clamp(1, MOST_REREADS_AT_ONCE) as usize
@@ -95,7 +104,13 @@ impl Ingester {
         self.keep_or_repair(slot, stretch, file.file, fetched).await
     }
 
-    pub(crate) async fn repair(&self, slot: &Slot, stretch: &Stretch, file: FileRef) -> Result<Segment, String> {
+    /// Gives the file, or `None` if others have taken its place.
+    pub(crate) async fn repair(
+        &self,
+        slot: &Slot,
+        stretch: &Stretch,
+        file: FileRef,
+    ) -> Result<Option<Segment>, String> {
         let (copy, tail) = {
             let held = slot.held.borrow();
             (held.copy(file.id).cloned(), held.tail.clone())
@@ -105,24 +120,51 @@ impl Ingester {
         }
         let good = match copy {
             Some(copy) => copy,
-            None => self.rebuild(slot, &tail, &stretch.offsets, file).await?,
+            None => match self.rebuild(slot, &tail, stretch, file).await? {
+                Rebuilt::SameFile(segment) => segment,
+                Rebuilt::SameRows(segments) => return self.rewrite(slot, stretch, file, segments).await.map(|()| None),
+                Rebuilt::OtherRows => return Err("its events give other rows now".into()),
+            },
         };
         if let Err(error) = self.deep.restore(file.id, &good).await {
             tracing::warn!(file = %file.id, %error, "cannot restore a file");
         }
-        Ok(good)
+        Ok(Some(good))
+    }
+
+    async fn rewrite(&self, slot: &Slot, stretch: &Stretch, damaged: FileRef, new: Vec<Segment>) -> Result<(), String> {
+        let mut files = Vec::new();
+        for segment in new {
+            let described = segment.describe(FileId::default()).map_err(|error| error.to_string())?;
+            let unwritten = Unwritten { bytes: segment.bytes().clone(), checksum: described.file.checksum };
+            let file = self.write_alone(&unwritten).await.map_err(|error| error.to_string())?;
+            files.push(PartFile { file, ..described });
+        }
+        let rewrite =
+            Rewrite { partition: slot.partition, damaged: damaged.id, offsets: stretch.offsets.clone(), files };
+        let is_gone = |tail: &Tail| tail.stretches_in(&stretch.offsets).iter().all(|listed| **listed != *stretch);
+        match self.commit(slot, TableOp::Rewrite(rewrite), is_gone).await {
+            Some(refusal) => Err(refusal.to_string()),
+            None => Ok(()),
+        }
     }
 
     pub(crate) async fn rebuild(
         &self,
         slot: &Slot,
         tail: &Tail,
-        offsets: &Offsets,
+        stretch: &Stretch,
         file: FileRef,
-    ) -> Result<Segment, String> {
+    ) -> Result<Rebuilt, String> {
+        let offsets = &stretch.offsets;
         let kind = if offsets.end <= tail.sealed { Kind::Seal } else { Kind::Checkpoint };
-        let same = |segments: Vec<Segment>| {
-            segments.into_iter().find(|it| FileRef { packed: file.packed, ..it.file_ref(file.id) } == file)
+        let compare = |segments: Vec<Segment>, has_same_rows: bool| match segments
+            .iter()
+            .find(|it| FileRef { packed: file.packed, ..it.file_ref(file.id) } == file)
+        {
+            Some(same) => Rebuilt::SameFile(same.clone()),
+            None if has_same_rows => Rebuilt::SameRows(segments),
+            None => Rebuilt::OtherRows,
         };
         let (spec, batches) = {
             let held = slot.held.borrow();
@@ -132,9 +174,8 @@ impl Ingester {
             let (spec, offsets) = (Arc::clone(&spec), offsets.clone());
             let memory = output_limit(&batches).writing_memory();
             let written = self.encode(memory, move || write::encode(&write::gather(&spec, &batches, &offsets)?, kind));
-            if let Some(segment) = same(written.await.map_err(|error| error.to_string())?) {
-                return Ok(segment);
-            }
+            // The rows in memory came from files that had their committed checksums.
+            return Ok(compare(written.await.map_err(|error| error.to_string())?, true));
         }
         let _turn = self.rereaders.acquire().await;
         let (mut cursor, partition) = (self.cursor(slot, tail, offsets.start), slot.partition);
@@ -152,7 +193,7 @@ impl Ingester {
                         };
                         rows = self.env.compute(parse).await;
                     }
-                    // A seal may span a skip, as the first on an old topic does. If more is gone, the checksum tells.
+                    // A seal may span a skip, as the first on an old topic does. If more is gone, the digest tells.
                     Err(LogError::Lost { resume, .. })
                         if (cursor.position.0 + 1..offsets.end.0).contains(&tail.our_offset(resume).0) =>
                     {
@@ -165,7 +206,8 @@ impl Ingester {
         });
         let rows = reread.await.map_err(|_| "the log is too slow")??;
         let memory = FileLimits { rows: rows.len() as u64, bytes: rows.memory() as u64 }.writing_memory();
-        let written = self.encode(memory, move || write::encode(&rows, kind));
-        same(written.await.map_err(|error| error.to_string())?).ok_or_else(|| ANOTHER_FILE.into())
+        let written = self.encode(memory, move || write::encode(&rows, kind).map(|it| (it, RowDigest(rows.digest()))));
+        let (segments, digest) = written.await.map_err(|error| error.to_string())?;
+        Ok(compare(segments, digest == stretch.digest))
     }
 }

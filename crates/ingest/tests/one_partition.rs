@@ -19,6 +19,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const TABLE: TableId = TableId(1);
+const TABLE_FILE: &str =
+    r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "text", "type": "string"}]}"#;
 const PARTITION: Partition = Partition(0);
 const PATIENCE: Duration = Duration::from_secs(60);
 const MOMENT: Duration = Duration::from_millis(10);
@@ -28,6 +30,7 @@ const MOMENT: Duration = Duration::from_millis(10);
 struct Rig {
     catalog: Mutex<Catalog>,
     state: Mutex<Option<Ingestion>>,
+    lost_files: Mutex<usize>,
     sealers: Mutex<Vec<u64>>,
     log: Mutex<Option<Arc<dyn Handler>>>,
     ingester: Mutex<Option<Arc<dyn Handler>>>,
@@ -41,8 +44,10 @@ impl Transport for Rig {
             ("ingester", _) => self.ingester.lock().clone(),
             (_, Request::Heartbeat(beat)) => {
                 *self.state.lock() = beat.report.partitions.first().map(|report| report.state.clone());
+                *self.lost_files.lock() = beat.report.partitions.iter().map(|report| report.lost.len()).sum();
                 let version = self.catalog.lock().version;
                 return answer::<Heartbeat>(Welcome {
+                    format: baton_types::Format::NEWEST,
                     extra_copy_bytes: 0,
                     epoch: Epoch(1),
                     version,
@@ -112,8 +117,7 @@ impl Store for Unreachable {
 impl Rig {
     async fn start(tune: impl FnOnce(&mut Config)) -> Arc<Self> {
         let rig = Arc::new(Self::default());
-        let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "text", "type": "string"}]}"#;
-        rig.commit(Op::CreateTable(TableSpec::from_json(table).unwrap().into())).unwrap();
+        rig.commit(Op::CreateTable(TableSpec::from_json(TABLE_FILE).unwrap().into())).unwrap();
         rig.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(1)), follower: None });
         rig.wipe_log().await;
         let mut config = config();
@@ -274,6 +278,39 @@ async fn without_deep_storage_it_gets_its_tail_from_the_log() {
     rig.saved(150).await;
     rig.start_ingester(config(), Arc::new(Unreachable));
     assert_eq!(until(async || rig.count(0..150).await.ok()).await, 150);
+}
+
+/// Deep storage loses a checkpoint's file and a seal's, and a new ingester's encoder lays the same events out otherwise.
+async fn lose_tail_and_change_table(change: impl FnOnce(&mut TableSpec)) -> Arc<Rig> {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
+    let events = |count| (0..count).map(|i| format!(r#"{{"__time": {i}, "text": "{}", "n": {i}}}"#, i % 7).into());
+    rig.logs().append(TABLE, PARTITION, None, events(100).collect()).await.unwrap();
+    until(async || (rig.tail().sealed == Offset(100)).then_some(())).await;
+    rig.logs().append(TABLE, PARTITION, None, events(50).collect()).await.unwrap();
+    rig.saved(150).await;
+    let mut spec = TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec);
+    change(&mut spec);
+    rig.alter(TableOp::Update(spec.into()));
+    rig.start_ingester(config(), Arc::new(MemoryStore::default()));
+    rig
+}
+
+#[tokio::test]
+async fn lost_files_whose_rows_encode_otherwise_now_are_replaced() {
+    // This rig tells ingesters of no earlier layouts.
+    let rig = lose_tail_and_change_table(|spec| spec.sort_by = vec!["text".into()]).await;
+    assert_eq!(until(async || rig.count(0..150).await.ok()).await, 150);
+    assert!(rig.tail().merges > 0);
+}
+
+#[tokio::test]
+async fn lost_files_whose_events_give_other_values_now_are_not_replaced() {
+    let rig = lose_tail_and_change_table(|spec| {
+        *spec = TableSpec::from_json(&TABLE_FILE.replace("]}", r#", {"name": "n", "type": "long"}]}"#)).unwrap();
+    })
+    .await;
+    until(async || (*rig.lost_files.lock() > 0).then_some(())).await;
+    assert!(rig.count(0..150).await.is_err());
 }
 
 #[tokio::test]

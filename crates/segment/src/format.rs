@@ -1,4 +1,4 @@
-//! What writer and reader agree on. The footer is postcard, so the order of fields and variants here is the format.
+//! What writer and reader agree on. The footer is encoded by [`baton_types::format`], which says how it may grow.
 
 use baton_types::{ColumnType, Layout, Level, Millis, Summary};
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,7 @@ pub const BLOCK: usize = 1_024;
 pub const MAX_SECTION_ROWS: usize = 1 << 25;
 
 pub(crate) const MAGIC: [u8; 4] = *b"BSEG";
-pub(crate) const VERSION: u32 = 2;
-/// The footer's length and checksum, the version, and the magic.
+/// The footer's length and checksum, its [`baton_types::Format`] in four bytes, and the magic.
 pub(crate) const TRAILER_BYTES: usize = 20;
 pub(crate) const MAX_FOOTER_BYTES: usize = 16 << 20;
 pub(crate) const MASK_BYTES: usize = BLOCK / 8;

@@ -7,7 +7,7 @@ use crate::{
     plan::{Plan, Planner},
     shape::{self, Argument, Lift, Shape},
 };
-use baton_types::{Snapshot, TableScan, TableSpec, Value, work_budget};
+use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
 use datafusion::error::Result;
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::Arc;
@@ -46,13 +46,15 @@ struct Entry {
     plan: Option<Arc<Plan>>,
     /// What planning spent of its budget. A plan can be far larger than its text, but not than this.
     steps: u64,
+    /// It has pushed down all that this format allows, and no more.
+    format: Format,
 }
 
 #[derive(Clone)]
 struct EstimatedBytes;
 
 impl Weighter<Shape, Entry> for EstimatedBytes {
-    fn weight(&self, shape: &Shape, Entry { plan, steps }: &Entry) -> u64 {
+    fn weight(&self, shape: &Shape, Entry { plan, steps, .. }: &Entry) -> u64 {
         let known = |it: &Argument| {
             if let Argument::Known(Parameter::Value(Value::String(text))) = it { text.len() } else { 0 }
         };
@@ -116,7 +118,9 @@ impl PlanCache {
             snapshot.table(&table.name).is_some_and(|it| Arc::ptr_eq(&it, table) || it == *table)
         };
         let is_usable = |entry: &Entry| {
-            lookup != Lookup::AlwaysPlan && entry.plan.iter().flat_map(|plan| &plan.tables).all(is_current)
+            lookup != Lookup::AlwaysPlan
+                && entry.format == snapshot.format()
+                && entry.plan.iter().flat_map(|plan| &plan.tables).all(is_current)
         };
         for lift in [Lift::Values, Lift::Times] {
             let mut slots = Vec::with_capacity(parameters.len() + 8);
@@ -140,7 +144,7 @@ impl PlanCache {
         let plan = self.planner.plan_shape(&shape, snapshot).ok()?.map(Arc::new);
         // DataFusion swallows the errors of constants that it folds, so a plan made without a budget left is unfinished.
         work_budget::spend(0).ok()?;
-        let entry = Entry { plan, steps: before - work_budget::left() };
+        let entry = Entry { plan, steps: before - work_budget::left(), format: snapshot.format() };
         self.entries.insert(shape, entry.clone());
         Some(entry)
     }

@@ -48,7 +48,7 @@ pub use engine::Engine;
 pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
 pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
-    kernel::install_functions,
+    kernel::{install_functions, scan_function_names},
 };
 
 use baton_types::{ColumnType, Millis, Value};

@@ -12,7 +12,7 @@ use crate::{
     functions::Library,
     parse::{self, Mode},
     pitfalls,
-    pushdown::{self, Translator},
+    pushdown::{self, OnlyFormat, Translator},
     rewrite::{self, Now},
     shape::{Argument, Shape},
     subqueries, values,
@@ -126,6 +126,7 @@ impl Planner {
 
     /// Plans a client's text, with every value in view.
     pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Plan> {
+        let _format = OnlyFormat::new(snapshot.format());
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_regroup)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
@@ -133,6 +134,7 @@ impl Planner {
     /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
     /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<Plan>> {
+        let _format = OnlyFormat::new(snapshot.format());
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
     }

@@ -5,7 +5,7 @@
 
 use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::Bound, execute, parse::Mode};
 use async_trait::async_trait;
-use baton_types::{Millis, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation};
+use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation};
 use datafusion::{
     arrow::{array::RecordBatch, datatypes::SchemaRef},
     logical_expr::{Expr, LogicalPlan},
@@ -122,6 +122,10 @@ fn planned_otherwise() -> QueryError {
 impl Snapshot for OneShare {
     fn now(&self) -> Millis {
         self.whole.now()
+    }
+
+    fn format(&self) -> Format {
+        self.whole.format()
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {

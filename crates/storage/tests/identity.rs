@@ -31,6 +31,16 @@ async fn open(s3: &S3, prefix: &str) -> Arc<dyn Store> {
     Arc::new(BucketStore::open(Provider::S3, S3::BUCKET, prefix, s3.variables()).await.unwrap())
 }
 
+#[tokio::test]
+async fn a_cluster_from_before_the_first_release_is_refused() {
+    let record =
+        r#"{"membership":{"cluster":1,"token":2},"generation":1,"catalog":"files","snapshots":"s","made_by":"c"}"#;
+    let checksum = xxhash_rust::xxh3::xxh3_64(record.as_bytes());
+    let deep = MemoryStore::default();
+    deep.create("cluster/owners/0000000001", format!("{record}\n{checksum:016x}\n").into()).await.unwrap();
+    assert_eq!(join(&deep, &CatalogHome::Files, "c").await, Err(Mismatch::BeforeFirstRelease("--deep-storage").into()));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn racing_coordinators_found_one_cluster() {
     let (etcd, atomic, racy) = (Etcd::start(), S3::start(ConditionalPuts::Atomic), S3::start(ConditionalPuts::Racy));

@@ -117,7 +117,7 @@ impl Patient {
 impl Handler for Patient {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         let (is_scan, started) = (matches!(request, Request::RunScan(_)), Instant::now());
-        let reply = self.transport.exchange(&self.node, postcard::to_stdvec(&request).unwrap().into()).await;
+        let reply = self.transport.exchange(&self.node, baton_types::format::encode(&request).into()).await;
         match self.illness() {
             Illness::Slow if is_scan => sleep(9 * started.elapsed()).await,
             Illness::Mute if is_scan => pending().await,

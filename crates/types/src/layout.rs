@@ -14,8 +14,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn id(&self) -> LayoutId {
-        let encoded = postcard::to_stdvec(self).expect("plain data");
-        LayoutId(xxhash_rust::xxh3::xxh3_64(&encoded))
+        LayoutId(crate::format::stable_hash(self))
     }
 
     /// This layout, followed by those sort columns and indexes of `more` that it lacks.

@@ -5,6 +5,7 @@ pub mod convert;
 pub mod cpu_usage;
 mod env;
 mod error;
+pub mod format;
 pub mod functions;
 mod ids;
 pub mod in_flight;
@@ -25,6 +26,7 @@ pub mod work_budget;
 pub use budget::{Budget, Reservation};
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
+pub use format::Format;
 pub use ids::{
     AccountId, ClusterId, Epoch, FileId, LayoutId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId,
     SummaryId, TableId, Version,

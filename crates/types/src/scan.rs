@@ -174,6 +174,8 @@ pub enum SampleFunction {
 /// A scalar function of SQL, or a cast. It gives the same result for the same arguments. See [`crate::functions`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Call {
+    /// A function whose result changes for any arguments needs a new name, since nodes of two releases may share a scan.
+    #[serde(serialize_with = "crate::format::call_name")]
     pub name: String,
     /// They have exactly the types that the function takes.
     #[serde(deserialize_with = "nested_list")]

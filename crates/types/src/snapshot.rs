@@ -1,7 +1,7 @@
 //! Where SQL meets the cluster.
 
 use crate::{
-    Intervals, Millis, QueryError, TableSpec,
+    Format, Intervals, Millis, QueryError, TableSpec,
     sample::{Need, Sampling, ValueRanges},
     scan::{Output, Scan},
 };
@@ -53,6 +53,11 @@ pub struct EstimateBasis {
 pub trait Snapshot: Send + Sync {
     /// What `NOW()` means in this query.
     fn now(&self) -> Millis;
+
+    /// Scans may use only what this format has, or a node of the release before might not understand them.
+    fn format(&self) -> Format {
+        Format::NEWEST
+    }
 
     fn tables(&self) -> Vec<Arc<TableSpec>>;
 

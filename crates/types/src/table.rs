@@ -1,7 +1,7 @@
 //! A table as its owner declares it.
 
 use crate::{
-    DeclaredSummary, Layout, Millis, Summary, TIME, TuningMode,
+    DeclaredSummary, Format, Layout, Millis, Summary, TIME, TuningMode,
     sample::{self, Ladder},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -9,7 +9,8 @@ use arrow_schema::{DataType, Field, Schema, TimeUnit};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 
-/// The table file. It travels as JSON in the catalog and between nodes too, so new optional fields break nothing.
+/// The table file. It travels as JSON in the catalog and between nodes too. An option that is not set is left out, so an
+/// older node can read the file unless it uses a new one, and then refuses it rather than ignore the option.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TableSpec {
@@ -50,12 +51,19 @@ fn default_replicas() -> u8 {
     2
 }
 
+/// Serialises as a plain struct, whatever the serialiser.
+#[derive(Serialize)]
+struct Fields<'a>(#[serde(serialize_with = "TableSpec::serialize")] &'a TableSpec);
+
 impl Serialize for TableSpec {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
         let compiled: Vec<_> = self.summaries.iter().map(|summary| &summary.compiled).collect();
+        if Format::is_being_checked() {
+            return (Fields(self), compiled).serialize(to);
+        }
         (serde_json::to_string(self).map_err(serde::ser::Error::custom)?, compiled).serialize(to)
     }
 }

@@ -45,7 +45,7 @@ async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_byte
             once: None,
             records,
         });
-        transport.exchange(&address, postcard::to_stdvec(&request).unwrap().into()).await.unwrap();
+        transport.exchange(&address, baton_types::format::encode(&request).into()).await.unwrap();
         times.push(start.elapsed());
     }
     times

@@ -3,7 +3,7 @@
 use crate::{Request, Span};
 use async_trait::async_trait;
 use baton_catalog::Refusal;
-use baton_types::{QueryError, cpu_usage};
+use baton_types::{QueryError, cpu_usage, format};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -76,11 +76,11 @@ pub fn answer<C: Call>(reply: C::Reply) -> Result<Bytes, CallError> {
 }
 
 pub fn decode_request(bytes: &[u8]) -> Result<Request, CallError> {
-    postcard::from_bytes(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))
+    format::decode(bytes).map_err(|error| CallError::Failed(format!("an unreadable request: {error}")))
 }
 
 pub(crate) fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("messages are serialisable").into()
+    format::encode(message).into()
 }
 
 pub trait TransportExt: Transport {
@@ -105,7 +105,7 @@ pub trait TransportExt: Transport {
             let exchange = self.exchange_admitting(address, encode(&call.into()), admit);
             let reply = tokio::time::timeout(patience, exchange).await;
             let reply = reply.map_err(|_| CallError::Unreachable(format!("{address} did not answer in time")))??;
-            postcard::from_bytes(&reply)
+            format::decode(&reply)
                 .map_err(|error| CallError::Unreachable(format!("{address} gave an unreadable reply: {error}")))?
         }
     }

@@ -1,8 +1,8 @@
 //! Finding the coordinator that leads, and telling it that this node is alive.
 
-use crate::{Call, CallError, GetProblems, Heartbeat, Report, Transport, TransportExt, Welcome};
+use crate::{Build, Call, CallError, GetProblems, Heartbeat, Report, Transport, TransportExt, Welcome};
 use baton_catalog::Node;
-use baton_types::{Env, EnvExt};
+use baton_types::{Env, EnvExt, Format};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -41,7 +41,14 @@ impl Leader {
         env.start(async move {
             let heartbeat = || {
                 let unled = this.welcomed.lock().elapsed() > UNLED_AFTER;
-                Heartbeat { node: node.clone(), incarnation, unled, clock: clock.now(), report: report() }
+                Heartbeat {
+                    node: node.clone(),
+                    incarnation,
+                    unled,
+                    clock: clock.now(),
+                    report: report(),
+                    build: Build::this(),
+                }
             };
             // Standbys hear from every node too, so that one which takes over knows at once who is alive.
             let mut beats: FuturesUnordered<_> = this.coordinators.iter().map(|to| this.beat(to, &heartbeat)).collect();
@@ -75,6 +82,11 @@ impl Leader {
     /// What the leader last said to this node.
     pub fn welcome(&self) -> Option<Welcome> {
         self.found.borrow().as_ref().map(|(_, welcome)| welcome.clone())
+    }
+
+    /// The newest format that this node knows it may write. It may be behind the catalog's, but is never ahead.
+    pub fn format(&self) -> Format {
+        self.found.borrow().as_ref().map_or(Format::OLDEST, |(_, welcome)| welcome.format)
     }
 
     /// The problems of all coordinators that answer, whether or not one leads.

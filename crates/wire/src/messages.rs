@@ -6,8 +6,8 @@ use crate::{
 };
 use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
-    Epoch, FileId, FileLimits, FileRef, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset, Offsets,
-    PartFile, Partition, QueryId, Summary, TableId, TableSpec, Version,
+    Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
+    Offsets, PartFile, Partition, QueryId, Summary, TableId, TableSpec, Version,
     scan::{Grouping, Scan, Standing, Trial},
 };
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,7 @@ macro_rules! requests {
     };
 }
 
+// A request is sent as its position here, so a new one goes at the end.
 requests! {
     // To the coordinator
     Heartbeat -> Welcome;
@@ -51,6 +52,7 @@ requests! {
     GetStatus -> Status;
     GetProblems -> Vec<String>;
     CannotStart -> ();
+    GetFormat -> Format;
     // To servers and ingesters
     Ping -> ();
     RunScan -> Scanned;
@@ -105,6 +107,21 @@ pub struct Heartbeat {
     /// Its wall clock, which the leader holds against its own before it lets anything expire.
     pub clock: Millis,
     pub report: Report,
+    pub build: Build,
+}
+
+/// Which binary a node runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub release: String,
+    /// The newest that it reads.
+    pub format: Format,
+}
+
+impl Build {
+    pub fn this() -> Self {
+        Self { release: baton_types::format::RELEASE.into(), format: Format::NEWEST }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -196,6 +213,8 @@ pub struct Welcome {
     pub file_bytes: u64,
     /// The room for extra copies: a server's own or, for a broker, what three quarters of the servers have.
     pub extra_copy_bytes: u64,
+    /// The newest that may be written.
+    pub format: Format,
 }
 
 /// Answered when the catalog is past `after`, or in about a second.
@@ -262,6 +281,10 @@ pub struct GetStatus;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetProblems;
 
+/// Asks any coordinator for the cluster's format. One that is itself too old for the catalog names the format that stopped it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFormat;
+
 /// From a node whose storage settings do not fit together, so that the status can show it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CannotStart {
@@ -293,6 +316,8 @@ pub struct NodeStatus {
     pub parts: u64,
     pub bytes: u64,
     pub problem: Option<String>,
+    /// `None` while it is silent.
+    pub build: Option<Build>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

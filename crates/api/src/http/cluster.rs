@@ -8,7 +8,7 @@ use super::{
 use crate::{ApiError, Code, Service};
 use axum::http::Method;
 use baton_catalog::{Catalog, Mask, Op, Table, Tail};
-use baton_types::{Env, Interval, Millis, NodeId, SystemEnv, time};
+use baton_types::{Env, Format, Interval, Millis, NodeId, SystemEnv, time};
 use baton_wire::{Ingestion, JobStatus, NodeStatus, Status, TableStatus};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -44,6 +44,8 @@ async fn describe(service: &Service) -> Reply {
         "settled": status.settled && catalog.tables.values().all(|table| reported(table).is_some()),
         "leader": leader.map(|node| &node.name),
         "epoch": catalog.epoch,
+        "format": catalog.format,
+        "upgrading": status.nodes.iter().flat_map(|it| &it.build).any(|build| build.format > catalog.format),
         "problems": status.problems,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),
         "tables": catalog.tables.values().map(|it| table(&catalog, it, reported(it))).collect::<Value>(),
@@ -52,10 +54,10 @@ async fn describe(service: &Service) -> Reply {
     .into())
 }
 
-fn node(NodeStatus { node, state, parts, bytes, problem, .. }: &NodeStatus) -> Value {
+fn node(NodeStatus { node, state, parts, bytes, problem, build, .. }: &NodeStatus) -> Value {
     json!({
         "name": node.name, "role": node.role, "state": state, "address": node.address, "zone": node.zone,
-        "segments": parts, "bytes": bytes, "problem": problem,
+        "segments": parts, "bytes": bytes, "problem": problem, "release": build.as_ref().map(|build| &build.release),
     })
 }
 
@@ -153,6 +155,13 @@ pub async fn drain(Admin(by): Admin, method: Method, name: Name) -> Reply {
 pub async fn forget(Admin(by): Admin, name: Name) -> Reply {
     let id = find(&by.service, &name).await?.id;
     by.commit(&format!("forgetting {}", name.0), Op::Forget(id)).await
+}
+
+/// Raises the cluster's format to the newest that any of its nodes reads. The coordinator refuses unless all do.
+pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
+    let nodes = leader_status(&by.service).await?.nodes;
+    let newest = nodes.iter().flat_map(|node| &node.build).map(|build| build.format).fold(Format::NEWEST, Ord::max);
+    by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await
 }
 
 /// The status as Prometheus gauges. They are made for each scrape, so none outlives its table or node.

@@ -43,7 +43,7 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
     service: Option<Arc<Service>>,
     others: Router,
 ) -> Router {
-    let starting = || Code::Unavailable.because("this node is starting or catching up");
+    let starting = || Code::Unavailable.because("this node is starting, catching up or stopping");
     let metrics = async move |headers: HeaderMap| {
         if let Some(service) = &service {
             service.require_metrics_right(&guard::credential(&headers).unwrap_or_default()).await?;
@@ -73,6 +73,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/status", get(cluster::status)),
         ("/v1/nodes/{node}", delete(cluster::forget)),
         ("/v1/nodes/{node}/drain", post(cluster::drain).delete(cluster::drain)),
+        ("/v1/upgrade/finish", post(cluster::finish_upgrade)),
         ("/v1/sample", post(sample::sample)),
         ("/v1/tables", get(tables::list).post(tables::create)),
         ("/v1/tables/{table}", get(tables::show).put(tables::update).delete(changes::drop)),

@@ -6,11 +6,11 @@ use super::{
 };
 use baton_catalog::{Node, Role};
 use baton_storage::{DirStore, Identity, JoinError};
-use baton_types::Membership;
-use baton_wire::{CannotStart, Credentials, TcpTransport, Tls, TransportExt};
+use baton_types::{Format, Membership};
+use baton_wire::{CannotStart, Credentials, GetFormat, TcpTransport, Tls, TransportExt};
 use futures::future::join_all;
 use std::{future::pending, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How long a node that is starting waits for deep storage and etcd.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
@@ -40,6 +40,28 @@ pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result
         }
         tracing::warn!(error = report.reason, "cannot start yet; waiting");
     }
+}
+
+/// Returns, with the reason why the node must stop, only if its binary is too old for the cluster. It does not hold up the
+/// start, since a node must be able to serve while no coordinator answers.
+pub async fn too_old(node: Node, args: &Args, credentials: Credentials) -> anyhow::Error {
+    let transport = TcpTransport::new(credentials);
+    let own = (node.role == Role::Coordinator).then_some(&node.address);
+    loop {
+        let asks = args.coordinators.iter().chain(own).map(|to| transport.call(to, GetFormat, REPORT_TIMEOUT));
+        match join_all(asks).await.into_iter().flatten().max().map(Format::readable) {
+            None => sleep(REPORT_TIMEOUT).await,
+            // An upgrade is not finished while a node of the cluster runs the old release.
+            Some(Ok(_)) => break,
+            Some(Err(error)) => {
+                let report = CannotStart { node, reason: format!("this node is too old for its cluster: {error}") };
+                join_all(args.coordinators.iter().map(|to| transport.call(to, report.clone(), REPORT_TIMEOUT))).await;
+                return anyhow::anyhow!(report.reason);
+            }
+        }
+    }
+    drop(transport);
+    pending().await
 }
 
 async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {

@@ -15,6 +15,7 @@ use crate::{machine, settings::Settings};
 use anyhow::Context;
 use baton_api::http::{self, Site};
 use baton_catalog::{Node, Role};
+use baton_types::Span;
 use baton_wire::Credentials;
 use futures::future::OptionFuture;
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
@@ -73,6 +74,9 @@ pub struct Args {
     /// The advertised address of the log node, if there is one
     #[arg(long, value_name = "HOST:PORT")]
     log: Option<String>,
+    /// After SIGTERM, how long it goes on serving while /ready fails, so that a load balancer can stop sending it clients
+    #[arg(long, value_name = "DURATION", default_value = "0s")]
+    stop_delay: Span,
     #[command(flatten)]
     storage: Storage,
     #[command(flatten)]
@@ -126,12 +130,13 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let (version, listen, http) = (env!("CARGO_PKG_VERSION"), args.listen, args.http);
     tracing::info!(node = node.name, version, %listen, %http, "starting");
 
-    let stop = CancellationToken::new();
+    let (leaving, stop) = (CancellationToken::new(), CancellationToken::new());
     let serve = async {
         let admit = admission::admit(&node, &args, node_tls.clone());
         let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };
         let admitted = admitted?;
         let credentials = Credentials { tls: node_tls, membership: admitted.membership() };
+        let too_old = admission::too_old(node.clone(), &args, credentials.clone());
         let start = roles::start(node, &args, credentials.clone(), &admitted);
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
@@ -144,12 +149,14 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             let (own, cluster) = (metrics(), OptionFuture::from(service.clone().map(http::gauges)));
             async move { own + &cluster.await.unwrap_or_default() }
         };
-        let router = http::probes(move || ready(), metrics, metrics_guard, routes);
+        let leaving = leaving.clone();
+        let router = http::probes(move || !leaving.is_cancelled() && ready(), metrics, metrics_guard, routes);
         tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
         let site = Site { router, tls, only_local_names: security.trusts_loopback() };
         let serving = futures::future::join(http::serve(clients, site, stop.clone()), OptionFuture::from(postgres));
         tokio::select! {
             _ = serving => Ok(()),
+            reason = too_old => Err(reason),
             reason = admitted.revoked(&args.storage) => Err(reason),
         }
     };
@@ -157,6 +164,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let stopped = async {
         stop_requested.await;
         tracing::info!("stopping");
+        leaving.cancel();
+        tokio::time::sleep(args.stop_delay.duration()).await;
         stop.cancel();
         tokio::time::sleep(STOP_PATIENCE).await;
     };

@@ -153,6 +153,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/tables/{table}/skip", "", json!({"partition": 0}), 409);
     call("post /v1/tables/{table}/set-clock", "", json!({"now": "2020-01-01T00:00:00Z"}), 200);
     call("post /v1/tables/{table}/give-up", "", json!({"partition": 0}), 409);
+    call("post /v1/upgrade/finish", "", none(), 200);
     call("post /v1/nodes/{node}/drain", "", none(), 200);
     call("delete /v1/nodes/{node}/drain", "", none(), 200);
     call("delete /v1/nodes/{node}", "", none(), 409);

@@ -64,6 +64,7 @@ fn a_change_with_a_key_is_made_once_on_any_broker_and_after_a_restart() {
     change("POST /v1/users", json!({"name": "u"}));
     let token = change("POST /v1/users/u/token", json!({}))["token"].take();
     change("POST /v1/users/u/grants", json!({"table": "t", "rights": ["read"]}));
+    change("POST /v1/upgrade/finish", json!({}));
     change("POST /v1/nodes/server-0/drain", json!({}));
     change("DELETE /v1/nodes/server-0/drain", json!({}));
     run(admin(&cluster), &["load", "t", &file(&cluster, "a.ndjson", events(0..10))], "").unwrap();

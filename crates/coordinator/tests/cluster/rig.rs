@@ -332,6 +332,7 @@ impl Rig {
             rejects: None,
             too_old: 0,
             accepted_from: 0,
+            digest: Default::default(),
         };
         self.leader.call(Save { table: TABLE, partition, op: TableOp::Checkpoint(checkpoint) }, seconds(10)).await
     }

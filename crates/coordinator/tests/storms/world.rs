@@ -144,7 +144,14 @@ impl World {
         self.now += STEP;
         for (id, node) in self.catalog.nodes.iter().filter(|(id, _)| !self.down.contains(id)) {
             let report = Report { capacity_bytes: self.capacities.get(id).copied().unwrap_or(0), ..Report::default() };
-            let beat = Heartbeat { node: (**node).clone(), incarnation: 0, unled: false, clock: 0, report };
+            let beat = Heartbeat {
+                node: (**node).clone(),
+                incarnation: 0,
+                unled: false,
+                clock: 0,
+                report,
+                build: baton_wire::Build::this(),
+            };
             self.members.hear(beat, self.now).unwrap();
         }
         let servers = self.members.with_role(&self.catalog, Role::Server);

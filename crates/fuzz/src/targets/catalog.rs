@@ -36,6 +36,7 @@ fn ops() -> Result<Vec<Op>> {
             rejects: None,
             too_old: 1,
             accepted_from: Interval::ALL.from,
+            digest: Default::default(),
         })
     };
     let load = |nonce, replace| {
@@ -108,7 +109,13 @@ impl History {
     pub fn new() -> Result<Self> {
         let (mut catalog, mut history) = (Catalog::default(), Vec::new());
         for op in ops()? {
-            let commit = Commit { version: catalog.version.next(), nonce: 0, at: 0, ops: vec![op] };
+            let commit = Commit {
+                version: catalog.version.next(),
+                nonce: 0,
+                at: 0,
+                ops: vec![op],
+                format: baton_types::Format::NEWEST,
+            };
             let next = catalog.apply(commit.clone()).with_context(|| format!("{commit:?}"))?;
             history.push((std::mem::replace(&mut catalog, next), commit));
         }

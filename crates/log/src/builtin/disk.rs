@@ -67,7 +67,7 @@ impl Disk {
         let mut damaged = None;
         let newest_snapshot = paths.iter().rfind(|path| snapshot_number(path).is_some());
         if let Some(path) = newest_snapshot {
-            match format::decode(&disk.store.get(path).await?) {
+            match format::decode(&disk.store.get(path).await?)? {
                 Some((index, _)) => *disk.index.lock() = index,
                 None => damaged = snapshot_number(path),
             }
@@ -112,7 +112,7 @@ impl Disk {
 
     /// Takes in a group that is already on the disk.
     async fn adopt(&self, file: u64) -> Result<(), StoreError> {
-        let decoded = format::decode(&self.store.get(&group_path(file)).await?);
+        let decoded = format::decode(&self.store.get(&group_path(file)).await?)?;
         let mut index = self.index.lock();
         let whole_from = if decoded.is_some() { file } else { file + 1 };
         if index.next_file < whole_from {

@@ -2,22 +2,23 @@
 //!
 //! ```text
 //! batch     for each record:  length: u32, bytes
-//! checked   length: u64, postcard, length: u64, checksum of the postcard: u64     (found from either end)
+//! checked   length: u64, a head, length: u64, checksum of the head: u64     (found from either end)
 //! group     checked(Group), its batches, checked(Group) again
 //! snapshot  checked(Index), twice
 //! ```
 //!
-//! What a file holds is written twice, so that damage costs at most the batches that it hits, and names them.
+//! A head is encoded by [`baton_types::format`], so it starts with its format. What a file holds is written twice, so that damage costs at most the batches that it hits, and names them.
 
+use baton_storage::StoreError;
+use baton_types::format;
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// Seeds the checksums, so that files of another version do not verify.
-const FORMAT: u64 = 1;
+const CHECKSUM_SEED: u64 = 1;
 
 pub fn checksum(bytes: &[u8]) -> u64 {
-    xxh3_64_with_seed(bytes, FORMAT)
+    xxh3_64_with_seed(bytes, CHECKSUM_SEED)
 }
 
 pub fn pack(records: &[Bytes]) -> Bytes {
@@ -58,24 +59,27 @@ pub fn excerpt(batch: &[u8], skip: u64, count: u64, bytes: usize) -> Bytes {
 
 /// A group file, or without batches a snapshot.
 pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
-    let head = postcard::to_stdvec(head).expect("it is serialisable");
+    let head = format::encode(head);
     let length = (head.len() as u64).to_le_bytes();
     let checked = [&length[..], &head, &length, &checksum(&head).to_le_bytes()].concat();
     let parts = [&checked[..]].into_iter().chain(batches.iter().map(|batch| &batch[..])).chain([&checked[..]]);
     parts.collect::<Vec<_>>().concat().into()
 }
 
-/// A file's head, and where its batches start. `None` if both copies are damaged.
-pub fn decode<T: DeserializeOwned>(file: &[u8]) -> Option<(T, usize)> {
+/// A file's head, and where its batches start. `None` if both copies are damaged. A head that is intact but unreadable is
+/// another release's, and an error: taking it for damage would give up its records.
+pub fn decode<T: DeserializeOwned>(file: &[u8]) -> Result<Option<(T, usize)>, StoreError> {
     let checked_at = |start: usize| {
         let mut rest = file.get(start..)?;
         let length = usize::try_from(rest.try_get_u64_le().ok()?).ok()?;
         let head = rest.split_off(..length)?;
         let (_, stated) = (rest.try_get_u64_le().ok()?, rest.try_get_u64_le().ok()?);
-        (stated == checksum(head)).then(|| postcard::from_bytes(head).ok().map(|head| (head, length + 24)))?
+        (stated == checksum(head)).then_some(head)
     };
-    checked_at(0).or_else(|| {
+    let head = checked_at(0).or_else(|| {
         let length = usize::try_from((&file.last_chunk::<16>()?[..]).get_u64_le()).ok()?;
         checked_at(file.len().checked_sub(length)?.checked_sub(24)?)
-    })
+    });
+    let decoded = head.map(|head| format::decode(head).map(|decoded| (decoded, head.len() + 24))).transpose();
+    decoded.map_err(|error| StoreError::Failed(format!("a file of the log cannot be read: {error}")))
 }

@@ -223,3 +223,14 @@ impl<'a> Sifter<'a> {
         (!open_bits.is_empty()).then(|| Ceilings::new(sieve, (0..1 << sieve.bits).map(total)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes of two releases share a sieve.
+    #[test]
+    fn every_release_puts_a_group_in_the_same_bucket() {
+        assert_eq!([Cell::Null, Cell::Word(7), Cell::Text(b"de")].map(hash).into_iter().fold(0, combine), 0x9e28_3847);
+    }
+}

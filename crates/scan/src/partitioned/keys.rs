@@ -77,6 +77,21 @@ pub(crate) fn hash(key: Cell) -> u64 {
 mod tests {
     use super::*;
 
+    /// Nodes of two releases share a group-by.
+    #[test]
+    fn every_release_puts_a_key_in_the_same_partition() {
+        let hashes = [Cell::Null, Cell::Word(7), Cell::Text(b"de")].map(hash);
+        assert_eq!(hashes, [0, 0x63cb_e1e4_5932_0dd7, 0x1abe_87e4_5f3c_3356]);
+        assert_eq!(super::super::PARTITIONS, 256);
+        let key = |cell, is_text| {
+            let mut values = Vector { is_text, ..Vector::default() };
+            values.push(cell);
+            (values, vec![0])
+        };
+        let keys = [key(Cell::Text(b"de"), true), key(Cell::Null, true), key(Cell::Word(258), false)];
+        assert_eq!(pack(&keys, 1).text(0), b"\x03de\x00\x03\x02\x01");
+    }
+
     #[test]
     fn keys_come_back_and_differ_when_only_their_boundaries_do() {
         let long = [b'x'; 300];

@@ -22,7 +22,7 @@ use crate::{
     format::{self, BLOCK, ColumnEntry, Extent, Footer, Holds, Kind, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
-use baton_types::{FileId, FileRef, Level, Summary, SummaryId};
+use baton_types::{FileId, FileRef, Format, Level, Summary, SummaryId};
 use bytes::Bytes;
 use std::{
     fmt,
@@ -146,11 +146,16 @@ fn footer_bytes(end_of_file: &[u8]) -> Result<usize> {
     let is_whole = end_of_file.len() >= format::TRAILER_BYTES && end_of_file.ends_with(&format::MAGIC);
     check!(is_whole, "cut off, or not a segment");
     let trailer = end_of_file.len() - format::TRAILER_BYTES;
-    let version = format::word(end_of_file, trailer + 12) as u32;
-    check!(version == format::VERSION, "its format version is {version}; this build reads {}", format::VERSION);
+    footer_format(end_of_file)?;
     let length = format::word(end_of_file, trailer) as u32 as usize;
     check!(length <= format::MAX_FOOTER_BYTES, "the footer is too long");
     Ok(length)
+}
+
+/// Of a file whose trailer is whole.
+fn footer_format(end_of_file: &[u8]) -> Result<Format> {
+    let version = format::word(end_of_file, end_of_file.len() - size_of::<u64>()) as u32;
+    Format(version.try_into().unwrap_or(u8::MAX)).readable().map_err(|error| Error::Corrupt(error.to_string()))
 }
 
 /// The checked footer of a file of `file_bytes`, and its checksum.
@@ -163,8 +168,8 @@ fn read_footer(end_of_file: &[u8], file_bytes: u64) -> Result<(Footer, u64)> {
     let encoded = &end_of_file[end - length..end].to_vec();
     check!(end_of_file[end - length - SLACK..end - length] == [0; SLACK], "the padding before the footer is damaged");
     check!(format::checksum(encoded) == checksum, "the footer fails its checksum");
-    let footer: Footer =
-        postcard::from_bytes(encoded).map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
+    let footer: Footer = baton_types::format::decode_body(footer_format(end_of_file)?, encoded)
+        .map_err(|error| Error::Corrupt(format!("the footer: {error}")))?;
     let (raw, sections) = (matches!(footer.holds, Holds::Rows(_)), &footer.sections);
     check!(!raw || sections.len() == 1, "raw rows come in one section");
     check!(sections.iter().all(|it| it.summary.is_none() == raw), "it mixes raw rows and summaries");

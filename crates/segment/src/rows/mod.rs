@@ -2,6 +2,7 @@
 
 mod arrow;
 mod cursor;
+mod digest;
 mod json;
 mod load;
 mod words;

@@ -186,13 +186,14 @@ impl File {
 
 /// Appends the padding, the footer and the trailer.
 pub(crate) fn seal(mut bytes: Vec<u8>, footer: &Footer) -> Bytes {
-    let footer = postcard::to_stdvec(footer).expect("plain data");
+    let encoded = baton_types::format::encode(footer);
+    let (version, footer) = (u32::from(encoded[0]), &encoded[1..]);
     bytes.reserve_exact(SLACK + footer.len() + format::TRAILER_BYTES);
     bytes.extend_from_slice(&[0; SLACK]);
-    bytes.extend_from_slice(&footer);
+    bytes.extend_from_slice(footer);
     bytes.extend_from_slice(&(footer.len() as u32).to_le_bytes());
-    bytes.extend_from_slice(&format::checksum(&footer).to_le_bytes());
-    bytes.extend_from_slice(&format::VERSION.to_le_bytes());
+    bytes.extend_from_slice(&format::checksum(footer).to_le_bytes());
+    bytes.extend_from_slice(&version.to_le_bytes());
     bytes.extend_from_slice(&format::MAGIC);
     bytes.into_boxed_slice().into()
 }

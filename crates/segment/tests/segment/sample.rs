@@ -57,7 +57,7 @@ fn check(file_name: &str, spec: &TableSpec, rows: &[Row]) {
 }
 
 #[test]
-fn version_2_is_readable() {
+fn the_files_of_release_0_2_are_readable() {
     let mut spec = model::spec(&["s"]);
     spec.columns.push(Column { name: "e".into(), kind: ColumnType::Double });
     spec.columns.push(Column { name: "id".into(), kind: ColumnType::Long });

@@ -19,7 +19,10 @@ use datafusion::{
     error::Result,
     logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF},
 };
-use std::sync::{Arc, LazyLock};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 
 /// These give a result for any arguments. Any other is taken to be able to fail, unless [`is_total`] knows better.
 const TOTAL: &str = "acos asin atan atan2 bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
@@ -52,6 +55,12 @@ static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
 /// Lets the scans of this process call functions. Every node must do this before it scans.
 pub fn install_functions() {
     baton_types::functions::install(|call| Ok(Box::new(BoundCall::new(call)?)));
+}
+
+/// The names that a scan may call.
+pub fn scan_function_names() -> BTreeSet<String> {
+    let ours = super::scalar_names().chain([Call::CAST, Call::TRY_CAST]).map(String::from);
+    ours.chain(LIBRARY.scalars.keys().cloned()).collect()
 }
 
 /// Whether the function gives a result for any values of those arguments that are not literals.

@@ -73,6 +73,8 @@ pub enum Request {
     Sampling(TableScan, Need, u64),
     /// `Intervals`
     Summarised(TableScan, u64),
+    /// `Format`
+    Format,
     /// `Option<EstimateBasis>`
     EstimateBasis(String),
     /// `Vec<String>`

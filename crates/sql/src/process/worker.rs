@@ -4,7 +4,7 @@ use super::protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Tas
 use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
 use baton_types::{
-    EstimateBasis, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage,
+    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec, ThreadUsage,
     sample::{Need, Sampling},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
@@ -153,6 +153,10 @@ fn no_rows() -> QueryError {
 impl Snapshot for BrokerSnapshot {
     fn now(&self) -> Millis {
         self.now
+    }
+
+    fn format(&self) -> Format {
+        self.ask(Request::Format).0
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {

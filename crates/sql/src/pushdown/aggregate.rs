@@ -32,7 +32,7 @@ pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
     }
     for call in &aggregate.aggr_expr {
         let Expr::AggregateFunction(call) = access.inline(call, schema)? else { return None };
-        let (function, filter) = translate(&call, table)?;
+        let (function, filter) = translate(&call, table).filter(super::upgrade::is_known_to_all_nodes)?;
         columns.push(outputs.simplest(function, filter)?);
     }
     if columns.is_empty() {

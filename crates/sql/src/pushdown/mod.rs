@@ -6,9 +6,11 @@
 mod aggregate;
 mod regroup;
 mod translate;
+mod upgrade;
 
 pub use aggregate::grouping;
 pub use translate::Translator;
+pub use upgrade::OnlyFormat;
 
 use crate::{
     catalog::{Origin, Source},

@@ -160,6 +160,10 @@ impl Translator<'_> {
     }
 
     fn plain(self, expr: &Expr) -> Option<scan::Expr> {
+        self.plain_in_any_format(expr).filter(super::upgrade::is_known_to_all_nodes)
+    }
+
+    fn plain_in_any_format(self, expr: &Expr) -> Option<scan::Expr> {
         let arithmetic = |left: &Expr, operator, right: &Expr| {
             let (left, right) = (self.plain(left)?, self.plain(right)?);
             let fits = left.kind().is_number() && left.kind() == right.kind();

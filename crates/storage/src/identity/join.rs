@@ -7,7 +7,7 @@ use super::{
     pulse::Pulses,
 };
 use crate::{Store, StoreError, require_atomic_create, store::probe::require_consistency};
-use baton_types::{ClusterId, FileId, Membership};
+use baton_types::{ClusterId, FileId, Format, Membership};
 
 /// A node that is starting, with the places that its settings name.
 pub struct Applicant<'a> {
@@ -72,6 +72,7 @@ impl Applicant<'_> {
             catalog: home.address(),
             snapshots: FIRST_SNAPSHOTS.into(),
             made_by: founder.into(),
+            format: Format::OLDEST,
         };
         match home {
             CatalogHome::Etcd(etcd) => etcd.set_first_identity(checked_line(&identity)).await,
@@ -162,6 +163,7 @@ impl Takeover {
             catalog,
             snapshots: if stays_in_files { snapshots.clone() } else { format!("{FIRST_SNAPSHOTS}-{token:016x}") },
             made_by: "baton catalog take-over".into(),
+            format: known.map_or(Format::OLDEST, |identity| identity.format),
         };
         Ok(Self { former: owner.identity, snapshots, next })
     }

@@ -1,7 +1,7 @@
 //! Decides from the three identities whether a node may start. Pure: `join` does the reading and the writing.
 
 use super::{CatalogAddress, Identity, Mismatch};
-use baton_types::Version;
+use baton_types::{Format, Version};
 
 /// What a node found in the places that its settings name.
 #[derive(Clone, Debug, Default)]
@@ -38,6 +38,14 @@ pub enum Verdict {
 
 /// `founder` names this node if it may found a cluster.
 pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatch> {
+    let in_catalog = found.catalog.as_ref().and_then(|catalog| catalog.identity.as_ref());
+    for (place, identity) in
+        [("--deep-storage", found.deep.as_ref()), ("the catalog", in_catalog), ("--dir", found.folder.as_ref())]
+    {
+        if identity.is_some_and(|identity| identity.format < Format::OLDEST) {
+            return Err(Mismatch::BeforeFirstRelease(place));
+        }
+    }
     let verdict = match (&found.deep, &found.catalog) {
         (Some(deep), Some(catalog)) => {
             check_catalog(deep, catalog)?;

@@ -18,7 +18,7 @@ mod judge;
 mod pulse;
 
 use crate::{EtcdSequence, Store, StoreError};
-use baton_types::{ClusterId, Membership, Version};
+use baton_types::{ClusterId, Format, Membership, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{fmt, sync::Arc};
@@ -42,6 +42,9 @@ pub struct Identity {
     pub snapshots: String,
     /// Who made this record. Only the founder of a cluster may finish a founding that was interrupted.
     pub made_by: String,
+    /// Of this record. Records from before the first release have none.
+    #[serde(default)]
+    pub format: Format,
 }
 
 /// Where a catalog is. A restored copy has the same contents as its original, but another address.
@@ -112,6 +115,11 @@ pub enum Mismatch {
          and --coordinators of the cluster that owns it now"
     )]
     TakenOver,
+    #[error(
+        "{0} holds data from before Baton 0.2, which no release can read; export its tables with the build that wrote \
+         them, and load them into a new cluster with empty folders (docs/upgrading.md)"
+    )]
+    BeforeFirstRelease(&'static str),
 }
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

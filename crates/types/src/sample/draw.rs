@@ -69,3 +69,16 @@ pub fn level_of_long(value: i64) -> i64 {
 pub fn level_of_text(value: &[u8]) -> i64 {
     xxh3_64_with_seed(value, VALUE_SEED).leading_zeros().into()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_release_draws_alike() {
+        assert_eq!(Drawer::of_partition("t", Partition(3)).seed, 0x9d1c_4c21_b5fd_61ec);
+        assert_eq!(Drawer::of_upload(LoadId(1), 2).seed, 0x8756_763d_e0c6_5ecf);
+        assert_eq!((0..1_000).map(level_of_long).sum::<i64>(), 1001);
+        assert_eq!((0..=255).map(|byte| level_of_text(&[byte])).sum::<i64>(), 277);
+    }
+}

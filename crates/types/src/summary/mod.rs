@@ -5,7 +5,7 @@ mod declared;
 pub use declared::DeclaredSummary;
 
 use crate::{
-    Column, ColumnType, Layout, SpecError, SummaryId, TIME, TableSpec,
+    Column, ColumnType, Layout, SpecError, SummaryId, TIME, TableSpec, format,
     sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function},
     table::require,
@@ -44,7 +44,7 @@ impl Summary {
         let is_row_count = |it: &Aggregate| it.function == Function::Rows && it.filter.is_true();
         let stored = |it: Aggregate| Aggregate { function: Self::stored_form(&it.function), filter: it.filter };
         let mut aggregates: Vec<_> = wanted.into_iter().map(stored).filter(|it| !is_row_count(it)).collect();
-        aggregates.sort_by_cached_key(encode);
+        aggregates.sort_by_cached_key(format::encode);
         aggregates.dedup();
         Self { filter, shape: SummaryShape::Groups { keys, aggregates } }
     }
@@ -88,7 +88,7 @@ impl Summary {
 
     /// A hash of the definition. It takes about a microsecond, so the catalog keeps it beside the definition.
     pub fn id(&self) -> SummaryId {
-        SummaryId(xxhash_rust::xxh3::xxh3_64(&encode(self)))
+        SummaryId(format::stable_hash(self))
     }
 
     pub fn is_copy(&self) -> bool {
@@ -145,9 +145,9 @@ impl Summary {
     }
 
     pub fn validate(&self, table: &TableSpec) -> Result<(), SpecError> {
-        let encoded = encode(self);
+        let encoded = format::encode(self);
         require!(encoded.len() <= Self::MAX_BYTES, "its definition is longer than {} bytes", Self::MAX_BYTES);
-        require!(postcard::from_bytes::<Self>(&encoded).is_ok(), "its definition is nested too deeply");
+        require!(format::decode::<Self>(&encoded).is_ok(), "its definition is nested too deeply");
         require!(!self.filter.can_fail(), "its condition could fail on some row; cast the operands to DOUBLE");
         let mut used = Vec::new();
         self.for_each_input(&mut |input| used.extend(input.as_column()));
@@ -192,10 +192,6 @@ fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecEr
         require!(Summary::stored_form(&aggregate.function) == aggregate.function, "{aggregate} is not a stored form");
     }
     Ok(())
-}
-
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("plain data")
 }
 
 /// A short name for people, such as `summary by (country)`. [`DeclaredSummary::of`] gives the whole definition.

@@ -1,7 +1,7 @@
 //! From a TCP connection to a stream between two nodes that understand each other.
 
 use super::Tls;
-use baton_types::{ClusterId, Membership};
+use baton_types::{ClusterId, Format, Membership};
 use socket2::{SockRef, TcpKeepalive};
 use std::{io, time::Duration};
 use tokio::{
@@ -11,8 +11,6 @@ use tokio::{
 };
 use tokio_util::either::Either;
 
-/// Raise it with any change to the frames or the messages.
-const PROTOCOL: u8 = 5;
 /// Without TLS, and with it.
 const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
@@ -63,16 +61,19 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
 
 /// Both ends say the same, so both can tell what is wrong. Returns whether the peer is a member of any cluster.
 async fn greet(stream: &mut impl Stream, ours: [u8; 6], is_member: bool) -> io::Result<bool> {
-    stream.write_all(&[&ours[..], &[PROTOCOL, is_member.into()]].concat()).await?;
+    stream.write_all(&[&ours[..], &[Format::NEWEST.0, is_member.into()]].concat()).await?;
     stream.flush().await?;
     let mut greeting = [0; 8];
     stream.read_exact(&mut greeting).await?;
-    let [magic @ .., protocol, peer_is_member] = greeting;
-    let mismatch = match protocol {
+    let [magic @ .., newest, peer_is_member] = greeting;
+    let mismatch = match Format(newest) {
         _ if !MAGIC.contains(&magic) => "it is not a Baton node's internal port; check the address".into(),
         _ if magic != ours => "only one of the two nodes uses TLS; give --tls to all or to none".into(),
-        PROTOCOL => return Ok(peer_is_member != 0),
-        other => format!("it speaks protocol {other} and this node {PROTOCOL}; run the same release of Baton on both"),
+        theirs if theirs.is_neighbour() => return Ok(peer_is_member != 0),
+        other => format!(
+            "it speaks protocol {other} and this node {}; only neighbouring releases of Baton work together, from 0.2 on",
+            Format::NEWEST
+        ),
     };
     Err(io::Error::new(io::ErrorKind::InvalidData, mismatch))
 }

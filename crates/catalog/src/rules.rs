@@ -1,0 +1,71 @@
+//! The rules about what may be committed that a release is free to change.
+//!
+//! Only the writer of a commit applies them. A replica replays commits that an earlier or a later release accepted, so the checks
+//! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
+
+use crate::{Catalog, Grant, Op, Refusal, TableOp, UserOp, commit::require, decode, encode};
+use baton_types::{Choices, Format, SpecError, TableSpec, format::RELEASE, scan::Filter};
+
+const MOST_USERS: usize = 100_000;
+
+pub(crate) fn invalid(error: SpecError) -> Refusal {
+    Refusal::Invalid(error.0)
+}
+
+/// Whether `op` may be added to a draft that has made `catalog` so far. `perform` refuses ops on what does not exist.
+pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
+    catalog.format.check(op).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    match op {
+        Op::FinishUpgrade(format) => {
+            require!(
+                *format <= Format::NEWEST,
+                Stale,
+                "the leading coordinator still runs {RELEASE}; upgrade it first"
+            );
+            Ok(())
+        }
+        Op::CreateTable(spec) => spec.validate().map_err(invalid),
+        Op::Table(id, op) => catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(&table.spec, op)),
+        Op::User(_, UserOp::Create(_)) => {
+            require!(catalog.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
+            Ok(())
+        }
+        Op::User(_, UserOp::Grant(_, Some(Grant { rows: Some((_, filter)), .. }))) => check_stored_filter(filter),
+        _ => Ok(()),
+    }
+}
+
+fn check_table_op(declared: &TableSpec, op: &TableOp) -> Result<(), Refusal> {
+    match op {
+        TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => {
+            require!(spec.name == declared.name, Invalid, "name: a table cannot be renamed");
+            declared.validate_change(spec).map_err(invalid)
+        }
+        TableOp::Tune { choices, .. } => check_choices(declared, choices),
+        TableOp::Delete { filter, .. } | TableOp::Forget { filter, .. } => check_stored_filter(filter),
+        _ => Ok(()),
+    }
+}
+
+fn check_choices(declared: &TableSpec, choices: &Choices) -> Result<(), Refusal> {
+    require!(choices.summaries.len() <= TableSpec::MAX_SUMMARIES, Invalid, "too many summaries were chosen");
+    declared.validate_dimensions("sort_by", &choices.layout.sort_by).map_err(invalid)?;
+    declared.validate_dimensions("indexes", &choices.layout.indexes).map_err(invalid)?;
+    choices.samples.validate(declared).map_err(invalid)?;
+    choices.summaries.iter().try_for_each(|summary| summary.validate(declared)).map_err(invalid)
+}
+
+/// Checks a filter that is to be stored, and so applied to queries that did not ask for it: a deletion's or a grant's.
+pub fn check_stored_filter(filter: &Filter) -> Result<(), Refusal> {
+    // One that could be committed but not read back would stop every replica.
+    require!(decode::<Filter>(&encode(filter)).is_ok(), Invalid, "the filter is nested too deeply");
+    // One that fails on a single row would fail every query that reads the row, and the job that purges it.
+    require!(
+        !filter.can_fail(),
+        Invalid,
+        "the condition could fail on some row, since arithmetic on longs can overflow or divide by zero, and many functions \
+         refuse some arguments; cast operands to DOUBLE, as in CAST(cost AS DOUBLE) / NULLIF(clicks, 0) > 100, and keep to \
+         functions such as LOWER, LENGTH and TRY_CAST"
+    );
+    Ok(())
+}

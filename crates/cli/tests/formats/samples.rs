@@ -1,0 +1,135 @@
+//! This build on what each release's own binary has written, which is in the folder of that release's name.
+
+use baton_catalog::{Catalog, decode, encode};
+use baton_scan::{Input, Limits, Partial, run_here};
+use baton_segment::Segment;
+use baton_storage::{FIRST_SNAPSHOTS, FileSequence, Read, Sequence};
+use baton_testkit::{Cluster, wait_for};
+use baton_types::{
+    Column, ColumnType, Format,
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
+};
+use serde_json::{Value, json};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+const RELEASES: [(&str, Format); 1] = [("0.2", Format::V0_2)];
+
+fn sample(release: &str, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats").join(release).join(name)
+}
+
+fn unpack_cluster(release: &str, dir: &Path) {
+    let archive = sample(release, "cluster.tar.gz");
+    assert!(Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(dir).status().unwrap().success());
+}
+
+/// A cluster of this build, on the disks of one that the release left.
+fn resume(release: &str) -> Cluster {
+    let mut cluster = Cluster::start(env!("CARGO_BIN_EXE_baton"), &["--servers", "1", "--ingesters", "1"]);
+    cluster.stop();
+    for entry in fs::read_dir(cluster.dir()).unwrap().map(|entry| entry.unwrap().path()).filter(|it| it.is_dir()) {
+        fs::remove_dir_all(entry).unwrap();
+    }
+    fs::remove_file(cluster.dir().join("cluster")).unwrap();
+    unpack_cluster(release, cluster.dir());
+    cluster.restart();
+    cluster
+}
+
+fn require_answers(cluster: &Cluster, release: &str) {
+    let answers = fs::read_to_string(sample(release, "answers.jsonl")).unwrap();
+    for answer in answers.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()) {
+        let (_, reply) = cluster.post("/v1/sql", &answer["question"].to_string());
+        assert_eq!(reply["rows"], answer["rows"], "{}: {reply}", answer["question"]);
+    }
+}
+
+#[test]
+fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_finished() {
+    for (release, format) in RELEASES {
+        let mut cluster = resume(release);
+        let status = |cluster: &Cluster| cluster.get("/v1/status").1;
+        let has_read_log =
+            |status: &Value| status["tables"].as_array().is_some_and(|it| it.iter().all(|it| it["lag"] == 0));
+        assert_eq!(
+            wait_for("the log to be read", || Some(status(&cluster)).filter(has_read_log))["format"],
+            json!(format)
+        );
+        require_answers(&cluster, release);
+
+        assert_eq!(cluster.post("/v1/upgrade/finish", "").0, 200);
+        cluster.restart();
+        require_answers(&cluster, release);
+        assert_eq!(status(&cluster)["format"], json!(Format::NEWEST));
+    }
+}
+
+/// So replicas of two releases agree, and the older can read the snapshots of the newer.
+#[tokio::test]
+async fn released_commits_lead_to_the_released_snapshot_byte_for_byte() {
+    for (release, _) in RELEASES {
+        let dir = tempfile::tempdir().unwrap();
+        unpack_cluster(release, dir.path());
+        let snapshots = fs::read_dir(dir.path().join("deep").join(FIRST_SNAPSHOTS)).unwrap();
+        let snapshots: BTreeSet<_> = snapshots.map(|entry| entry.unwrap().path()).collect();
+        let [oldest, newest] = [snapshots.first(), snapshots.last()].map(|path| fs::read(path.unwrap()).unwrap());
+        let (mut catalog, version) = (decode::<Catalog>(&oldest).unwrap(), decode::<Catalog>(&newest).unwrap().version);
+        assert!(version.0 > catalog.version.0 + 20, "the sample has too few commits");
+        let sequence = FileSequence::in_dir(dir.path().join("deep")).await.unwrap();
+        while catalog.version < version {
+            let Read::Commits { commits, .. } = sequence.read(catalog.version.next()).await.unwrap() else {
+                panic!("the sample has been trimmed")
+            };
+            catalog = catalog.apply(decode(&commits[0]).unwrap()).unwrap();
+        }
+        assert!(encode(&catalog) == newest, "the replay of {release} differs");
+    }
+}
+
+/// One of groups with every aggregate, and one of rows with every type.
+fn scans() -> [Scan; 2] {
+    use ColumnType::{Boolean, Double, Long, String, Timestamp};
+    let columns = [("__time", Timestamp), ("t", String), ("l", Long), ("d", Double), ("b", Boolean)];
+    let columns = columns.map(|(name, kind)| Expr::Column(Column { name: name.into(), kind }));
+    let [_, text, long, double, boolean] = columns.clone();
+    let of_any = [Function::Count, Function::Min, Function::Max, Function::CountDistinct, Function::ApproxDistinct];
+    let of_numbers = [Function::Sum, Function::Avg, |value| Function::ApproxQuantile(value, 500_000)];
+    let mut functions = vec![Function::Rows];
+    functions.extend([&text, &long, &double].into_iter().flat_map(|value| of_any.map(|of| of(value.clone()))));
+    functions.extend([&long, &double].into_iter().flat_map(|value| of_numbers.map(|of| of(value.clone()))));
+    let aggregates = functions.into_iter().map(|function| Aggregate { function, filter: Filter::TRUE }).collect();
+    let groups = Output::Groups { keys: vec![boolean, text], aggregates };
+    let earliest = Top { order: vec![Order { column: 0, descending: false, nulls_first: true }], limit: Some(100) };
+    [(groups, None), (Output::Rows(columns.into()), Some(earliest))].map(|(output, top)| Scan {
+        filter: Filter::TRUE,
+        output,
+        top,
+        sieve: None,
+    })
+}
+
+/// `BATON_WRITE_SAMPLE=1` writes those of the last release.
+#[test]
+fn a_released_partial_merges_with_ours_as_one_of_ours_does() {
+    let file = fs::read(Path::new(env!("CARGO_MANIFEST_DIR")).join("../segment/tests/samples/v2.seg")).unwrap();
+    let inputs = [Input::whole(Segment::from_bytes(file.into()).unwrap(), 0)];
+    for (scan, name) in scans().iter().zip(["groups.partial", "rows.partial"]) {
+        let ours = run_here(scan, &inputs, Limits::default()).unwrap().0.encode();
+        if std::env::var_os("BATON_WRITE_SAMPLE").is_some() {
+            fs::write(sample(RELEASES[RELEASES.len() - 1].0, name), &ours).unwrap();
+        }
+        let merged_with = |other| {
+            let mut partial = Partial::decode(scan, ours.clone()).unwrap();
+            partial.merge(scan, &Partial::decode(scan, other).unwrap());
+            partial.finish(scan).unwrap()
+        };
+        for (release, _) in RELEASES {
+            assert_eq!(merged_with(fs::read(sample(release, name)).unwrap().into()), merged_with(ours.clone()));
+        }
+    }
+}
