@@ -19,10 +19,11 @@ pub struct Format(pub u8);
 impl Format {
     /// Before the first release, files and messages were numbered separately, up to 5.
     pub const V0_2: Self = Self(6);
+    pub const V0_3: Self = Self(7);
 
     /// This build reads every format from the oldest to the newest.
     pub const OLDEST: Self = Self::V0_2;
-    pub const NEWEST: Self = Self::V0_2;
+    pub const NEWEST: Self = Self::V0_3;
 
     pub fn readable(self) -> Result<Self, FormatError> {
         match self {
@@ -108,6 +109,8 @@ pub fn stable_hash(value: &impl Serialize) -> u64 {
 /// With `#[serde(with = "...")]`, marks a field that a later format has added. Earlier formats leave it out and read it as
 /// its default, so the default must mean what its absence meant.
 pub struct Since<const FORMAT: u8>;
+
+pub type Since0_3 = Since<{ Format::V0_3.0 }>;
 
 impl<const FORMAT: u8> Since<FORMAT> {
     pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
