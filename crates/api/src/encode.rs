@@ -10,7 +10,7 @@ use arrow_array::{
     cast::AsArray,
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
-use arrow_schema::DataType;
+use arrow_schema::Field;
 use baton_sql::{Estimate, Rows};
 use baton_types::{ColumnType, Interval, Millis, in_flight::Reservation, time};
 use bytes::Bytes;
@@ -35,16 +35,6 @@ pub struct Layout {
     /// Goes after every row.
     pub separator: u8,
     pub zone: Option<Tz>,
-}
-
-pub fn column_type(arrow: &DataType) -> ColumnType {
-    match arrow {
-        DataType::Timestamp(..) => ColumnType::Timestamp,
-        DataType::Int64 => ColumnType::Long,
-        DataType::Float64 => ColumnType::Double,
-        DataType::Boolean => ColumnType::Boolean,
-        _ => ColumnType::String,
-    }
 }
 
 /// Calls `write` with a buffer of about the right size, on another thread if there is much to write.
@@ -90,7 +80,8 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
         Shape::Csv => (b"", b"", Vec::new()),
     };
     for batch in &rows.batches {
-        let columns = batch.columns().iter().map(|array| Ok((array.nulls(), Values::of(array)?)));
+        let columns = batch.columns().iter().zip(rows.schema.fields());
+        let columns = columns.map(|(array, field)| Ok((array.nulls(), Values::of(array, field)?)));
         let columns = columns.collect::<Result<Vec<_>, ApiError>>()?;
         for row in 0..batch.num_rows() {
             out.extend_from_slice(open);
@@ -117,8 +108,10 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
 /// A JSON list in the shape of the rows, with `[low, high]` for each estimated value and null for the others.
 pub fn bounds(rows: &Rows, estimate: &Estimate, out: &mut ReplyBuffer) -> Result<(), ApiError> {
     let layout = Layout { shape: Shape::Array, separator: b',', zone: None };
-    let column =
-        |place| estimate.ends_of(place).map(|[low, high]| Ok((low, [Values::of(low)?, Values::of(high)?]))).transpose();
+    let column = |place| {
+        let values = |end| Values::of(end, rows.schema.field(place));
+        estimate.ends_of(place).map(|[low, high]| Ok((low, [values(low)?, values(high)?]))).transpose()
+    };
     let columns = (0..rows.schema.fields().len()).map(column).collect::<Result<Vec<_>, ApiError>>()?;
     out.push(b'[');
     for row in 0..rows.count() {
@@ -154,18 +147,22 @@ enum Values<'a> {
     Doubles(&'a [f64]),
     Booleans(&'a BooleanArray),
     Strings(&'a StringArray),
+    Dates(&'a [Millis]),
+    /// Arrays or JSON values, as their text.
+    Nested(&'a StringArray),
 }
 
 impl<'a> Values<'a> {
-    fn of(array: &'a dyn Array) -> Result<Self, ApiError> {
-        let values = match column_type(array.data_type()) {
-            ColumnType::Timestamp => {
-                array.as_primitive_opt::<TimestampMillisecondType>().map(|it| Self::Times(it.values()))
-            }
-            ColumnType::Long => Some(Self::Longs(array.as_primitive::<Int64Type>().values())),
-            ColumnType::Double => Some(Self::Doubles(array.as_primitive::<Float64Type>().values())),
-            ColumnType::Boolean => Some(Self::Booleans(array.as_boolean())),
+    fn of(array: &'a dyn Array, field: &Field) -> Result<Self, ApiError> {
+        let times = || array.as_primitive_opt::<TimestampMillisecondType>().map(|it| &it.values()[..]);
+        let values = match ColumnType::of_field(field) {
+            ColumnType::Timestamp => times().map(Self::Times),
+            ColumnType::Date => times().map(Self::Dates),
+            ColumnType::Long => array.as_primitive_opt::<Int64Type>().map(|it| Self::Longs(it.values())),
+            ColumnType::Double => array.as_primitive_opt::<Float64Type>().map(|it| Self::Doubles(it.values())),
+            ColumnType::Boolean => array.as_boolean_opt().map(Self::Booleans),
             ColumnType::String => array.as_string_opt().map(Self::Strings),
+            _ => array.as_string_opt().map(Self::Nested),
         };
         values.ok_or_else(|| Code::Internal.because(format!("a result has the type {}", array.data_type())))
     }
@@ -188,8 +185,18 @@ impl<'a> Values<'a> {
             },
             Self::Booleans(booleans) => out.extend_from_slice(if booleans.value(row) { b"true" } else { b"false" }),
             Self::Strings(strings) => string(strings.value(row), out),
+            Self::Dates(dates) => string(&date(dates[row]), out),
+            Self::Nested(texts) if layout.shape == Shape::Csv => csv_string(texts.value(row), out),
+            Self::Nested(texts) => out.extend_from_slice(texts.value(row).as_bytes()),
         }
     }
+}
+
+/// Like `2027-01-31`, given that day's midnight in UTC.
+pub fn date(midnight: Millis) -> String {
+    let mut text = time::format(midnight);
+    text.truncate(text.find('T').unwrap_or(text.len()));
+    text
 }
 
 pub fn formatted(text: fmt::Arguments, out: &mut Vec<u8>) {

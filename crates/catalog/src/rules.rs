@@ -4,7 +4,7 @@
 //! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
 
 use crate::{Catalog, Grant, Op, Refusal, TableOp, UserOp, commit::require, decode, encode};
-use baton_types::{Choices, Format, SpecError, TableSpec, format::RELEASE, scan::Filter};
+use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
 
 const MOST_USERS: usize = 100_000;
 
@@ -15,6 +15,9 @@ pub(crate) fn invalid(error: SpecError) -> Refusal {
 /// Whether `op` may be added to a draft that has made `catalog` so far. `perform` refuses ops on what does not exist.
 pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
     catalog.format.check(op).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    if let Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) = op {
+        check_further_timestamps(catalog.format, spec)?;
+    }
     match op {
         Op::FinishUpgrade(format) => {
             require!(
@@ -33,6 +36,16 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
         Op::User(_, UserOp::Grant(_, Some(Grant { rows: Some((_, filter)), .. }))) => check_stored_filter(filter),
         _ => Ok(()),
     }
+}
+
+/// Release 0.2 has the type `timestamp`, so its schema does not show that it reads only `__time` as a time.
+fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refusal> {
+    require!(
+        format >= Format::V0_3 || spec.columns.iter().all(|it| it.kind != ColumnType::Timestamp || it.name == TIME),
+        Invalid,
+        "a timestamp column other than __time cannot be used until `baton upgrade finish` has been run (docs/upgrading.md)"
+    );
+    Ok(())
 }
 
 fn check_table_op(declared: &TableSpec, op: &TableOp) -> Result<(), Refusal> {

@@ -86,10 +86,10 @@ pub fn summarise(table: &TableSpec, rows: &Segment) -> anyhow::Result<Segment> {
 
 pub fn filters(column: &Column) -> Vec<Filter> {
     let value = |i: i64| match column.kind {
-        ColumnType::String => Value::String(format!("é{i}")),
         ColumnType::Double => Value::Double(i as f64 / 100.0),
         ColumnType::Boolean => Value::Boolean(i > 30),
-        ColumnType::Long | ColumnType::Timestamp => Value::Long(i),
+        ColumnType::Long | ColumnType::Timestamp | ColumnType::Date => Value::Long(i),
+        _ => Value::String(format!("é{i}")),
     };
     let it = || Expr::Column(column.clone());
     let mut filters = vec![

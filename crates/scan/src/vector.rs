@@ -69,7 +69,7 @@ pub(crate) struct Vector {
 
 impl Vector {
     pub fn new(kind: ColumnType) -> Self {
-        Self { is_text: kind == ColumnType::String, ..Self::default() }
+        Self { is_text: kind.stored() == ColumnType::String, ..Self::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -78,7 +78,7 @@ impl Vector {
 
     /// Empties it for values of another kind, keeping its memory.
     pub fn reset(&mut self, kind: ColumnType) {
-        self.clear_text(kind == ColumnType::String);
+        self.clear_text(kind.stored() == ColumnType::String);
         self.words.clear();
     }
 
@@ -225,14 +225,14 @@ impl Vector {
     /// The array must be of the type that [`Self::into_arrow`] gives for `kind`.
     pub fn from_arrow(array: &ArrayRef, kind: ColumnType) -> Self {
         let mut vector = Self::new(kind);
-        match kind {
+        match kind.stored() {
             ColumnType::Long => vector.words.extend(array.as_primitive::<Int64Type>().values()),
             ColumnType::Timestamp => vector.words.extend(array.as_primitive::<TimestampMillisecondType>().values()),
             ColumnType::Double => {
                 vector.words.extend(array.as_primitive::<Float64Type>().values().iter().map(|&it| to_word(it)));
             }
             ColumnType::Boolean => vector.words.extend(array.as_boolean().values().iter().map(i64::from)),
-            ColumnType::String => {
+            _ => {
                 for text in array.as_string::<i32>() {
                     vector.push(Cell::Text(text.unwrap_or_default().as_bytes()));
                 }
@@ -255,12 +255,12 @@ impl Vector {
     pub fn into_arrow(mut self, kind: ColumnType) -> Result<ArrayRef, QueryError> {
         let nulls = (!self.nulls.is_empty()).then(|| (0..self.len()).map(|row| !self.is_null(row)).collect());
         let nulls: Option<NullBuffer> = nulls;
-        Ok(match kind {
+        Ok(match kind.stored() {
             ColumnType::Long => Arc::new(Int64Array::new(self.words.into(), nulls)),
             ColumnType::Timestamp => Arc::new(TimestampMillisecondArray::new(self.words.into(), nulls)),
             ColumnType::Double => Arc::new(Float64Array::new(self.words.drain(..).map(to_double).collect(), nulls)),
             ColumnType::Boolean => Arc::new(BooleanArray::new(self.words.iter().map(|&it| it != 0).collect(), nulls)),
-            ColumnType::String => {
+            _ => {
                 let strings = StringArray::try_new(self.offsets()?, self.bytes.into(), nulls);
                 Arc::new(strings.map_err(|error| QueryError::Internal(error.to_string()))?)
             }

@@ -58,11 +58,11 @@ impl Kind {
 
 impl From<ColumnType> for Kind {
     fn from(kind: ColumnType) -> Self {
-        match kind {
+        match kind.stored() {
             ColumnType::Timestamp | ColumnType::Long => Self::Long,
-            ColumnType::String => Self::String,
             ColumnType::Double => Self::Double,
             ColumnType::Boolean => Self::Boolean,
+            _ => Self::String,
         }
     }
 }

@@ -112,12 +112,17 @@ fn column(field: &Field, place: i64) -> Row {
         let radix = ("NUMERIC_PRECISION_RADIX", Value::Long(10));
         vec![("NUMERIC_PRECISION", Value::Long(precision)), radix, ("NUMERIC_SCALE", scale)]
     };
-    let (name, jdbc, mut row) = match values::nearest_kind(field.data_type()) {
-        ColumnType::Timestamp => ("TIMESTAMP", 93, vec![("DATETIME_PRECISION", Value::Long(3))]),
-        ColumnType::String => ("VARCHAR", 12, vec![("CHARACTER_SET_NAME", text("UTF-8"))]),
-        ColumnType::Long => ("BIGINT", -5, number(19, Value::Long(0))),
-        ColumnType::Double => ("DOUBLE", 8, number(15, Value::Null)),
-        ColumnType::Boolean => ("BOOLEAN", 16, Vec::new()),
+    let kind = ColumnType::of_field(field);
+    let (name, jdbc, mut row) = match kind {
+        ColumnType::Timestamp => (kind.sql_name(), 93, vec![("DATETIME_PRECISION", Value::Long(3))]),
+        ColumnType::Date => (kind.sql_name(), 91, Vec::new()),
+        ColumnType::String => (kind.sql_name(), 12, vec![("CHARACTER_SET_NAME", text("UTF-8"))]),
+        ColumnType::Long => (kind.sql_name(), -5, number(19, Value::Long(0))),
+        ColumnType::Double => (kind.sql_name(), 8, number(15, Value::Null)),
+        ColumnType::Boolean => (kind.sql_name(), 16, Vec::new()),
+        // These are Druid's names, which its clients look for.
+        ColumnType::Json => ("COMPLEX<json>", 1111, Vec::new()),
+        _ => ("ARRAY", 2003, Vec::new()),
     };
     row.extend([
         ("COLUMN_NAME", text(field.name())),

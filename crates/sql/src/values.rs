@@ -12,12 +12,9 @@ use datafusion::{
 };
 use std::sync::Arc;
 
-const KINDS: [ColumnType; 5] =
-    [ColumnType::Timestamp, ColumnType::String, ColumnType::Long, ColumnType::Double, ColumnType::Boolean];
-
 /// The type that is exactly `arrow`.
 pub fn kind(arrow: &DataType) -> Option<ColumnType> {
-    KINDS.into_iter().find(|kind| kind.arrow() == *arrow)
+    ColumnType::STORED.into_iter().find(|kind| kind.arrow() == *arrow)
 }
 
 /// The type as which a client is shown `arrow`.
@@ -62,12 +59,12 @@ pub fn array(values: impl Iterator<Item = Result<Value>>, kind: ColumnType) -> R
             Arc::new(items.collect::<Result<$array>>()?)
         }};
     }
-    Ok(match kind {
+    Ok(match kind.stored() {
         ColumnType::Timestamp => collect!(TimestampMillisecondArray, Value::Long),
-        ColumnType::String => collect!(StringArray, Value::String),
         ColumnType::Long => collect!(Int64Array, Value::Long),
         ColumnType::Double => collect!(Float64Array, Value::Double),
         ColumnType::Boolean => collect!(BooleanArray, Value::Boolean),
+        _ => collect!(StringArray, Value::String),
     })
 }
 

@@ -1,6 +1,7 @@
 //! The vocabulary that all other crates share: names, time, tables, files, and the scans that are pushed down to data.
 
 mod budget;
+mod column_type;
 pub mod convert;
 pub mod cpu_usage;
 mod env;
@@ -9,6 +10,7 @@ pub mod format;
 pub mod functions;
 mod ids;
 pub mod in_flight;
+pub mod json;
 mod layout;
 pub mod panics;
 mod part;
@@ -24,6 +26,7 @@ mod value;
 pub mod work_budget;
 
 pub use budget::{Budget, Reservation};
+pub use column_type::ColumnType;
 pub use env::{Env, EnvExt, SystemEnv, ThreadUsage, lower_priority};
 pub use error::{Missing, QueryError};
 pub use format::Format;
@@ -37,7 +40,7 @@ pub use part::{
 };
 pub use snapshot::{EstimateBasis, Snapshot, TableScan};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
-pub use table::{Column, ColumnType, Keep, Source, Span, SpecError, TableSpec};
+pub use table::{Column, Keep, Source, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;

@@ -361,9 +361,10 @@ impl Expr {
         })
     }
 
+    /// Always a [stored](ColumnType::stored) type.
     pub fn kind(&self) -> ColumnType {
         match self {
-            Self::Column(column) => column.kind,
+            Self::Column(column) => column.kind.stored(),
             Self::Literal(_, kind) => *kind,
             Self::TimeFloor(_) => ColumnType::Timestamp,
             Self::Call(call) => call.kind,

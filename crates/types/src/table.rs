@@ -1,11 +1,11 @@
 //! A table as its owner declares it.
 
 use crate::{
-    DeclaredSummary, Format, Layout, Millis, Summary, TIME, TuningMode,
+    ColumnType, DeclaredSummary, Format, Layout, Millis, Summary, TIME, TuningMode,
     sample::{self, Ladder},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
-use arrow_schema::{DataType, Field, Schema, TimeUnit};
+use arrow_schema::Schema;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 
@@ -158,7 +158,7 @@ impl TableSpec {
     }
 
     pub fn arrow_schema(&self) -> Schema {
-        let field = |column: &Column| Field::new(&column.name, column.kind.arrow(), column.name != TIME);
+        let field = |column: &Column| column.kind.field(&column.name).with_nullable(column.name != TIME);
         Schema::new(self.columns.iter().map(field).collect::<Vec<_>>())
     }
 
@@ -213,10 +213,7 @@ impl TableSpec {
                 "columns[{i}]: {name:?} will not do; use 1 to 128 bytes without brackets, quotes or control characters"
             );
             require!(name == TIME || !name.starts_with("__"), "columns[{i}]: names that start with __ are reserved");
-            require!(
-                (name == TIME) == (*kind == ColumnType::Timestamp),
-                "columns[{i}]: __time, and only __time, has the type timestamp; store other times as long"
-            );
+            require!(name != TIME || *kind == ColumnType::Timestamp, "columns[{i}]: __time has the type timestamp");
         }
         Ok(())
     }
@@ -270,38 +267,6 @@ pub struct Column {
     pub name: String,
     #[serde(rename = "type")]
     pub kind: ColumnType,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ColumnType {
-    Timestamp,
-    String,
-    Long,
-    Double,
-    Boolean,
-}
-
-impl ColumnType {
-    pub fn is_number(self) -> bool {
-        matches!(self, Self::Long | Self::Double)
-    }
-
-    pub fn arrow(self) -> DataType {
-        match self {
-            Self::Timestamp => DataType::Timestamp(TimeUnit::Millisecond, None),
-            Self::String => DataType::Utf8,
-            Self::Long => DataType::Int64,
-            Self::Double => DataType::Float64,
-            Self::Boolean => DataType::Boolean,
-        }
-    }
-}
-
-impl fmt::Display for ColumnType {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(["timestamp", "string", "long", "double", "boolean"][*self as usize])
-    }
 }
 
 /// How long raw rows stay where, by event time. `None` is until the table's retention.

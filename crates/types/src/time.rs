@@ -28,6 +28,11 @@ pub fn parse(text: &str) -> Option<Millis> {
         .map(|time| time.timestamp_millis())
 }
 
+/// Whether a `date` column can hold it: it is a midnight in UTC, in the years 1 to 9999.
+pub fn is_date(time: Millis) -> bool {
+    time % DAY == 0 && Interval::ALL.contains(time)
+}
+
 /// `[from, to)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Interval {

@@ -168,12 +168,14 @@ impl Format {
     }
 
     fn write_header(self, rows: &Rows, separator: u8, out: &mut Vec<u8>) {
-        let column = |field: &arrow_schema::FieldRef| match encode::column_type(field.data_type()) {
-            ColumnType::Timestamp => ["LONG", "TIMESTAMP"],
-            ColumnType::String => ["STRING", "VARCHAR"],
-            ColumnType::Long => ["LONG", "BIGINT"],
-            ColumnType::Double => ["DOUBLE", "DOUBLE"],
-            ColumnType::Boolean => ["LONG", "BOOLEAN"],
+        let column = |field: &arrow_schema::FieldRef| {
+            let kind = ColumnType::of_field(field);
+            let sql_type = match kind {
+                ColumnType::Json => "COMPLEX<json>",
+                _ if kind.is_nested() => "ARRAY",
+                _ => kind.sql_name(),
+            };
+            [crate::native::druid_type(kind), sql_type]
         };
         let types = [(self.types, "type"), (self.sql_types, "sqlType")].into_iter().enumerate();
         let types = || types.clone().filter(|(_, (wanted, _))| *wanted).map(|(i, (_, key))| (i, key));

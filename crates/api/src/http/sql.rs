@@ -85,7 +85,7 @@ pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, Ap
         for field in rows.schema.fields() {
             out.extend_from_slice(br#"{"name":"#);
             encode::json_string(field.name(), out);
-            encode::formatted(format_args!(r#","type":"{}"}},"#, encode::column_type(field.data_type())), out);
+            encode::formatted(format_args!(r#","type":"{}"}},"#, baton_types::ColumnType::of_field(field)), out);
         }
         encode::close(b']', out);
         out.extend_from_slice(br#","rows":["#);

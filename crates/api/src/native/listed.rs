@@ -11,11 +11,15 @@ use baton_types::{ColumnType, TIME, TableSpec, time};
 use serde::Deserialize;
 use serde_json::{Map, Value as Json, json};
 
-fn druid_type(kind: ColumnType) -> &'static str {
+pub fn druid_type(kind: ColumnType) -> &'static str {
     match kind {
         ColumnType::String => "STRING",
         ColumnType::Double => "DOUBLE",
-        _ => "LONG",
+        ColumnType::Long | ColumnType::Boolean | ColumnType::Timestamp | ColumnType::Date => "LONG",
+        ColumnType::StringArray => "ARRAY<STRING>",
+        ColumnType::LongArray | ColumnType::BooleanArray => "ARRAY<LONG>",
+        ColumnType::DoubleArray => "ARRAY<DOUBLE>",
+        ColumnType::Json => "COMPLEX<json>",
     }
 }
 

@@ -7,6 +7,8 @@ mod grouped;
 mod listed;
 mod parts;
 
+pub use listed::druid_type;
+
 use crate::{
     ApiError, Code, Query, Service,
     buffer::{INLINE_BYTES, ReplyBuffer, off_network_thread},

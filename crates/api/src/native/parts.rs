@@ -182,7 +182,9 @@ pub struct Columns<'a>(pub &'a TableSpec);
 impl Columns<'_> {
     pub fn column(self, wanted: &str) -> Result<Term> {
         match self.0.column(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
-            ColumnType::Timestamp => Ok(Term::new("TIMESTAMP_TO_MILLIS(__time)".into(), ColumnType::Long)),
+            ColumnType::Timestamp | ColumnType::Date => {
+                Ok(Term::new(format!("TIMESTAMP_TO_MILLIS({})", name(wanted)), ColumnType::Long))
+            }
             kind => Ok(Term::new(name(wanted), kind)),
         }
     }

@@ -1,4 +1,4 @@
-//! Our five types in PostgreSQL's text and binary forms.
+//! Our types in PostgreSQL's text and binary forms.
 
 use crate::{ApiError, Code, encode};
 use arrow_array::{
@@ -8,7 +8,7 @@ use arrow_array::{
 };
 use arrow_schema::Schema;
 use baton_sql::Parameter;
-use baton_types::{ColumnType, Millis, Value, time::DAY};
+use baton_types::{ColumnType, Millis, Value, json, time::DAY};
 use bytes::{BufMut, BytesMut};
 use chrono::DateTime;
 use chrono_tz::Tz;
@@ -29,6 +29,12 @@ pub fn id(kind: ColumnType) -> (u32, i16) {
         ColumnType::Long => (20, 8),
         ColumnType::Double => (701, 8),
         ColumnType::Boolean => (16, 1),
+        ColumnType::Date => (DATE, 4),
+        ColumnType::StringArray => (1009, -1),
+        ColumnType::LongArray => (1016, -1),
+        ColumnType::DoubleArray => (1022, -1),
+        ColumnType::BooleanArray => (1000, -1),
+        ColumnType::Json => (114, -1),
     }
 }
 
@@ -73,7 +79,7 @@ fn from_text(text: &str, kind: ColumnType, zone: Option<Tz>) -> Option<Value> {
         (ColumnType::Double, digits) => Value::Double(digits.parse().ok()?),
         (ColumnType::Boolean, "t" | "true" | "1") => Value::Boolean(true),
         (ColumnType::Boolean, "f" | "false" | "0") => Value::Boolean(false),
-        (ColumnType::Boolean, _) => return None,
+        _ => return None,
     })
 }
 
@@ -106,7 +112,7 @@ fn from_binary(bytes: &[u8], id: u32, kind: ColumnType, zone: Option<Tz>) -> Opt
 
 pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
     let field = |(place, field): (usize, &arrow_schema::FieldRef)| {
-        let (id, size) = id(encode::column_type(field.data_type()));
+        let (id, size) = id(ColumnType::of_field(field));
         FieldDescription::new(field.name().clone(), 0, 0, id, size, -1, is_binary(formats, place).into())
     };
     RowDescription::new(schema.fields().iter().enumerate().map(field).collect())
@@ -119,24 +125,29 @@ pub fn row(batch: &RecordBatch, row: usize, formats: &[i16], zone: Option<Tz>) -
             data.put_i32(-1);
             continue;
         }
-        let bytes = cell(column, row, is_binary(formats, place), zone);
+        let bytes =
+            cell(column, ColumnType::of_field(batch.schema_ref().field(place)), row, is_binary(formats, place), zone);
         data.put_i32(bytes.len() as i32);
         data.put_slice(&bytes);
     }
     DataRow::new(data, batch.num_columns() as i16)
 }
 
-fn cell(column: &dyn Array, row: usize, binary: bool, zone: Option<Tz>) -> Vec<u8> {
-    match encode::column_type(column.data_type()) {
-        ColumnType::String => column.as_string::<i32>().value(row).into(),
-        ColumnType::Boolean => vec![if binary { [0, 1] } else { *b"ft" }[usize::from(column.as_boolean().value(row))]],
-        ColumnType::Long => match column.as_primitive::<Int64Type>().value(row) {
-            long if binary => long.to_be_bytes().into(),
-            long => long.to_string().into(),
-        },
-        ColumnType::Double => match column.as_primitive::<Float64Type>().value(row) {
-            double if binary => double.to_be_bytes().into(),
-            double => format!("{double:?}").trim_end_matches(".0").replace("inf", "Infinity").into(),
+fn cell(column: &dyn Array, kind: ColumnType, row: usize, binary: bool, zone: Option<Tz>) -> Vec<u8> {
+    match kind {
+        ColumnType::String | ColumnType::Json => column.as_string::<i32>().value(row).into(),
+        ColumnType::Boolean => scalar(Value::Boolean(column.as_boolean().value(row)), binary),
+        ColumnType::Long => scalar(Value::Long(column.as_primitive::<Int64Type>().value(row)), binary),
+        ColumnType::Double => scalar(Value::Double(column.as_primitive::<Float64Type>().value(row)), binary),
+        ColumnType::StringArray | ColumnType::LongArray | ColumnType::DoubleArray | ColumnType::BooleanArray => {
+            let element = kind.element().expect("it is an array");
+            let elements = json::elements(column.as_string::<i32>().value(row)).into_iter().flatten();
+            let elements = elements.map(|text| json::to_value(text, element)).collect();
+            if binary { binary_array(elements, element) } else { text_array(elements) }
+        }
+        ColumnType::Date => match column.as_primitive::<TimestampMillisecondType>().value(row) {
+            midnight if binary => ((midnight.saturating_sub(EPOCH) / DAY) as i32).to_be_bytes().into(),
+            midnight => encode::date(midnight).into(),
         },
         ColumnType::Timestamp => match column.as_primitive::<TimestampMillisecondType>().value(row) {
             time if binary => time.saturating_sub(EPOCH).saturating_mul(1_000).to_be_bytes().into(),
@@ -150,4 +161,47 @@ fn cell(column: &dyn Array, row: usize, binary: bool, zone: Option<Tz>) -> Vec<u
             },
         },
     }
+}
+
+fn scalar(value: Value, binary: bool) -> Vec<u8> {
+    match value {
+        Value::Null => b"NULL".into(),
+        Value::String(text) => text.into(),
+        Value::Boolean(boolean) => vec![if binary { [0, 1] } else { *b"ft" }[usize::from(boolean)]],
+        Value::Long(long) if binary => long.to_be_bytes().into(),
+        Value::Long(long) => long.to_string().into(),
+        Value::Double(double) if binary => double.to_be_bytes().into(),
+        Value::Double(double) => format!("{double:?}").trim_end_matches(".0").replace("inf", "Infinity").into(),
+    }
+}
+
+/// Like `{a,"b c",NULL}`. A string is quoted only where it could be misread.
+fn text_array(elements: Vec<Value>) -> Vec<u8> {
+    let is_special = |c: char| c.is_ascii_whitespace() || "{},\"\\\x0b".contains(c);
+    let element = |value| match value {
+        Value::String(text) if text.is_empty() || text.eq_ignore_ascii_case("null") || text.contains(is_special) => {
+            format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\"")).into()
+        }
+        other => scalar(other, false),
+    };
+    [b"{", &elements.into_iter().map(element).collect::<Vec<_>>().join(&b',')[..], b"}"].concat()
+}
+
+/// The number of dimensions, whether there are nulls, the elements' type, each dimension's length and first index, and
+/// then each element after its length.
+fn binary_array(elements: Vec<Value>, element: ColumnType) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    bytes.put_i32((!elements.is_empty()).into());
+    bytes.put_i32(elements.contains(&Value::Null).into());
+    bytes.put_u32(id(element).0);
+    if !elements.is_empty() {
+        bytes.put_i32(elements.len() as i32);
+        bytes.put_i32(1);
+    }
+    for value in elements {
+        let value = (value != Value::Null).then(|| scalar(value, true));
+        bytes.put_i32(value.as_ref().map_or(-1, |value| value.len() as i32));
+        bytes.extend(value.unwrap_or_default());
+    }
+    bytes
 }

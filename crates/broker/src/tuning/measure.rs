@@ -52,12 +52,12 @@ fn counts(column: &ArrayRef) -> impl Iterator<Item = f64> {
 }
 
 fn value_at(column: &dyn Array, kind: ColumnType, row: usize) -> Value {
-    match kind {
-        ColumnType::String => Value::String(column.as_string::<i32>().value(row).to_owned()),
+    match kind.stored() {
         ColumnType::Long => Value::Long(column.as_primitive::<Int64Type>().value(row)),
         ColumnType::Timestamp => Value::Long(column.as_primitive::<TimestampMillisecondType>().value(row)),
         ColumnType::Double => Value::Double(column.as_primitive::<Float64Type>().value(row)),
         ColumnType::Boolean => Value::Boolean(column.as_boolean().value(row)),
+        _ => Value::String(column.as_string::<i32>().value(row).to_owned()),
     }
 }
 

@@ -9,7 +9,7 @@ use arrow_array::{
 };
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
-use baton_types::{ColumnType, Interval, Level, TIME, TableSpec, time};
+use baton_types::{Column, ColumnType, Interval, Level, TIME, TableSpec, time};
 use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder, statistics},
@@ -58,13 +58,19 @@ pub fn survey(path: &Path, input: usize, spec: &TableSpec) -> anyhow::Result<(Ve
 fn converts(found: &DataType, kind: ColumnType) -> bool {
     match (found, kind) {
         (DataType::Dictionary(_, values), _) => converts(values, kind),
-        (DataType::Timestamp(..) | DataType::Date32 | DataType::Int64, ColumnType::Timestamp) => true,
-        (_, ColumnType::Timestamp) => found.is_string(),
+        (DataType::Timestamp(..) | DataType::Date32 | DataType::Int64, ColumnType::Timestamp | ColumnType::Date) => {
+            true
+        }
         (DataType::Null, _) | (DataType::Decimal128(_, 0), ColumnType::Long) => true,
-        (_, ColumnType::String) => found.is_string(),
+        (_, ColumnType::String | ColumnType::Timestamp | ColumnType::Date) => found.is_string(),
         (_, ColumnType::Long) => found.is_integer(),
         (_, ColumnType::Double) => found.is_numeric(),
         (_, ColumnType::Boolean) => *found == DataType::Boolean,
+        (_, ColumnType::Json) => true,
+        (_, _) => {
+            found.is_string()
+                || matches!(found, DataType::List(_) | DataType::LargeList(_) | DataType::FixedSizeList(..))
+        }
     }
 }
 
@@ -94,7 +100,7 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
         let converted = spec.columns.iter().filter_map(|column| {
             let field = spec.field_of(&column.name);
-            let array = convert(batch.column_by_name(field)?, column.kind).map(|array| (&column.name, array));
+            let array = convert(batch.column_by_name(field)?, column).map(|array| (&column.name, array));
             Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {field}: {why}", row + at as u64 + 1)))
         });
         into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
@@ -111,13 +117,24 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
 }
 
 /// Fails with the first row that does not fit, and why.
-fn convert(array: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, (usize, String)> {
+fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Result<ArrayRef, (usize, String)> {
     let failed = |error: arrow_schema::ArrowError| (0, error.to_string());
-    if kind == ColumnType::Timestamp {
-        let times = times(array).map_err(failed)?;
-        let bad = times.iter().position(|time| time.is_none_or(|time| !Interval::ALL.contains(time)));
-        let why = || "every row needs a time in the years 1 to 9999; correct or remove the row".into();
-        return bad.map_or(Ok(Arc::new(times)), |at| Err((at, why())));
+    if kind.is_nested() {
+        return super::nested::canonical_texts(array, kind);
+    }
+    if kind.stored() == ColumnType::Timestamp {
+        let (times, nulls) = (times(array).map_err(failed)?, array.logical_nulls());
+        let fits = |(at, time): (usize, Option<i64>)| match time {
+            None => name != TIME && nulls.as_ref().is_some_and(|nulls| nulls.is_null(at)),
+            Some(time) if kind == ColumnType::Date => time::is_date(time),
+            Some(time) => Interval::ALL.contains(time),
+        };
+        let why = match kind {
+            _ if name == TIME => "every row needs a time in the years 1 to 9999; correct or remove the row".into(),
+            _ => format!("it is not a {kind} in the years 1 to 9999; correct it"),
+        };
+        let bad = times.iter().enumerate().position(|row| !fits(row));
+        return bad.map_or(Ok(Arc::new(times)), |at| Err((at, why)));
     }
     let converted = cast(array, &if kind == ColumnType::String { DataType::Utf8View } else { kind.arrow() });
     let converted = converted.map_err(failed)?;

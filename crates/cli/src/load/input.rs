@@ -161,7 +161,8 @@ fn csv_value(Column { name, kind }: &Column, text: &str) -> anyhow::Result<Value
         ColumnType::Long => text.parse::<i64>().ok().map(Value::from),
         ColumnType::Double => text.parse().ok().and_then(serde_json::Number::from_f64).map(Value::from),
         ColumnType::Boolean => text.to_ascii_lowercase().parse::<bool>().ok().map(Value::from),
-        ColumnType::Timestamp => text.parse().ok().or_else(|| time::parse(text)).map(Value::from),
+        ColumnType::Timestamp | ColumnType::Date => text.parse().ok().or_else(|| time::parse(text)).map(Value::from),
+        _ => serde_json::from_str(text).ok(),
     };
     value.with_context(|| format!("{name}: {text:?} is not a {kind}; correct it, or leave it empty for null"))
 }

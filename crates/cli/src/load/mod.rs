@@ -7,6 +7,7 @@
 mod columnar;
 mod gather;
 mod input;
+mod nested;
 mod plan;
 
 use crate::{

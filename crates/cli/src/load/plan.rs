@@ -35,7 +35,7 @@ pub struct Plan {
 }
 
 pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> Plan {
-    let width = |kind| if kind == ColumnType::String { 4 } else { 9 };
+    let width = |kind: ColumnType| if kind.stored() == ColumnType::String { 4 } else { 9 };
     let row_bytes = WRITING_BYTES + spec.columns.iter().map(|column| width(column.kind)).sum::<u64>();
     let fitting = (memory as u64 / row_bytes).max(1);
     let total: u64 = slices.iter().map(|slice| slice.rows).sum();

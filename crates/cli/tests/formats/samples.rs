@@ -69,6 +69,23 @@ fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_fin
     }
 }
 
+#[test]
+fn the_column_types_of_0_3_are_refused_until_the_upgrade_is_finished() {
+    let cluster = resume("0.2");
+    let create = |kind: &str| {
+        let columns = json!([{"name": "__time", "type": "timestamp"}, {"name": "new", "type": kind}]);
+        cluster.post("/v1/tables", &json!({"name": kind.replace("[]", "s"), "columns": columns}).to_string())
+    };
+    let kinds = ["timestamp", "date", "string[]", "json"];
+    for (status, reply) in kinds.map(create) {
+        assert!(status == 400 && reply["message"].to_string().contains("baton upgrade finish"), "{reply}");
+    }
+    wait_for("every node to report its release", || (cluster.post("/v1/upgrade/finish", "").0 == 200).then_some(()));
+    for (status, reply) in kinds.map(create) {
+        assert!((200..300).contains(&status), "{reply}");
+    }
+}
+
 /// So replicas of two releases agree, and the older can read the snapshots of the newer.
 #[tokio::test]
 async fn released_commits_lead_to_the_released_snapshot_byte_for_byte() {

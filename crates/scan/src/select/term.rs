@@ -79,7 +79,7 @@ impl<'a> Term<'a> {
                 Columns::Section(section) if column.name == DRAW => Self::Column(draw_column(section)?),
                 Columns::Section(section) => match find_column(section, &column.name, column.kind.into())? {
                     Some(found) => Self::Column(found),
-                    None => Self::Constant(Cell::Null, column.kind),
+                    None => Self::Constant(Cell::Null, expr.kind()),
                 },
             },
             Expr::Literal(value, kind) => Self::Constant(value.into(), *kind),

@@ -56,7 +56,10 @@ impl Blanker<'_> {
         if cells.is_empty() {
             return Some(value.clone());
         }
-        Some(Expr::Case(vec![(Filter::Any(cells), Expr::Literal(Value::Null, key.kind))], Box::new(value.clone())))
+        Some(Expr::Case(
+            vec![(Filter::Any(cells), Expr::Literal(Value::Null, key.kind.stored()))],
+            Box::new(value.clone()),
+        ))
     }
 }
 

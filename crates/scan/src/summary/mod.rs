@@ -193,7 +193,7 @@ fn columns(key_names: &[String], scan: &Scan, partial: &Partial) -> Result<Vec<(
                 Kind::Binary => {
                     Arc::new(BinaryArray::try_new(stored.offsets()?, stored.bytes.into(), None).expect("in order"))
                 }
-                _ => stored.into_arrow(stored_kind(column.kind))?,
+                _ => stored.into_arrow(stored_kind(column.kind.stored()))?,
             },
         ));
     }

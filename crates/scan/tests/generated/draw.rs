@@ -367,6 +367,6 @@ fn array(rows: &[Row], (name, kind): (&str, ColumnType)) -> ArrayRef {
         ColumnType::String => of!(StringArray, Value::String),
         ColumnType::Long | ColumnType::Timestamp => of!(Int64Array, Value::Long),
         ColumnType::Double => of!(Float64Array, Value::Double),
-        ColumnType::Boolean => of!(BooleanArray, Value::Boolean),
+        _ => of!(BooleanArray, Value::Boolean),
     }
 }

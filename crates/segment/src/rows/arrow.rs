@@ -39,7 +39,8 @@ impl Rows {
         Ok(Self::with_fields(schema.fields().iter().map(field).collect::<Result<_>>()?))
     }
 
-    /// Adds a batch's rows. Columns are matched by name.
+    /// Adds a batch's rows. Columns are matched by name. A date must be a midnight in UTC, and an array or a JSON value
+    /// a string that holds its [canonical text](baton_types::json).
     pub fn push_batch(&mut self, batch: &RecordBatch) -> Result<()> {
         self.make_room(batch.num_rows())?;
         let arrays: Vec<_> = self.fields.iter().map(|field| batch.column_by_name(&field.name)).collect();

@@ -1,7 +1,7 @@
 //! JSON's tokens, read from a record that is known to be UTF-8.
 
 use crate::{Kind, double};
-use baton_types::convert;
+use baton_types::{ColumnType, convert, json, time};
 use std::ops::Range;
 
 const ONES: u64 = u64::from_le_bytes([1; 8]);
@@ -147,6 +147,28 @@ impl Cursor<'_> {
             _ => Err("a time"),
         };
         time.map_err(Fault::Expected)
+    }
+
+    /// Reads a time, a date, an array or a JSON value.
+    pub fn declared(&mut self, kind: ColumnType, depth: usize, unescaped: &mut Vec<u8>) -> Step<Cell> {
+        match (kind, self.peek()) {
+            (_, b'n') => self.literal(b"null").map(|()| Cell::Null),
+            (ColumnType::Timestamp, _) => self.time(unescaped).map(Cell::Number),
+            (ColumnType::Date, _) => match self.time(unescaped) {
+                Ok(midnight) if time::is_date(midnight) => Ok(Cell::Number(midnight)),
+                _ => Err(Fault::Expected("a date, as in 2027-01-31")),
+            },
+            _ => {
+                let (from, start) = (self.at, unescaped.len());
+                self.skip(depth)?;
+                let text = json::canonical(&self.record[from..self.at], kind).map_err(|mismatch| match mismatch {
+                    json::Mismatch::Malformed(_) => Fault::Malformed,
+                    json::Mismatch::Element { .. } => Fault::Expected("an array whose elements have the column's type"),
+                })?;
+                unescaped.extend_from_slice(text.unwrap_or_default().as_bytes());
+                Ok(Cell::Text(Text::Unescaped(start..unescaped.len())))
+            }
+        }
     }
 
     /// Reads at least one digit, and gives their value modulo 2^64.

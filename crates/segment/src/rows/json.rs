@@ -6,7 +6,7 @@ use super::{
     words::Head,
 };
 use crate::{Error, Kind, Result};
-use baton_types::{DRAW, Millis, OFFSET, Offset, TIME, TableSpec, sample::Drawer};
+use baton_types::{ColumnType, DRAW, Millis, OFFSET, Offset, TIME, TableSpec, sample::Drawer};
 
 pub const MAX_RECORD_BYTES: usize = 1 << 20;
 /// How deep the fields that are ignored may nest.
@@ -15,6 +15,8 @@ const MAX_DEPTH: usize = 64;
 pub(super) struct Parser {
     /// The fields that events can set.
     positions: hashbrown::HashMap<Box<[u8]>, usize>,
+    /// By field: the type of a column whose values need more than its [`Kind`] tells.
+    pub declared: Vec<Option<ColumnType>>,
     time: Option<usize>,
     time_field: String,
     offset: Option<usize>,
@@ -76,6 +78,7 @@ impl Parser {
         let name = |field: &Field| if field.name == TIME { time_field } else { &field.name }.as_bytes().into();
         Self {
             positions: settable.map(|(field, i)| (name(field), i)).collect(),
+            declared: vec![None; fields.len()],
             time: position(TIME),
             time_field: time_field.into(),
             offset: position(OFFSET),
@@ -138,6 +141,9 @@ impl Parser {
             match field {
                 None => cursor.skip(MAX_DEPTH)?,
                 Some(i) if field == self.time => self.values.push((i, Cell::Number(cursor.time(&mut self.unescaped)?))),
+                Some(i) if let Some(kind) = self.declared[i] => {
+                    self.values.push((i, cursor.declared(kind, MAX_DEPTH, &mut self.unescaped)?));
+                }
                 Some(i) => self.values.push((i, cursor.value(fields[i].kind, &mut self.unescaped)?)),
             }
             *lead = None;

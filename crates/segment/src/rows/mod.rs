@@ -11,7 +11,7 @@ pub use json::MAX_RECORD_BYTES;
 pub(crate) use load::{Keys, Loaded};
 
 use crate::{Compression, Error, Kind, Result, Segment};
-use baton_types::{DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
+use baton_types::{ColumnType, DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
 use std::ops::Range;
 use words::Words;
 
@@ -115,7 +115,10 @@ impl Rows {
         // Only the files of a partition's tail have offsets or labels, and compaction soon replaces those.
         let compression = if hidden.is_some() { Compression::Light } else { Compression::Full };
         let draw = Field { name: DRAW.to_owned(), kind: Kind::Long };
-        let rows = Self::of_fields(fields.chain([draw]).chain(hidden).collect(), spec.field_of(TIME));
+        let mut rows = Self::of_fields(fields.chain([draw]).chain(hidden).collect(), spec.field_of(TIME));
+        for (declared, column) in rows.parser.declared.iter_mut().zip(&spec.columns) {
+            *declared = Some(column.kind).filter(|kind| kind.stored() == ColumnType::Timestamp || kind.is_nested());
+        }
         Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), compression, ..rows }
     }
 

@@ -43,7 +43,7 @@ fn reference(spec: &TableSpec, record: &[u8]) -> Option<Row> {
             ColumnType::Long => Value::Long(convert::long(text?).ok()?),
             ColumnType::Double => Value::Double(convert::double(text?).ok()? + 0.0),
             ColumnType::Boolean => Value::Boolean(convert::boolean(text?).ok()?),
-            ColumnType::String => Value::String(text?.to_owned()),
+            _ => Value::String(text?.to_owned()),
         };
     }
     Some(row).filter(|row| row[0] != Value::Null)

@@ -34,8 +34,8 @@ pub fn value(random: &mut StdRng, kind: ColumnType, bits: u32) -> Value {
             Value::Double(*odd.choose(random).unwrap())
         }
         ColumnType::Double => Value::Double(long as f64 / [1.0, 100.0, 7.0][bits as usize % 3]),
-        ColumnType::String if long == -1 => Value::String(String::new()),
-        ColumnType::String => {
+        _ if long == -1 => Value::String(String::new()),
+        _ => {
             let prefix = ["", "a", "a\0", "é", "a long prefix, which many share: \"😀"][long.rem_euclid(5) as usize];
             Value::String(prefix.to_owned() + &"\0".repeat(usize::from(long % 3 == 0)) + &(long / 15).to_string())
         }
@@ -87,7 +87,7 @@ pub fn batch(spec: &TableSpec, rows: &[Row]) -> RecordBatch {
         ColumnType::Timestamp | ColumnType::Long => array!(Int64Array, Long, i),
         ColumnType::Double => array!(Float64Array, Double, i),
         ColumnType::Boolean => array!(BooleanArray, Boolean, i),
-        ColumnType::String => array!(StringArray, String, i),
+        _ => array!(StringArray, String, i),
     });
     RecordBatch::try_from_iter(spec.columns.iter().map(|column| &column.name).zip(arrays)).unwrap()
 }

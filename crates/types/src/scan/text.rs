@@ -86,14 +86,7 @@ impl Style {
     fn call(self, call: &Call) -> String {
         let (name, arguments) = (call.name.to_uppercase(), join(call.arguments.iter().map(|it| self.expr(it)), ", "));
         if [Call::CAST, Call::TRY_CAST].contains(&call.name.as_str()) {
-            let kind = match call.kind {
-                ColumnType::Long => "BIGINT",
-                ColumnType::Double => "DOUBLE",
-                ColumnType::String => "VARCHAR",
-                ColumnType::Boolean => "BOOLEAN",
-                ColumnType::Timestamp => "TIMESTAMP",
-            };
-            return format!("{name}({arguments} AS {kind})");
+            return format!("{name}({arguments} AS {})", call.kind.sql_name());
         }
         // SQL has no way to give a zone to every function that uses the query's, so such a call cannot be read back.
         format!("{name}({arguments}{})", call.zone.map_or(String::new(), |zone| format!(" IN {zone}")))

@@ -1,0 +1,27 @@
+//! Arrays and JSON values, which are stored as strings that hold their *canonical text*.
+//!
+//! Canonical text is JSON without white space, with each object's members in order of name and none twice, and with one
+//! spelling for each string and number. So equal values have equal bytes: a dictionary holds each once, and comparing,
+//! grouping and counting them need no parser. An array of scalars is a JSON array whose elements have its type or are null.
+//!
+//! Everything that reads canonical text gives some answer for any other text too, and never panics.
+
+mod canonical;
+mod path;
+mod read;
+
+pub use canonical::{Mismatch, canonical, canonical_of, convert_element, of_scalar};
+pub use path::{Path, Step};
+pub use read::{NULL, elements, members, scalar_text, to_boolean, to_double, to_long, to_value};
+
+/// The text of an array that has these elements, each of which is canonical text.
+pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {
+    let mut text = String::from("[");
+    for element in elements {
+        if text.len() > 1 {
+            text.push(',');
+        }
+        text.push_str(element.as_ref());
+    }
+    text + "]"
+}
