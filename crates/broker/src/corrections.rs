@@ -221,7 +221,13 @@ mod tests {
     fn deletion(catalog: &Catalog, raw: FileId, user: i64, time: Millis) -> TableOp {
         let (table, read_at) = (&catalog.tables[&TABLE], catalog.version);
         let mut rows = Rows::new(&table.spec);
-        rows.push_json(format!(r#"{{"__time": {time}, "user": {user}}}"#).as_bytes(), Offset(0)).unwrap();
+        baton_decode::push_json(
+            &mut rows,
+            &table.spec,
+            format!(r#"{{"__time": {time}, "user": {user}}}"#).as_bytes(),
+            Offset(0),
+        )
+        .unwrap();
         let found = vec![(table.timeline.get(raw).map(|raw| &**raw), write_one(rows).unwrap().bytes().clone())];
         let times = Intervals::from(Interval::new(time, time + 1));
         let corrections = table.corrections(&times, table.columns_to_correct().unwrap(), found, times.clone());

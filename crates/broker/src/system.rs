@@ -244,6 +244,7 @@ fn ingestion(catalog: &Catalog) -> RecordBatch {
     per_table(catalog, |_| [()])
         .long("rejected", |(table, _)| table.rejected)
         .time("last_rejected", |(table, _)| table.last_rejected_at())
+        .long("filtered", |(table, _)| table.filtered)
         .long("too_old", |(table, _)| table.too_old)
         .done()
 }

@@ -225,6 +225,11 @@ pub enum TableOp {
         sampled: SampledLoad,
     },
     Rewrite(Rewrite),
+    /// One of the table's topics now has this many partitions. It is for tables without [`Table::has_plain_partitions`].
+    TopicPartitions {
+        topic: String,
+        count: u32,
+    },
 }
 
 /// Why an op changed nothing.
@@ -263,6 +268,7 @@ pub(crate) struct Step<'a> {
     pub version: Version,
     pub at: Millis,
     pub floor: Version,
+    pub format: Format,
     pub retired: &'a mut Vec<FileRef>,
 }
 
@@ -363,10 +369,11 @@ impl Catalog {
                 if self.dropped_logs.len() >= DROPPED_LOGS_KEPT {
                     self.dropped_logs = self.dropped_logs.without_min().1;
                 }
-                self.dropped_logs.extend(table.spec.source.builtin_partitions().map(|count| (id, count)));
+                self.dropped_logs.extend(table.builtin_partitions().map(|count| (id, count)));
             }
             Op::StartClocks(wall) => {
-                let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
+                let mut step =
+                    Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
                 for (id, mut table) in self.tables.clone() {
                     if table.expiry.clock.is_none() {
                         Arc::make_mut(&mut table).start_clock(wall, &mut step)?;
@@ -379,7 +386,8 @@ impl Catalog {
             Op::FinishUpgrade(format) => self.format = self.format.max(format),
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
-                let mut step = Step { version: self.version, at: self.at, floor: self.floor, retired };
+                let mut step =
+                    Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired };
                 Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?).perform(op, &mut step)?;
             }
         }

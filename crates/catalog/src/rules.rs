@@ -28,7 +28,9 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Ok(())
         }
         Op::CreateTable(spec) => spec.validate().map_err(invalid),
-        Op::Table(id, op) => catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(&table.spec, op)),
+        Op::Table(id, op) => {
+            catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(&table.spec, op, catalog.format))
+        }
         Op::User(_, UserOp::Create(_)) => {
             require!(catalog.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
             Ok(())
@@ -48,10 +50,15 @@ fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refu
     Ok(())
 }
 
-fn check_table_op(declared: &TableSpec, op: &TableOp) -> Result<(), Refusal> {
+fn check_table_op(declared: &TableSpec, op: &TableOp, format: Format) -> Result<(), Refusal> {
     match op {
         TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => {
             require!(spec.name == declared.name, Invalid, "name: a table cannot be renamed");
+            require!(
+                format >= Format::V0_3 || declared.has_same_logs_as(spec),
+                Invalid,
+                "source: a table's topics cannot change until `baton upgrade finish` has been run"
+            );
             declared.validate_change(spec).map_err(invalid)
         }
         TableOp::Tune { choices, .. } => check_choices(declared, choices),

@@ -1,14 +1,14 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, Expiry, KeptRejects, Mask, Part, Physical, Refusal, RequestKey, SampledLoad, SampledTime, TableOp, Tail,
-    Timeline,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Mask, Part, Physical, Refusal, RequestKey, SampledLoad,
+    SampledTime, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
 use baton_types::{
     Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, TableId,
-    TableSpec, Version, sample::ValueRanges,
+    TableSpec, Version, format::Since0_3, sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub struct Table {
     pub spec: Arc<TableSpec>,
     /// The version that created or last updated `spec`. Clients know it as the revision, or the `ETag`.
     pub declared_at: Version,
+    /// Oldest first.
+    #[serde(with = "Since0_3")]
+    pub earlier_definitions: Vec<Arc<EarlierDefinition>>,
     pub physical: Arc<Physical>,
     /// By partition.
     pub tails: Vec<Arc<Tail>>,
@@ -38,9 +41,12 @@ pub struct Table {
     pub(crate) sampled: Arc<Vec<SampledTime>>,
     /// Hold every value that was ever saved or staged. They never shrink, so they hold after a rollback too.
     pub ranges: ValueRanges,
-    /// The events that were not stored because they were older than the retention when they were read.
+    /// The rows that were not stored because they were older than the retention when they were read.
     pub too_old: u64,
     pub rejected: u64,
+    /// The records that gave no row, by the table's `explode` or `where`.
+    #[serde(with = "Since0_3")]
+    pub filtered: u64,
     /// The files with the newest of the `rejected`, oldest first.
     pub rejects: Vector<KeptRejects>,
     /// The cold parts that the scrub could not read, with the reasons. Some may have left the timeline since.
@@ -94,6 +100,8 @@ impl Table {
             ranges: ValueRanges::default(),
             too_old: 0,
             rejected: 0,
+            filtered: 0,
+            earlier_definitions: Vec::new(),
             rejects: Vector::new(),
             unreadable: Arc::default(),
             rolled_back_at: Version::default(),
@@ -169,9 +177,7 @@ impl Table {
                 crate::sound::spec(&spec)?;
                 let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.redeclared(&spec)?);
-                if spec.source != self.spec.source {
-                    self.restart_readers();
-                }
+                self.redefine(&spec, step);
                 let before = self.spec.clone();
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
                 (self.spec, self.declared_at) = (spec, step.version);
@@ -188,9 +194,11 @@ impl Table {
             }
             TableOp::Partitions(count) => {
                 require!(count <= TableSpec::MAX_PARTITIONS, Invalid, "{count} partitions are too many");
+                require!(self.has_plain_partitions(), Stale, "the table's source has changed");
                 self.grow(count);
                 Ok(())
             }
+            TableOp::TopicPartitions { topic, count } => self.add_topic_partitions(topic, count),
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),

@@ -5,10 +5,12 @@
 //! ```
 
 use crate::{
-    Bookmarks, KeptRejects, Origin, Part, Refusal, RejectFile, Table,
+    Bookmarks, KeptRejects, LogPartition, Origin, Part, Refusal, RejectFile, Table,
     commit::{Step, require},
 };
-use baton_types::{Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition};
+use baton_types::{
+    Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, format::Since0_3,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
@@ -24,6 +26,9 @@ pub struct Tail {
     pub stretches: Vec<Arc<Stretch>>,
     /// How many times checkpoints have been merged, or a stretch rewritten.
     pub merges: u64,
+    /// `None` as long as it follows from the table's source: see [`Self::log_partition`].
+    #[serde(with = "Since0_3")]
+    pub source: Option<LogPartition>,
     /// The log that `saved` points into, once something has been read.
     pub log: Option<LogIdentity>,
     /// Of the records before `saved`. They tell whether that log still has what was read from it.
@@ -32,7 +37,8 @@ pub struct Tail {
     pub unverified_at: Option<Millis>,
     /// While it is set, no checkpoint commits. Only a skip ends it.
     pub stop: Option<Stop>,
-    /// Our offsets less the log's. Zero until a skip follows a log that started over or diverged: ours never go back.
+    /// Our offsets less the log's. Ours start at 0 whatever the source's `start`, and never go back, as a log does that has
+    /// started over or diverged.
     pub shift: i64,
     /// The last few.
     pub skips: Vec<Skip>,
@@ -125,7 +131,10 @@ pub struct Checkpoint {
     pub rejected: u64,
     /// The first [`Self::MAX_REJECTS`] of the `rejected`.
     pub rejects: Option<RejectFile>,
-    /// How many events were left out for a time before `accepted_from`, which was the table's when they were parsed.
+    /// How many records gave no row.
+    #[serde(with = "Since0_3")]
+    pub filtered: u64,
+    /// How many rows were left out for a time before `accepted_from`, which was the table's when they were parsed.
     pub too_old: u64,
     pub accepted_from: Millis,
     pub digest: RowDigest,
@@ -325,6 +334,7 @@ impl Table {
             columns,
             rejected,
             rejects,
+            filtered,
             too_old,
             accepted_from,
             digest,
@@ -355,6 +365,7 @@ impl Table {
             self.changes.appended(step.version, spans, partition, offsets.clone());
         }
         ranges.iter().for_each(|ranges| self.ranges.include(ranges));
+        self.filtered = self.filtered.saturating_add(filtered);
         self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
         let at = step.at;
@@ -414,6 +425,7 @@ impl Table {
                 self.timeline.insert(Part::new(file.clone(), origin, step.version))?;
             }
         }
+        self.forget_definitions();
         Ok(())
     }
 

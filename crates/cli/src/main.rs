@@ -17,6 +17,7 @@ mod sql;
 mod sql_worker;
 mod status;
 mod table;
+mod table_file;
 mod terminal;
 mod up;
 mod upgrade;

@@ -3,11 +3,13 @@
 use crate::{
     client::{Client, Connection},
     sql::items,
+    table_file::TableFile,
     terminal,
 };
 use anyhow::Context;
+use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::Rows;
-use baton_types::{Offset, TIME, TableSpec, time::DAY};
+use baton_types::{TIME, TableSpec, Value as Stored, time::DAY};
 use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -101,9 +103,9 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             return Ok(());
         }
         Command::Create { file } => {
-            let spec = read(&file)?;
-            let reply = client.post_change(&["tables"], &json!(spec)).await?;
-            if let Some(trouble) = try_topic(client, &spec).await {
+            let TableFile { spec, body } = TableFile::read(&file)?;
+            let reply = client.post_change(&["tables"], &body).await?;
+            if let Some(trouble) = try_topic(client, &spec, &body["source"]).await {
                 eprintln!("note: {trouble}");
             }
             (format!("created {}", spec.name), reply)
@@ -168,34 +170,53 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
 }
 
 /// Why a new table would stay empty, or lose events, to judge by its topic's latest records.
-async fn try_topic(client: &Client, spec: &TableSpec) -> Option<String> {
-    let topic = json!({"kafka": spec.source.kafka.as_ref()?, "topic": spec.topic()});
-    let sample = match client.post(&["sample"], &topic).await {
+async fn try_topic(client: &Client, spec: &TableSpec, source: &Value) -> Option<String> {
+    let mut source = spec.source.kafka.as_ref().map(|_| source.clone())?;
+    if spec.source.topics.is_empty() {
+        source["topic"] = spec.topic().into();
+    }
+    let sample = match client.post(&["sample"], &source).await {
         Ok(sample) => sample,
         Err(failure) => return Some(format!("{failure}\nthe table keeps trying; `baton status` shows how it goes")),
     };
-    let trouble = misfit(spec, &items(&sample["events"]).filter_map(Value::as_str).collect::<Vec<_>>())?;
+    let [events, unreadable] =
+        ["events", "unreadable"].map(|list| items(&sample[list]).filter_map(Value::as_str).collect::<Vec<_>>());
+    let trouble = match unreadable.first() {
+        Some(why) => format!("{} of the topic's latest events will be rejected ({why})", unreadable.len()),
+        // The sample has no keys, headers or timestamps.
+        None if spec.reads_envelopes() => return None,
+        None => misfit(&crate::load::with_formulas(spec.clone()).await.ok()?, &events)?,
+    };
     Some(format!("{trouble}\nto read them again, drop the table and create it from a corrected file"))
 }
 
 fn misfit(spec: &TableSpec, events: &[&str]) -> Option<String> {
     let (mut rows, all, time) = (Rows::new(spec), events.len(), spec.field_of(TIME));
-    let rejects: Vec<_> =
-        events.iter().filter_map(|it| rows.push_json(it.as_bytes(), Offset::default()).err()).collect();
+    let mut shaper = Shaper::for_files(spec, &rows).ok()?;
+    let outcomes: Vec<_> = events.iter().map(|it| shaper.push(&mut rows, Record::of(it.as_bytes()))).collect();
+    let rejects: Vec<_> = outcomes.iter().filter_map(|it| it.clone().into_result().err()).collect();
     if let Some(why) = rejects.first() {
-        let hint = why.to_string().starts_with(time).then_some("\nsource.time_field says which field has the time");
+        let hint = (why.field() == time).then_some("\nsource.time_field says which field has the time");
         let (count, hint) = (rejects.len(), hint.unwrap_or_default());
         return Some(format!("{count} of the topic's latest {all} events will be rejected ({why}){hint}"));
     }
-    let events: Vec<Value> = events.iter().filter_map(|it| serde_json::from_str(it).ok()).collect();
-    let in_all = |holds: &dyn Fn(&Value) -> bool| !events.is_empty() && events.iter().all(holds);
-    if in_all(&|event| event[time].as_i64().is_some_and(|time| (0..365 * DAY).contains(&time))) {
+    if all > 0 && outcomes.iter().all(|outcome| *outcome == Outcome::Filtered) {
         return Some(format!(
-            "the topic's latest {all} events are from 1970: {time} must be in milliseconds, not seconds"
+            "none of the topic's latest {all} events gives a row; check source.explode and source.where"
         ));
     }
-    let fields = spec.columns.iter().map(|column| spec.field_of(&column.name));
-    let absent: Vec<_> = fields.filter(|field| in_all(&|event| event.get(field).is_none())).collect();
+    let stored = rows.read_back(&spec.columns).ok().filter(|rows| !rows.is_empty())?;
+    let in_all = |name: &str, holds: fn(&Stored) -> bool| {
+        spec.columns.iter().position(|it| it.name == name).is_some_and(|at| stored.iter().all(|row| holds(&row[at])))
+    };
+    if in_all(TIME, |time| (Stored::Long(0)..Stored::Long(365 * DAY)).contains(time)) {
+        return Some(format!(
+            r#"the topic's latest {all} events are from 1970: if {time} is in seconds, give it "format": "epoch_s""#
+        ));
+    }
+    let absent =
+        spec.columns.declared().iter().filter(|it| it.sql.is_none() && in_all(&it.name, |it| *it == Stored::Null));
+    let absent: Vec<_> = absent.map(|it| it.from.as_deref().unwrap_or(&it.name)).collect();
     (!absent.is_empty())
         .then(|| format!("none of the topic's latest {all} events has {}, which will be null", absent.join(" or ")))
 }
@@ -230,16 +251,16 @@ async fn read_table(client: &Client, table: &str) -> anyhow::Result<(Value, u64)
 
 /// It is refused if the table changes between our checks, or the user's confirmation, and the commit.
 async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: bool) -> anyhow::Result<Value> {
-    let next = read(file)?;
+    let TableFile { spec: next, body } = TableFile::read(file)?;
     let path = ["tables", next.name.as_str()];
     let (current, revision) = read_table(client, &next.name).await?;
     let current: TableSpec = serde_json::from_value(current)?;
     current.validate_change(&next).with_context(|| file.display().to_string())?;
     let expected = format!("\"{}\"", if_revision.unwrap_or(revision));
-    let put = || client.request(Method::PUT, &path).header(IF_MATCH, &expected).json(&next);
+    let put = || client.request(Method::PUT, &path).header(IF_MATCH, &expected).json(&body);
     let (retention, raw) = (next.retention_if_shorter_than(&current), next.keep_raw_if_shorter_than(&current));
     if retention.is_none() && raw.is_none() {
-        return Ok(client.change(put()).await?);
+        return Ok(client.change(put().query(&[("confirm", yes)])).await?);
     }
     let counts = client.send(put().query(&[("dry_run", true)])).await.unwrap_or_default();
     let affected = |field: &str| match counts[field].as_u64() {
@@ -262,13 +283,6 @@ async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: boo
         terminal::confirm(&consequences.join(" "), yes)?;
     }
     Ok(client.change(put().query(&[("confirm", true)])).await?)
-}
-
-fn read(file: &Path) -> anyhow::Result<TableSpec> {
-    let text =
-        if file == Path::new("-") { std::io::read_to_string(std::io::stdin()) } else { std::fs::read_to_string(file) };
-    let text = text.with_context(|| format!("cannot read {}; give a table file, as in docs/api.md", file.display()))?;
-    TableSpec::from_json(&text).with_context(|| file.display().to_string())
 }
 
 pub async fn advise(connection: &Connection, table: &str, budget: Option<f64>) -> anyhow::Result<()> {

@@ -112,6 +112,7 @@ impl World {
             columns: 2,
             rejected: 0,
             rejects,
+            filtered: 0,
             too_old: 0,
             accepted_from: 0,
             digest: Default::default(),

@@ -28,9 +28,12 @@ pub static TABLE: LazyLock<TableSpec> = LazyLock::new(|| TableSpec::from_json(TA
 pub static SUMMARIES: LazyLock<Vec<Arc<Summary>>> =
     LazyLock::new(|| TABLE.summary_definitions().expect("it is valid").into_iter().flatten().collect());
 
-pub fn write(events: impl IntoIterator<Item = impl AsRef<[u8]>>) -> baton_segment::Result<Segment> {
+pub fn write(events: impl IntoIterator<Item = impl AsRef<[u8]>>) -> anyhow::Result<Segment> {
     let mut rows = Rows::with_offsets(&TABLE);
-    events.into_iter().zip(0..).try_for_each(|(event, offset)| rows.push_json(event.as_ref(), Offset(offset)))?;
+    events
+        .into_iter()
+        .zip(0..)
+        .try_for_each(|(event, offset)| baton_decode::push_json(&mut rows, &TABLE, event.as_ref(), Offset(offset)))?;
     Ok(rows.write(&Split::default())?.remove(0))
 }
 
@@ -64,7 +67,8 @@ pub fn compressed() -> Segment {
             "big": scattered(if i < 1_024 { i / 9 } else { i % 20 }) >> 20,
             "price": if i % 100 == 50 { 1.0 / 3.0 } else { (i * i % 997) as f64 / 100.0 },
         });
-        rows.push_json(event.to_string().as_bytes(), Offset::default()).expect("the event is valid");
+        baton_decode::push_json(&mut rows, &TABLE, event.to_string().as_bytes(), Offset::default())
+            .expect("the event is valid");
     }
     rows.write(&Split::default()).expect("the rows are valid").remove(0)
 }

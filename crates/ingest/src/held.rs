@@ -7,10 +7,10 @@ use crate::{
     memory::{HeldBytes, TailCharge},
     policy::Unsealed,
 };
-use baton_catalog::{Stretch, Tail};
+use baton_catalog::{EarlierDefinition, Stretch, Tail};
 use baton_holder::tail::{Batch, Place};
 use baton_segment::Segment;
-use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, TableSpec};
+use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -45,6 +45,7 @@ pub enum Lack {
 pub struct Held {
     pub spec: Arc<TableSpec>,
     layouts: Arc<[(LayoutId, Layout)]>,
+    earlier_definitions: Vec<Arc<EarlierDefinition>>,
     /// Events with an earlier time are too old for the table.
     pub accepted_from: Millis,
     /// The newest that this node has heard of.
@@ -73,6 +74,7 @@ impl Held {
         Self {
             spec,
             layouts: Arc::default(),
+            earlier_definitions: Vec::new(),
             accepted_from: Millis::MIN,
             tail: Arc::default(),
             leads_in: None,
@@ -103,12 +105,24 @@ impl Held {
         layout.map_or_else(|| self.spec.clone(), |(_, layout)| Arc::new(self.spec.with_layout(layout.clone())))
     }
 
+    /// The definitions by which some of the partition's `offsets` became rows, in order, each with its share of them.
+    pub fn definitions_of(&self, partition: Partition, offsets: &Offsets) -> Vec<(Offsets, Arc<TableSpec>)> {
+        let earlier = self.earlier_definitions.iter().map(|it| (it.end(partition), &it.spec));
+        let mut start = offsets.start;
+        let share = |(end, spec): (Offset, &Arc<TableSpec>)| {
+            let end = end.clamp(start, offsets.end);
+            (start < end).then(|| (std::mem::replace(&mut start, end)..end, spec.clone()))
+        };
+        earlier.chain([(offsets.end, &self.spec)]).filter_map(share).collect()
+    }
+
     /// Returns whether anything changed.
     pub fn assign(&mut self, table: &AssignedTable, assigned: &AssignedPartition, now: Clock) -> bool {
         let leads_in = assigned.leads.then_some(assigned.tail.epoch);
         let changed = self.leads_in != leads_in || self.spec != table.spec;
         (self.leads_in, self.spec) = (leads_in, table.spec.clone());
         self.layouts = table.layouts.clone();
+        self.earlier_definitions = table.earlier_definitions.clone();
         self.accepted_from = table.accepted_from;
         let has_learnt = self.learn(&assigned.tail, now);
         self.set_bytes(self.charge.bytes());

@@ -9,7 +9,7 @@ use crate::{
     pack::{Packing, Unwritten},
     read::Unsaved,
     slot::Slot,
-    write::Rejected,
+    write::Unstored,
 };
 use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
@@ -17,7 +17,7 @@ use baton_types::{Epoch, Millis, Offset, Reject};
 use metrics::counter;
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 const RELEASES_PER_DELAY: u32 = 8;
@@ -41,7 +41,13 @@ impl Ingester {
 
     async fn ingest(&self, slot: &Slot, epoch: Epoch) {
         loop {
-            let tail = slot.held.borrow().tail.clone();
+            let (tail, spec) = (slot.held.borrow().tail.clone(), slot.held.borrow().spec.clone());
+            if !tail.log_partition(&spec, slot.partition).is_read_by(&spec) {
+                // Its topic has been taken out of the table's source, so nothing is waiting to be read.
+                slot.status.lock().log_end = Some((tail.saved, Instant::now()));
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
             if let Some(stop) = &tail.stop {
                 self.review_stop(slot, epoch, &tail, stop).await;
                 continue;
@@ -79,10 +85,10 @@ impl Ingester {
     }
 
     async fn save_checkpoint(&self, slot: &Slot, epoch: Epoch, unsaved: Unsaved<'_>) -> Result<(), String> {
-        let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, rejected, charge: _until_saved } =
+        let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge: _until_saved } =
             unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
-        let Rejected { count: rejected, samples, too_old } = rejected;
+        let Unstored { rejected, samples, filtered, too_old } = unstored;
         let segments = self.store_segments(slot, Kind::Checkpoint, Packing::Prompt, Vec::from_iter(file));
         let (files, rejects) = tokio::join!(biased; segments, self.store_rejects(slot, samples));
         self.save(slot, Kind::Checkpoint, &offsets, files, |mut files| {
@@ -97,6 +103,7 @@ impl Ingester {
                 columns,
                 rejected,
                 rejects,
+                filtered,
                 too_old,
                 accepted_from,
                 digest,
@@ -106,6 +113,7 @@ impl Ingester {
         counter!("baton_ingest_checkpoints_total").increment(1);
         counter!("baton_ingest_rows_total").increment(rows);
         counter!("baton_ingest_rejected_total").increment(rejected);
+        counter!("baton_ingest_filtered_total").increment(filtered);
         counter!("baton_ingest_too_old_total").increment(too_old);
         Ok(())
     }
@@ -128,7 +136,8 @@ impl Ingester {
             let (stream, offset, has_stopped) = {
                 let held = slot.held.borrow();
                 let cut = held.cut_at(self.clock().steady - delay.as_millis() as Millis);
-                (Stream::of(slot.table, &held.spec), held.tail.log_offset(cut), held.tail.stop.is_some())
+                let (stream, _) = Stream::of_partition(slot.table, &held.spec, slot.partition, &held.tail);
+                (stream, held.tail.log_offset(cut), held.tail.stop.is_some())
             };
             // While reading fails, the log may be another one, in which this offset means something else.
             if offset > Offset::default() && !has_stopped && slot.status.lock().reading.is_none() {

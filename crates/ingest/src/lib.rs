@@ -28,6 +28,7 @@ mod write;
 
 use async_trait::async_trait;
 use baton_catalog::Node;
+use baton_decode::Registry;
 use baton_holder::{Deep, Exchange};
 use baton_log::Log;
 use baton_scan::Pool;
@@ -117,6 +118,7 @@ pub struct Ingester {
     leader: Arc<Leader>,
     deep: Deep,
     log: Arc<dyn Log>,
+    registry: Registry,
     pool: Arc<Pool>,
     exchange: Arc<Exchange>,
     slots: RwLock<BTreeMap<(TableId, Partition), Arc<Slot>>>,
@@ -165,6 +167,7 @@ impl Ingester {
                 env,
                 config,
                 log,
+                registry: Registry::default(),
                 pool,
                 slots: RwLock::default(),
                 version: AtomicU64::default(),

@@ -6,25 +6,30 @@ use crate::{
     memory::Charge,
     policy,
     slot::Slot,
-    write::{self, Rejected},
+    write::{self, Parser, Unstored},
 };
-use baton_catalog::{Bookmarks, Cutoff, LogIdentity, RowDigest, Tail};
-use baton_log::{FETCH_BYTES, FETCH_RECORDS, LogError, Reader, Stream};
+use baton_catalog::{Bookmarks, Cutoff, LogIdentity, LogPartition, RowDigest, Tail};
+use baton_decode::{RegistryError, Schemas};
+use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, Stream};
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile, Reservation};
+use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile, Reservation, Source, TableSpec};
 use baton_wire::Ingestion;
-use bytes::Bytes;
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
 const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+/// Longer than other pauses, since every partition of every table asks the same registry.
+const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A reader that was at the log's end so recently can have little to fetch.
 const RECENTLY: Duration = Duration::from_millis(500);
 /// Parsing and encoding events takes up to this many times what they are charged, beside the events themselves.
 const ENCODING_COPIES: u64 = 4;
+/// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
+/// with the fetch that takes it beyond that.
+const EXPECTED_GROWTH: usize = 2;
 
 pub struct Unsaved<'a> {
     pub offsets: Offsets,
@@ -34,7 +39,7 @@ pub struct Unsaved<'a> {
     pub accepted_from: Millis,
     pub file: Option<(PartFile, Segment)>,
     pub digest: RowDigest,
-    pub rejected: Rejected,
+    pub unstored: Unstored,
     pub charge: Charge<'a>,
 }
 
@@ -47,59 +52,48 @@ pub struct Cursor<'a> {
     pub position: Offset,
     /// When the last fetch ended, if it reached the end of the log.
     caught_up: Option<Instant>,
-    /// Of the records that no checkpoint has taken yet.
-    bookmarks: Bookmarks,
     /// How far the log reaches.
     pub end: Offset,
 }
 
 impl Cursor<'_> {
-    /// The records from `position` to where it is afterwards. It may be dropped unfinished.
-    pub async fn fetch(&mut self) -> Result<Vec<(Offset, Bytes)>, LogError> {
+    /// The records from `position` to where it is afterwards, in our offsets. It may be dropped unfinished.
+    pub async fn fetch(&mut self) -> Result<Fetched, LogError> {
         let fetched = timeout(FETCH_PATIENCE, self.reader.fetch()).await;
         let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
         if self.tail.our_offset(fetched.offsets.start) != self.position {
             return Err(LogError::Invalid("the log's reader lost its place".into()));
         }
         self.log = Some(fetched.log);
-        if let Some(bookmark) = fetched.bookmark {
-            self.bookmarks.advance(bookmark);
-        }
-        (self.position, self.end) = (self.tail.our_offset(fetched.offsets.end), self.tail.our_offset(fetched.end));
+        fetched.offsets = self.position..self.tail.our_offset(fetched.offsets.end);
+        (self.position, self.end) = (fetched.offsets.end, self.tail.our_offset(fetched.end));
         self.caught_up = (self.position >= self.end).then(Instant::now);
         fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.tail.our_offset(*offset));
-        Ok(fetched.records)
+        Ok(fetched)
     }
 }
 
 impl Ingester {
-    pub(crate) fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset) -> Cursor<'a> {
-        let stream = Stream::of(slot.table, &slot.held.borrow().spec);
+    pub(crate) fn cursor<'a>(&self, slot: &Slot, tail: &'a Tail, from: Offset, spec: &TableSpec) -> Cursor<'a> {
+        let (stream, partition) = Stream::of_partition(slot.table, spec, slot.partition, tail);
         // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
         let known = if from == tail.saved { tail.bookmarks.clone() } else { Bookmarks::default() };
-        let reader = self.log.reader(&stream, slot.partition, tail.log_offset(from), tail.log, known);
-        Cursor {
-            reader,
-            tail,
-            log: tail.log,
-            position: from,
-            caught_up: None,
-            bookmarks: Bookmarks::default(),
-            end: from,
-        }
+        let reader = self.log.reader(&stream, partition, tail.log_offset(from), tail.log, known);
+        Cursor { reader, tail, log: tail.log, position: from, caught_up: None, end: from }
     }
 
     /// Makes checkpoints from `tail.saved` on, until reading cannot go on from where it is.
     pub(crate) async fn read<'a>(&'a self, slot: &Slot, tail: &Tail, made: &mpsc::Sender<Unsaved<'a>>) -> LogError {
-        let mut cursor = self.cursor(slot, tail, tail.saved);
+        let spec = slot.held.borrow().spec.clone();
+        let (mut cursor, log) = (self.cursor(slot, tail, tail.saved, &spec), tail.log_partition(&spec, slot.partition));
         loop {
-            let (start, mut records, mut charge) = (cursor.position, Vec::new(), self.charge());
+            let (mut fetches, mut charge) = (VecDeque::new(), self.charge());
             let ready = || made.capacity() > 0;
-            let gathered = self.gather(slot, &mut cursor, &mut records, &mut charge, ready).await;
-            if let Some(log) = cursor.log.filter(|_| cursor.position > start) {
-                let bookmarks = std::mem::take(&mut cursor.bookmarks);
+            let gathered = self.gather(slot, &mut cursor, &mut fetches, &mut charge, ready).await;
+            let schemas = self.wait_for_schemas(slot, &spec.source, &log, fetches.make_contiguous()).await;
+            while !fetches.is_empty() {
                 let expected = self.packer.expect();
-                let encoded = self.checkpoint(slot, start..cursor.position, log, bookmarks, records, charge).await;
+                let encoded = self.checkpoint(slot, &log, &schemas, &mut fetches, &mut charge).await;
                 drop(expected);
                 match encoded {
                     Ok(unsaved) => _ = made.send(unsaved).await,
@@ -117,7 +111,7 @@ impl Ingester {
         &self,
         slot: &Slot,
         cursor: &mut Cursor<'_>,
-        records: &mut Vec<(Offset, Bytes)>,
+        fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'_>,
         ready: impl Fn() -> bool,
     ) -> Result<(), LogError> {
@@ -153,10 +147,8 @@ impl Ingester {
             match fetched {
                 Err(_) => {}
                 Ok(Ok(more)) => {
-                    let sparse = policy::sparse_bytes(slot.held.borrow().spec.columns.len());
-                    let bytes: usize = more.iter().map(|record| size_of_val(record) + record.1.len() + sparse).sum();
-                    charge.set(charge.bytes() + bytes);
-                    records.extend(more);
+                    charge.set(charge.bytes() + charged_bytes(&more, &slot.held.borrow().spec));
+                    fetches.extend(Some(more).filter(|more| !more.offsets.is_empty()));
                     let mut status = slot.status.lock();
                     (status.log_end, status.reading) = (Some((cursor.end, Instant::now())), None);
                 }
@@ -189,32 +181,90 @@ impl Ingester {
         Instant::now() + Duration::from_millis(if wait * 20 < interval { wait + interval } else { wait } as u64)
     }
 
-    async fn checkpoint<'a>(
+    /// The schemas that the fetched records name, if the source has a registry.
+    pub(crate) async fn schemas(
         &self,
+        source: &Source,
+        log: &LogPartition,
+        fetches: &[Fetched],
+    ) -> Result<Schemas, RegistryError> {
+        let fetches = if *log == LogPartition::Builtin { &[] } else { fetches };
+        self.registry.schemas(source, fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..])).await
+    }
+
+    async fn wait_for_schemas(&self, slot: &Slot, source: &Source, log: &LogPartition, fetches: &[Fetched]) -> Schemas {
+        loop {
+            match self.schemas(source, log, fetches).await {
+                Ok(schemas) => return schemas,
+                Err(error) => slot.status.lock().cannot_read(error.to_string()),
+            }
+            sleep(REGISTRY_RETRY_PAUSE).await;
+        }
+    }
+
+    /// Makes a checkpoint of the first of the `fetches`, and of as many more as fit. `charge` is left with the others.
+    async fn checkpoint<'a>(
+        &'a self,
         slot: &Slot,
-        offsets: Offsets,
-        log: LogIdentity,
-        bookmarks: Bookmarks,
-        records: Vec<(Offset, Bytes)>,
-        mut charge: Charge<'a>,
+        log: &LogPartition,
+        schemas: &Schemas,
+        fetches: &mut VecDeque<Fetched>,
+        charge: &mut Charge<'a>,
     ) -> Result<Unsaved<'a>, baton_segment::Error> {
         let (spec, partition) = (slot.held.borrow().spec.clone(), slot.partition);
-        let columns = spec.columns.len() as u32;
-        let accepted_from = slot.held.borrow().accepted_from;
-        let cutoff = Cutoff { offsets: offsets.clone(), accepted_from };
-        let memory = self.budgets.checkpoints.reserve(ENCODING_COPIES * charge.bytes() as u64).await;
+        let (columns, accepted_from) = (spec.columns.len() as u32, slot.held.borrow().accepted_from);
+        let may_grow = spec.is_shaped() || !spec.source.format.is_json();
+        let expected_bytes = charge.bytes() * if may_grow { EXPECTED_GROWTH } else { 1 };
+        let memory = self.budgets.checkpoints.reserve(ENCODING_COPIES * expected_bytes as u64).await;
         let thread = self.parsers.clone().acquire_owned().await;
+        let (log, schemas, mut left) = (log.clone(), schemas.clone(), std::mem::take(fetches));
+        let most_bytes = if may_grow { expected_bytes.max(self.config.checkpoint_bytes) } else { usize::MAX };
         let encoded = self.env.compute(move || {
             let (_until_encoded, mut rows) = ((memory, thread), Rows::of_partition(&spec, partition));
-            let rejected = write::parse(&mut rows, partition, &records, &[cutoff]);
-            drop(records);
+            let all = left[0].offsets.start..left[left.len() - 1].offsets.end;
+            let cutoffs = vec![Cutoff { offsets: all.clone(), accepted_from }];
+            let mut parser = Parser::new(&spec, &rows, &schemas, (partition, &log), cutoffs)?;
+            let mut taken = Taken { offsets: all.start..all.start, ..Taken::default() };
+            while let Some(fetched) = left.pop_front_if(|_| taken.offsets.is_empty() || rows.memory() < most_bytes) {
+                parser.parse(&mut rows, &fetched, &all);
+                taken.add(&fetched);
+            }
             let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
             let mut segments = write::encode(&rows, Kind::Checkpoint)?;
             assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
-            Ok((segments.pop().map(described).transpose()?, RowDigest(rows.digest()), rejected))
+            let file = segments.pop().map(described).transpose()?;
+            let left_bytes: usize = left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
+            Ok((taken, file, RowDigest(rows.digest()), parser.unstored, (left, left_bytes)))
         });
-        let (file, digest, rejected) = encoded.await?;
+        let (Taken { offsets, log, bookmarks }, file, digest, unstored, (left, left_bytes)) = encoded.await?;
+        *fetches = left;
+        charge.set(left_bytes);
+        let mut charge = self.charge();
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize));
-        Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, rejected, charge })
+        Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
     }
+}
+
+/// The fetches that one checkpoint stands for.
+#[derive(Default)]
+struct Taken {
+    offsets: Offsets,
+    log: LogIdentity,
+    bookmarks: Bookmarks,
+}
+
+impl Taken {
+    fn add(&mut self, fetched: &Fetched) {
+        (self.offsets.end, self.log) = (fetched.offsets.end, fetched.log);
+        if let Some(bookmark) = fetched.bookmark {
+            self.bookmarks.advance(bookmark);
+        }
+    }
+}
+
+/// What fetched records count for in the node's memory, until they are in a checkpoint.
+fn charged_bytes(fetched: &Fetched, spec: &TableSpec) -> usize {
+    let sparse = policy::sparse_bytes(spec.columns.len());
+    let records = fetched.records.iter().map(|record| size_of_val(record) + record.1.len() + sparse);
+    records.chain(fetched.envelopes.iter().map(|it| size_of_val(it) + it.heap_bytes())).sum()
 }

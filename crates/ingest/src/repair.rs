@@ -3,12 +3,18 @@
 //! bytes for the same rows, as another release's encoder may, a commit swaps the stretch's files for new ones.
 //! A packed file is restored as an object of its own, since no node may have the rest of its pack.
 
-use crate::{Ingester, held::Kind, pack::Unwritten, slot::Slot, write};
+use crate::{
+    Ingester,
+    held::Kind,
+    pack::Unwritten,
+    slot::Slot,
+    write::{self, Parser},
+};
 use baton_catalog::{Rewrite, RowDigest, Stretch, TableOp, Tail};
 use baton_holder::{FetchError, Wanted, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, PartFile};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offset, Offsets, PartFile, TableSpec};
 use futures::future::join_all;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -178,29 +184,13 @@ impl Ingester {
             return Ok(compare(written.await.map_err(|error| error.to_string())?, true));
         }
         let _turn = self.rereaders.acquire().await;
-        let (mut cursor, partition) = (self.cursor(slot, tail, offsets.start), slot.partition);
         let reread = timeout(REREAD_PATIENCE, async {
-            let mut rows = Rows::of_partition(&spec, partition);
-            while cursor.position < offsets.end {
-                match cursor.fetch().await {
-                    // Each fetch is parsed at once, since events can be far larger than their rows.
-                    Ok(mut records) => {
-                        records.retain(|(offset, _)| *offset < offsets.end);
-                        let cutoffs = tail.cutoffs_in(offsets);
-                        let parse = move || {
-                            write::parse(&mut rows, partition, &records, &cutoffs);
-                            rows
-                        };
-                        rows = self.env.compute(parse).await;
-                    }
-                    // A seal may span a skip, as the first on an old topic does. If more is gone, the digest tells.
-                    Err(LogError::Lost { resume, .. })
-                        if (cursor.position.0 + 1..offsets.end.0).contains(&tail.our_offset(resume).0) =>
-                    {
-                        cursor = self.cursor(slot, tail, tail.our_offset(resume));
-                    }
-                    Err(error) => return Err(error.to_string()),
-                }
+            let definitions = slot.held.borrow().definitions_of(slot.partition, offsets);
+            let mut rows = Rows::of_partition(&spec, slot.partition);
+            for (share, definition) in definitions {
+                rows = self
+                    .reread(slot, tail, (share, offsets.end), Arc::new(definition.connected_as(&spec)), rows)
+                    .await?;
             }
             Ok::<_, String>(rows)
         });
@@ -209,5 +199,42 @@ impl Ingester {
         let written = self.encode(memory, move || write::encode(&rows, kind).map(|it| (it, RowDigest(rows.digest()))));
         let (segments, digest) = written.await.map_err(|error| error.to_string())?;
         Ok(compare(segments, digest == stretch.digest))
+    }
+
+    /// Adds the rows that the log's records at `offsets` give by one `definition`. They are part of a longer stretch.
+    async fn reread(
+        &self,
+        slot: &Slot,
+        tail: &Tail,
+        (offsets, stretch_end): (Offsets, Offset),
+        definition: Arc<TableSpec>,
+        mut rows: Rows,
+    ) -> Result<Rows, String> {
+        let (mut cursor, partition) = (self.cursor(slot, tail, offsets.start, &definition), slot.partition);
+        let log = tail.log_partition(&definition, partition);
+        while cursor.position < offsets.end {
+            match cursor.fetch().await {
+                // Each fetch is parsed at once, since events can be far larger than their rows.
+                Ok(fetched) => {
+                    let schemas = self.schemas(&definition.source, &log, std::slice::from_ref(&fetched)).await;
+                    let (schemas, cutoffs) = (schemas.map_err(|error| error.to_string())?, tail.cutoffs_in(&offsets));
+                    let (definition, log, offsets) = (definition.clone(), log.clone(), offsets.clone());
+                    let parse = move || {
+                        let mut parser = Parser::new(&definition, &rows, &schemas, (partition, &log), cutoffs)?;
+                        parser.parse(&mut rows, &fetched, &offsets);
+                        Ok(rows)
+                    };
+                    rows = self.env.compute(parse).await.map_err(|error: baton_segment::Error| error.to_string())?;
+                }
+                // A seal may span a skip, as the first on an old topic does. If more is gone, the digest tells.
+                Err(LogError::Lost { resume, .. })
+                    if (cursor.position.0 + 1..stretch_end.0).contains(&tail.our_offset(resume).0) =>
+                {
+                    cursor = self.cursor(slot, tail, tail.our_offset(resume), &definition);
+                }
+                Err(error) => return Err(error.to_string()),
+            }
+        }
+        Ok(rows)
     }
 }

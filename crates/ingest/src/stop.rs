@@ -31,7 +31,8 @@ impl Ingester {
 
     /// Where a skip would read on, as the log is now.
     async fn look_at_log(&self, slot: &Slot, tail: &Tail) -> Stop {
-        let mut cursor = self.cursor(slot, tail, tail.saved);
+        let spec = slot.held.borrow().spec.clone();
+        let mut cursor = self.cursor(slot, tail, tail.saved, &spec);
         loop {
             match (cursor.fetch().await, cursor.log) {
                 (Err(LogError::Lost { reason, resume, log, bookmarks, .. }), _) => {

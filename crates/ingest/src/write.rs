@@ -1,43 +1,78 @@
-//! The heavy, pure work: events into a segment, and batches into one. The same input gives the same bytes.
+//! The heavy, pure work: records into rows, rows into a segment, and batches into one. The same input gives the same bytes.
 
 use crate::held::Kind;
-use baton_catalog::{Checkpoint, Cutoff};
+use baton_catalog::{Checkpoint, Cutoff, LogPartition};
+use baton_decode::{Outcome, Record, Schemas, Shaper};
 use baton_holder::tail::{Batch, known_section};
+use baton_log::Fetched;
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
 use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec};
 use bytes::Bytes;
 use std::sync::Arc;
 
-/// The events that were read and not stored.
+/// The records that were read and not stored.
 #[derive(Default)]
-pub struct Rejected {
-    /// Those that could not be parsed.
-    pub count: u64,
+pub struct Unstored {
+    pub rejected: u64,
+    /// The first of the `rejected`.
     pub samples: Vec<Reject>,
-    /// Those that were valid, but before their cutoff. They are not in `count`.
+    /// Those that had nothing to explode, or did not meet the table's `where`.
+    pub filtered: u64,
+    /// The rows that were valid, but before their cutoff.
     pub too_old: u64,
 }
 
-/// Adds the events to `rows`. `cutoffs` must be in the order of their offsets.
-pub fn parse(rows: &mut Rows, partition: Partition, records: &[(Offset, Bytes)], cutoffs: &[Cutoff]) -> Rejected {
-    let mut rejected = Rejected::default();
-    for (offset, record) in records {
-        let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
-        let from = cutoff.filter(|it| it.offsets.contains(offset)).map_or(Millis::MIN, |it| it.accepted_from);
-        let error = match rows.push_json_from(record, *offset, from) {
-            Ok(stored) => {
-                rejected.too_old += u64::from(!stored);
-                continue;
-            }
-            Err(error) => error,
+/// Turns one partition's records into rows, by one definition.
+pub struct Parser {
+    shaper: Shaper,
+    partition: Partition,
+    /// In the order of their offsets.
+    cutoffs: Vec<Cutoff>,
+    pub unstored: Unstored,
+}
+
+impl Parser {
+    pub fn new(
+        spec: &TableSpec,
+        rows: &Rows,
+        schemas: &Schemas,
+        (partition, log): (Partition, &LogPartition),
+        cutoffs: Vec<Cutoff>,
+    ) -> Result<Self, Error> {
+        // A table that has moved to Kafka reads what is left in the built-in log as it would a file, in JSON.
+        let shaper = match log {
+            LogPartition::Builtin => Shaper::for_files(spec, rows),
+            LogPartition::Kafka { .. } => Shaper::new(spec, rows, schemas),
         };
-        rejected.count += 1;
-        if rejected.samples.len() < Checkpoint::MAX_REJECTS {
-            let sample = String::from_utf8_lossy(&record[..record.len().min(Reject::SAMPLE_BYTES)]).into_owned();
-            rejected.samples.push(Reject { partition, offset: *offset, reason: error.to_string(), sample });
-        }
+        let shaper = shaper.map_err(|error| Error::Input(error.0))?;
+        Ok(Self { shaper, partition, cutoffs, unstored: Unstored::default() })
     }
-    rejected
+
+    /// Adds the rows of those of the fetched records that lie in `offsets`.
+    pub fn parse<'a>(&mut self, rows: &mut Rows, fetched: &'a Fetched, offsets: &Offsets) {
+        let Self { shaper, partition, cutoffs, unstored } = self;
+        let record = |(position, (offset, payload)): (usize, &'a (Offset, Bytes))| {
+            let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
+            let accepted_from =
+                cutoff.filter(|it| it.offsets.contains(offset)).map_or(Millis::MIN, |it| it.accepted_from);
+            Record { offset: *offset, payload, envelope: fetched.envelopes.get(position), accepted_from }
+        };
+        let records: Vec<_> =
+            fetched.records.iter().enumerate().map(record).filter(|it| offsets.contains(&it.offset)).collect();
+        shaper.push_all(rows, &records, |position, outcome| match outcome {
+            Outcome::Kept { too_old, .. } => unstored.too_old += u64::from(too_old),
+            Outcome::Filtered => unstored.filtered += 1,
+            Outcome::Rejected(reason) => {
+                unstored.rejected += 1;
+                if unstored.samples.len() < Checkpoint::MAX_REJECTS {
+                    let Record { offset, payload, .. } = records[position];
+                    let sample =
+                        String::from_utf8_lossy(&payload[..payload.len().min(Reject::SAMPLE_BYTES)]).into_owned();
+                    unstored.samples.push(Reject { partition: *partition, offset, reason: reason.to_string(), sample });
+                }
+            }
+        });
+    }
 }
 
 /// The rows of `batches` that lie in `offsets`.

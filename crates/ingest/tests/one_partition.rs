@@ -32,6 +32,8 @@ struct Rig {
     state: Mutex<Option<Ingestion>>,
     lost_files: Mutex<usize>,
     sealers: Mutex<Vec<u64>>,
+    /// As a coordinator does once the cluster has finished its upgrade from release 0.2.
+    tells_definitions: Mutex<bool>,
     log: Mutex<Option<Arc<dyn Handler>>>,
     ingester: Mutex<Option<Arc<dyn Handler>>>,
 }
@@ -67,6 +69,11 @@ impl Transport for Rig {
                 }];
                 let tables = vec![AssignedTable {
                     layouts: Arc::default(),
+                    earlier_definitions: if *self.tells_definitions.lock() {
+                        table.earlier_definitions.clone()
+                    } else {
+                        Vec::new()
+                    },
                     id: TABLE,
                     spec: table.spec.clone(),
                     accepted_from: table.expiry.accepted_from,
@@ -311,6 +318,30 @@ async fn lost_files_whose_events_give_other_values_now_are_not_replaced() {
     .await;
     until(async || (*rig.lost_files.lock() > 0).then_some(())).await;
     assert!(rig.count(0..150).await.is_err());
+}
+
+#[tokio::test]
+async fn a_tail_is_rebuilt_by_the_definitions_that_made_it() {
+    let rig = Rig::start(|config| (config.seal_rows, config.seal_lag) = (100, Duration::ZERO)).await;
+    *rig.tells_definitions.lock() = true;
+    rig.commit(Op::FinishUpgrade(baton_types::Format::NEWEST)).unwrap();
+    let events =
+        || (0..20).map(|i| format!(r#"{{"__time": {i}, "two": [1, 2], "three": [1, 2, 3]}}"#).into()).collect();
+    // The seal has rows of the first four definitions, and a checkpoint after it those of the last.
+    for (round, explode) in (1..).zip([None, Some("two"), Some("nothing"), Some("three"), Some("two")]) {
+        let mut spec = TableSpec::clone(&rig.catalog.lock().tables[&TABLE].spec);
+        spec.source.explode = explode.map(Into::into);
+        rig.alter(TableOp::Update(spec.into()));
+        rig.logs().append(TABLE, PARTITION, None, events()).await.unwrap();
+        rig.saved(20 * round).await;
+    }
+    until(async || (rig.tail().sealed == Offset(80)).then_some(())).await;
+    assert_eq!(rig.catalog.lock().tables[&TABLE].filtered, 20);
+    rig.start_ingester(config(), Arc::new(Unreachable));
+    assert_eq!(until(async || rig.count(0..100).await.ok()).await, 160);
+    assert_eq!(rig.count(39..61).await, Ok(5), "a record's rows are all at its offset");
+    rig.hand_off();
+    assert!(rig.catalog.lock().tables[&TABLE].earlier_definitions.is_empty());
 }
 
 #[tokio::test]

@@ -55,7 +55,7 @@ async fn main() {
         kafka.create_topic(codec, PARTITIONS);
         let producer = kafka.producer(&[("compression.type", codec)]);
         (0..PARTITIONS).for_each(|partition| drop(producer.send(codec, partition, &events)));
-        let stream = Stream::Kafka { servers: kafka.address(), topic: codec.into() };
+        let stream = Stream::kafka(kafka.address(), codec);
         measure(&format!("Kafka read, {codec}, client only"), read(&logs, &stream)).await;
     }
 }

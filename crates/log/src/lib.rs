@@ -9,8 +9,8 @@ pub use builtin::node::LogNode;
 pub use logs::Logs;
 
 use async_trait::async_trait;
-use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Offset, Offsets, Partition, TableId, TableSpec};
+use baton_catalog::{Bookmark, Bookmarks, LogIdentity, LogPartition, Tail};
+use baton_types::{Credentials, Millis, Offset, Offsets, Partition, Source, TableId, TableSpec, shaping::Envelope};
 use bytes::Bytes;
 
 /// A fetch has at most about this many bytes of records, or a single larger record.
@@ -22,14 +22,39 @@ pub const FETCH_RECORDS: usize = 20_000;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stream {
     Builtin(TableId),
-    Kafka { servers: String, topic: String },
+    Kafka(KafkaTopic),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KafkaTopic {
+    pub servers: String,
+    pub name: String,
+    /// They take the place of the node's own properties of the same names.
+    pub credentials: Credentials,
+    /// Whether its readers give [`Fetched::envelopes`].
+    pub with_envelopes: bool,
 }
 
 impl Stream {
-    pub fn of(id: TableId, spec: &TableSpec) -> Self {
-        match &spec.source.kafka {
-            Some(servers) => Self::Kafka { servers: servers.clone(), topic: spec.topic().to_owned() },
-            None => Self::Builtin(id),
+    pub fn kafka(servers: String, topic: &str) -> Self {
+        Self::of_source(&Source { kafka: Some(servers), ..Source::default() }, topic, false)
+    }
+
+    /// A topic of the Kafka cluster that the source names.
+    pub fn of_source(source: &Source, topic: &str, with_envelopes: bool) -> Self {
+        let (servers, credentials) = (source.kafka.clone().unwrap_or_default(), source.credentials.for_kafka());
+        Self::Kafka(KafkaTopic { servers, name: topic.into(), credentials, with_envelopes })
+    }
+
+    pub fn of_topic(spec: &TableSpec, topic: &str) -> Self {
+        Self::of_source(&spec.source, topic, spec.reads_envelopes())
+    }
+
+    /// What one of a table's partitions is read from, and its number there.
+    pub fn of_partition(id: TableId, spec: &TableSpec, partition: Partition, tail: &Tail) -> (Self, Partition) {
+        match tail.log_partition(spec, partition) {
+            LogPartition::Builtin => (Self::Builtin(id), partition),
+            LogPartition::Kafka { topic, partition } => (Self::of_topic(spec, &topic), partition),
         }
     }
 }
@@ -61,6 +86,8 @@ pub struct Fetched {
     pub log: LogIdentity,
     pub offsets: Offsets,
     pub records: Vec<(Offset, Bytes)>,
+    /// One for each record if the stream asks for them, and else none.
+    pub envelopes: Vec<Envelope>,
     /// For the records, if there are any.
     pub bookmark: Option<Bookmark>,
     /// How far the partition reaches, as far as the reader knows.
@@ -71,6 +98,11 @@ pub struct Fetched {
 pub trait Log: Send + Sync + 'static {
     /// How many partitions a Kafka topic has now.
     async fn partitions(&self, stream: &Stream) -> Result<u32, LogError>;
+
+    /// For each of a Kafka topic's partitions, the offset of its first record from `time` on. Without one, its end.
+    async fn offsets_at(&self, _stream: &Stream, _time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
+        Err(LogError::Invalid("this log is read from its start".into()))
+    }
 
     /// Up to `count` of a Kafka topic's latest records.
     async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<Bytes>, LogError> {

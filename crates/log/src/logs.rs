@@ -3,7 +3,7 @@
 use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, Offsets, Partition, TableId};
+use baton_types::{Budget, Millis, Offset, Offsets, Partition, TableId};
 use baton_wire::Transport;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -37,14 +37,21 @@ impl Log for Logs {
     async fn partitions(&self, stream: &Stream) -> Result<u32, LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("the table says how many partitions it has".into())),
-            Stream::Kafka { servers, topic } => self.kafka.partitions(servers, topic).await,
+            Stream::Kafka(topic) => self.kafka.partitions(topic).await,
+        }
+    }
+
+    async fn offsets_at(&self, stream: &Stream, time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
+        match stream {
+            Stream::Builtin(_) => Err(LogError::Invalid("the built-in log is read from its start".into())),
+            Stream::Kafka(topic) => self.kafka.offsets_at(topic, time).await,
         }
     }
 
     async fn sample(&self, stream: &Stream, count: usize) -> Result<Vec<Bytes>, LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("query the table instead".into())),
-            Stream::Kafka { servers, topic } => self.kafka.sample(servers, topic, count).await,
+            Stream::Kafka(topic) => self.kafka.sample(topic, count).await,
         }
     }
 
@@ -59,7 +66,7 @@ impl Log for Logs {
         let expected = expected.filter(|log| *log != LogIdentity::default());
         match stream {
             Stream::Builtin(table) => self.builtin.reader(*table, partition, from, expected, bookmarks),
-            Stream::Kafka { servers, topic } => self.kafka.reader(servers, topic, partition, from, expected, bookmarks),
+            Stream::Kafka(topic) => self.kafka.reader(topic, partition, from, expected, bookmarks),
         }
     }
 
@@ -76,7 +83,7 @@ impl Log for Logs {
     async fn release(&self, stream: &Stream, partition: Partition, offset: Offset) -> Result<(), LogError> {
         match stream {
             Stream::Builtin(table) => self.builtin.release(*table, partition, offset).await,
-            Stream::Kafka { .. } => Ok(()),
+            Stream::Kafka(_) => Ok(()),
         }
     }
 }

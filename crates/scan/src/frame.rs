@@ -9,7 +9,7 @@ use crate::{
     select::{batch::Batch, cost::StepBudget},
     vector::{Cell, Vector},
 };
-use arrow_array::RecordBatch;
+use arrow_array::{ArrayRef, RecordBatch};
 use baton_segment::BLOCK;
 use baton_types::{
     Column, ColumnType, QueryError,
@@ -38,10 +38,9 @@ impl FrameColumn {
 }
 
 impl Frame {
-    fn of_result(scan: &Scan, result: &RecordBatch) -> Self {
+    pub fn of_arrays<'a>(columns: impl Iterator<Item = (ColumnType, &'a ArrayRef)>, rows: usize) -> Self {
         let column = |(kind, array)| FrameColumn::new(kind, Vector::from_arrow(array, kind));
-        let columns = scan.kinds().into_iter().zip(result.columns()).map(column).collect();
-        Self { rows: result.num_rows(), columns, packed_keys: Vector::default() }
+        Self { rows, columns: columns.map(column).collect(), packed_keys: Vector::default() }
     }
 
     /// Finishes the groups of [`keys::packed_scan`] of `scan`.
@@ -129,10 +128,11 @@ pub fn run_stage(
     }
     crate::pool::check(stage)?;
     reserve(result.get_array_memory_size())?;
-    let (frame, hashes) = (Frame::of_result(scan, result), Default::default());
+    let frame = Frame::of_arrays(scan.kinds().into_iter().zip(result.columns()), result.num_rows());
+    let hashes = Default::default();
     let mut folder = Folder::new(stage, &hashes, StepBudget::of(0), usize::MAX);
     let (mut reading, mut reserved) = (folder.open_frame(&frame)?, 0);
-    if reading.worst_nanos > most_nanos {
+    if reading.may_overrun || reading.worst_nanos > most_nanos {
         return Ok(None);
     }
     while !reading.is_done() {

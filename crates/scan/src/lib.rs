@@ -7,6 +7,7 @@
 
 mod codec;
 mod error;
+mod evaluate;
 mod fold;
 mod frame;
 mod partial;
@@ -20,6 +21,7 @@ mod vector;
 
 pub use codec::Malformed;
 pub use error::ScanError;
+pub use evaluate::{EvaluationLimits, evaluate};
 pub use fold::Stats;
 pub use frame::run_stage;
 pub use partial::{Partial, Reserve};

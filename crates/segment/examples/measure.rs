@@ -5,6 +5,7 @@
 //! `NO_INGESTION=1` leaves out checkpoints and seals, and `LIGHT=1` compresses the file as lightly as those.
 
 use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch, StringArray, cast::AsArray, types::Int64Type};
+use baton_decode::{Record, Shaper};
 use baton_segment::{BLOCK, Column, Compression, Dictionary, Rows, Section, Segment, Split};
 use baton_types::{FileId, Offset, TableSpec};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
@@ -59,7 +60,10 @@ fn ingest(spec: &TableSpec, batches: &[RecordBatch]) {
     let parse = |rows: &mut Rows, i: usize| {
         rows.clear();
         let offsets = ((i * CHECKPOINT_ROWS) as u64..).map(Offset);
-        events[i].iter().zip(offsets).for_each(|(event, at)| rows.push_json(event.as_bytes(), at).unwrap());
+        let mut shaper = Shaper::for_files(spec, rows).unwrap();
+        for (event, offset) in events[i].iter().zip(offsets) {
+            shaper.push(rows, Record { offset, ..Record::of(event.as_bytes()) }).into_result().unwrap();
+        }
     };
     report("parse JSON, an event", count, || (0..events.len()).for_each(|i| parse(&mut rows, i)));
     let checkpoints: Vec<_> = report("parse and write checkpoints, an event", count, || {

@@ -21,10 +21,12 @@ fn time<R>(mut work: impl FnMut() -> R) -> f64 {
 
 fn random_values(bits: usize) -> Segment {
     let table = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "v", "type": "long"}]}"#;
-    let mut rows = Rows::new(&TableSpec::from_json(table).unwrap());
+    let spec = TableSpec::from_json(table).unwrap();
+    let mut rows = Rows::new(&spec);
     for row in 0..ROWS {
         let value = xxh3_64(&row.to_le_bytes()) >> (64 - bits);
-        rows.push_json(format!(r#"{{"__time": 0, "v": {value}}}"#).as_bytes(), Offset(0)).unwrap();
+        baton_decode::push_json(&mut rows, &spec, format!(r#"{{"__time": 0, "v": {value}}}"#).as_bytes(), Offset(0))
+            .unwrap();
     }
     rows.write(&Split::default()).unwrap().remove(0)
 }

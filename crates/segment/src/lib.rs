@@ -1,6 +1,6 @@
 //! The immutable columnar file: checkpoints, seals, loads, compacted files and summaries alike.
 //!
-//! Events, Arrow batches and older files are gathered in [`Rows`], which are sorted and written as files.
+//! Single rows, Arrow batches and older files are gathered in [`Rows`], which are sorted and written as files.
 //! A [`Segment`] reads one in place: it has [`Section`]s of [`Column`]s of [`Block`]s.
 //!
 //! Every value is read as an `i64` **key** that orders as the value does: a long is itself, a boolean 0 or 1, a string
@@ -22,7 +22,7 @@ pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
 pub use pack::{Lane, prefetch, translate, vectorized};
 pub use read::{Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE};
-pub use rows::{Field, LABEL, MAX_RECORD_BYTES, Rows};
+pub use rows::{Field, Head, LABEL, RowValue, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -273,7 +273,7 @@ mod tests {
         let mut rows = Rows::new(&spec);
         for second in 0..6_000 {
             let event = format!(r#"{{"__time": {}, "user": {}}}"#, second * 1_000, second % 30);
-            rows.push_json(event.as_bytes(), Offset(second)).unwrap();
+            baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Offset(second)).unwrap();
         }
         let inputs = [Input::whole(rows.write(&Split::default()).unwrap().remove(0), 0)];
         let summary = Summary::groups(Filter::TRUE, vec![Expr::Column(spec.columns[1].clone())], []);

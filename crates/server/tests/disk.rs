@@ -90,9 +90,16 @@ fn request(scan: Arc<Scan>, pieces: Vec<FilePiece>) -> RunScan {
 }
 
 fn segment(salt: i64) -> Segment {
-    let mut rows = Rows::new(&spec());
+    let spec = spec();
+    let mut rows = Rows::new(&spec);
     for row in 0..ROWS {
-        rows.push_json(format!(r#"{{"__time": 0, "v": {}}}"#, value(row, salt)).as_bytes(), Offset(0)).unwrap();
+        baton_decode::push_json(
+            &mut rows,
+            &spec,
+            format!(r#"{{"__time": 0, "v": {}}}"#, value(row, salt)).as_bytes(),
+            Offset(0),
+        )
+        .unwrap();
     }
     rows.write(&Split::default()).unwrap().remove(0)
 }
@@ -409,11 +416,12 @@ async fn a_server_that_has_restarted_confirms_no_earlier_scan() {
 #[tokio::test]
 async fn a_merge_that_outgrows_its_memory_writes_every_row_in_small_files() {
     const MEMORY: u64 = 1 << 20;
-    let (rig, mut rows) = (Rig::new(), Rows::new(&spec()));
+    let spec = spec();
+    let (rig, mut rows) = (Rig::new(), Rows::new(&spec));
     for row in 0..ROWS {
         let text = format!("{row:05}").repeat(if row < 200 { 2_000 } else { 1 });
         let event = format!(r#"{{"__time": 0, "v": {}, "text": "{text}"}}"#, value(row, 7));
-        rows.push_json(event.as_bytes(), Offset(0)).unwrap();
+        baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Offset(0)).unwrap();
     }
     let (id, long) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
     rig.deep.create(&id.path(), long.bytes().clone()).await.unwrap();
@@ -429,10 +437,11 @@ async fn a_merge_that_outgrows_its_memory_writes_every_row_in_small_files() {
 
 /// It has pages, and is sorted by `text`, which takes 50 values. Each row's time is its number.
 async fn publish_large(rig: &Rig) -> (FileRef, Segment) {
-    let mut rows = Rows::new(&spec());
+    let spec = spec();
+    let mut rows = Rows::new(&spec);
     for row in 0..LARGE_ROWS {
         let event = format!(r#"{{"__time": {row}, "v": {}, "text": "{:02}"}}"#, value(row, 0), row / 4_000);
-        rows.push_json(event.as_bytes(), Offset(0)).unwrap();
+        baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Offset(0)).unwrap();
     }
     let (id, segment) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
     rig.deep.create(&id.path(), segment.bytes().clone()).await.unwrap();

@@ -13,7 +13,7 @@ mod scenario;
 mod world;
 
 pub use deadly::nodes_killed_by_a_deadly_scan;
-pub use scenario::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED};
+pub use scenario::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED};
 pub use world::Whereabouts;
 
 use check::{Violation, promises, settling};
@@ -77,6 +77,7 @@ pub fn run(seed: u64) -> Outcome {
     let rolls_up = seed >= FIRST_ROLL_UP_SEED && (!scenario.samples || seed.is_multiple_of(3));
     let scenario = if rolls_up { scenario.rolling_up() } else { scenario };
     let scenario = Scenario { busy: seed % FIRST_ROLL_UP_SEED >= FIRST_BUSY_SEED, ..scenario };
+    let scenario = if seed >= FIRST_SHAPED_SEED { scenario.shaping() } else { scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);

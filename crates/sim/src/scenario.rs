@@ -35,6 +35,8 @@ pub enum Change {
     Delete,
     /// A new column or sort key.
     Layout,
+    /// Which of a record's rows the table's `where` leaves out.
+    Condition,
     /// Summaries, replicas, chunks or partitions.
     Settings,
     /// The retention alone, so that it is often shortened and lengthened again within [`EXPIRY_UNDO`].
@@ -74,6 +76,8 @@ pub struct Scenario {
     pub samples: bool,
     /// A few queries make a table busy, so brokers mirror its tail and servers make extra copies of its files.
     pub busy: bool,
+    /// Each record is exploded into none or several rows, and the table has a `where`.
+    pub shaped: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -81,6 +85,9 @@ pub const FIRST_ROLL_UP_SEED: u64 = 1_000_000;
 
 /// From this seed on, tables keep samples. Every third of them rolls up its raw rows.
 pub const FIRST_SAMPLE_SEED: u64 = 2_000_000;
+
+/// From this seed on, records are exploded and filtered as well.
+pub const FIRST_SHAPED_SEED: u64 = 3_000_000;
 
 /// In each million of seeds, those from this one on have busy tables.
 pub const FIRST_BUSY_SEED: u64 = 900_000;
@@ -143,6 +150,7 @@ impl Scenario {
             rolls_up: false,
             samples: false,
             busy: false,
+            shaped: false,
         }
     }
 
@@ -151,9 +159,14 @@ impl Scenario {
         Self { rolls_up: true, stray: 0.3, ..self }
     }
 
+    pub fn shaping(mut self) -> Self {
+        self.changes.push(Change::Condition);
+        Self { shaped: true, ..self }
+    }
+
     /// Whether the log can always give a tail's files again, byte for byte.
     pub fn can_rebuild_tails(&self) -> bool {
-        !self.changes.contains(&Change::Layout)
+        (self.shaped || !self.changes.contains(&Change::Layout))
             && !self.faults.contains(&Fault::LogRetention)
             && !self.faults.contains(&Fault::LogDivergence)
     }

@@ -22,7 +22,10 @@ use crate::{
     workers::Workers,
 };
 use baton_types::{
-    ColumnType, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation, scan::Filter, work_budget,
+    ColumnType, QueryError, Snapshot, TableScan, TableSpec,
+    in_flight::Reservation,
+    scan::{Expr, Filter},
+    work_budget,
 };
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, future::try_join, stream};
@@ -212,6 +215,18 @@ impl Engine {
         match &self.processes {
             Some(processes) => processes.filter(text, table).await,
             None => self.filter(text, table),
+        }
+    }
+
+    /// An expression over one of the table's rows, as a scan would compute it.
+    pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
+        crate::workers::with_deep_stack(|| self.plans.planner.value(text, table))
+    }
+
+    pub(crate) async fn untrusted_value(&self, text: &str, table: &Arc<TableSpec>) -> Result<Expr, QueryError> {
+        match &self.processes {
+            Some(processes) => processes.value(text, table).await,
+            None => self.value(text, table),
         }
     }
 

@@ -23,6 +23,7 @@ mod estimate;
 mod exact;
 mod execute;
 mod explain;
+mod formulas;
 mod functions;
 mod grammar;
 mod information;

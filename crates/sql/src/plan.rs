@@ -17,7 +17,10 @@ use crate::{
     shape::{Argument, Shape},
     subqueries, values,
 };
-use baton_types::{ColumnType, DRAW, Millis, Snapshot, TableSpec, scan::Filter};
+use baton_types::{
+    ColumnType, DRAW, Millis, Snapshot, TableSpec,
+    scan::{self, Filter},
+};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, Field, Schema, SchemaRef},
@@ -157,14 +160,42 @@ impl Planner {
         Ok(Description { schema, parameters })
     }
 
-    pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
-        let mut condition = parse::expression(text)?;
-        rewrite::apply(&mut condition, &[], Now::Refused)?;
+    /// An expression over one of the table's rows, and a plan of those rows. It must not depend on when it is run.
+    fn over_rows(&self, text: &str, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
+        let mut expression = parse::expression(text)?;
+        rewrite::apply(&mut expression, &[], Now::Refused)?;
         let schema = Arc::new(DFSchema::try_from(table.arrow_schema())?);
-        let condition =
-            SqlToRel::new(&self.names(None, None)).sql_to_expr(condition, &schema, &mut PlannerContext::new())?;
+        let expression =
+            SqlToRel::new(&self.names(None, None)).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
-        let plan = self.analyze(LogicalPlanBuilder::from(rows).filter(condition)?.build()?, None)?;
+        Ok((expression, LogicalPlanBuilder::from(rows)))
+    }
+
+    pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
+        let (value, rows) = self.over_rows(text, table)?;
+        let plan = self.analyze(rows.project([value.alias("value")])?.build()?, None)?;
+        let schema = result_schema(plan.schema());
+        let is_condition = *schema.field(0).data_type() == DataType::Boolean;
+        let pushed = match self.simplify(with_types(plan, &schema)?)? {
+            LogicalPlan::Projection(top) => match &*top.input {
+                LogicalPlan::EmptyRelation(_) if is_condition => Translator(table).truth(&top.expr[0]),
+                LogicalPlan::EmptyRelation(_) => Translator(table).value(&top.expr[0]),
+                // The projection above only casts to a type that a column can have.
+                LogicalPlan::Projection(inner) => {
+                    Translator(table).value(&cast(inner.expr[0].clone().unalias(), schema.field(0).data_type().clone()))
+                }
+                _ => None,
+            },
+            _ => None,
+        };
+        pushed.ok_or_else(|| {
+            unsupported("it must be computed from one row alone, by functions that give the same result each time")
+        })
+    }
+
+    pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
+        let (condition, rows) = self.over_rows(text, table)?;
+        let plan = self.analyze(rows.filter(condition)?.build()?, None)?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,

@@ -54,7 +54,13 @@ fn load(cluster: &Cluster, spec: &TableSpec, numbers: Range<u64>) {
         let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
         for number in numbers.clone().skip(first).step_by(UPLOADERS) {
             let mut rows = Rows::new(spec);
-            rows.push_json(json!({"__time": minute(number), "n": number}).to_string().as_bytes(), Offset(0)).unwrap();
+            baton_decode::push_json(
+                &mut rows,
+                spec,
+                json!({"__time": minute(number), "n": number}).to_string().as_bytes(),
+                Offset(0),
+            )
+            .unwrap();
             let segment = rows.write(&Split::default()).unwrap().remove(0);
             agent.post(&url).send(&segment.bytes()[..]).unwrap().body_mut().read_to_vec().unwrap();
         }

@@ -8,6 +8,7 @@ pub mod install;
 mod kafka;
 mod process;
 mod proxy;
+mod registry;
 mod s3;
 
 pub use cluster::Cluster;
@@ -15,4 +16,5 @@ pub use etcd::Etcd;
 pub use kafka::{Kafka, Producer};
 pub use process::{Process, cpu_time, free_port, wait_for};
 pub use proxy::{Illness, Proxy};
+pub use registry::SchemaRegistry;
 pub use s3::{ConditionalPuts, S3, S3Fault};

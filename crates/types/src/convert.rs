@@ -48,6 +48,17 @@ pub enum TimeUnit {
 }
 
 impl TimeUnit {
+    /// Rounds down to a millisecond.
+    #[inline]
+    pub fn millis(self, count: i64) -> Millis {
+        match self {
+            Self::Second => count.saturating_mul(1_000),
+            Self::Milli => count,
+            Self::Micro => count.div_euclid(1_000),
+            Self::Nano => count.div_euclid(1_000_000),
+        }
+    }
+
     /// Rounds down to a millisecond. `None` if `number` is not a decimal number, or is far too large.
     pub fn read(self, number: &str) -> Option<Millis> {
         let places = match self {
@@ -100,6 +111,11 @@ pub fn long(text: &str) -> Result<i64, Expected> {
 
 pub fn double(text: &str) -> Result<f64, Expected> {
     text.parse().ok().filter(|value: &f64| value.is_finite()).ok_or("a number within the range of a double")
+}
+
+/// A whole double is written with all its digits, since the shortest that stand for a large one are another integer.
+pub fn text_of_double(double: f64) -> String {
+    if double.fract() == 0.0 { format!("{double:.1}") } else { double.to_string() }
 }
 
 pub fn boolean(text: &str) -> Result<bool, Expected> {

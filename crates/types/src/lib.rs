@@ -16,7 +16,9 @@ pub mod panics;
 mod part;
 pub mod sample;
 pub mod scan;
+pub mod shaping;
 mod snapshot;
+mod source;
 mod summary;
 mod table;
 pub mod time;
@@ -39,8 +41,9 @@ pub use part::{
     Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PackSlot, PartFile, Reject, SummarySection,
 };
 pub use snapshot::{EstimateBasis, Snapshot, TableScan};
+pub use source::{Credentials, MAX_SCHEMA_BYTES, RecordFormat, Source, Start};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
-pub use table::{Column, Keep, Source, Span, SpecError, TableSpec};
+pub use table::{Column, Keep, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;

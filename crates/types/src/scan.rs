@@ -542,8 +542,11 @@ impl Scan {
 
     /// The result's columns, as a later stage names them: `c0`, `c1` and so on.
     pub fn result_columns(&self) -> Vec<Column> {
-        let column = |(position, kind)| Column { name: format!("c{position}"), kind };
-        self.kinds().into_iter().enumerate().map(column).collect()
+        self.kinds().into_iter().enumerate().map(|(position, kind)| Self::result_column(position, kind)).collect()
+    }
+
+    pub fn result_column(position: usize, kind: ColumnType) -> Column {
+        Column { name: format!("c{position}"), kind }
     }
 
     /// Which of [`Self::result_columns`] has this name.

@@ -1,13 +1,20 @@
 //! A table as its owner declares it.
 
 use crate::{
-    ColumnType, DeclaredSummary, Format, Layout, Millis, Summary, TIME, TuningMode,
+    ColumnType, DeclaredSummary, Format, Layout, Millis, Offset, Source, Summary, TIME, TuningMode,
+    format::Since0_3,
     sample::{self, Ladder},
+    shaping::{Columns, DeclaredColumn, Formula},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use arrow_schema::Schema;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+    sync::Arc,
+};
 
 /// The table file. It travels as JSON in the catalog and between nodes too. An option that is not set is left out, so an
 /// older node can read the file unless it uses a new one, and then refuses it rather than ignore the option.
@@ -15,7 +22,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr, sync::Arc};
 #[serde(remote = "Self", deny_unknown_fields)]
 pub struct TableSpec {
     pub name: String,
-    pub columns: Vec<Column>,
+    pub columns: Columns,
     #[serde(default)]
     pub source: Source,
     /// The unit of replacement and of missing intervals, and the longest that a row waits to be sealed.
@@ -41,6 +48,13 @@ pub struct TableSpec {
     pub rewrite: Option<Span>,
     #[serde(default, skip_serializing_if = "TuningMode::is_auto")]
     pub tuning: TuningMode,
+    /// Its `as` and `where`, in the order in which they are evaluated. The broker that takes a table file compiles them.
+    #[serde(skip)]
+    pub formulas: Vec<Formula>,
+    /// By topic and its partition: the offset that `source.start` stood for when the topic was added. Any other partition
+    /// starts at its beginning.
+    #[serde(skip)]
+    pub start_offsets: BTreeMap<String, Vec<Offset>>,
 }
 
 fn default_chunk() -> Span {
@@ -55,16 +69,33 @@ fn default_replicas() -> u8 {
 #[derive(Serialize)]
 struct Fields<'a>(#[serde(serialize_with = "TableSpec::serialize")] &'a TableSpec);
 
+/// What nodes store and send of a table file beside its JSON, and no reply shows.
+#[derive(Serialize, Deserialize)]
+struct HiddenFields {
+    summaries: Vec<Option<Arc<Summary>>>,
+    #[serde(with = "Since0_3")]
+    formulas: Vec<Formula>,
+    #[serde(with = "Since0_3")]
+    start_offsets: BTreeMap<String, Vec<Offset>>,
+    #[serde(with = "Since0_3")]
+    credentials: BTreeMap<String, String>,
+}
+
 impl Serialize for TableSpec {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
-        let compiled: Vec<_> = self.summaries.iter().map(|summary| &summary.compiled).collect();
+        let hidden = HiddenFields {
+            summaries: self.summaries.iter().map(|summary| summary.compiled.clone()).collect(),
+            formulas: self.formulas.clone(),
+            start_offsets: self.start_offsets.clone(),
+            credentials: self.source.credentials.reveal().clone(),
+        };
         if Format::is_being_checked() {
-            return (Fields(self), compiled).serialize(to);
+            return (Fields(self), hidden).serialize(to);
         }
-        (serde_json::to_string(self).map_err(serde::ser::Error::custom)?, compiled).serialize(to)
+        (serde_json::to_string(self).map_err(serde::ser::Error::custom)?, hidden).serialize(to)
     }
 }
 
@@ -73,9 +104,11 @@ impl<'de> Deserialize<'de> for TableSpec {
         if from.is_human_readable() {
             return Self::deserialize(from);
         }
-        let (text, compiled) = <(String, Vec<Option<Arc<Summary>>>)>::deserialize(from)?;
+        let (text, HiddenFields { summaries, formulas, start_offsets, credentials }) =
+            <(String, _)>::deserialize(from)?;
         let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
-        spec.summaries.iter_mut().zip(compiled).for_each(|(summary, compiled)| summary.compiled = compiled);
+        spec.summaries.iter_mut().zip(summaries).for_each(|(summary, compiled)| summary.compiled = compiled);
+        (spec.formulas, spec.start_offsets, spec.source.credentials) = (formulas, start_offsets, credentials.into());
         Ok(spec)
     }
 }
@@ -187,6 +220,7 @@ impl TableSpec {
             "keep.raw: must be shorter than the retention, which ends summaries too"
         );
         self.source.validate()?;
+        self.validate_shaping()?;
         let time = self.field_of(TIME);
         require!(
             time == TIME || (1..=128).contains(&time.len()) && self.column(time).is_none(),
@@ -200,13 +234,13 @@ impl TableSpec {
     }
 
     fn validate_columns(&self) -> Result<(), SpecError> {
-        require!(self.columns.len() <= Self::MAX_COLUMNS, "columns: keep at most {}", Self::MAX_COLUMNS);
+        require!(self.columns.declared().len() <= Self::MAX_COLUMNS, "columns: keep at most {}", Self::MAX_COLUMNS);
         require!(
             self.column(TIME).is_some(),
             r#"columns: add the event time, as {{"name": "__time", "type": "timestamp"}}"#
         );
         let mut seen = BTreeSet::new();
-        for (i, Column { name, kind }) in self.columns.iter().enumerate() {
+        for (i, DeclaredColumn { name, kind, .. }) in self.columns.declared().iter().enumerate() {
             require!(seen.insert(name), "columns[{i}]: {name:?} is there twice; remove or rename one");
             require!(
                 (1..=128).contains(&name.len()) && !name.contains(['(', ')', '"']) && !name.contains(char::is_control),
@@ -244,20 +278,41 @@ impl TableSpec {
                 ),
             }
         }
-        require!(
-            (self.source.kafka.is_some(), self.topic()) == (next.source.kafka.is_some(), next.topic()),
-            "source: a table's offsets belong to one log; to read another, drop the table or make a new one"
-        );
-        require!(
-            next.source.builtin_partitions() >= self.source.builtin_partitions(),
-            "source.partitions: removing partitions would lose their events; they can only be added"
-        );
+        match (self.source.builtin_partitions(), next.source.builtin_partitions()) {
+            (None, Some(_)) => require!(false, "source: a table that has read from Kafka cannot use the built-in log"),
+            (Some(before), Some(after)) => require!(
+                after >= before,
+                "source.partitions: removing partitions would lose their events; they can only be added"
+            ),
+            (_, None) => {}
+        }
         Ok(())
     }
 
-    /// The Kafka topic, which defaults to the table's name.
+    /// The Kafka topics. There is one, of the table's name, unless the source names any.
+    pub fn topics(&self) -> &[String] {
+        match &self.source.topics[..] {
+            [] => std::slice::from_ref(self.source.topic.as_ref().unwrap_or(&self.name)),
+            topics => topics,
+        }
+    }
+
+    /// An earlier definition, with the addresses and credentials of the `current` one, since its own may work no more.
+    pub fn connected_as(&self, current: &Self) -> Self {
+        let (mut spec, now) = (self.clone(), current.source.clone());
+        spec.source.registry = spec.source.registry.map(|former| now.registry.unwrap_or(former));
+        (spec.source.kafka, spec.source.credentials) = (now.kafka, now.credentials);
+        spec
+    }
+
+    /// Whether both read the built-in log, or both the same topics.
+    pub fn has_same_logs_as(&self, other: &Self) -> bool {
+        (self.source.kafka.is_some(), self.topics()) == (other.source.kafka.is_some(), other.topics())
+    }
+
+    /// The first of [`Self::topics`].
     pub fn topic(&self) -> &str {
-        self.source.topic.as_deref().unwrap_or(&self.name)
+        &self.topics()[0]
     }
 }
 
@@ -305,39 +360,6 @@ impl Keep {
         require!(
             self.sample == Some(0) || self.first_sample_level().is_some(),
             "keep.sample: use 64, 512, 4096 or a further power of 8 to keep one in so many rows, or 0 to keep none"
-        );
-        Ok(())
-    }
-}
-
-/// Where a table's events come from: a Kafka topic if `kafka` is set, else the built-in log.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Source {
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub kafka: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub topic: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub partitions: Option<u32>,
-    /// What events and loaded files call `__time`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub time_field: Option<String>,
-}
-
-impl Source {
-    /// `None` for Kafka, which says itself how many it has.
-    pub fn builtin_partitions(&self) -> Option<u32> {
-        self.kafka.is_none().then(|| self.partitions.unwrap_or(4))
-    }
-
-    fn validate(&self) -> Result<(), SpecError> {
-        require!(self.kafka.is_some() || self.topic.is_none(), r#"source: a topic needs "kafka": "HOST:PORT""#);
-        require!(self.kafka.is_none() || self.partitions.is_none(), "source: leave out partitions; Kafka knows them");
-        require!(
-            self.partitions.is_none_or(|count| (1..=TableSpec::MAX_PARTITIONS).contains(&count)),
-            "source.partitions: use 1 to {}",
-            TableSpec::MAX_PARTITIONS
         );
         Ok(())
     }

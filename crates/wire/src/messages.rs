@@ -4,10 +4,11 @@ use crate::{
     AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, FetchLog, FetchRuns, FetchedRuns,
     GetUsage, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce, ReleaseLog, Striping, Usage,
 };
-use baton_catalog::{FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
+use baton_catalog::{EarlierDefinition, FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
     Offsets, PartFile, Partition, QueryId, Summary, TableId, TableSpec, Version,
+    format::Since0_3,
     scan::{Grouping, Scan, Standing, Trial},
 };
 use serde::{Deserialize, Serialize};
@@ -238,6 +239,9 @@ pub struct AssignedTable {
     pub spec: Arc<TableSpec>,
     /// Those that earlier files may have. A lost file must be rebuilt in its own layout.
     pub layouts: Arc<[(LayoutId, Layout)]>,
+    /// Likewise, its rows must be made again by their own definition. Oldest first.
+    #[serde(with = "Since0_3")]
+    pub earlier_definitions: Vec<Arc<EarlierDefinition>>,
     /// Events with an earlier time are counted as too old, and not stored.
     pub accepted_from: Millis,
     pub partitions: Vec<AssignedPartition>,

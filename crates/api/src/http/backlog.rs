@@ -1,7 +1,7 @@
 //! Events that the log has acknowledged and that are not saved yet. They were written for the table as it is now.
 
 use crate::{ApiError, Code, Service};
-use baton_catalog::{Table, Tail};
+use baton_catalog::{LogPartition, Table, Tail};
 use baton_log::{LogError, Stream};
 use baton_types::{Offset, Partition};
 use futures::future::try_join_all;
@@ -13,9 +13,19 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns once all the events that the log has now are saved, so that a change to how events are read spares them.
-pub async fn wait_until_saved(service: &Service, table: &Table) -> Result<(), ApiError> {
+/// Only the partitions that the change `concerns` count. `consequence` ends the error's message.
+pub async fn wait_until_saved(
+    service: &Service,
+    table: &Table,
+    concerns: impl Fn(&LogPartition) -> bool,
+    consequence: &str,
+) -> Result<(), ApiError> {
     let wait = async {
-        let ends = table.partitions().map(|(partition, tail)| log_end(service, table, partition, tail));
+        let ends = table.partitions().map(|(partition, tail)| {
+            let log = tail.log_partition(&table.spec, partition);
+            let counts = log.is_read_by(&table.spec) && concerns(&log);
+            async move { if counts { log_end(service, table, partition, tail).await } else { Ok(Offset(0)) } }
+        });
         let ends = try_join_all(ends).await?;
         loop {
             let catalog = service.broker.head().await?;
@@ -27,17 +37,14 @@ pub async fn wait_until_saved(service: &Service, table: &Table) -> Result<(), Ap
         }
     };
     timeout(SAVE_TIMEOUT, wait).await.unwrap_or_else(|_| {
-        Err(Code::Conflict.because(
-            "the log has events that are not saved yet, and this change would reject them; nothing was changed. \
-             Try again when `baton status` shows no lag",
-        ))
+        Err(Code::Conflict.because(format!("the log has events that are not saved yet, and {consequence}")))
     })
 }
 
 /// In our own offsets.
 async fn log_end(service: &Service, table: &Table, partition: Partition, tail: &Tail) -> Result<Offset, ApiError> {
-    let (stream, from) = (Stream::of(table.id, &table.spec), tail.log_offset(tail.saved));
-    let mut reader = service.log.reader(&stream, partition, from, tail.log, tail.bookmarks.clone());
+    let (stream, number) = Stream::of_partition(table.id, &table.spec, partition, tail);
+    let mut reader = service.log.reader(&stream, number, tail.log_offset(tail.saved), tail.log, tail.bookmarks.clone());
     loop {
         match reader.fetch().await {
             Ok(fetched) => return Ok(tail.our_offset(fetched.end)),

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{ApiError, Code, Service};
 use axum::http::Method;
-use baton_catalog::{Catalog, Mask, Op, Table, Tail};
+use baton_catalog::{Catalog, LogPartition, Mask, Op, Table, Tail};
 use baton_types::{Env, Format, Interval, Millis, NodeId, SystemEnv, time};
 use baton_wire::{Ingestion, JobStatus, NodeStatus, Status, TableStatus};
 use serde_json::{Value, json};
@@ -75,8 +75,12 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
                 ("stopped", Some(format!("{reason}; `{command}` reads on from offset {resume}")))
             }
         };
+        let (topic, topic_partition) = match tail.log_partition(&table.spec, id) {
+            LogPartition::Builtin => (None, None),
+            LogPartition::Kafka { topic, partition } => (Some(topic), Some(partition)),
+        };
         json!({
-            "partition": id, "state": state, "reason": reason, "lag": report.and_then(|report| report.lag),
+            "partition": id, "topic": topic, "topic_partition": topic_partition, "state": state, "reason": reason, "lag": report.and_then(|report| report.lag),
             "leader": name(tail.leader), "follower": name(tail.follower), "offsets": tables::progress(tail),
             "unverified_at": tail.unverified_at.map(time::format),
         })
@@ -95,6 +99,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "rejected": table.rejected,
         "last_rejected": table.last_rejected_at().map(time::format),
         "rejecting": table.last_rejected_at().is_some_and(|at| SystemEnv.now() - at < REJECTING_WINDOW),
+        "filtered": table.filtered,
         "too_old": table.too_old,
         "expired_before": horizon(table.expiry.visible_from),
         "deleted_before": horizon(table.expiry.kept_from),
@@ -187,6 +192,7 @@ pub async fn gauges(service: Arc<Service>) -> String {
         "local_bytes",
         "deep_bytes",
         "rejected",
+        "filtered",
         "too_old",
         "under_replicated",
         "jobs_due",

@@ -15,6 +15,7 @@ mod long_queries;
 mod message;
 mod sample;
 mod sql;
+mod table_file;
 mod tables;
 mod takeover;
 mod timeline;

@@ -5,28 +5,36 @@ use super::{
     message::{Json, Reply},
 };
 use crate::Code;
+use baton_decode::{Registry, records_as_json};
 use baton_log::Stream;
+use baton_types::{EnvExt, Source, SystemEnv};
 use serde_json::json;
 
 const MAX_EVENTS: usize = 200;
 const MAX_BYTES: usize = 2 << 20;
 
-#[derive(serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Topic {
-    kafka: String,
-    topic: String,
-}
-
 /// For admins only: the broker connects to the address that it is given, with the cluster's credentials.
-pub async fn sample(Admin(by): Admin, Json(Topic { kafka, topic }): Json<Topic>) -> Reply {
-    if [&kafka, &topic].iter().any(|name| name.is_empty() || name.contains(char::is_control)) {
+pub async fn sample(Admin(by): Admin, Json(source): Json<Source>) -> Reply {
+    let is_plain = |name: &&String| !name.is_empty() && !name.contains(char::is_control);
+    let topic = source.topic.as_ref().or(source.topics.first());
+    let (Some(kafka), Some(topic)) = (source.kafka.as_ref().filter(is_plain), topic.filter(is_plain)) else {
         return Err(Code::BadRequest.because(r#"give "kafka": "HOST:PORT" and "topic": "NAME""#));
-    }
+    };
+    source.validate()?;
     tracing::info!(user = by.credential.name().map(|name| &**name), kafka, topic, "a sample of a topic");
-    let records = by.service.log.sample(&Stream::Kafka { servers: kafka, topic }, MAX_EVENTS).await;
+    let records = by.service.log.sample(&Stream::of_source(&source, topic, false), MAX_EVENTS).await;
     let records = records.map_err(|error| Code::Unavailable.because(error))?;
-    let mut room = MAX_BYTES;
-    let fitting = records.iter().filter(|it| room.checked_sub(it.len()).map(|left| room = left).is_some());
-    Ok(json!({"events": fitting.map(|record| String::from_utf8_lossy(record)).collect::<Vec<_>>()}).into())
+    let schemas = Registry::default().schemas(&source, records.iter().map(AsRef::as_ref)).await;
+    let schemas = schemas.map_err(|error| Code::Unavailable.because(error))?;
+    let decode = move || {
+        let (mut events, mut unreadable, mut room) = (Vec::new(), Vec::new(), MAX_BYTES);
+        for event in records_as_json(&source, &schemas, records.iter().map(AsRef::as_ref))? {
+            match event {
+                Ok(event) => events.extend(room.checked_sub(event.len()).map(|left| room = left).map(|()| event)),
+                Err(rejection) => unreadable.push(rejection.to_string()),
+            }
+        }
+        Ok(json!({"events": events, "unreadable": unreadable}).into())
+    };
+    SystemEnv.compute(decode).await
 }

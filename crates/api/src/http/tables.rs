@@ -1,9 +1,11 @@
 //! Tables as their owners declare them.
 
 use super::{
+    backlog::wait_until_saved,
     changes,
     guard::{Admin, Known, Looking, Ruling},
     message::{Json, Options, Reply},
+    table_file,
 };
 use crate::{ApiError, Code};
 use axum::{
@@ -41,11 +43,11 @@ fn expected_revision(headers: &HeaderMap) -> Result<Option<Version>, ApiError> {
 }
 
 pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
-    spec.validate()?;
-    let spec = by.service.engine.compile_summaries(spec).await?;
+    let mut spec = table_file::compile(&by.service, spec, None).await?;
     if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
+    table_file::fix_start(&by.service, &mut spec, None).await?;
     by.commit(&format!("the creation of table {}", spec.name), Op::CreateTable(spec.into())).await
 }
 
@@ -55,7 +57,7 @@ pub struct UpdateMode {
     /// Only answers how many rows would expire, or be rolled up.
     #[serde(default)]
     dry_run: bool,
-    /// Allows a shorter retention or `keep.raw`.
+    /// Allows a shorter retention or `keep.raw`, and removing a topic that has not been read to its end.
     #[serde(default)]
     confirm: bool,
 }
@@ -68,12 +70,10 @@ pub async fn update(
 ) -> Reply {
     // Without If-Match, the update still depends on the definition that the checks below have seen.
     let declared_at = expected_revision(&headers)?.unwrap_or(named.table.declared_at);
-    // Nodes connect to the address that a table names, with the cluster's credentials.
-    if spec.source.kafka != named.table.spec.source.kafka {
+    if table_file::connects_differently(&named.table.spec, &spec) {
         named.caller.require_admin()?;
     }
-    spec.validate()?;
-    let spec = named.service.engine.compile_summaries(spec).await?;
+    let mut spec = table_file::compile(&named.service, spec, Some(&named.table.spec)).await?;
     if mode.dry_run {
         named.table.spec.validate_change(&spec)?;
         let now = SystemEnv.now();
@@ -103,8 +103,16 @@ pub async fn update(
     }
     if spec.field_of(TIME) != named.table.spec.field_of(TIME) {
         named.table.spec.validate_change(&spec)?;
-        super::backlog::wait_until_saved(&named.service, &named.table).await?;
+        let consequence =
+            "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
+        wait_until_saved(&named.service, &named.table, |_| true, consequence).await?;
     }
+    if !mode.confirm {
+        let consequence = "this change removes their topic; nothing was changed. Try again when `baton status` shows no lag, or \
+            add ?confirm=true (--yes) to leave them unread";
+        wait_until_saved(&named.service, &named.table, |log| !log.is_read_by(&spec), consequence).await?;
+    }
+    table_file::fix_start(&named.service, &mut spec, Some(&named.table.spec)).await?;
     named.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await
 }
 

@@ -178,7 +178,10 @@ impl<'a> Sampler<'a> {
         let times: ArrayRef = Arc::new(Int64Array::from_value(0, cells.num_rows()));
         let named = columns.iter().map(|column| &column.name).zip(cells.columns().iter().cloned().chain([times]));
         let cells = RecordBatch::try_from_iter(named).expect("the columns are equally long");
-        let spec = TableSpec { columns, ..self.table.spec.with_layout(Layout { sort_by, indexes: Vec::new() }) };
+        let spec = TableSpec {
+            columns: columns.into(),
+            ..self.table.spec.with_layout(Layout { sort_by, indexes: Vec::new() })
+        };
         self.encode(spec, cells).await.map(Measurement::BytesPerRow)
     }
 

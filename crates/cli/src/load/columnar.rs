@@ -31,8 +31,11 @@ pub fn survey(path: &Path, input: usize, spec: &TableSpec) -> anyhow::Result<(Ve
     let footer = footer(&File::open(path)?)?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
     let time = spec.field_of(TIME);
-    ensure!(schema.field_with_name(time).is_ok(), "it has no column {time}; give the event time that name");
-    for field in schema.fields() {
+    ensure!(
+        spec.is_shaped() || schema.field_with_name(time).is_ok(),
+        "it has no column {time}; give the event time that name"
+    );
+    for field in schema.fields().iter().filter(|_| !spec.is_shaped()) {
         let (name, found) = (field.name(), field.data_type());
         if let Some(column) = spec.column_of(name).filter(|column| !converts(found, column.kind)) {
             bail!("{name}: the file has {found} where the table has {}; cast it when you write the file", column.kind);
@@ -86,7 +89,7 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), ArrowReaderOptions::new().with_schema(viewed))?;
 
     let fields = footer.schema().fields().iter().enumerate();
-    let wanted = fields.filter(|(_, field)| spec.column_of(field.name()).is_some()).map(|(i, _)| i);
+    let wanted = fields.filter(|(_, field)| spec.reads_field(field.name())).map(|(i, _)| i);
     let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
     let groups = slice.range.start as usize..slice.range.end as usize;
     let earlier = footer.metadata().row_groups().iter().take(groups.start);
@@ -98,12 +101,16 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     let mut row = first;
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
-        let converted = spec.columns.iter().filter_map(|column| {
-            let field = spec.field_of(&column.name);
-            let array = convert(batch.column_by_name(field)?, column).map(|array| (&column.name, array));
-            Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {field}: {why}", row + at as u64 + 1)))
-        });
-        into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
+        if spec.is_shaped() {
+            into.push_records(&batch, row)?;
+        } else {
+            let converted = spec.columns.iter().filter_map(|column| {
+                let field = spec.field_of(&column.name);
+                let array = convert(batch.column_by_name(field)?, column).map(|array| (&column.name, array));
+                Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {field}: {why}", row + at as u64 + 1)))
+            });
+            into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
+        }
         into.write_if_full()?;
         row += batch.num_rows() as u64;
     }

@@ -3,11 +3,12 @@
 use super::plan::Plan;
 use anyhow::ensure;
 use arrow_array::RecordBatch;
+use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{FileLimits, Interval, Level, Offset, TableSpec};
+use baton_types::{FileLimits, Interval, Level, TableSpec};
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 /// What the workers of one load share.
@@ -20,6 +21,18 @@ pub struct Workshop {
     pub upload: Box<dyn Fn(Segment) -> anyhow::Result<()> + Send + Sync>,
     /// Set when the load has failed, so that the other workers leave off.
     pub abandoned: AtomicBool,
+    /// The records that gave no row.
+    pub filtered: AtomicU64,
+}
+
+impl Workshop {
+    /// A record that is rejected fails the load.
+    fn count(&self, outcome: Outcome) -> anyhow::Result<()> {
+        if outcome == Outcome::Filtered {
+            self.filtered.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(outcome.into_result()?)
+    }
 }
 
 /// No file reaches across a month, so that a month's summaries and its expiry take whole files.
@@ -32,13 +45,15 @@ pub fn by_month() -> Split {
 pub struct Gatherer<'a> {
     shop: &'a Workshop,
     rows: Rows,
+    shaper: Shaper,
     /// How many rows there were when their memory was last measured.
     measured: usize,
 }
 
 impl<'a> Gatherer<'a> {
-    pub fn new(shop: &'a Workshop) -> Self {
-        Self { shop, rows: Rows::new(&shop.spec), measured: 0 }
+    pub fn new(shop: &'a Workshop) -> anyhow::Result<Self> {
+        let rows = Rows::new(&shop.spec);
+        Ok(Self { shop, shaper: Shaper::for_files(&shop.spec, &rows)?, rows, measured: 0 })
     }
 
     pub fn spec(&self) -> &Arc<TableSpec> {
@@ -46,7 +61,19 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
-        Ok(self.rows.push_json(event, Offset::default())?)
+        let outcome = self.shaper.push(&mut self.rows, Record::of(event));
+        self.shop.count(outcome)
+    }
+
+    /// Shapes each of the batch's rows as a record. `first_row` of the file came before them.
+    pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<()> {
+        let mut failure = None;
+        self.shaper.push_batch(&mut self.rows, batch, |position, outcome| {
+            if let Err(error) = self.shop.count(outcome) {
+                failure.get_or_insert_with(|| error.context(format!("row {}", first_row + position as u64 + 1)));
+            }
+        })?;
+        failure.map_or(Ok(()), Err)
     }
 
     pub fn push_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {

@@ -2,7 +2,7 @@
 
 use super::{columnar, gather::Gatherer, plan::Slice};
 use anyhow::{Context, anyhow, bail, ensure};
-use baton_segment::MAX_RECORD_BYTES;
+use baton_decode::MAX_RECORD_BYTES;
 use baton_types::{Column, ColumnType, TIME, TableSpec, time};
 use serde_json::Value;
 use std::{
@@ -126,7 +126,10 @@ impl Input {
         let mut reader = csv::Reader::from_reader(self.text(0)?);
         let names: Vec<_> = reader.headers().context("line 1")?.iter().map(str::to_owned).collect();
         let time = spec.field_of(TIME);
-        ensure!(names.iter().any(|name| name == time), "line 1 must name the columns, {time} among them");
+        ensure!(
+            spec.is_shaped() || names.iter().any(|name| name == time),
+            "line 1 must name the columns, {time} among them"
+        );
         let twice = names.iter().enumerate().find(|(i, name)| names[..*i].contains(name));
         twice.map_or(Ok(()), |(_, name)| Err(anyhow!("line 1 names {name:?} twice; rename one")))?;
         Ok((reader, names))
@@ -135,7 +138,12 @@ impl Input {
     /// Each record becomes an event, so that CSV is held to the same rules.
     fn read_csv(&self, into: &mut Gatherer) -> anyhow::Result<()> {
         let (mut reader, names) = self.csv(into.spec())?;
-        let columns: Vec<_> = names.iter().map(|name| into.spec().column_of(name).cloned()).collect();
+        // A table that shapes its records gets every field as a string, which it converts itself.
+        let column = |name: &String| match into.spec().is_shaped() {
+            true => Some(Column { name: name.clone(), kind: ColumnType::String }),
+            false => into.spec().column_of(name).cloned(),
+        };
+        let columns: Vec<_> = names.iter().map(column).collect();
         let (mut record, mut event) = (csv::StringRecord::new(), Vec::new());
         while reader.read_record(&mut record)? {
             let line = || format!("line {}", record.position().map_or(0, csv::Position::line));

@@ -90,7 +90,7 @@ struct Load {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (started, client) = (Instant::now(), Client::new(&args.connection)?);
     let table = client.request(Method::GET, &["tables", &args.table]).query(&[("tuned_layout", true)]);
-    let spec: Arc<TableSpec> = serde_json::from_value(client.send(table).await.map_err(harmless)?)?;
+    let spec = Arc::new(with_formulas(serde_json::from_value(client.send(table).await.map_err(harmless)?)?).await?);
     let (inputs, slices) = survey(&args, &spec)?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
@@ -111,8 +111,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let (load, bar, runtime) = (load.clone(), bar.clone(), Handle::current());
         Box::new(move |file| runtime.block_on(load.upload(file, &bar)))
     };
-    let shop =
-        Arc::new(Workshop { spec, plan, split: gather::by_month(), file_bytes, upload, abandoned: false.into() });
+    let shop = Arc::new(Workshop {
+        spec,
+        plan,
+        split: gather::by_month(),
+        file_bytes,
+        upload,
+        abandoned: false.into(),
+        filtered: 0.into(),
+    });
     let mut interrupted = std::pin::pin!(interrupted);
     let built = tokio::select! {
         built = build(&shop, inputs, &bar) => built,
@@ -137,10 +144,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (rows, files) = (terminal::count(load.rows.load(Relaxed), "row"), load.files.load(Relaxed));
     let (files, table, took) = (terminal::count(files, "segment"), &load.table, started.elapsed());
     terminal::print(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
+    if let filtered @ 1.. = shop.filtered.load(Relaxed) {
+        eprintln!("the table's explode or where left no row of {}", terminal::count(filtered, "record"));
+    }
     if let Some(interval) = args.replace {
         eprintln!("they replace {interval}; `baton table rollback {table} {version}` undoes that");
     }
     Ok(())
+}
+
+/// Compiles the table's `as` and `where` here, since replies have only their text.
+pub async fn with_formulas(spec: TableSpec) -> anyhow::Result<TableSpec> {
+    if !spec.has_sql() {
+        return Ok(spec);
+    }
+    Ok(baton_sql::Engine::new(baton_sql::Limits::default()).compile_formulas(spec).await?)
 }
 
 /// Without the broker's advice, which is about one request. Only we know what became of the load.
@@ -159,7 +177,7 @@ fn survey(args: &Args, spec: &TableSpec) -> anyhow::Result<(Vec<Input>, Vec<plan
         let place = || path.display().to_string();
         let input = Input::new(path, args.format).with_context(place)?;
         let (more, names) = input.survey(inputs.len(), spec).with_context(place)?;
-        if let Some(names) = names {
+        if let Some(names) = names.filter(|_| !spec.is_shaped()) {
             let ignored = names.iter().filter(|name| spec.column_of(name).is_none());
             notes.extend(ignored.map(|name| format!("the table has no column {name:?}, so it is left out")));
             let absent =
@@ -179,7 +197,7 @@ async fn build(shop: &Arc<Workshop>, inputs: Vec<Input>, bar: &ProgressBar) -> a
     for _ in 0..shop.plan.workers {
         let (shop, shared, bar) = (shop.clone(), shared.clone(), bar.clone());
         workers.spawn_blocking(move || {
-            let ((inputs, next), mut gatherer) = (&*shared, Gatherer::new(&shop));
+            let ((inputs, next), mut gatherer) = (&*shared, Gatherer::new(&shop)?);
             while let Some(run) = shop.plan.runs.get(next.fetch_add(1, Relaxed)) {
                 for slice in run {
                     let input = &inputs[slice.input];

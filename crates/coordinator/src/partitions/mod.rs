@@ -6,7 +6,7 @@ mod stalls;
 
 use crate::term::{TICK, Term};
 use balance::Slot;
-use baton_catalog::{Catalog, Op, Role, TableOp};
+use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{NodeId, Offset, Partition, TableId};
 use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, Ingestion, Reach, WatchTails};
@@ -96,24 +96,31 @@ pub(crate) async fn discover(term: Arc<Term>) {
         let catalog = term.catalog();
         term.problems.lock().retain(|(table, _), _| catalog.tables.contains_key(table));
         let on_kafka = catalog.tables.values().filter(|table| table.spec.source.kafka.is_some());
-        let counts =
-            on_kafka.map(|table| recount(&term, table.id, Stream::of(table.id, &table.spec), table.tails.len()));
-        join_all(counts).await;
+        join_all(on_kafka.map(|table| recount(&term, table))).await;
         sleep(DISCOVER_EVERY).await;
     }
 }
 
-async fn recount(term: &Term, table: TableId, stream: Stream, known: usize) {
-    let problem = match timeout(DISCOVER_PATIENCE, term.log.partitions(&stream)).await {
-        Ok(Ok(count)) if count as usize > known => {
-            term.commit(table, vec![TableOp::Partitions(count)]).await.err().map(|error| error.to_string())
+async fn recount(term: &Term, table: &Table) {
+    let problems = join_all(table.spec.topics().iter().map(|topic| recount_topic(term, table, topic))).await;
+    term.report(table.id, "source", problems.into_iter().flatten().next());
+}
+
+/// Gives the table a partition for each that the topic has gained. Returns what kept it from that.
+async fn recount_topic(term: &Term, table: &Table, topic: &str) -> Option<String> {
+    match timeout(DISCOVER_PATIENCE, term.log.partitions(&Stream::of_topic(&table.spec, topic))).await {
+        Ok(Ok(count)) if count > table.partitions_of(topic) => {
+            let op = match table.has_plain_partitions() {
+                true => TableOp::Partitions(count),
+                false => TableOp::TopicPartitions { topic: topic.into(), count },
+            };
+            term.commit(table.id, vec![op]).await.err().map(|error| error.to_string())
         }
         // Fewer mean that the topic is another one, at which its partitions stop by themselves.
         Ok(Ok(_)) => None,
         Ok(Err(error)) => Some(format!("cannot learn the topic's partitions: {error}")),
         Err(_) => Some("cannot learn the topic's partitions: Kafka does not answer".into()),
-    };
-    term.report(table, "source", problem);
+    }
 }
 
 /// No ingester is left to do it. The log forgets releases when it starts again, so they are repeated.
@@ -152,6 +159,7 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &sealers::Seale
             id: table.id,
             spec: table.physical.spec.clone(),
             layouts: table.physical.layouts.clone(),
+            earlier_definitions: table.earlier_definitions.clone(),
             accepted_from: table.expiry.accepted_from,
             partitions,
         })

@@ -3,6 +3,7 @@
 use super::Target;
 use crate::{mutate, sample};
 use anyhow::Result;
+use baton_decode::{Record, Shaper, push_json};
 use baton_segment::{Rows, Split};
 use baton_types::{FileId, Offset, TableSpec};
 use rand::rngs::SmallRng;
@@ -28,8 +29,9 @@ impl Target for Events {
     fn run(&self, input: &[u8]) -> Result<()> {
         let (mut rows, sound) = (Rows::with_offsets(&sample::TABLE), sample::AWKWARD_EVENTS.lines().next());
         let sound = sound.expect("there are events").as_bytes();
+        let mut shaper = Shaper::for_files(&sample::TABLE, &rows)?;
         let [alone, _, after_sound, again, last] =
-            [input, sound, input, input, sound].map(|event| rows.push_json(event, Offset(0)));
+            [input, sound, input, input, sound].map(|event| shaper.push(&mut rows, Record::of(event)).into_result());
         assert!(alone.is_ok() == after_sound.is_ok() && alone.is_ok() == again.is_ok() && last.is_ok());
         let file = rows.write(&Split::default()).expect("accepted events can be written").remove(0);
         let written = file.verify().and_then(|()| file.describe(FileId::default())).expect("what is written is sound");
@@ -44,7 +46,8 @@ impl Target for Tables {
     fn seeds(&self) -> Vec<Vec<u8>> {
         let kafka = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}], "chunk": "10m",
             "source": {"kafka": "localhost:9092", "topic": "t"}, "summaries": [{"aggregates": ["count(*)"]}]}"#;
-        [sample::TABLE_FILE, sample::TABLE_FILE, kafka, include_str!("../../../../examples/adx/table.json")]
+        let shaped = include_str!("../../../../examples/openrtb/table.json");
+        [sample::TABLE_FILE, sample::TABLE_FILE, kafka, shaped, include_str!("../../../../examples/adx/table.json")]
             .map(Vec::from)
             .into()
     }
@@ -59,8 +62,12 @@ impl Target for Tables {
         assert_eq!(stored.as_ref(), Ok(&table), "the catalog keeps a table as it was given");
         _ = sample::TABLE.validate_change(&table);
         let mut rows = Rows::with_offsets(&table);
-        rows.push_json(serde_json::json!({table.field_of("__time"): 0}).to_string().as_bytes(), Offset(0))
-            .expect("only the time is needed");
+        let event = serde_json::json!({table.field_of("__time"): 0}).to_string();
+        let pushed = push_json(&mut rows, &table, event, Offset(0));
+        if table.is_shaped() {
+            return Ok(pushed?);
+        }
+        pushed.expect("only the time is needed");
         let file = rows.write(&Split::default()).expect("a valid table can have rows").remove(0);
         sample::summarise(&table, &file).expect("a valid table's summaries can be built");
         Ok(())

@@ -188,9 +188,10 @@ mod tests {
 
     /// A round of checkpoints at each of `seconds`, bundled if `bundled` says of how many rows.
     fn rounds(seconds: Range<Millis>, partitions: usize, rows: u64, bundled: Option<u64>) -> Vec<Member<Millis>> {
-        let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
-        let mut one = Rows::with_offsets(&spec.unwrap());
-        one.push_json(br#"{"__time": 0}"#, Offset(0)).unwrap();
+        let spec =
+            TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#).unwrap();
+        let mut one = Rows::with_offsets(&spec);
+        baton_decode::push_json(&mut one, &spec, br#"{"__time": 0}"#, Offset(0)).unwrap();
         let segment = one.write(&Split::default()).unwrap().remove(0);
         let round = |second: Millis| {
             let bundle = |rows| Bundle { segment: segment.clone(), spans: Intervals::all(), batches: partitions, rows };

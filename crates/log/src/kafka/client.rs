@@ -48,7 +48,7 @@ impl Connections {
 #[derive(Clone)]
 pub struct Connector {
     pub servers: String,
-    /// The operator's, for librdkafka.
+    /// For librdkafka: the operator's, and then the table's own.
     pub properties: Vec<(String, String)>,
 }
 
@@ -91,8 +91,8 @@ pub fn explain(client: &Client, error: impl Display) -> String {
     poll(client);
     match client.context().failure.lock().clone() {
         Some(ConnectFailure::Credentials(why)) => format!(
-            "the credentials or certificates are refused ({why}); correct the file that --kafka-properties names, \
-             and restart the nodes"
+            "the credentials or certificates are refused ({why}); correct the table's source.credentials, or \
+             the file that --kafka-properties names and then restart the nodes"
         ),
         Some(ConnectFailure::Other(why)) => format!("{error} ({why})"),
         None => error.to_string(),

@@ -8,8 +8,14 @@ use super::{
     describer::Describer,
     native::PartitionConsumer,
 };
-use baton_types::{Offset, Offsets, Partition};
+use baton_types::{Millis, Offset, Offsets, Partition};
 use parking_lot::Mutex;
+use rdkafka::{
+    TopicPartitionList,
+    bindings::rd_kafka_offsets_for_times,
+    topic_partition_list::TopicPartitionListElem,
+    types::{RDKafkaErrorCode, RDKafkaRespErr},
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Deref, DerefMut},
@@ -133,6 +139,32 @@ impl Cluster {
         let shared = Arc::new(SharedClient { client, partitions: Mutex::new([partition.clone()].into()) });
         all.push(Arc::downgrade(&shared));
         Ok(Seat { shared, partition })
+    }
+
+    /// See [`crate::Log::offsets_at`].
+    pub fn offsets_at(&self, topic: &str, partitions: u32, time: Option<Millis>) -> Result<Vec<Offset>, String> {
+        let client = self.connector.connect(&[])?;
+        let ask = |time: rdkafka::Offset| {
+            let mut list = TopicPartitionList::new();
+            list.add_partition_range(topic, 0, partitions as i32 - 1);
+            list.set_all_offsets(time).map_err(|error| error.to_string())?;
+            let patience = PATIENCE.as_millis() as i32;
+            // SAFETY: the client and the list are alive. The answers replace the times in the list.
+            match unsafe { rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), patience) } {
+                RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR => {}
+                code => return Err(client::explain(&client, RDKafkaErrorCode::from(code))),
+            }
+            let offset = |found: &TopicPartitionListElem| {
+                found.error().map_err(|error| error.to_string())?;
+                Ok(found.offset().to_raw().and_then(|offset| offset.try_into().ok()).map(Offset))
+            };
+            list.elements().iter().map(offset).collect::<Result<Vec<_>, String>>()
+        };
+        // The ends are asked for first, so that a record which arrives between the two questions is not passed over.
+        let ends = ask(rdkafka::Offset::End)?;
+        let found = time.map_or_else(|| Ok(ends.clone()), |time| ask(rdkafka::Offset::Offset(time.max(0))))?;
+        let offsets = found.into_iter().zip(ends).map(|(found, end)| found.or(end));
+        offsets.collect::<Option<_>>().ok_or_else(|| "the partitions' offsets are not known yet".into())
     }
 
     /// The committed offsets that a partition holds.

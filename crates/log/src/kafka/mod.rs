@@ -15,12 +15,13 @@ mod sample;
 mod session;
 mod topic;
 
-use crate::{LogError, Reader};
+use crate::{KafkaTopic, LogError, Reader};
 use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, Partition};
+use baton_types::{Budget, Credentials, Millis, Offset, Partition};
 use client::Connector;
 use cluster::Cluster;
 use parking_lot::Mutex;
+use session::Position;
 use std::{
     collections::BTreeMap,
     sync::Arc,
@@ -31,8 +32,8 @@ use topic::Topic;
 /// A topic is forgotten when nobody has used it for this long, and a cluster's connections close with its last topic.
 const UNUSED: Duration = Duration::from_secs(120);
 
-/// By servers and name, with the time of the last use.
-type Known = BTreeMap<(String, String), (Arc<Topic>, Instant)>;
+/// By servers, credentials and name, with the time of the last use. Tables with other credentials share no connections.
+type Known = BTreeMap<((String, Credentials), String), (Arc<Topic>, Instant)>;
 
 pub struct Topics {
     known: Mutex<Known>,
@@ -48,35 +49,42 @@ impl Default for Topics {
 }
 
 impl Topics {
-    fn get(&self, servers: &str, name: &str) -> Arc<Topic> {
-        let (mut topics, now) = (self.known.lock(), Instant::now());
+    fn get(&self, KafkaTopic { servers, name, credentials, .. }: &KafkaTopic) -> Arc<Topic> {
+        let (mut topics, now, login) = (self.known.lock(), Instant::now(), (servers.clone(), credentials.clone()));
         topics.retain(|_, (topic, used)| now - *used < UNUSED || Arc::strong_count(topic) > 1);
-        let cluster = topics.iter().find(|((its, _), _)| its == servers).map(|(_, (topic, _))| topic.cluster.clone());
-        let (topic, used) = topics.entry((servers.into(), name.into())).or_insert_with(|| {
-            let connector = Connector { servers: servers.into(), properties: self.properties.clone() };
+        let cluster = topics.iter().find(|((its, _), _)| *its == login).map(|(_, (topic, _))| topic.cluster.clone());
+        let (topic, used) = topics.entry((login, name.clone())).or_insert_with(|| {
+            let properties = self.properties.iter().cloned().chain(credentials.reveal().clone()).collect();
+            let connector = Connector { servers: servers.clone(), properties };
             (Arc::new(Topic::new(cluster.unwrap_or_else(|| Arc::new(Cluster::new(connector))), name)), now)
         });
         *used = now;
         topic.clone()
     }
 
-    pub async fn partitions(&self, servers: &str, name: &str) -> Result<u32, LogError> {
-        Ok(self.get(servers, name).describe(Duration::ZERO).await?.partitions())
+    pub async fn partitions(&self, topic: &KafkaTopic) -> Result<u32, LogError> {
+        Ok(self.get(topic).describe(Duration::ZERO).await?.partitions())
     }
 
-    pub async fn sample(&self, servers: &str, name: &str, count: usize) -> Result<Vec<bytes::Bytes>, LogError> {
-        sample::latest(self.get(servers, name), count).await
+    pub async fn offsets_at(&self, topic: &KafkaTopic, time: Option<Millis>) -> Result<Vec<Offset>, LogError> {
+        let (topic, partitions) = (self.get(topic), self.partitions(topic).await?);
+        let ask = move || topic.cluster.offsets_at(&topic.name, partitions, time).map_err(|why| topic.unavailable(why));
+        cluster::off_the_runtime(ask).await
+    }
+
+    pub async fn sample(&self, topic: &KafkaTopic, count: usize) -> Result<Vec<bytes::Bytes>, LogError> {
+        sample::latest(self.get(topic), count).await
     }
 
     pub fn reader(
         &self,
-        servers: &str,
-        name: &str,
+        topic: &KafkaTopic,
         partition: Partition,
-        from: Offset,
+        next: Offset,
         expected: Option<LogIdentity>,
         bookmarks: Bookmarks,
     ) -> Box<dyn Reader> {
-        Box::new(reader::start(self.get(servers, name), partition, from, expected, bookmarks, self.buffers.clone()))
+        let at = Position { topic: self.get(topic), partition, next, bookmarks };
+        Box::new(reader::start(at, expected, topic.with_envelopes, self.buffers.clone()))
     }
 }

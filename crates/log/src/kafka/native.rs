@@ -4,11 +4,11 @@
 use super::client::{self, Client};
 use crate::divergence::Record;
 use baton_catalog::LogIdentity;
-use baton_types::{Offset, Partition};
+use baton_types::{Offset, Partition, shaping::Envelope};
 use rdkafka::{bindings::*, types::RDKafkaRespErr};
 use std::{
     collections::BTreeMap,
-    ffi::{CStr, CString, c_char},
+    ffi::{CStr, CString, c_char, c_void},
     ptr, slice,
     sync::Arc,
     time::{Duration, Instant},
@@ -19,10 +19,39 @@ const HEDGE_AFTER: Duration = Duration::from_millis(250);
 const RECORDS_A_CALL: usize = 512;
 
 pub enum Item<'a> {
-    Record(Record<'a>),
+    Record(Record<'a>, Message<'a>),
     /// Every committed record before this offset has been given.
     End(Offset),
     Failure(Failure),
+}
+
+/// A record as librdkafka has it. Its headers are parsed only if they are asked for.
+pub struct Message<'a>(&'a rd_kafka_message_t);
+
+impl Message<'_> {
+    pub fn envelope(&self) -> Envelope {
+        let message = ptr::from_ref(self.0);
+        // SAFETY: the message is alive, and so is all that is reached from it. Each length is that of its pointer.
+        unsafe {
+            let copy = |bytes: *const c_void, len| {
+                (!bytes.is_null()).then(|| slice::from_raw_parts(bytes.cast(), len).to_vec())
+            };
+            let (mut list, mut headers) = (ptr::null_mut(), Vec::new());
+            let (mut name, mut value, mut len) = (ptr::null(), ptr::null(), 0);
+            let is_found = |code| code == RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR;
+            if is_found(rd_kafka_message_headers(message, &mut list)) {
+                while is_found(rd_kafka_header_get_all(list, headers.len(), &mut name, &mut value, &mut len)) {
+                    headers.push((text(name), copy(value, len)));
+                }
+            }
+            Envelope {
+                topic: text(rd_kafka_topic_name(self.0.rkt)),
+                timestamp: Some(rd_kafka_message_timestamp(message, ptr::null_mut())).filter(|time| *time >= 0),
+                key: copy(self.0.key, self.0.key_len),
+                headers,
+            }
+        }
+    }
 }
 
 pub struct Failure {
@@ -100,12 +129,15 @@ impl PartitionConsumer {
             unsafe {
                 let rd_kafka_message_t { err, offset, payload, len, .. } = *message;
                 each(match (err, u64::try_from(offset).map(Offset)) {
-                    (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) => Item::Record(Record {
-                        offset,
-                        leader_epoch: rd_kafka_message_leader_epoch(message).try_into().ok(),
-                        timestamp: rd_kafka_message_timestamp(message, ptr::null_mut()),
-                        payload: if payload.is_null() { &[] } else { slice::from_raw_parts(payload.cast(), len) },
-                    }),
+                    (RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR, Ok(offset)) => Item::Record(
+                        Record {
+                            offset,
+                            leader_epoch: rd_kafka_message_leader_epoch(message).try_into().ok(),
+                            timestamp: rd_kafka_message_timestamp(message, ptr::null_mut()),
+                            payload: if payload.is_null() { &[] } else { slice::from_raw_parts(payload.cast(), len) },
+                        },
+                        Message(&*message),
+                    ),
                     (RDKafkaRespErr::RD_KAFKA_RESP_ERR__PARTITION_EOF, Ok(offset)) => Item::End(offset),
                     _ => Item::Failure(Failure { code: err, offset, reason: text(rd_kafka_message_errstr(message)) }),
                 });

@@ -39,8 +39,8 @@ impl Probe<'_> {
                 last_arrival = Instant::now();
                 match item {
                     _ if outcome.is_some() => {}
-                    Item::Record(record) if record.offset < from => {}
-                    Item::Record(record) => outcome = visit(record).break_value().map(Ok),
+                    Item::Record(record, _) if record.offset < from => {}
+                    Item::Record(record, _) => outcome = visit(record).break_value().map(Ok),
                     Item::End(_) => outcome = Some(Ok(())),
                     Item::Failure(failure) => outcome = Some(Err(failure)),
                 }

@@ -21,7 +21,7 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, divergence::Evidence};
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Offset, Partition};
+use baton_types::{Budget, Offset, shaping::Envelope};
 use bytes::Bytes;
 use std::{
     sync::{Arc, LazyLock},
@@ -79,19 +79,14 @@ impl Reader for KafkaReader {
     }
 }
 
-pub fn start(
-    topic: Arc<Topic>,
-    partition: Partition,
-    next: Offset,
-    expected: Option<LogIdentity>,
-    bookmarks: Bookmarks,
-    buffers: Budget,
-) -> KafkaReader {
+pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, buffers: Budget) -> KafkaReader {
+    let topic = at.topic.clone();
     let (demands, demanded) = mpsc::channel(1);
     let (hand_on, fetched) = mpsc::channel(1);
     let cursor = Cursor {
-        leader_epoch: bookmarks.as_slice().last().and_then(|last| last.leader_epoch),
-        at: Position { topic: topic.clone(), partition, next, bookmarks },
+        leader_epoch: at.bookmarks.as_slice().last().and_then(|last| last.leader_epoch),
+        at,
+        with_envelopes,
         expected,
         leader: NO_LEADER,
         session: None,
@@ -114,6 +109,7 @@ async fn keep_pace(pace: Duration) {
 
 struct Cursor {
     at: Position,
+    with_envelopes: bool,
     expected: Option<LogIdentity>,
     /// Only records of this epoch are handed on. The log is verified each time that it changes.
     leader_epoch: Option<u32>,
@@ -136,6 +132,9 @@ struct Arrived {
     payloads: Vec<u8>,
     /// Each record's offset, and where its payload ends.
     ends: Vec<(Offset, usize)>,
+    /// `None` if they are not wanted.
+    envelopes: Option<Vec<Envelope>>,
+    envelope_bytes: usize,
     /// For all the records.
     bookmark: Option<Bookmark>,
     /// What came after the records. All that follows it is dropped.
@@ -151,11 +150,16 @@ impl Arrived {
     fn add(&mut self, item: Item, leader_epoch: Option<u32>) {
         match item {
             _ if self.interruption.is_some() => {}
-            Item::Record(record) if record.offset < self.next => {}
-            Item::Record(record) if record.leader_epoch != leader_epoch => {
+            Item::Record(record, _) if record.offset < self.next => {}
+            Item::Record(record, _) if record.leader_epoch != leader_epoch => {
                 self.interruption = Some(Interruption::LeaderEpoch(record.leader_epoch));
             }
-            Item::Record(record) => {
+            Item::Record(record, message) => {
+                if let Some(envelopes) = &mut self.envelopes {
+                    let envelope = message.envelope();
+                    self.envelope_bytes += envelope.heap_bytes();
+                    envelopes.push(envelope);
+                }
                 self.payloads.extend_from_slice(record.payload);
                 self.ends.push((record.offset, self.payloads.len()));
                 self.bookmark = Some(record.bookmark_after(self.bookmark));
@@ -167,7 +171,9 @@ impl Arrived {
     }
 
     fn has_room(&self) -> bool {
-        self.interruption.is_none() && self.payloads.len() < FETCH_BYTES && self.ends.len() < FETCH_RECORDS
+        self.interruption.is_none()
+            && self.payloads.len() + self.envelope_bytes < FETCH_BYTES
+            && self.ends.len() < FETCH_RECORDS
     }
 }
 
@@ -287,7 +293,8 @@ impl Cursor {
                 self.open(topic.identity).await?
             }
         };
-        let (session, mut arrived, more) = collect(session, self.at.next, self.leader_epoch).await;
+        let empty = Arrived { next: self.at.next, envelopes: self.with_envelopes.then(Vec::new), ..Arrived::default() };
+        let (session, mut arrived, more) = collect(session, empty, self.leader_epoch).await;
         let has_reconnected = session.has_reconnected();
         if has_reconnected {
             arrived = Arrived { next: self.at.next, ..Arrived::default() };
@@ -353,7 +360,14 @@ impl Cursor {
             self.at.bookmarks.push(bookmark);
         }
         let offsets = std::mem::replace(&mut self.at.next, arrived.next)..arrived.next;
-        Fetched { log, offsets, records, bookmark, end: end.max(self.at.next) }
+        Fetched {
+            log,
+            offsets,
+            records,
+            envelopes: arrived.envelopes.unwrap_or_default(),
+            bookmark,
+            end: end.max(self.at.next),
+        }
     }
 
     /// Asks Kafka whether the topic is still the one that `next` counts in. See [`Topic::describe`] for `age`.
@@ -384,9 +398,8 @@ impl Cursor {
     }
 }
 
-/// Takes what has arrived from `next` on, and says whether there may be more. A long copy gets a thread of its own.
-async fn collect(mut session: Session, next: Offset, leader_epoch: Option<u32>) -> (Session, Arrived, bool) {
-    let mut arrived = Arrived { next, ..Arrived::default() };
+/// Adds what has come to `arrived`, and says whether there may be more. A long copy gets a thread of its own.
+async fn collect(mut session: Session, mut arrived: Arrived, leader_epoch: Option<u32>) -> (Session, Arrived, bool) {
     let mut more = session.consumer.take(|item| arrived.add(item, leader_epoch));
     if !more {
         return (session, arrived, more);

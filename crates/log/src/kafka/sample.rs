@@ -1,6 +1,6 @@
 //! A few of a topic's latest records, as an ingester would read them.
 
-use super::{cluster::off_the_runtime, reader, topic::Topic};
+use super::{cluster::off_the_runtime, reader, session::Position, topic::Topic};
 use crate::{LogError, Reader};
 use baton_catalog::Bookmarks;
 use baton_types::{Budget, Offset, Offsets, Partition};
@@ -22,8 +22,9 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
     let readers: Vec<_> = filled
         .into_iter()
         .map(|(partition, held)| {
-            let from = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
-            (reader::start(topic.clone(), partition, from, None, Bookmarks::default(), Budget::new(u64::MAX)), held.end)
+            let next = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
+            let at = Position { topic: topic.clone(), partition, next, bookmarks: Bookmarks::default() };
+            (reader::start(at, None, false, Budget::new(u64::MAX)), held.end)
         })
         .collect();
     let mut records = Vec::new();

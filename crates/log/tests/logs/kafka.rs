@@ -30,7 +30,7 @@ impl Subject for Broker {
     }
 
     fn stream(&self) -> Stream {
-        Stream::Kafka { servers: self.kafka.address(), topic: self.topic.into() }
+        Stream::kafka(self.kafka.address(), self.topic)
     }
 
     async fn produce(&self, partition: u32, records: Vec<Bytes>) -> Records {
@@ -97,7 +97,7 @@ async fn reads_every_kind_of_producer_and_new_partitions() {
     let added = broker.produce(4, events(0..3)).await;
     assert!(read(&mut *early, 0..3).await.0 == added);
 
-    let absent = Stream::Kafka { servers: broker.kafka.address(), topic: "absent".into() };
+    let absent = Stream::kafka(broker.kafka.address(), "absent");
     assert!(broker.logs.partitions(&absent).await.unwrap_err().to_string().contains("Unknown topic"));
 }
 

@@ -19,6 +19,8 @@ pub(crate) struct FrameReading<'a> {
     pub held_bytes: usize,
     /// The most that all its rows can take.
     pub worst_nanos: usize,
+    /// Set if `worst_nanos` holds only for ordinary rows.
+    pub may_overrun: bool,
 }
 
 impl FrameReading<'_> {
@@ -45,7 +47,8 @@ impl<'a> Folder<'a> {
             rest: 0..frame.rows(),
             step: 1 << cost.rows_within(self.budget).min(STEP_ROWS).ilog2(),
             held_bytes: cost.held_bytes(self.budget),
-            worst_nanos: if cost.may_overrun { usize::MAX } else { cost.nanos.saturating_mul(frame.rows()) },
+            worst_nanos: cost.nanos.saturating_mul(frame.rows()),
+            may_overrun: cost.may_overrun,
         })
     }
 

@@ -81,7 +81,7 @@ impl Draw {
         let mut spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
         let sort_by = self.pick(&[&[][..], &["tenant"], &["small", "word"]]).iter().map(|&it| it.into()).collect();
         let indexes = self.pick(&[&[][..], &["name", "tenant", "small"]]).iter().map(|&it| it.into()).collect();
-        spec = spec.map(|spec| TableSpec { columns: self.columns.clone(), sort_by, indexes, ..spec });
+        spec = spec.map(|spec| TableSpec { columns: self.columns.clone().into(), sort_by, indexes, ..spec });
         spec.unwrap()
     }
 

@@ -97,7 +97,7 @@ fn sifted_scans_agree_with_whole_ones() {
             }
         }
 
-        draw.columns = spec.columns.clone();
+        draw.columns = spec.columns.to_vec();
         for _ in 0..10 {
             let mut scan = draw.scan(&[]);
             sharpen(&mut draw, &mut scan);

@@ -1,17 +1,17 @@
 //! Rows on their way into a file: unsorted, and gathered from events, Arrow batches and older files.
 
 mod arrow;
-mod cursor;
 mod digest;
-mod json;
 mod load;
+mod values;
 mod words;
 
-pub use json::MAX_RECORD_BYTES;
 pub(crate) use load::{Keys, Loaded};
+pub use values::RowValue;
+pub use words::Head;
 
 use crate::{Compression, Error, Kind, Result, Segment};
-use baton_types::{ColumnType, DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
+use baton_types::{DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
 use std::ops::Range;
 use words::Words;
 
@@ -41,7 +41,10 @@ pub struct Rows {
     /// The rows of other files, which are read only when they are written, a column at a time.
     borrowed: Vec<Borrowed>,
     borrowed_rows: usize,
-    parser: json::Parser,
+    /// The position of `__offset`, if there is one.
+    offset_field: Option<usize>,
+    /// The position of `__draw`, if rows that are added one at a time get draws.
+    drawn_field: Option<(usize, Drawer)>,
     output_limit: usize,
 }
 
@@ -101,7 +104,7 @@ impl Rows {
     /// For the events of one partition, each with its offset and the draw that follows from that.
     pub fn of_partition(spec: &TableSpec, partition: Partition) -> Self {
         let mut rows = Self::with_offsets(spec);
-        rows.parser.drawer = Some(Drawer::of_partition(&spec.name, partition));
+        rows.drawn_field = rows.position(DRAW).ok().zip(Some(Drawer::of_partition(&spec.name, partition)));
         rows
     }
 
@@ -115,19 +118,12 @@ impl Rows {
         // Only the files of a partition's tail have offsets or labels, and compaction soon replaces those.
         let compression = if hidden.is_some() { Compression::Light } else { Compression::Full };
         let draw = Field { name: DRAW.to_owned(), kind: Kind::Long };
-        let mut rows = Self::of_fields(fields.chain([draw]).chain(hidden).collect(), spec.field_of(TIME));
-        for (declared, column) in rows.parser.declared.iter_mut().zip(&spec.columns) {
-            *declared = Some(column.kind).filter(|kind| kind.stored() == ColumnType::Timestamp || kind.is_nested());
-        }
+        let rows = Self::with_fields(fields.chain([draw]).chain(hidden).collect());
         Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), compression, ..rows }
     }
 
     /// For a summary's rows. The names must differ, and `__time` be among them.
     pub fn with_fields(fields: Vec<Field>) -> Self {
-        Self::of_fields(fields, TIME)
-    }
-
-    fn of_fields(fields: Vec<Field>, time_field: &str) -> Self {
         let cells = |field: &Field| match field.kind.is_coded() {
             true => Cells::Coded { codes: Vec::new(), words: Words::default() },
             false => Cells::Numbers { keys: Vec::new(), valid: Vec::new() },
@@ -136,7 +132,8 @@ impl Rows {
             cells: fields.iter().map(cells).collect(),
             gaps: vec![Gaps::default(); fields.len()],
             output_limit: usize::MAX,
-            parser: json::Parser::new(&fields, time_field),
+            offset_field: fields.iter().position(|field| field.name == OFFSET),
+            drawn_field: None,
             fields,
             sort_by: Vec::new(),
             indexes: Vec::new(),
@@ -151,6 +148,7 @@ impl Rows {
         &self.fields
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.own_rows + self.borrowed_rows
     }
@@ -217,7 +215,9 @@ impl Rows {
         Ok(())
     }
 
-    fn make_room(&self, rows: usize) -> Result<()> {
+    /// Fails if so many more rows would be too many.
+    #[inline]
+    pub fn make_room(&self, rows: usize) -> Result<()> {
         if self.len() + rows > MAX_ROWS {
             return Err(Error::Input(format!("more than {MAX_ROWS} rows at once")));
         }

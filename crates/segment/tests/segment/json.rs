@@ -1,7 +1,8 @@
 //! The event parser, against serde_json.
 
 use crate::model::{self, Row, for_seeds};
-use baton_segment::{MAX_RECORD_BYTES, Rows, Split};
+use baton_decode::{MAX_RECORD_BYTES, Record, Shaper};
+use baton_segment::{Rows, Split};
 use baton_types::{ColumnType, Offset, TableSpec, Value, convert};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 use serde::de::{Deserializer, MapAccess, Visitor};
@@ -95,8 +96,9 @@ fn it_agrees_with_serde_json_and_rejects_leave_no_trace() {
     let spec = model::spec(&[]);
     for_seeds(100, |random| {
         let (mut rows, mut expected) = (Rows::new(&spec), Vec::new());
+        let mut shaper = Shaper::for_files(&spec, &rows).unwrap();
         for record in (0..3_000).map(|_| record(random)) {
-            let (row, outcome) = (reference(&spec, &record), rows.push_json(&record, Offset(0)));
+            let (row, outcome) = (reference(&spec, &record), shaper.push(&mut rows, Record::of(&record)).into_result());
             assert_eq!(outcome.is_ok(), row.is_some(), "{}: {outcome:?}", record.escape_ascii());
             expected.extend(row);
         }
@@ -109,7 +111,8 @@ fn it_agrees_with_serde_json_and_rejects_leave_no_trace() {
 fn reasons_name_the_field() {
     let deep = format!(r#"{{"x":{}"#, "[".repeat(100_000));
     let long = format!(r#"{{"__time":1,"s":"{}"}}"#, "x".repeat(MAX_RECORD_BYTES));
-    let mut rows = Rows::new(&model::spec(&[]));
+    let spec = model::spec(&[]);
+    let mut rows = Rows::new(&spec);
     for (record, reason) in [
         (&br#"{"__time":1,"l":"one"}"#[..], "l: expected a whole number"),
         (br#"{"__time":1,"l":1.5}"#, "l: expected a whole number within 64 bits"),
@@ -123,7 +126,7 @@ fn reasons_name_the_field() {
         (deep.as_bytes(), "x: nested more than 64 deep"),
         (long.as_bytes(), "the record has"),
     ] {
-        let error = rows.push_json(record, Offset(0)).unwrap_err().to_string();
+        let error = baton_decode::push_json(&mut rows, &spec, record, Offset(0)).unwrap_err().to_string();
         assert!(error.starts_with(reason), "{error}");
     }
     assert!(rows.is_empty() && rows.memory() == 0);
@@ -134,10 +137,12 @@ fn absent_fields_take_no_memory_and_the_output_can_be_limited() {
     const COLUMNS: usize = 1_000;
     let columns: String = (0..COLUMNS).map(|i| format!(r#", {{"name": "c{i}", "type": "long"}}"#)).collect();
     let table = format!(r#"{{"name": "t", "columns": [{{"name": "__time", "type": "timestamp"}}{columns}]}}"#);
-    let mut rows = Rows::new(&TableSpec::from_json(&table).unwrap());
-    (0..20_000).for_each(|_| rows.push_json(br#"{"__time": 0}"#, Offset(0)).unwrap());
+    let spec = TableSpec::from_json(&table).unwrap();
+    let mut rows = Rows::new(&spec);
+    let mut shaper = Shaper::for_files(&spec, &rows).unwrap();
+    (0..20_000).for_each(|_| shaper.push(&mut rows, Record::of(br#"{"__time": 0}"#)).into_result().unwrap());
     let fields: String = (0..COLUMNS).map(|i| format!(r#", "c{i}": {i}"#)).collect();
-    rows.push_json(format!(r#"{{"__time": 1{fields}}}"#).as_bytes(), Offset(0)).unwrap();
+    baton_decode::push_json(&mut rows, &spec, format!(r#"{{"__time": 1{fields}}}"#).as_bytes(), Offset(0)).unwrap();
     assert!(rows.memory() < 1 << 20, "{} bytes", rows.memory());
 
     let file = rows.write(&Split::default()).unwrap().remove(0);

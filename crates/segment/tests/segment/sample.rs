@@ -62,7 +62,7 @@ fn the_files_of_release_0_2_are_readable() {
     spec.columns.push(Column { name: "e".into(), kind: ColumnType::Double });
     spec.columns.push(Column { name: "id".into(), kind: ColumnType::Long });
     check("v2.seg", &spec, &rows());
-    spec.columns.pop();
+    spec.columns.retain(|column| column.name != "id");
     spec.sort_by.clear();
     spec.columns.push(Column { name: "u".into(), kind: ColumnType::String });
     check("v2-compressed.seg", &spec, &compressible_rows());

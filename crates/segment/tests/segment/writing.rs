@@ -75,7 +75,7 @@ fn merging_gives_the_same_bytes_as_writing_at_once() {
         for _ in 0..random.random_range(1..4) {
             let mut older = spec.clone();
             older.sort_by.clear();
-            older.columns.truncate(random.random_range(4..=6));
+            older.columns = spec.columns[..random.random_range(4..=6)].to_vec().into();
             let file = model::write(&older, &model::generate(random, &older));
             let (rows, share) = (model::read(&spec, &file), *[0.0, 0.01, 0.7, 1.0, 1.0].choose(random).unwrap());
             let selection: Vec<_> = (0..rows.len() as u32).filter(|_| random.random_bool(share)).collect();
@@ -118,7 +118,7 @@ fn big_outputs_are_cut_at_the_edges_of_buckets() {
 fn offsets_are_kept_until_they_are_dropped() {
     let spec = model::spec(&[]);
     let mut rows = Rows::with_offsets(&spec);
-    rows.push_json(br#"{"__time": 1, "__offset": 5}"#, Offset(77)).unwrap();
+    baton_decode::push_json(&mut rows, &spec, br#"{"__time": 1, "__offset": 5}"#, Offset(77)).unwrap();
     let file = rows.write(&Split::default()).unwrap().remove(0);
     assert_eq!(file.sections()[0].column(OFFSET).unwrap().unwrap().get(0), Some(77));
     let mut rows = Rows::new(&spec);
@@ -136,7 +136,13 @@ fn an_event_draws_by_its_offset_and_keeps_its_draw_when_it_is_rewritten() {
     let spec = model::spec(&[]);
     let mut rows = Rows::of_partition(&spec, Partition(2));
     for time in 0..200 {
-        rows.push_json(format!(r#"{{"__time": {time}, "__draw": 30}}"#).as_bytes(), Offset(7 * time)).unwrap();
+        baton_decode::push_json(
+            &mut rows,
+            &spec,
+            format!(r#"{{"__time": {time}, "__draw": 30}}"#).as_bytes(),
+            Offset(7 * time),
+        )
+        .unwrap();
     }
     let mut rewritten = Rows::new(&spec);
     rewritten.push_section(&rows.write(&Split::default()).unwrap()[0], 0, None).unwrap();

@@ -103,6 +103,8 @@ impl Ledger {
             ("deleted time reopened", new.kept_from < old.kept_from),
             ("closed days reopened", has_parts(after.closing.closed_before, before.closing.closed_before)),
             ("checkpoints with events too old", before.too_old < after.too_old),
+            ("checkpoints with filtered records", before.filtered < after.filtered),
+            ("definitions kept for a tail", before.earlier_definitions.len() < after.earlier_definitions.len()),
         ] {
             if happened {
                 self.world.count(what);

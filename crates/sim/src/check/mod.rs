@@ -51,7 +51,7 @@ pub struct History {
 pub struct Logged {
     pub offset: Offset,
     /// `None` if it is malformed.
-    pub row: Option<Row>,
+    pub rows: Option<Vec<Row>>,
     /// When the log acknowledged it.
     pub at: Duration,
     /// Tells it from other records that Kafka has had at this offset. Zero in the built-in log.

@@ -3,7 +3,7 @@
 //! It knows nothing of files, seals, handoffs, compaction or summaries.
 
 use super::{History, Logged};
-use crate::clients::{TABLE, TABLE_ID, events::Row, queries::key_is};
+use crate::clients::{TABLE, TABLE_ID, admin::left_out_key, events::Row, queries::key_is};
 use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::Drawer};
 use std::collections::BTreeMap;
@@ -42,6 +42,9 @@ pub struct Model {
     pub times_saved: BTreeMap<(Partition, usize), u32>,
     /// The malformed events among those that were saved.
     pub rejected: u64,
+    /// The records among those that were saved which gave no row.
+    pub filtered: u64,
+    left_out_key: Option<i64>,
     has_extra: bool,
     /// For each replacement under way, its interval and how many rows there were when it began.
     replacing: BTreeMap<LoadId, (Interval, usize)>,
@@ -73,8 +76,10 @@ impl Model {
                     let due_before = Some(table.closing.due_before).filter(|before| *before > Interval::ALL.from);
                     model.rolled_up_before = model.rolled_up_before.max(due_before);
                 }
-                if let Op::Table(TABLE_ID, op) = op {
-                    model.apply(history, commit.version, op);
+                match op {
+                    Op::CreateTable(spec) if spec.name == TABLE => model.left_out_key = left_out_key(spec),
+                    Op::Table(TABLE_ID, op) => model.apply(history, commit.version, op),
+                    _ => {}
                 }
             }
             catalog = draft.catalog().clone();
@@ -104,12 +109,23 @@ impl Model {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
-                    let draw = Drawer::of_partition(TABLE, checkpoint.partition).draw(offset);
-                    let row = logged.row.map(|row| Row { extra: row.extra.filter(|_| self.has_extra), draw, ..row });
-                    self.rejected += u64::from(row.is_none());
-                    let accepted = row.filter(|row| row.time >= checkpoint.accepted_from.min(self.accepted_from));
-                    self.too_old += u64::from(row.is_some() && accepted.is_none());
-                    self.rows.extend(accepted.map(|row| life(row, None)));
+                    let drawer = Drawer::of_partition(TABLE, checkpoint.partition);
+                    let Some(rows) = &logged.rows else {
+                        self.rejected += 1;
+                        continue;
+                    };
+                    let kept: Vec<_> =
+                        rows.iter().zip(0..).filter(|(row, _)| Some(row.key) != self.left_out_key).collect();
+                    self.filtered += u64::from(kept.is_empty());
+                    for (row, position) in kept {
+                        let draw = drawer.draw_of_row(offset, position);
+                        if row.time >= checkpoint.accepted_from.min(self.accepted_from) {
+                            self.rows
+                                .push(life(Row { extra: row.extra.filter(|_| self.has_extra), draw, ..*row }, None));
+                        } else {
+                            self.too_old += 1;
+                        }
+                    }
                 }
                 self.saved.entry(checkpoint.partition).or_default().insert(version, new.end.max(new.start));
             }
@@ -121,7 +137,8 @@ impl Model {
                 self.shifts.entry(*partition).or_default().insert(version, saved.0 as i64 - resume.0 as i64);
             }
             TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => {
-                self.has_extra = spec.column("extra").is_some()
+                self.has_extra = spec.column("extra").is_some();
+                self.left_out_key = left_out_key(spec);
             }
             TableOp::BeginLoad { load, replace: Some(interval) } => {
                 self.replacing.insert(*load, (*interval, self.rows.len()));

@@ -55,6 +55,8 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     }
     let rejected = cluster.table().rejected;
     ensure!(rejected == model.rejected, EXACTLY_ONCE, "{rejected} events count as rejected, not {}", model.rejected);
+    let filtered = cluster.table().filtered;
+    ensure!(filtered == model.filtered, ACCOUNTED, "{filtered} records count as filtered, not {}", model.filtered);
     let too_old = cluster.table().too_old;
     ensure!(too_old == model.too_old, ACCOUNTED, "{too_old} events count as too old, not {}", model.too_old);
     skips_only_what_was_lost(cluster, &history, &commits)?;

@@ -1,5 +1,6 @@
 //! The table's owner and the cluster's operator.
 
+use super::events::{ITEMS, exploding_into};
 use super::{
     TABLE, TABLE_ID,
     events::{HAUNT_LENGTH, HAUNTS, KEYS},
@@ -13,7 +14,9 @@ use baton_segment::{Rows, Segment, Split};
 use baton_types::{
     Column, ColumnType, DeclaredSummary, EnvExt, FileId, Interval, Level, LoadId, Millis, Offset, Span, TableSpec,
     sample::Drawer,
+    scan::Expr,
     scan::Filter,
+    shaping::{DeclaredColumn, Formula},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use baton_wire::{CallError, Ingestion, Status};
@@ -22,6 +25,7 @@ use std::sync::Arc;
 use tokio::time::sleep;
 
 pub const MOST_PARTITIONS: u32 = 4;
+const FIRST_LEFT_OUT_KEY: i64 = 0;
 const OTHER_TABLE: &str = "other";
 
 pub async fn create_table(cluster: &Cluster) {
@@ -49,11 +53,28 @@ pub async fn create_table(cluster: &Cluster) {
     if scenario.samples && dice.chance(0.6) {
         spec["samples"] = json!(any_ladder(dice));
     }
-    let spec = Arc::new(TableSpec::from_json(&spec.to_string()).expect("the table is valid"));
+    let mut spec = TableSpec::from_json(&spec.to_string()).expect("the table is valid");
+    if scenario.shaped {
+        spec.columns = spec.columns.iter().map(|column| cluster.declare(column.clone())).collect();
+        spec.source.explode = Some(ITEMS.into());
+        leave_out(&mut spec, FIRST_LEFT_OUT_KEY);
+    }
+    let spec = Arc::new(spec);
     while cluster.ledger.catalog().tables.is_empty() {
         sleep(ms(200)).await;
         cluster.propose(Op::CreateTable(spec.clone())).await;
     }
+}
+
+/// Gives the table a `where` that the rows with this key do not meet. One without a key does, and is then rejected.
+fn leave_out(spec: &mut TableSpec, key: i64) {
+    spec.source.condition = Some(format!("key IS DISTINCT FROM '{key}'"));
+    spec.formulas = vec![Formula { column: None, value: Expr::condition(Filter::Not(key_is(key).into())) }];
+}
+
+/// The key that [`leave_out`] was given.
+pub fn left_out_key(spec: &TableSpec) -> Option<i64> {
+    spec.source.condition.as_ref()?.split('\'').nth(1)?.parse().ok()
 }
 
 /// Removes `keep.local`, so that every file returns to servers.
@@ -136,6 +157,12 @@ impl Cluster {
                 }
                 self.alter(TableOp::Update(spec.into())).await
             }
+            Change::Condition => {
+                let mut spec = TableSpec::clone(&table.spec);
+                // No row has the last of these keys.
+                leave_out(&mut spec, dice.below(KEYS + 1) as i64);
+                self.alter(TableOp::Update(spec.into())).await
+            }
             Change::Retention if self.scenario.rolls_up => {
                 let mut spec = TableSpec::clone(&table.spec);
                 if dice.chance(0.5) {
@@ -211,7 +238,11 @@ impl Cluster {
             for _ in 0..dice.spread(1, 150) {
                 let mut row = self.row(interval.from + dice.below(interval.length() as u64) as Millis, load.0 as i64);
                 row.extra = row.extra.filter(|_| spec.column("extra").is_some());
-                file.push_json(&row.json(), Offset::default()).expect("the row is valid");
+                if left_out_key(&spec) == Some(row.key) {
+                    row.key = (row.key + 1) % KEYS as i64;
+                }
+                let record = if self.scenario.shaped { exploding_into(&[row.json()]) } else { row.json() };
+                baton_decode::push_json(&mut file, &spec, record, Offset::default()).expect("the row is valid");
                 self.history.lock().loads[load.0 as usize - 1].push(row);
             }
             let segment = file.write(&Split::default()).expect("the rows are valid").remove(0);
@@ -260,9 +291,13 @@ impl Cluster {
         .await
     }
 
+    fn declare(&self, column: Column) -> DeclaredColumn {
+        DeclaredColumn { from: self.scenario.shaped.then(|| format!("{ITEMS}.{}", column.name)), ..column.into() }
+    }
+
     fn change_layout(&self, spec: &mut TableSpec) {
         if spec.column("extra").is_none() {
-            spec.columns.push(Column { name: "extra".into(), kind: ColumnType::Long });
+            spec.columns.push(self.declare(Column { name: "extra".into(), kind: ColumnType::Long }));
         } else {
             spec.sort_by =
                 self.world.dice.one_of([None, Some("key"), Some("value")]).map(Into::into).into_iter().collect();

@@ -38,6 +38,13 @@ impl Row {
     }
 }
 
+/// The field of a shaped table's records that is exploded.
+pub const ITEMS: &str = "items";
+
+pub fn exploding_into(events: &[Bytes]) -> Bytes {
+    [format!(r#"{{"{ITEMS}":["#).as_bytes(), &events.join(&b","[..]), b"]}"].concat().into()
+}
+
 impl Cluster {
     pub fn row(&self, time: Millis, origin: i64) -> Row {
         let (dice, random) = (&self.world.dice, || self.world.dice.below(1 << 40) as i64);
@@ -51,7 +58,17 @@ impl Cluster {
         }
     }
 
-    /// A record, and its row unless it is to be rejected.
+    /// A record, and all its rows unless it is to be rejected. One that is exploded is rejected whole for one bad item.
+    fn record(&self) -> (Bytes, Option<Vec<Row>>) {
+        if !self.scenario.shaped {
+            let (record, row) = self.event();
+            return (record, row.map(|row| vec![row]));
+        }
+        let (items, rows): (Vec<_>, Vec<_>) = (0..self.world.dice.below(5)).map(|_| self.event()).unzip();
+        (exploding_into(&items), rows.into_iter().collect())
+    }
+
+    /// An event, and its row unless it is to be rejected.
     fn event(&self) -> (Bytes, Option<Row>) {
         let (world, dice) = (&self.world, &self.world.dice);
         if dice.chance(0.02) {
@@ -82,7 +99,7 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
         if partition.0 as usize >= partitions {
             continue;
         }
-        let (records, rows): (Vec<_>, Vec<_>) = (0..dice.spread(1, 12)).map(|_| cluster.event()).unzip();
+        let (records, rows): (Vec<_>, Vec<_>) = (0..dice.spread(1, 12)).map(|_| cluster.record()).unzip();
         let offsets: Vec<_> = if cluster.scenario.kafka {
             let hole = || if dice.chance(0.1) { dice.spread(1, 20) } else { 0 };
             records.into_iter().map(|record| cluster.kafka.append(partition, record, hole())).collect()
@@ -97,9 +114,9 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
         };
         let mut history = cluster.history.lock();
         let log = history.log.entry(partition).or_default();
-        for ((offset, fingerprint), row) in offsets.into_iter().zip(rows) {
+        for ((offset, fingerprint), rows) in offsets.into_iter().zip(rows) {
             let previous = log.iter().rposition(|logged| !logged.is_lost);
-            log.push(Logged { offset, fingerprint, row, at: world.elapsed(), previous, is_lost: false });
+            log.push(Logged { offset, fingerprint, rows, at: world.elapsed(), previous, is_lost: false });
         }
     }
 }

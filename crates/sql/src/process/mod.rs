@@ -16,7 +16,10 @@ pub use protocol::OUT_OF_MEMORY;
 pub use worker::serve;
 
 use crate::{Description, Limits, Rows, Statement, error, execute};
-use baton_types::{ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage, scan::Filter};
+use baton_types::{
+    ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage,
+    scan::{Expr, Filter},
+};
 use child::{Child, CpuMeter, Failure, MemoryGauge, Pipes};
 use datafusion::arrow::array::RecordBatch;
 use lane::Lane;
@@ -154,6 +157,13 @@ impl Pool {
     pub async fn filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
         match self.perform(Task::Filter(Cow::Borrowed(text), table.clone()), &[], None).await? {
             (Outcome::Filtered(filter), _) => Ok(filter),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn value(&self, text: &str, table: &Arc<TableSpec>) -> Result<Expr, QueryError> {
+        match self.perform(Task::Value(Cow::Borrowed(text), table.clone()), &[], None).await? {
+            (Outcome::Valued(value), _) => Ok(value),
             _ => Err(unexpected()),
         }
     }

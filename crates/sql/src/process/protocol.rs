@@ -6,7 +6,11 @@
 //! A frame is two lengths, a message in postcard's format, and perhaps rows as an Arrow IPC stream.
 
 use crate::{Accuracy, Rows, Statement};
-use baton_types::{ColumnType, Millis, QueryError, TableScan, TableSpec, sample::Need, scan::Filter};
+use baton_types::{
+    ColumnType, Millis, QueryError, TableScan, TableSpec,
+    sample::Need,
+    scan::{Expr, Filter},
+};
 use datafusion::arrow::{
     array::RecordBatch,
     buffer::Buffer,
@@ -42,6 +46,7 @@ pub enum Task<'a> {
     FindRowWiseScan(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
+    Value(Cow<'a, str>, Arc<TableSpec>),
 }
 
 /// How a task of the same name ended. The durations are the CPU time that it took.
@@ -54,6 +59,7 @@ pub enum Outcome {
     /// The frame has the result's schema, and these are the types of the parameters.
     Described(Vec<Option<ColumnType>>, Duration),
     Filtered(Filter),
+    Valued(Expr),
 }
 
 /// Most stand for the method of [`baton_types::Snapshot`] with the same name. Each says what the answer's message is.

@@ -88,6 +88,7 @@ async fn perform(
             let schema = Rows::exact(description.schema, Vec::new());
             (Outcome::Described(description.parameters, took()), Some(schema))
         }
+        Task::Value(text, table) => (Outcome::Valued(engine.value(&text, &table)?), None),
         Task::Filter(text, table) => (Outcome::Filtered(engine.filter(&text, &table)?), None),
     })
 }

@@ -236,7 +236,8 @@ impl Access {
     fn with_rows(mut self) -> Self {
         if self.grouped {
             let stage = self.end_stage();
-            self.table = Arc::new(TableSpec { columns: stage.1.result_columns(), ..TableSpec::clone(&self.table) });
+            self.table =
+                Arc::new(TableSpec { columns: stage.1.result_columns().into(), ..TableSpec::clone(&self.table) });
             self.earlier.push(stage);
         }
         self

@@ -145,16 +145,18 @@ impl Translator<'_> {
 
     /// A value to return or aggregate, which may be a condition's.
     pub fn value(self, expr: &Expr) -> Option<scan::Expr> {
-        let boolean = |value| scan::Expr::Literal(value, ColumnType::Boolean);
         let is_test = match expr {
             Expr::BinaryExpr(it) => it.op.supports_propagation() || it.op.is_logic_operator(),
             other => {
                 matches!(other, Expr::Not(_) | Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::InList(_) | Expr::Like(_))
             }
         };
-        if !is_test {
-            return self.plain(expr);
-        }
+        if is_test { self.truth(expr) } else { self.plain(expr) }
+    }
+
+    /// A condition's value: true, false or null.
+    pub fn truth(self, expr: &Expr) -> Option<scan::Expr> {
+        let boolean = |value| scan::Expr::Literal(value, ColumnType::Boolean);
         let branch = |wanted| Some((self.condition(expr, wanted)?.bind(&[]).ok()?, boolean(Value::Boolean(wanted))));
         Some(scan::Expr::Case(vec![branch(true)?, branch(false)?], Box::new(boolean(Value::Null))))
     }

@@ -65,7 +65,9 @@ impl Fixture {
         let spec = TableSpec::from_json(SPEC).unwrap();
         let write = |events: &[String]| {
             let mut rows = baton_segment::Rows::new(&spec);
-            events.iter().for_each(|event| rows.push_json(event.as_bytes(), Default::default()).unwrap());
+            events.iter().for_each(|event| {
+                baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Default::default()).unwrap()
+            });
             rows.write(&Split::default()).unwrap()
         };
         Self::of_segments(events.chunks(events.len().div_ceil(3)).flat_map(write).collect(), None)

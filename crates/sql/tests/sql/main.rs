@@ -5,6 +5,7 @@ mod cases;
 mod engine;
 mod estimates;
 mod fixture;
+mod formulas;
 mod functions;
 mod generated;
 mod hostile;

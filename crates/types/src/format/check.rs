@@ -276,7 +276,7 @@ mod tests {
     fn check_without(lines: &[&str], value: &impl Serialize) -> Result<(), String> {
         let kept: Vec<_> = SCHEMAS[0].lines().filter(|line| !lines.contains(&line.trim())).collect();
         let schema = Box::leak(Box::new(Schema::parse(kept.join("\n").leak())));
-        schema.check(value).map_err(|NeedsUpgrade(what)| what)
+        within(Format::OLDEST, || schema.check(value)).map_err(|NeedsUpgrade(what)| what)
     }
 
     #[test]

@@ -56,6 +56,13 @@ impl Drawer {
         let zeros = if self.one_in == 1 { hash } else { hash / u64::from(self.one_in) }.leading_zeros();
         if zeros < FIRST_LEVEL.into() { 0 } else { zeros.into() }
     }
+
+    /// For the row at `position` among those that one record was exploded into. Estimates need rows to be drawn
+    /// independently, so each after the first gets a draw from a generator of the record's own.
+    #[inline(always)]
+    pub fn draw_of_row(self, record: u64, position: u64) -> i64 {
+        if position == 0 { self.draw(record) } else { Self::of_seed(split_mix(self.seed, record)).draw(position) }
+    }
 }
 
 /// The highest level at which a sample of values keeps this one.

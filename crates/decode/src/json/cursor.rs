@@ -1,47 +1,19 @@
 //! JSON's tokens, read from a record that is known to be UTF-8.
 
-use crate::{Kind, double};
-use baton_types::{ColumnType, convert, json, time};
-use std::ops::Range;
+use crate::value::Text;
 
 const ONES: u64 = u64::from_le_bytes([1; 8]);
-
-pub enum Cell {
-    Null,
-    Number(i64),
-    Text(Text),
-}
-
-pub enum Text {
-    InRecord(Range<usize>),
-    Unescaped(Range<usize>),
-}
-
-impl Text {
-    #[inline(always)]
-    pub fn locate<'a>(&self, record: &'a [u8], unescaped: &'a [u8]) -> (&'a [u8], Range<usize>) {
-        match self {
-            Self::InRecord(range) => (record, range.clone()),
-            Self::Unescaped(range) => (unescaped, range.clone()),
-        }
-    }
-
-    pub fn get<'a>(&self, record: &'a [u8], unescaped: &'a [u8]) -> &'a [u8] {
-        let (buffer, range) = self.locate(record, unescaped);
-        &buffer[range]
-    }
-}
 
 /// Why a value was refused.
 #[derive(Clone, Copy)]
 pub enum Fault {
     Malformed,
-    Expected(&'static str),
     TooDeep,
 }
 
 pub type Step<T> = Result<T, Fault>;
 
+#[derive(Clone, Copy)]
 pub struct Cursor<'a> {
     pub record: &'a [u8],
     pub at: usize,
@@ -91,7 +63,7 @@ impl Cursor<'_> {
     }
 
     #[inline(always)]
-    fn literal(&mut self, text: &[u8]) -> Step<()> {
+    pub fn literal(&mut self, text: &[u8]) -> Step<()> {
         if !self.record[self.at..].starts_with(text) {
             return Err(Fault::Malformed);
         }
@@ -103,72 +75,6 @@ impl Cursor<'_> {
     pub fn key(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
         let key = self.string(unescaped)?;
         self.expect(b':').map(|()| key)
-    }
-
-    #[inline(always)]
-    pub fn value(&mut self, kind: Kind, unescaped: &mut Vec<u8>) -> Step<Cell> {
-        let (first, start) = (self.peek(), self.at);
-        let text = match (kind, first) {
-            (_, b'n') => return self.literal(b"null").map(|()| Cell::Null),
-            (_, b'"') => self.string(unescaped)?,
-            (_, b'-' | b'0'..=b'9') => match (kind, self.number()?) {
-                (Kind::Long, Some(whole)) => return Ok(Cell::Number(whole)),
-                (Kind::Double, Some(whole)) => return Ok(Cell::Number(double::key(whole as f64))),
-                _ => Text::InRecord(start..self.at),
-            },
-            (Kind::Boolean, b't') => return self.literal(b"true").map(|()| Cell::Number(1)),
-            (Kind::Boolean, b'f') => return self.literal(b"false").map(|()| Cell::Number(0)),
-            (_, b't' | b'f') => self.skip(0).map(|()| Text::InRecord(start..self.at))?,
-            _ => return Err(Fault::Expected("a string, a number, true or false")),
-        };
-        if kind == Kind::String {
-            return Ok(Cell::Text(text));
-        }
-        let text = str::from_utf8(text.get(self.record, unescaped)).map_err(|_| Fault::Malformed)?;
-        let key = match kind {
-            Kind::Long => convert::long(text),
-            Kind::Double => convert::double(text).map(double::key),
-            Kind::Boolean => convert::boolean(text).map(i64::from),
-            Kind::String | Kind::Binary => Err("null"),
-        };
-        key.map(Cell::Number).map_err(Fault::Expected)
-    }
-
-    #[inline(always)]
-    pub fn time(&mut self, unescaped: &mut Vec<u8>) -> Step<i64> {
-        let (first, start) = (self.peek(), self.at);
-        let as_text = |bytes| str::from_utf8(bytes).map_err(|_| Fault::Malformed);
-        let time = match first {
-            b'-' | b'0'..=b'9' => match convert::time_in_range(self.number()?) {
-                Ok(time) => Ok(time),
-                Err(_) => convert::time_of_number(as_text(&self.record[start..self.at])?),
-            },
-            b'"' => convert::time_of_text(as_text(self.string(unescaped)?.get(self.record, unescaped))?),
-            _ => Err("a time"),
-        };
-        time.map_err(Fault::Expected)
-    }
-
-    /// Reads a time, a date, an array or a JSON value.
-    pub fn declared(&mut self, kind: ColumnType, depth: usize, unescaped: &mut Vec<u8>) -> Step<Cell> {
-        match (kind, self.peek()) {
-            (_, b'n') => self.literal(b"null").map(|()| Cell::Null),
-            (ColumnType::Timestamp, _) => self.time(unescaped).map(Cell::Number),
-            (ColumnType::Date, _) => match self.time(unescaped) {
-                Ok(midnight) if time::is_date(midnight) => Ok(Cell::Number(midnight)),
-                _ => Err(Fault::Expected("a date, as in 2027-01-31")),
-            },
-            _ => {
-                let (from, start) = (self.at, unescaped.len());
-                self.skip(depth)?;
-                let text = json::canonical(&self.record[from..self.at], kind).map_err(|mismatch| match mismatch {
-                    json::Mismatch::Malformed(_) => Fault::Malformed,
-                    json::Mismatch::Element { .. } => Fault::Expected("an array whose elements have the column's type"),
-                })?;
-                unescaped.extend_from_slice(text.unwrap_or_default().as_bytes());
-                Ok(Cell::Text(Text::Unescaped(start..unescaped.len())))
-            }
-        }
     }
 
     /// Reads at least one digit, and gives their value modulo 2^64.
@@ -197,9 +103,9 @@ impl Cursor<'_> {
         if self.at > start { Ok(value) } else { Err(Fault::Malformed) }
     }
 
-    /// Reads any number, and gives its value if it is written as an integer and fits.
+    /// Reads any number, and gives its value if it is written as an integer and fits. A string column keeps the sign of `-0`.
     #[inline(always)]
-    fn number(&mut self) -> Step<Option<i64>> {
+    pub fn number(&mut self) -> Step<Option<i64>> {
         let negative = self.take_here(b'-');
         let (start, first) = (self.at, self.byte());
         let size = self.digits()?;
@@ -215,7 +121,7 @@ impl Cursor<'_> {
             _ = self.take_here(b'+') || self.take_here(b'-');
             self.digits()?;
         }
-        let value = if negative { 0i64.checked_sub_unsigned(size) } else { size.try_into().ok() };
+        let value = if negative { 0i64.checked_sub_unsigned(size).filter(|_| size > 0) } else { size.try_into().ok() };
         Ok(value.filter(|_| self.at == end && end - start <= 19))
     }
 
@@ -240,7 +146,7 @@ impl Cursor<'_> {
     }
 
     #[inline(always)]
-    fn string(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
+    pub fn string(&mut self, unescaped: &mut Vec<u8>) -> Step<Text> {
         self.expect(b'"')?;
         let start = self.at;
         self.skip_plain();
@@ -248,7 +154,7 @@ impl Cursor<'_> {
             return self.escaped_string(start, unescaped);
         }
         self.at += 1;
-        Ok(Text::InRecord(start..self.at - 1))
+        Ok(Text::in_record(start..self.at - 1))
     }
 
     #[cold]
@@ -257,7 +163,7 @@ impl Cursor<'_> {
         loop {
             unescaped.extend_from_slice(&self.record[plain..self.at]);
             if self.literal(b"\"").is_ok() {
-                return Ok(Text::Unescaped(start..unescaped.len()));
+                return Ok(Text::since(start, unescaped));
             }
             unescaped.extend_from_slice(self.escape()?.encode_utf8(&mut [0; 4]).as_bytes());
             plain = self.at;

@@ -1,0 +1,49 @@
+//! What the broker works out for a table file before it is committed, so that no other node has to.
+
+use crate::{ApiError, Code, Service};
+use baton_log::Stream;
+use baton_types::{Credentials, Env, Start, SystemEnv, TableSpec};
+
+/// Checks the file and its schema, compiles its SQL, and fills in the credentials that it leaves as they are in `current`.
+pub async fn compile(
+    service: &Service,
+    mut spec: TableSpec,
+    current: Option<&TableSpec>,
+) -> Result<TableSpec, ApiError> {
+    spec.source.credentials.fill_from(current.map_or(&Credentials::default(), |it| &it.source.credentials))?;
+    spec.validate()?;
+    baton_decode::validate_schema(&spec.source)?;
+    let spec = service.engine.compile_formulas(spec).await?;
+    Ok(service.engine.compile_summaries(spec).await?)
+}
+
+/// Whether nodes would connect to another address, or with other credentials. Only an admin may have them do that, since
+/// the address gets to see the cluster's credentials, or the table's.
+pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
+    let (current, mut next) = (&current.source, next.source.clone());
+    next.credentials.fill_from(&current.credentials).is_err()
+        || (&current.kafka, &current.registry, &current.credentials) != (&next.kafka, &next.registry, &next.credentials)
+}
+
+/// Turns `source.start` into offsets, for the topics that `current` does not read yet. This happens before the reply, so
+/// that `latest` misses no event which is produced after it.
+pub async fn fix_start(service: &Service, spec: &mut TableSpec, current: Option<&TableSpec>) -> Result<(), ApiError> {
+    let read_already = current.filter(|it| it.source.kafka.is_some()).map_or(&[][..], TableSpec::topics);
+    spec.start_offsets = current.map(|it| it.start_offsets.clone()).unwrap_or_default();
+    let topics = spec.topics().to_vec();
+    spec.start_offsets.retain(|topic, _| topics.contains(topic));
+    let time = match spec.source.start()? {
+        Start::Earliest => return Ok(()),
+        Start::Latest => None,
+        Start::At(time) => Some(time),
+    };
+    for topic in topics.into_iter().filter(|topic| !read_already.contains(topic)) {
+        if time.is_some_and(|time| time > SystemEnv.now()) {
+            return Err(Code::BadRequest.because("source.start: that time has not come yet; use latest"));
+        }
+        let offsets = service.log.offsets_at(&Stream::of_topic(spec, &topic), time).await;
+        let offsets = offsets.map_err(|error| Code::Unavailable.because(format!("source.start: {error}")))?;
+        spec.start_offsets.insert(topic, offsets);
+    }
+    Ok(())
+}

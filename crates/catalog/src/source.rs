@@ -1,0 +1,133 @@
+//! Which log each of a table's partitions is read from, and by which definition its offsets became rows.
+
+use crate::{
+    Refusal, Table, Tail,
+    commit::{Step, require},
+};
+use baton_types::{Format, Offset, Partition, TableSpec, Version};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A table's partitions are numbered as they are found, and each stays with its log for good, since its offsets are that
+/// log's. With one topic, they have the topic's own numbers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum LogPartition {
+    /// The built-in log's partition of the same number.
+    Builtin,
+    Kafka {
+        topic: String,
+        partition: Partition,
+    },
+}
+
+impl LogPartition {
+    /// The built-in log is read on after a table has moved to Kafka, so that no append which it acknowledged is lost.
+    pub fn is_read_by(&self, spec: &TableSpec) -> bool {
+        match self {
+            Self::Builtin => true,
+            Self::Kafka { topic, .. } => spec.topics().contains(topic),
+        }
+    }
+}
+
+impl Tail {
+    /// `partition` is this tail's number in its table.
+    pub fn log_partition(&self, spec: &TableSpec, partition: Partition) -> LogPartition {
+        self.source.clone().unwrap_or_else(|| match spec.source.kafka {
+            Some(_) => LogPartition::Kafka { topic: spec.topic().into(), partition },
+            None => LogPartition::Builtin,
+        })
+    }
+}
+
+/// A definition that has been replaced, while the tails still have rows that it made. The log's records give those rows
+/// again only by this definition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlierDefinition {
+    pub spec: Arc<TableSpec>,
+    /// See [`Table::declared_at`].
+    pub declared_at: Version,
+    /// By partition: where its last checkpoint ended. No later one can be by this definition: see [`Table::redefine`].
+    pub until: Vec<Offset>,
+}
+
+impl EarlierDefinition {
+    /// Its end in one partition. It made nothing in those that were added later.
+    pub fn end(&self, partition: Partition) -> Offset {
+        self.until.get(partition.0 as usize).copied().unwrap_or_default()
+    }
+}
+
+impl Table {
+    /// Whether its partitions are those of its one log, number for number and from their beginning.
+    pub fn has_plain_partitions(&self) -> bool {
+        let is_plain = self.spec.topics().len() == 1 && self.spec.start_offsets.is_empty();
+        is_plain && self.tails.first().is_none_or(|tail| tail.source.is_none())
+    }
+
+    /// How many of a topic's partitions it has.
+    pub fn partitions_of(&self, topic: &str) -> u32 {
+        let logs = self.partitions().map(|(partition, tail)| tail.log_partition(&self.spec, partition));
+        logs.filter(|log| matches!(log, LogPartition::Kafka { topic: its, .. } if its == topic)).count() as u32
+    }
+
+    /// How many partitions it has in the built-in log. They are its first.
+    pub(crate) fn builtin_partitions(&self) -> Option<u32> {
+        let former = self.tails.iter().take_while(|tail| tail.source == Some(LogPartition::Builtin)).count() as u32;
+        self.spec.source.builtin_partitions().or(Some(former).filter(|count| *count > 0))
+    }
+
+    /// Writes down each partition's log, which until now followed from the source.
+    fn pin_partitions(&mut self) {
+        for (tail, number) in self.tails.iter_mut().zip(0..).filter(|(tail, _)| tail.source.is_none()) {
+            Arc::make_mut(tail).source = Some(tail.log_partition(&self.spec, Partition(number)));
+        }
+    }
+
+    pub(crate) fn add_topic_partitions(&mut self, topic: String, count: u32) -> Result<(), Refusal> {
+        let is_read = self.spec.source.kafka.is_some() && self.spec.topics().contains(&topic);
+        require!(is_read, Stale, "the table does not read the topic {topic}");
+        let new = self.partitions_of(&topic)..count;
+        let all = self.tails.len() + new.len();
+        require!(all <= TableSpec::MAX_PARTITIONS as usize, Invalid, "{all} partitions are too many");
+        self.pin_partitions();
+        for partition in new {
+            let start = self.spec.start_offsets.get(&topic).and_then(|starts| starts.get(partition as usize));
+            let mut tail = Tail::default();
+            // Our offset 0 is the log's offset `start`.
+            tail.shift = 0i64.saturating_sub_unsigned(start.map_or(0, |start| start.0));
+            tail.source = Some(LogPartition::Kafka { topic: topic.clone(), partition: Partition(partition) });
+            self.tails.push(tail.into());
+        }
+        Ok(())
+    }
+
+    /// Prepares the partitions for a new definition. Nothing that was parsed by the present one can be committed
+    /// afterwards: either the epochs change, or the number of columns, which each checkpoint states.
+    pub(crate) fn redefine(&mut self, next: &TableSpec, step: &Step) {
+        let is_reshaped = self.spec.is_reshaped_by(next);
+        if next.source != self.spec.source || is_reshaped {
+            self.restart_readers();
+        }
+        // While nodes of release 0.2 may replay this commit, it must leave nothing that they do not keep.
+        if step.format < Format::V0_3 {
+            return;
+        }
+        if !self.spec.has_same_logs_as(next) {
+            self.pin_partitions();
+        }
+        let until: Vec<_> = self.tails.iter().map(|tail| tail.saved).collect();
+        let has_made_rows = self.earlier_definitions.last().is_none_or(|last| last.until != until);
+        if has_made_rows && (is_reshaped || next.columns != self.spec.columns) {
+            let (spec, declared_at) = (self.spec.clone(), self.declared_at);
+            self.earlier_definitions.push(Arc::new(EarlierDefinition { spec, declared_at, until }));
+            self.forget_definitions();
+        }
+    }
+
+    /// Drops the definitions whose rows have all left the tails.
+    pub(crate) fn forget_definitions(&mut self) {
+        let tails = &self.tails;
+        self.earlier_definitions.retain(|it| it.until.iter().zip(tails).any(|(until, tail)| tail.cut < *until));
+    }
+}

@@ -1,0 +1,140 @@
+//! Reads the rows of an Arrow batch as records, so that a Parquet file is shaped as a stream would be.
+
+use crate::{MAX_RECORD_BYTES, rejection::Result, selection::Place, value::Value, writer::Writer};
+use arrow_array::{
+    Array, ArrayRef, BooleanArray, Float64Array, Int64Array, LargeBinaryArray, LargeStringArray, RecordBatch,
+    StructArray, cast::AsArray,
+};
+use arrow_schema::{ArrowError, DataType};
+use baton_types::convert::TimeUnit;
+
+/// A row has no size of its own, so it may grow as the largest record may.
+pub const ROW_BYTES: usize = MAX_RECORD_BYTES;
+
+pub struct BatchReader(Column);
+
+struct Column {
+    /// Tells which values are null.
+    array: ArrayRef,
+    values: Values,
+}
+
+enum Values {
+    Null,
+    Booleans(BooleanArray),
+    Longs(Int64Array),
+    Doubles(Float64Array),
+    Decimals(LargeStringArray),
+    Strings(LargeStringArray),
+    Bytes(LargeBinaryArray),
+    Times(Int64Array, TimeUnit),
+    Dates(Int64Array),
+    Struct(Vec<(String, Column)>),
+    /// Each with where the rows' items start and end.
+    List(Vec<usize>, Box<Column>),
+    Map(Vec<usize>, LargeStringArray, Box<Column>),
+}
+
+impl BatchReader {
+    pub fn new(batch: &RecordBatch) -> std::result::Result<Self, ArrowError> {
+        Column::new(&StructArray::from(batch.clone())).map(Self)
+    }
+
+    pub fn row(&self, row: usize, to: &mut Writer) -> Result<()> {
+        self.0.read(row, to.selection.root(), to)
+    }
+}
+
+impl Column {
+    fn new(array: &dyn Array) -> std::result::Result<Self, ArrowError> {
+        use {DataType::*, arrow_cast::cast, arrow_schema::TimeUnit as ArrowUnit};
+        let longs = || cast(array, &Int64).map(|it| it.as_primitive().clone());
+        let strings = |array: &dyn Array| cast(array, &LargeUtf8).map(|it| it.as_string().clone());
+        let values = match array.data_type() {
+            Dictionary(_, values) => return Self::new(&cast(array, values)?),
+            List(item) | FixedSizeList(item, _) | ListView(item) | LargeListView(item) => {
+                return Self::new(&cast(array, &LargeList(item.clone()))?);
+            }
+            Null => Values::Null,
+            Boolean => Values::Booleans(array.as_boolean().clone()),
+            UInt64 | Decimal32(..) | Decimal64(..) | Decimal128(..) | Decimal256(..) => {
+                Values::Decimals(strings(array)?)
+            }
+            kind if kind.is_integer() => Values::Longs(longs()?),
+            kind if kind.is_floating() => Values::Doubles(cast(array, &Float64)?.as_primitive().clone()),
+            Binary | LargeBinary | BinaryView | FixedSizeBinary(_) => {
+                Values::Bytes(cast(array, &LargeBinary)?.as_binary().clone())
+            }
+            Timestamp(ArrowUnit::Second, _) => Values::Times(longs()?, TimeUnit::Second),
+            Timestamp(ArrowUnit::Millisecond, _) | Date64 => Values::Times(longs()?, TimeUnit::Milli),
+            Timestamp(ArrowUnit::Microsecond, _) => Values::Times(longs()?, TimeUnit::Micro),
+            Timestamp(ArrowUnit::Nanosecond, _) => Values::Times(longs()?, TimeUnit::Nano),
+            Date32 => Values::Dates(longs()?),
+            Struct(fields) => {
+                let columns = fields.iter().zip(array.as_struct().columns());
+                let named = columns.map(|(field, array)| Ok((field.name().clone(), Self::new(array)?)));
+                Values::Struct(named.collect::<std::result::Result<_, ArrowError>>()?)
+            }
+            LargeList(_) => {
+                let list = array.as_list::<i64>();
+                Values::List(list.offsets().iter().map(|it| *it as usize).collect(), Self::new(list.values())?.into())
+            }
+            Map(..) => {
+                let map = array.as_map();
+                let starts = map.offsets().iter().map(|it| *it as usize).collect();
+                Values::Map(starts, strings(map.keys())?, Self::new(map.values())?.into())
+            }
+            _ => Values::Strings(strings(array)?),
+        };
+        Ok(Self { array: array.slice(0, array.len()), values })
+    }
+
+    fn read(&self, row: usize, place: Place, to: &mut Writer) -> Result<()> {
+        if !place.is_wanted() {
+            return Ok(());
+        }
+        let value = match &self.values {
+            _ if self.array.is_null(row) => Value::Null,
+            Values::Null => Value::Null,
+            Values::Booleans(values) => Value::Boolean(values.value(row)),
+            Values::Longs(values) => Value::Long(values.value(row)),
+            Values::Doubles(values) => Value::Double(values.value(row)),
+            Values::Decimals(values) => Value::Decimal(to.copy(values.value(row).as_bytes())?),
+            Values::Strings(values) => Value::String(to.copy(values.value(row).as_bytes())?),
+            Values::Bytes(values) => Value::Bytes(to.copy(values.value(row))?),
+            Values::Times(values, unit) => Value::Time(values.value(row), *unit),
+            Values::Dates(values) => Value::Date(values.value(row) as i32),
+            Values::Struct(fields) => {
+                let open = to.open();
+                for (name, field) in fields {
+                    to.name(place, name)?;
+                    let member = to.selection.member(place.node, name.as_bytes()).under(place);
+                    field.read(row, member, to).map_err(|rejection| rejection.within(name))?;
+                }
+                to.close_object(open, place);
+                return Ok(());
+            }
+            Values::List(starts, items) => {
+                let (open, range) = (to.open(), starts[row]..starts[row + 1]);
+                for (index, item) in (0..).zip(range.clone()) {
+                    to.count_values(1)?;
+                    items.read(item, to.selection.element(place, index), to)?;
+                }
+                to.close_array(open, place, range.len() as u32);
+                return Ok(());
+            }
+            Values::Map(starts, keys, values) => {
+                let open = to.open();
+                for entry in starts[row]..starts[row + 1] {
+                    let key = to.copy(keys.value(entry).as_bytes())?;
+                    let member = to.member(place, key);
+                    values.read(entry, member, to)?;
+                }
+                to.close_object(open, place);
+                return Ok(());
+            }
+        };
+        to.scalar(place, value);
+        Ok(())
+    }
+}

@@ -1,0 +1,204 @@
+//! Reads Avro's binary encoding by the schema that the record was written with. Columns go by the fields' names, so a
+//! producer can add, remove and reorder fields.
+
+mod schema;
+
+pub use schema::AvroSchema;
+
+use crate::{
+    Decoder,
+    binary::{Reader, utf8},
+    cell::hex,
+    rejection::{Rejection, Result},
+    selection::{FieldPlaces, Place},
+    value::{Text, Value},
+    writer::{Writer, deeper},
+};
+use schema::{Type, TypeId};
+use std::{ops::Range, sync::Arc};
+
+pub struct AvroDecoder {
+    schema: Arc<AvroSchema>,
+    places: FieldPlaces,
+}
+
+impl AvroDecoder {
+    pub fn new(schema: Arc<AvroSchema>) -> Self {
+        Self { schema, places: FieldPlaces::default() }
+    }
+}
+
+impl Decoder for AvroDecoder {
+    fn decode(&mut self, start: usize, to: &mut Writer) -> Result<()> {
+        let (from, root) = (Reader { bytes: to.record, at: start }, to.selection.root());
+        let mut walk = Walk { types: &self.schema.types, places: &mut self.places, from, to };
+        walk.value(self.schema.root, root, 0)?;
+        if walk.from.is_done() {
+            Ok(())
+        } else {
+            Err(Rejection::new("the record goes on after its schema's last field"))
+        }
+    }
+}
+
+struct Walk<'a, 'w> {
+    types: &'a [Type],
+    places: &'a mut FieldPlaces,
+    from: Reader<'w>,
+    to: &'a mut Writer<'w>,
+}
+
+impl Walk<'_, '_> {
+    /// Avro has no lengths to skip by, so a value that is not wanted is walked too.
+    #[inline(always)]
+    fn value(&mut self, mut id: TypeId, place: Place, depth: usize) -> Result<()> {
+        if let Type::Union(variants) = &self.types[id] {
+            id = *self.choose(variants)?.1;
+        }
+        let value = match &self.types[id] {
+            Type::Null => Value::Null,
+            Type::Long => Value::Long(self.from.zigzag()?),
+            Type::String => match self.bytes(None)? {
+                range if place.is_wanted() => Value::String(utf8(self.to.record, range)?),
+                _ => return Ok(()),
+            },
+            Type::Double => Value::Double(f64::from_le_bytes(self.from.array()?)),
+            Type::Boolean => match self.from.array()? {
+                [bit @ (0 | 1)] => Value::Boolean(bit == 1),
+                _ => return Err(Rejection::expected("true or false")),
+            },
+            _ => return self.other(id, place, depth),
+        };
+        if place.is_wanted() {
+            self.to.scalar(place, value);
+        }
+        Ok(())
+    }
+
+    /// The values that are rare or nested.
+    fn other(&mut self, id: TypeId, place: Place, depth: usize) -> Result<()> {
+        let value = match &self.types[id] {
+            Type::Record(fields) => return self.record(id, fields, place, deeper(depth)?),
+            Type::Array(items) => return self.array(*items, place, deeper(depth)?),
+            Type::Map(values) => return self.map(*values, place, deeper(depth)?),
+            Type::Float => Value::Double(f32::from_le_bytes(self.from.array()?).into()),
+            Type::Date => Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?),
+            Type::Time(unit) => Value::Time(self.from.zigzag()?, *unit),
+            Type::Bytes(size) => Value::Bytes(Text::in_record(self.bytes(*size)?)),
+            Type::Decimal { size, .. } | Type::Uuid(size) if !place.is_wanted() => return self.bytes(*size).map(drop),
+            Type::Decimal { size, scale } => {
+                let text = decimal(&self.to.record[self.bytes(*size)?], *scale)?;
+                Value::Decimal(self.to.copy(text.as_bytes())?)
+            }
+            Type::Uuid(size) => {
+                let text = uuid(&self.to.record[self.bytes(*size)?])?;
+                Value::String(self.to.copy(text.as_bytes())?)
+            }
+            Type::Enum(symbols) => match self.choose(symbols)? {
+                (number, symbol) if place.is_wanted() => Value::Symbol(self.to.copy(symbol.as_bytes())?, number as i32),
+                _ => return Ok(()),
+            },
+            Type::Null | Type::Long | Type::String | Type::Double | Type::Boolean | Type::Union(_) => {
+                return Err(Rejection::new("the schema has a union directly within a union"));
+            }
+        };
+        if place.is_wanted() {
+            self.to.scalar(place, value);
+        }
+        Ok(())
+    }
+
+    /// Reads a position among a union's variants or an enum's symbols.
+    #[inline(always)]
+    fn choose<'t, T>(&mut self, choices: &'t [T]) -> Result<(usize, &'t T)> {
+        let position = self.from.zigzag()? as usize;
+        let unknown = || Rejection::expected("one of the schema's choices; the record may have another schema");
+        Ok((position, choices.get(position).ok_or_else(unknown)?))
+    }
+
+    #[inline(always)]
+    fn bytes(&mut self, size: Option<u64>) -> Result<Range<usize>> {
+        let len = match size {
+            Some(size) => size,
+            None => self.from.zigzag()? as u64,
+        };
+        self.from.take(len)
+    }
+
+    fn record(&mut self, id: TypeId, fields: &[(String, TypeId)], place: Place, depth: usize) -> Result<()> {
+        self.to.count_values(fields.len())?;
+        let open = self.to.open();
+        let first = self.places.start(self.to.selection, place.node, id, fields.iter().map(|it| it.0.as_str()));
+        for (position, (name, field)) in fields.iter().enumerate() {
+            self.to.name(place, name)?;
+            let member = self.places.get(first + position).under(place);
+            self.value(*field, member, depth).map_err(|rejection| rejection.within(name))?;
+        }
+        self.to.close_object(open, place);
+        Ok(())
+    }
+
+    /// Reads the blocks of an array or a map, and returns how many items they had. `item` is given each one's position.
+    fn items(&mut self, mut item: impl FnMut(&mut Self, u32) -> Result<()>) -> Result<u32> {
+        let mut position = 0;
+        loop {
+            let count = self.from.zigzag()?;
+            if count == 0 {
+                return Ok(position);
+            }
+            if count < 0 {
+                // The block's size in bytes follows.
+                self.from.zigzag()?;
+            }
+            for _ in 0..count.unsigned_abs() {
+                self.to.count_values(1)?;
+                item(self, position)?;
+                position += 1;
+            }
+        }
+    }
+
+    fn array(&mut self, items: TypeId, place: Place, depth: usize) -> Result<()> {
+        let open = self.to.open();
+        let count = self.items(|walk, index| walk.value(items, walk.to.selection.element(place, index), depth))?;
+        self.to.close_array(open, place, count);
+        Ok(())
+    }
+
+    fn map(&mut self, values: TypeId, place: Place, depth: usize) -> Result<()> {
+        let open = self.to.open();
+        self.items(|walk, _| {
+            let key = utf8(walk.to.record, walk.bytes(None)?)?;
+            let member = walk.to.member(place, key);
+            walk.value(values, member, depth).map_err(|it| it.within(key.as_str(walk.to.record, &[])))
+        })?;
+        self.to.close_object(open, place);
+        Ok(())
+    }
+}
+
+/// `bytes` are an integer in two's complement, the highest first. Its last `scale` digits follow the decimal point.
+fn decimal(mut bytes: &[u8], scale: usize) -> Result<String> {
+    /// An `i128` has at most this many digits.
+    const DIGITS: usize = 39;
+    let sign = if bytes.first().is_some_and(|first| *first >= 0x80) { 0xff } else { 0 };
+    while bytes.len() > size_of::<i128>() && bytes[0] == sign && (bytes[1] ^ sign) < 0x80 {
+        bytes = &bytes[1..];
+    }
+    if bytes.len() > size_of::<i128>() || scale > DIGITS {
+        return Err(Rejection::expected("a decimal of at most 38 digits"));
+    }
+    let unscaled = bytes.iter().fold(i128::from(sign as i8), |number, byte| number << 8 | i128::from(*byte));
+    let mut text = format!("{:0width$}", unscaled, width = scale + 1 + usize::from(unscaled < 0));
+    if scale > 0 {
+        text.insert(text.len() - scale, '.');
+    }
+    Ok(text)
+}
+
+fn uuid(bytes: &[u8]) -> Result<String> {
+    if bytes.len() != 16 {
+        return Err(Rejection::expected("a UUID of 16 bytes"));
+    }
+    Ok([0..4, 4..6, 6..8, 8..10, 10..16].map(|group| hex(&bytes[group])).join("-"))
+}

@@ -1,0 +1,104 @@
+//! An Avro schema, as `apache-avro` has parsed it, in a form that is quick to walk.
+
+use crate::SchemaText;
+use apache_avro::{
+    Schema,
+    schema::{DecimalSchema, InnerDecimalSchema, Name, UuidSchema},
+};
+use baton_types::convert::TimeUnit;
+use std::collections::HashMap;
+
+/// A position in [`AvroSchema::types`].
+pub type TypeId = usize;
+
+pub struct AvroSchema {
+    pub types: Vec<Type>,
+    pub root: TypeId,
+}
+
+pub enum Type {
+    Null,
+    Boolean,
+    /// Also `int`, and the times of day.
+    Long,
+    Float,
+    Double,
+    String,
+    /// With its size, if that is fixed.
+    Bytes(Option<u64>),
+    Decimal {
+        size: Option<u64>,
+        scale: usize,
+    },
+    /// Sixteen bytes.
+    Uuid(Option<u64>),
+    Date,
+    /// A local time counts as UTC, as a text without a zone does.
+    Time(TimeUnit),
+    Enum(Vec<String>),
+    Array(TypeId),
+    Map(TypeId),
+    Union(Vec<TypeId>),
+    Record(Vec<(String, TypeId)>),
+}
+
+impl AvroSchema {
+    pub fn parse(text: &SchemaText) -> Result<Self, String> {
+        let (root, imported) =
+            Schema::parse_str_with_list(&text.main, text.imports.values()).map_err(|error| error.to_string())?;
+        let mut builder = Builder::default();
+        imported.iter().for_each(|schema| _ = builder.add(schema));
+        let root = builder.add(&root);
+        let types = builder.types.into_iter().collect::<Option<Vec<_>>>().ok_or("it names a type that it lacks")?;
+        Ok(Self { types, root })
+    }
+}
+
+#[derive(Default)]
+struct Builder<'a> {
+    /// A named type is `None` from when it is first referred to until it is defined.
+    types: Vec<Option<Type>>,
+    named: HashMap<&'a Name, TypeId>,
+}
+
+impl<'a> Builder<'a> {
+    fn id(&mut self, name: Option<&'a Name>) -> TypeId {
+        let new = self.types.len();
+        let id = name.map_or(new, |name| *self.named.entry(name).or_insert(new));
+        self.types.extend((id == new).then_some(None));
+        id
+    }
+
+    fn add(&mut self, schema: &'a Schema) -> TypeId {
+        let id = self.id(schema.name());
+        self.types[id] = Some(match schema {
+            Schema::Ref { .. } => return id,
+            Schema::Null => Type::Null,
+            Schema::Boolean => Type::Boolean,
+            Schema::Int | Schema::Long | Schema::TimeMillis | Schema::TimeMicros => Type::Long,
+            Schema::Float => Type::Float,
+            Schema::Double => Type::Double,
+            Schema::String | Schema::Uuid(UuidSchema::String) => Type::String,
+            Schema::Bytes | Schema::BigDecimal => Type::Bytes(None),
+            Schema::Fixed(fixed) | Schema::Duration(fixed) => Type::Bytes(Some(fixed.size as u64)),
+            Schema::Uuid(UuidSchema::Bytes) => Type::Uuid(None),
+            Schema::Uuid(UuidSchema::Fixed(fixed)) => Type::Uuid(Some(fixed.size as u64)),
+            Schema::Decimal(DecimalSchema { scale, inner, .. }) => match inner {
+                InnerDecimalSchema::Bytes => Type::Decimal { size: None, scale: *scale },
+                InnerDecimalSchema::Fixed(fixed) => Type::Decimal { size: Some(fixed.size as u64), scale: *scale },
+            },
+            Schema::Date => Type::Date,
+            Schema::TimestampMillis | Schema::LocalTimestampMillis => Type::Time(TimeUnit::Milli),
+            Schema::TimestampMicros | Schema::LocalTimestampMicros => Type::Time(TimeUnit::Micro),
+            Schema::TimestampNanos | Schema::LocalTimestampNanos => Type::Time(TimeUnit::Nano),
+            Schema::Enum(it) => Type::Enum(it.symbols.clone()),
+            Schema::Array(it) => Type::Array(self.add(&it.items)),
+            Schema::Map(it) => Type::Map(self.add(&it.types)),
+            Schema::Union(it) => Type::Union(it.variants().iter().map(|variant| self.add(variant)).collect()),
+            Schema::Record(it) => {
+                Type::Record(it.fields.iter().map(|field| (field.name.clone(), self.add(&field.schema))).collect())
+            }
+        });
+        id
+    }
+}

@@ -1,0 +1,166 @@
+//! Reads JSON in one pass. journal/decoders.md compares it with the fastest crates.
+
+mod cursor;
+
+use crate::{
+    Decoder,
+    rejection::{Rejection, Result},
+    selection::Place,
+    value::{Text, Value},
+    writer::{Writer, deeper, too_deep},
+};
+use baton_segment::Head;
+use baton_types::{TableSpec, shaping::MAX_NESTING};
+use cursor::{Cursor, Fault, Step};
+
+#[derive(Default)]
+pub struct JsonDecoder {
+    /// By an object's node, and then by a member's position in it. Producers rarely change their order, so names are
+    /// rarely parsed or looked up.
+    leads: Vec<Vec<Lead>>,
+}
+
+/// The bytes that led up to a member's value in an earlier record, such as `,"name":`, and the place that they name.
+struct Lead {
+    /// Matches nothing if `len` is 0, as it is for long names.
+    bytes: Head,
+    len: usize,
+    place: Place,
+}
+
+impl Decoder for JsonDecoder {
+    fn decode(&mut self, start: usize, to: &mut Writer) -> Result<()> {
+        let (mut cursor, root) = (Cursor { record: to.record, at: start }, to.selection.root());
+        if !to.record.is_ascii()
+            && let Err(error) = str::from_utf8(to.record)
+        {
+            return Err(Rejection::new(format_args!("invalid UTF-8 at byte {}", error.valid_up_to())));
+        }
+        match cursor.peek() {
+            b'{' => self.object(&mut cursor, to, root, 0)?,
+            b'[' if root.explodes => self.array(&mut cursor, to, root, 0)?,
+            _ => return Err(Rejection::expected("a JSON object")),
+        }
+        cursor.peek();
+        if cursor.at == to.record.len() { Ok(()) } else { Err(rejection(Fault::Malformed, cursor.at)) }
+    }
+}
+
+#[cold]
+fn rejection(fault: Fault, at: usize) -> Rejection {
+    match fault {
+        Fault::Malformed => Rejection::new(format_args!("malformed JSON at byte {at}")),
+        Fault::TooDeep => too_deep(),
+    }
+}
+
+impl JsonDecoder {
+    #[inline(always)]
+    fn value(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
+        // Each arm hands its own value on, so that the compiler knows its type there.
+        let read = match cursor.peek() {
+            _ if !place.is_wanted() => cursor.skip(MAX_NESTING + 1 - depth),
+            b'"' => cursor.string(&mut to.stage.scratch).map(|text| to.scalar(place, Value::String(text))),
+            b'-' | b'0'..=b'9' => {
+                let start = cursor.at;
+                cursor.number().map(|whole| match whole {
+                    Some(whole) => to.scalar(place, Value::Long(whole)),
+                    None => to.scalar(place, Value::Decimal(Text::in_record(start..cursor.at))),
+                })
+            }
+            b'{' => return self.object(cursor, to, place, depth),
+            b'[' => return self.array(cursor, to, place, depth),
+            b't' => cursor.literal(b"true").map(|()| to.scalar(place, Value::Boolean(true))),
+            b'f' => cursor.literal(b"false").map(|()| to.scalar(place, Value::Boolean(false))),
+            _ => cursor.literal(b"null").map(|()| to.scalar(place, Value::Null)),
+        };
+        read.map_err(|fault| rejection(fault, cursor.at))
+    }
+
+    fn array(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
+        let (depth, open) = (deeper(depth)?, to.open());
+        cursor.at += 1;
+        let (mut more, mut count) = (!cursor.take(b']'), 0);
+        while more {
+            self.value(cursor, to, to.selection.element(place, count), depth)?;
+            more = cursor.more(b']').map_err(|fault| rejection(fault, cursor.at))?;
+            count += 1;
+        }
+        to.close_array(open, place, count);
+        Ok(())
+    }
+
+    fn object(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
+        let (depth, open) = (deeper(depth)?, to.open());
+        if self.leads.len() <= place.node.index() {
+            self.leads.resize_with(place.node.index() + 1, Vec::new);
+        }
+        // An object that is wanted whole needs its names, so it has no use for leads.
+        let mut leads = if place.keeps_all { Vec::new() } else { std::mem::take(&mut self.leads[place.node.index()]) };
+        for position in 0.. {
+            let (start, rest) = (cursor.at, &cursor.record[cursor.at..]);
+            let known = leads.get(position).filter(|it| (1..=rest.len()).contains(&it.len));
+            let member = match known.filter(|it| it.bytes.equals(Head::of(rest, it.len))) {
+                Some(known) => {
+                    cursor.at += known.len;
+                    known.place
+                }
+                None => match learn(cursor, to, place, &mut leads, position) {
+                    Ok(Some(member)) => member,
+                    Ok(None) => break,
+                    Err(fault) => return Err(rejection(fault, cursor.at)),
+                },
+            };
+            if let Err(rejection) = self.value(cursor, to, member, depth) {
+                return Err(with_name(rejection, Cursor { at: start, ..*cursor }, position, &mut to.stage.scratch));
+            }
+        }
+        if !place.keeps_all {
+            self.leads[place.node.index()] = leads;
+        }
+        to.close_object(open, place);
+        Ok(())
+    }
+}
+
+/// Reads up to the value of the member at `position`, and gives its place. `None` at the end of the object.
+#[inline(always)]
+fn learn(
+    cursor: &mut Cursor,
+    to: &mut Writer,
+    object: Place,
+    leads: &mut Vec<Lead>,
+    position: usize,
+) -> Step<Option<Place>> {
+    let start = cursor.at;
+    let Some(name) = name(cursor, position, &mut to.stage.scratch)? else { return Ok(None) };
+    let place = to.member(object, name);
+    let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES).unwrap_or(0);
+    let lead = Lead { bytes: Head::of(&cursor.record[start..], len), len, place };
+    match leads.get_mut(position) {
+        Some(old) => *old = lead,
+        None => leads.extend((!object.keeps_all && position < TableSpec::MAX_COLUMNS).then_some(lead)),
+    }
+    Ok(Some(place))
+}
+
+/// Reads from an object's start, or a value's end, up to the next value.
+#[inline(always)]
+fn name(cursor: &mut Cursor, position: usize, scratch: &mut Vec<u8>) -> Step<Option<Text>> {
+    let more = if position == 0 {
+        cursor.expect(b'{')?;
+        !cursor.take(b'}')
+    } else {
+        cursor.more(b'}')?
+    };
+    more.then(|| cursor.key(scratch)).transpose()
+}
+
+/// Reads again the name of the member whose value was refused.
+#[cold]
+fn with_name(rejection: Rejection, mut cursor: Cursor, position: usize, scratch: &mut Vec<u8>) -> Rejection {
+    match name(&mut cursor, position, scratch) {
+        Ok(Some(name)) => rejection.within(name.as_str(cursor.record, scratch)),
+        _ => rejection,
+    }
+}

@@ -1,0 +1,95 @@
+//! Reads `[{"key": "a", "value": 1}]` as `{"a": 1}`, for the table file's `key_value_lists`.
+//!
+//! OpenTelemetry also wraps each value in an object that names its type, as in `{"stringValue": "x"}`. That is taken off.
+
+use crate::{
+    selection::Place,
+    value::{Value, children, members},
+    writer::Writer,
+};
+use baton_types::convert;
+
+impl Writer<'_> {
+    /// Replaces the array that starts at the token `at`, which has just been closed.
+    pub fn rewrite_as_object(&mut self, at: usize, place: Place) {
+        let list = self.stage.tokens.split_off(at);
+        self.pairs(&list, place);
+    }
+
+    fn find<'t>(&self, object: &'t [Value], names: &[&str]) -> Option<&'t [Value]> {
+        let is_named = |name: &[u8]| names.iter().any(|wanted| wanted.as_bytes() == name);
+        let found = members(object).find(|(name, _)| is_named(self.bytes(*name)));
+        found.map(|(_, value)| value)
+    }
+
+    /// An element without a string as its key is left out, like any field that no path can name.
+    fn pairs(&mut self, list: &[Value], place: Place) {
+        let open = self.open();
+        for pair in children(list) {
+            let Some(Value::String(key)) = self.find(pair, &["key", "name"]).map(|key| key[0]) else { continue };
+            let member = self.member(place, key);
+            match self.find(pair, &["value"]) {
+                _ if !member.is_wanted() => {}
+                Some(value) => self.unwrapped(value, member),
+                None => self.scalar(member, Value::Null),
+            }
+        }
+        self.close_object(open, place);
+    }
+
+    /// Protobuf names the wrappers in snake case, and its JSON in camel case.
+    fn unwrapped(&mut self, value: &[Value], place: Place) {
+        let mut wrappers = members(value);
+        let (name, inner) = match (value[0], wrappers.next(), wrappers.next()) {
+            (Value::Object { .. }, None, _) => return self.scalar(place, Value::Null),
+            (_, Some(only), None) => only,
+            _ => return self.again(value, place, Self::plain),
+        };
+        let values = || self.find(inner, &["values"]).filter(|it| matches!(it[0], Value::Array { .. }));
+        let empty = [Value::Array { tokens: 0 }];
+        match (self.bytes(name), inner[0]) {
+            // JSON has 64-bit integers as strings.
+            (b"intValue", Value::String(text)) => {
+                let number = convert::long(text.as_str(self.record, &self.stage.scratch));
+                self.scalar(place, number.map_or(inner[0], Value::Long));
+            }
+            (b"string_value" | b"stringValue" | b"int_value" | b"intValue" | b"bool_value" | b"boolValue", _)
+            | (b"double_value" | b"doubleValue" | b"bytes_value" | b"bytesValue", _) => self.plain(inner, place),
+            (b"array_value" | b"arrayValue", _) => self.again(values().unwrap_or(&empty), place, Self::unwrapped),
+            (b"kvlist_value" | b"kvlistValue", _) => self.pairs(values().unwrap_or(&empty), place),
+            _ => self.plain(value, place),
+        }
+    }
+
+    fn plain(&mut self, value: &[Value], place: Place) {
+        self.again(value, place, Self::plain);
+    }
+
+    /// Writes a value that was read whole once more, now that its place is known. `inner` writes what is in it.
+    fn again(&mut self, value: &[Value], place: Place, inner: fn(&mut Self, &[Value], Place)) {
+        match value[0] {
+            Value::Object { .. } => {
+                let open = self.open();
+                for (name, value) in members(value) {
+                    let member = self.member(place, name);
+                    if member.is_wanted() {
+                        inner(self, value, member);
+                    }
+                }
+                self.close_object(open, place);
+            }
+            Value::Array { .. } => {
+                let (open, mut count) = (self.open(), 0);
+                for value in children(value) {
+                    let element = self.selection.element(place, count);
+                    if element.is_wanted() {
+                        inner(self, value, element);
+                    }
+                    count += 1;
+                }
+                self.close_array(open, place, count);
+            }
+            scalar => self.scalar(place, scalar),
+        }
+    }
+}

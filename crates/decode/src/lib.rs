@@ -1,0 +1,42 @@
+//! Turns records into rows, as a table file says. docs/ingesting.md describes it for users.
+//!
+//! ```text
+//! record ─► Decoder ───────► Writer ─────► Stage ────► formulas ─► Rows
+//!           json, avro,      converts to   explodes    `as` and    all of a record's rows,
+//!           protobuf, arrow  cells                     `where`     or none
+//! ```
+//!
+//! A [`Shaper`] runs these steps. A decoder knows only its format: it asks the `selection` which values some column wants,
+//! hands those to a `Writer`, and skips the rest. Nothing here does I/O but [`Registry`], and the same record always
+//! gives the same rows, whichever records come with it. A checkpoint can therefore be rebuilt from the log.
+
+mod arrow;
+mod avro;
+mod binary;
+mod cell;
+mod formulas;
+mod json;
+mod key_values;
+mod protobuf;
+mod registry;
+mod rejection;
+mod schema;
+mod selection;
+mod shaper;
+mod stage;
+mod value;
+mod writer;
+
+pub use registry::{Registry, RegistryError};
+pub use rejection::Rejection;
+pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};
+pub use shaper::{Outcome, Record, Shaper, push_json};
+
+/// A larger record is rejected.
+pub const MAX_RECORD_BYTES: usize = 1 << 20;
+
+/// Reads records of one format and schema.
+trait Decoder: Send {
+    /// Gives the writer the wanted values of its record, which begins at the byte `start`.
+    fn decode(&mut self, start: usize, to: &mut writer::Writer) -> rejection::Result<()>;
+}

@@ -1,0 +1,205 @@
+//! A Protobuf schema, as `protox` has compiled it, in a form that is quick to walk.
+
+use crate::SchemaText;
+use prost_reflect::{EnumDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor};
+use protox::{
+    Compiler,
+    file::{ChainFileResolver, File, FileResolver, GoogleFileResolver},
+};
+use std::collections::HashMap;
+
+/// The name under which the main file is compiled. No import is likely to have it.
+const MAIN_FILE: &str = "(schema).proto";
+/// Fields with numbers below this are found in a table, and others by a search.
+const DENSE_NUMBERS: u32 = 256;
+
+/// A position in [`ProtobufSchema::messages`].
+pub type MessageId = usize;
+
+pub struct ProtobufSchema {
+    pub messages: Vec<Message>,
+    /// By an enum's id: its values' numbers and names, in the order of the numbers.
+    pub enums: Vec<Vec<(i32, String)>>,
+    file: FileDescriptor,
+    /// By full name.
+    ids: HashMap<String, MessageId>,
+}
+
+pub struct Message {
+    /// In the order of their numbers.
+    pub fields: Vec<Field>,
+    /// By number: a position in `fields`.
+    dense: Vec<Option<u16>>,
+    pub meaning: Meaning,
+}
+
+/// What a message stands for. Google's well-known types are read as their JSON would have them.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Meaning {
+    Object,
+    Timestamp,
+    /// Its one field that is set, as in `Int64Value`, `Struct` and `Value`.
+    Wrapper,
+}
+
+pub struct Field {
+    pub name: String,
+    pub number: u32,
+    pub kind: Type,
+    pub label: Label,
+    /// The number of the first field of its `oneof`, if that has others.
+    pub oneof: Option<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Label {
+    /// It is null when it is absent.
+    Optional,
+    /// It is left out when it is zero or empty, as a plain field of proto3 is.
+    Implicit,
+    Repeated,
+    Map,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Type {
+    Int32,
+    Int64,
+    Uint32,
+    Uint64,
+    Sint32,
+    Sint64,
+    Bool,
+    Enum(usize),
+    /// `google.protobuf.NullValue`.
+    Null,
+    Fixed32,
+    Sfixed32,
+    Float,
+    Fixed64,
+    Sfixed64,
+    Double,
+    String,
+    Bytes,
+    Message(MessageId),
+    Group(MessageId),
+}
+
+impl Message {
+    /// The position of the field with this number.
+    #[inline(always)]
+    pub fn position(&self, number: u32) -> Option<usize> {
+        match self.dense.get(number as usize) {
+            Some(position) => position.map(usize::from),
+            None => self.fields.binary_search_by_key(&number, |field| field.number).ok(),
+        }
+    }
+}
+
+struct Texts(SchemaText);
+
+impl FileResolver for Texts {
+    fn open_file(&self, name: &str) -> Result<File, protox::Error> {
+        let text = if name == MAIN_FILE { Some(&self.0.main) } else { self.0.imports.get(name) };
+        File::from_source(name, text.ok_or_else(|| protox::Error::file_not_found(name))?)
+    }
+}
+
+/// The files that a `.proto` file imports, but for Google's well-known ones, which are built in.
+pub fn imports_of(text: &str) -> Result<Vec<String>, String> {
+    let file = File::from_source(MAIN_FILE, text).map_err(|error| format!("{error:?}"))?;
+    let names = file.file_descriptor_proto().dependency.iter();
+    Ok(names.filter(|name| GoogleFileResolver::new().open_file(name).is_err()).cloned().collect())
+}
+
+impl ProtobufSchema {
+    pub fn parse(text: &SchemaText) -> Result<Self, String> {
+        let mut files = ChainFileResolver::new();
+        files.add(GoogleFileResolver::new());
+        files.add(Texts(text.clone()));
+        let mut compiler = Compiler::with_file_resolver(files);
+        // Only the debug form says in which line the error is.
+        let pool = compiler.open_file(MAIN_FILE).map_err(|error| format!("{error:?}"))?.descriptor_pool();
+        let file = pool.get_file_by_name(MAIN_FILE).ok_or("it is empty")?;
+        let ids: HashMap<_, _> = pool.all_messages().map(|it| it.full_name().to_owned()).zip(0..).collect();
+        let enum_ids: HashMap<_, _> = pool.all_enums().map(|it| it.full_name().to_owned()).zip(0..).collect();
+        let messages = pool.all_messages().map(|it| message(&it, &ids, &enum_ids)).collect();
+        Ok(Self { messages, enums: pool.all_enums().map(|it| symbols(&it)).collect(), file, ids })
+    }
+
+    /// By its full name, or by its name within the main file's package.
+    pub fn named(&self, name: &str) -> Option<MessageId> {
+        self.ids.get(name).or_else(|| self.ids.get(&format!("{}.{name}", self.file.package_name()))).copied()
+    }
+
+    /// By its position in the main file, and then within each enclosing message, as Confluent's serialisers name it.
+    pub fn at(&self, positions: &[usize]) -> Option<MessageId> {
+        let outermost = self.file.messages().nth(*positions.first()?)?;
+        let message = positions[1..].iter().try_fold(outermost, |outer, position| {
+            outer.child_messages().filter(|it| !it.is_map_entry()).nth(*position)
+        })?;
+        self.ids.get(message.full_name()).copied()
+    }
+}
+
+fn symbols(descriptor: &EnumDescriptor) -> Vec<(i32, String)> {
+    // Of several names for one number, the first that is declared counts.
+    let declared = descriptor.enum_descriptor_proto().value.iter();
+    let mut symbols: Vec<_> = declared.map(|value| (value.number(), value.name().to_owned())).collect();
+    symbols.sort_by_key(|(number, _)| *number);
+    symbols.dedup_by_key(|(number, _)| *number);
+    symbols
+}
+
+type Ids = HashMap<String, usize>;
+
+fn message(descriptor: &MessageDescriptor, ids: &Ids, enum_ids: &Ids) -> Message {
+    let mut fields: Vec<_> = descriptor.fields().map(|it| field(&it, ids, enum_ids)).collect();
+    fields.sort_by_key(|field| field.number);
+    let numbers = 0..fields.last().map_or(0, |last| last.number + 1).min(DENSE_NUMBERS);
+    let dense = numbers.map(|number| fields.binary_search_by_key(&number, |it| it.number).ok().map(|it| it as u16));
+    let meaning = match descriptor.parent_file().name() {
+        "google/protobuf/timestamp.proto" => Meaning::Timestamp,
+        "google/protobuf/wrappers.proto" | "google/protobuf/struct.proto" => Meaning::Wrapper,
+        _ => Meaning::Object,
+    };
+    Message { dense: dense.collect(), fields, meaning }
+}
+
+fn field(descriptor: &FieldDescriptor, ids: &Ids, enum_ids: &Ids) -> Field {
+    let kind = match descriptor.kind() {
+        Kind::Int32 => Type::Int32,
+        Kind::Int64 => Type::Int64,
+        Kind::Uint32 => Type::Uint32,
+        Kind::Uint64 => Type::Uint64,
+        Kind::Sint32 => Type::Sint32,
+        Kind::Sint64 => Type::Sint64,
+        Kind::Bool => Type::Bool,
+        Kind::Enum(it) if it.full_name() == "google.protobuf.NullValue" => Type::Null,
+        Kind::Enum(it) => Type::Enum(enum_ids[it.full_name()]),
+        Kind::Fixed32 => Type::Fixed32,
+        Kind::Sfixed32 => Type::Sfixed32,
+        Kind::Float => Type::Float,
+        Kind::Fixed64 => Type::Fixed64,
+        Kind::Sfixed64 => Type::Sfixed64,
+        Kind::Double => Type::Double,
+        Kind::String => Type::String,
+        Kind::Bytes => Type::Bytes,
+        Kind::Message(it) if descriptor.is_group() => Type::Group(ids[it.full_name()]),
+        Kind::Message(it) => Type::Message(ids[it.full_name()]),
+    };
+    // A map's entry that lacks its key or its value has the default, in proto2 as well.
+    let is_of_entry = descriptor.parent_message().is_map_entry() && !matches!(kind, Type::Message(_));
+    let label = if descriptor.is_map() {
+        Label::Map
+    } else if descriptor.is_list() {
+        Label::Repeated
+    } else if descriptor.supports_presence() && !is_of_entry {
+        Label::Optional
+    } else {
+        Label::Implicit
+    };
+    let oneof = descriptor.containing_oneof().filter(|oneof| oneof.fields().len() > 1);
+    let oneof = oneof.and_then(|oneof| oneof.fields().map(|it| it.number()).min());
+    Field { name: descriptor.name().into(), number: descriptor.number(), kind, label, oneof }
+}

@@ -1,0 +1,180 @@
+//! Fetches schemas from a registry with Confluent's API. A schema never changes once it has an id, so each is fetched once.
+//!
+//! Only the registry's own word that it has no such schema rejects a record. Any other failure is an error, on which the
+//! partition waits: the records are most likely sound, and a rejected record is not read again.
+
+use crate::{
+    SchemaText, Schemas,
+    schema::{Schema, schema_id},
+};
+use baton_types::{Credentials, MAX_SCHEMA_BYTES, RecordFormat, Source};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use reqwest::{Certificate, Client, StatusCode, Url, redirect};
+use serde::Deserialize;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    error::Error,
+    time::Duration,
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUESTS_AT_ONCE: usize = 16;
+/// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
+const REPLICA_LAG: Duration = Duration::from_secs(1);
+/// The `error_code` with which a registry says that it has no such schema. A proxy's or a wrong path's 404 lacks it.
+const SCHEMA_NOT_FOUND: u32 = 40403;
+/// A reply has its schema as a JSON string, with escapes.
+const MAX_REPLY_BYTES: usize = 4 * MAX_SCHEMA_BYTES;
+const MAX_REFERENCES: usize = 200;
+/// The cache is emptied when it has this many.
+const MAX_CACHED_SCHEMAS: usize = 1_000;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("cannot get schema {id} from the registry at {url}: {why}")]
+pub struct RegistryError {
+    url: String,
+    id: u32,
+    why: String,
+}
+
+/// A cache of the schemas of any number of registries.
+#[derive(Default)]
+pub struct Registry {
+    /// By URL, credentials and id. One table must not get a schema with another's credentials.
+    cache: Mutex<BTreeMap<(String, Credentials, u32), Schema>>,
+}
+
+#[derive(Deserialize)]
+struct Reply {
+    schema: String,
+    /// It is left out for Avro.
+    #[serde(rename = "schemaType")]
+    schema_type: Option<String>,
+    references: Option<Vec<Reference>>,
+}
+
+#[derive(Deserialize)]
+struct Reference {
+    name: String,
+    subject: String,
+    version: i64,
+}
+
+#[derive(Deserialize)]
+struct Refusal {
+    error_code: u32,
+}
+
+impl Registry {
+    /// The schemas that the records name. It is empty, at no cost, if the source has no registry.
+    pub async fn schemas<'a>(
+        &self,
+        source: &Source,
+        records: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<Schemas, RegistryError> {
+        let mut schemas = Schemas::default();
+        let Some(url) = &source.registry else { return Ok(schemas) };
+        let key = |id| (url.clone(), source.credentials.clone(), id);
+        let mut ids = BTreeSet::new();
+        ids.extend(records.filter_map(schema_id));
+        schemas.0.extend(ids.into_iter().map(|id| (id, self.cache.lock().get(&key(id)).cloned())));
+        for pause in [Duration::ZERO, REPLICA_LAG] {
+            let missing: Vec<_> = schemas.0.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
+            let Some(&first) = missing.first() else { break };
+            tokio::time::sleep(pause).await;
+            let failed = |id, why| RegistryError { url: url.clone(), id, why };
+            let connection = &Connection::new(url, &source.credentials).map_err(|why| failed(first, why))?;
+            let fetch = |id| async move { Ok((id, connection.schema(id).await.map_err(|why| failed(id, why))?)) };
+            let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
+            while let Some((id, schema)) = fetched.try_next().await? {
+                let mut cache = self.cache.lock();
+                if cache.len() >= MAX_CACHED_SCHEMAS {
+                    cache.clear();
+                }
+                cache.extend(schema.clone().map(|schema| (key(id), schema)));
+                schemas.0.insert(id, schema);
+            }
+        }
+        Ok(schemas)
+    }
+}
+
+struct Connection<'a> {
+    client: Client,
+    url: Url,
+    credentials: &'a BTreeMap<String, String>,
+}
+
+/// With its causes, since the outermost error says only that a request failed.
+fn explain(error: impl Error) -> String {
+    let causes = std::iter::successors(error.source(), |cause| (*cause).source());
+    causes.fold(error.to_string(), |text, cause| format!("{text}: {cause}"))
+}
+
+impl<'a> Connection<'a> {
+    fn new(url: &str, credentials: &'a Credentials) -> Result<Self, String> {
+        let (url, credentials) = (Url::parse(url).map_err(explain)?, credentials.reveal());
+        let mut builder = Client::builder().timeout(REQUEST_TIMEOUT).redirect(redirect::Policy::none()).no_proxy();
+        // Plain HTTP must work on a machine that has no certificates at all.
+        let roots = credentials.get(Credentials::REGISTRY_CA).map(String::as_str);
+        if let Some(roots) = roots.or((url.scheme() == "http").then_some("")) {
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(roots.as_bytes()).map_err(explain)?);
+        }
+        Ok(Self { client: builder.build().map_err(explain)?, url, credentials })
+    }
+
+    /// `None` if the registry says that it has no such schema.
+    async fn get(&self, path: &[&str]) -> Result<Option<Reply>, String> {
+        let mut url = self.url.clone();
+        url.path_segments_mut().map_err(|()| "that is not a URL")?.pop_if_empty().extend(path);
+        let mut request = self.client.get(url);
+        if let Some(user) = self.credentials.get(Credentials::REGISTRY_USERNAME) {
+            request = request.basic_auth(user, self.credentials.get(Credentials::REGISTRY_PASSWORD));
+        } else if let Some(token) = self.credentials.get(Credentials::REGISTRY_TOKEN) {
+            request = request.bearer_auth(token);
+        }
+        let (mut response, mut body) = (request.send().await.map_err(|it| explain(it.without_url()))?, Vec::new());
+        while let Some(chunk) = response.chunk().await.map_err(explain)? {
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_REPLY_BYTES {
+                return Err(format!("its reply has over {MAX_REPLY_BYTES} bytes"));
+            }
+        }
+        let is_unknown = || serde_json::from_slice::<Refusal>(&body).is_ok_and(|it| it.error_code == SCHEMA_NOT_FOUND);
+        match response.status() {
+            StatusCode::OK => serde_json::from_slice(&body).map(Some).map_err(|_| "its reply is not a schema".into()),
+            StatusCode::NOT_FOUND if is_unknown() => Ok(None),
+            status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
+                Err(format!("it answers {status}; correct the table's source.credentials"))
+            }
+            status => Err(format!("it answers {status}")),
+        }
+    }
+
+    /// `None` if there is no such schema in Avro or Protobuf.
+    async fn schema(&self, id: u32) -> Result<Option<Schema>, String> {
+        let Some(reply) = self.get(&["schemas", "ids", &id.to_string()]).await? else { return Ok(None) };
+        let format = match reply.schema_type.as_deref() {
+            None | Some("AVRO") => RecordFormat::Avro,
+            Some("PROTOBUF") => RecordFormat::Protobuf,
+            Some(_) => return Ok(None),
+        };
+        let mut text = SchemaText { main: reply.schema, ..SchemaText::default() };
+        let mut wanted = reply.references.unwrap_or_default();
+        while let Some(Reference { name, subject, version }) = wanted.pop() {
+            if text.imports.contains_key(&name) {
+                continue;
+            }
+            let bytes: usize = text.imports.values().map(String::len).sum();
+            if text.imports.len() >= MAX_REFERENCES || bytes > MAX_SCHEMA_BYTES {
+                return Err("it refers to too many other schemas".into());
+            }
+            let reply = self.get(&["subjects", &subject, "versions", &version.to_string()]).await?;
+            let reply = reply.ok_or_else(|| format!("it refers to {subject}, which the registry lacks"))?;
+            wanted.extend(reply.references.into_iter().flatten());
+            text.imports.insert(name, reply.schema);
+        }
+        Schema::parse(format, &text).map(Some)
+    }
+}

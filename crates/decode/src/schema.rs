@@ -1,0 +1,155 @@
+//! Schemas, and the choice of a decoder for a source.
+
+use crate::{
+    Decoder,
+    avro::{AvroDecoder, AvroSchema},
+    json::JsonDecoder,
+    protobuf::{self, ProtobufDecoder, ProtobufSchema, Root},
+    rejection::Rejection,
+    selection::Selection,
+    stage::Stage,
+    value::{Allowance, write_json},
+    writer::Writer,
+};
+use baton_types::{RecordFormat, Source, SpecError, TableSpec, panics};
+use hashbrown::HashMap;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    fs,
+    path::Path,
+    sync::Arc,
+};
+
+/// A record that names its schema starts with a zero byte, and then with the id in four bytes, the highest first.
+const PREFIX_BYTES: usize = 5;
+
+/// A schema, and by name those that it refers to.
+#[derive(Clone, Debug, Default)]
+pub struct SchemaText {
+    pub main: String,
+    pub imports: BTreeMap<String, String>,
+}
+
+#[derive(Clone)]
+pub enum Schema {
+    Avro(Arc<AvroSchema>),
+    Protobuf(Arc<ProtobufSchema>),
+}
+
+impl Schema {
+    pub fn parse(format: RecordFormat, text: &SchemaText) -> Result<Self, String> {
+        // The parsers are other people's, and a registry's schemas anyone's, so a panic must not end the node.
+        let parsed = panics::contain(|| match format {
+            RecordFormat::Avro => Ok(Self::Avro(AvroSchema::parse(text)?.into())),
+            RecordFormat::Protobuf => Ok(Self::Protobuf(ProtobufSchema::parse(text)?.into())),
+            RecordFormat::Json => Err("JSON has no schema".into()),
+        });
+        parsed.unwrap_or_else(|_| Err("it is malformed".into()))
+    }
+}
+
+/// The schemas that some records name, by id. `None` for an id that the registry does not know.
+#[derive(Clone, Default)]
+pub struct Schemas(pub(crate) HashMap<u32, Option<Schema>>);
+
+impl Schemas {
+    /// As if a registry had given it.
+    pub fn insert(&mut self, id: u32, format: RecordFormat, text: &SchemaText) -> Result<(), String> {
+        self.0.insert(id, Some(Schema::parse(format, text)?));
+        Ok(())
+    }
+}
+
+/// The id of the schema that a record names.
+#[inline]
+pub fn schema_id(record: &[u8]) -> Option<u32> {
+    let [0, id @ ..] = *record.first_chunk::<PREFIX_BYTES>()? else { return None };
+    Some(u32::from_be_bytes(id))
+}
+
+pub fn decoder(source: &Source, schemas: &Schemas) -> Result<Box<dyn Decoder>, SpecError> {
+    if source.registry.is_some() {
+        return Ok(Box::new(ByRegistry::new(source.format, schemas)));
+    }
+    let Some(main) = source.schema.clone() else { return Ok(Box::<JsonDecoder>::default()) };
+    let schema = Schema::parse(source.format, &SchemaText { main, imports: source.imports.clone() });
+    Ok(match schema.map_err(|why| SpecError(format!("source.schema: {why}")))? {
+        Schema::Avro(schema) => Box::new(AvroDecoder::new(schema)),
+        Schema::Protobuf(schema) => {
+            let message = source.message.as_ref().map_or_else(|| schema.at(&[0]), |name| schema.named(name));
+            let message = message.ok_or_else(|| SpecError("source.message: the schema has no such message".into()))?;
+            Box::new(ProtobufDecoder::new(schema, Root::Known(message)))
+        }
+    })
+}
+
+/// Whether the schema that a table file has, if any, can be used.
+pub fn validate_schema(source: &Source) -> Result<(), SpecError> {
+    decoder(source, &Schemas::default()).map(drop)
+}
+
+/// Reads records that each name their schema.
+struct ByRegistry(HashMap<u32, Result<Box<dyn Decoder>, Rejection>>);
+
+impl ByRegistry {
+    fn new(format: RecordFormat, schemas: &Schemas) -> Self {
+        let decoder = |id, schema: Option<Schema>| -> Result<Box<dyn Decoder>, _> {
+            match (format, schema) {
+                (RecordFormat::Avro, Some(Schema::Avro(schema))) => Ok(Box::new(AvroDecoder::new(schema))),
+                (RecordFormat::Protobuf, Some(Schema::Protobuf(schema))) => {
+                    Ok(Box::new(ProtobufDecoder::new(schema, Root::InRecord)))
+                }
+                _ => Err(no_such_schema(id)),
+            }
+        };
+        Self(schemas.0.iter().map(|(id, schema)| (*id, decoder(*id, schema.clone()))).collect())
+    }
+}
+
+fn no_such_schema(id: u32) -> Rejection {
+    Rejection::new(format_args!("the registry has no schema {id} in the table's format"))
+}
+
+impl Decoder for ByRegistry {
+    fn decode(&mut self, start: usize, to: &mut Writer) -> Result<(), Rejection> {
+        let id = schema_id(&to.record[start..]).ok_or_else(|| Rejection::expected("a zero byte and a schema's id"))?;
+        let decoder = self.0.get_mut(&id).ok_or_else(|| no_such_schema(id))?;
+        decoder.as_mut().map_err(|rejection| rejection.clone())?.decode(start + PREFIX_BYTES, to)
+    }
+}
+
+/// All of each record as JSON, for people to look at and for inferring a table. JSON is given as it is, sound or not.
+pub fn records_as_json<'a>(
+    source: &Source,
+    schemas: &Schemas,
+    records: impl Iterator<Item = &'a [u8]>,
+) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
+    let (mut decoder, selection) = (decoder(source, schemas)?, Selection::everything());
+    Ok(records.map(move |record| {
+        if source.format.is_json() {
+            return Ok(String::from_utf8_lossy(record).into_owned());
+        }
+        let (stage, mut json) = (&mut Stage::default(), Vec::new());
+        let allowance = Allowance::of(record.len(), TableSpec::MAX_COLUMNS);
+        decoder.decode(0, &mut Writer { record, selection: &selection, inputs: &[], stage, allowance })?;
+        write_json(&stage.tokens, record, &stage.scratch, &mut json);
+        String::from_utf8(json).map_err(Rejection::new)
+    }))
+}
+
+/// Reads a schema's file. What a `.proto` file imports is looked for in its directory, and then in each one above.
+pub fn read_schema_file(path: &Path, format: RecordFormat) -> Result<SchemaText, String> {
+    let main = fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+    let mut wanted = if format == RecordFormat::Protobuf { protobuf::imports_of(&main)? } else { Vec::new() };
+    let mut imports = BTreeMap::new();
+    while let Some(name) = wanted.pop() {
+        if let Entry::Vacant(entry) = imports.entry(name.clone()) {
+            let text = path.ancestors().skip(1).find_map(|directory| fs::read_to_string(directory.join(&name)).ok());
+            let text =
+                text.ok_or_else(|| format!("cannot find {name} in or above the directory of {}", path.display()))?;
+            wanted.extend(protobuf::imports_of(&text).map_err(|why| format!("{name}: {why}"))?);
+            entry.insert(text);
+        }
+    }
+    Ok(SchemaText { main, imports })
+}

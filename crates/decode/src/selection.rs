@@ -1,0 +1,216 @@
+//! Which of a record's values a table wants: the paths of its columns, as a tree.
+
+use crate::cell::Input;
+use baton_types::{ColumnType, shaping::PathStep};
+use hashbrown::HashMap;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct NodeId(u32);
+
+impl NodeId {
+    /// Of all the values that no path leads to or through.
+    pub const NONE: Self = Self(0);
+    const ROOT: Self = Self(1);
+
+    #[inline(always)]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+#[derive(Default)]
+pub struct Node {
+    members: HashMap<Box<[u8]>, NodeId>,
+    elements: Vec<(u32, NodeId)>,
+    /// The inputs that take the value here.
+    pub inputs: Vec<usize>,
+    /// One of the inputs whose paths go on through a member. It takes the blame if there is an array instead.
+    pub input_below: Option<usize>,
+    /// An array or a `json` column takes the value, so all that is in it is wanted.
+    is_whole: bool,
+    /// Set if it lies on the path of `explode`, to its position there. Each element of an array then stands in its place.
+    pub explode_depth: Option<usize>,
+    /// The input here, if there is just one and it has no `format`.
+    only_input: Option<(u16, ColumnType)>,
+    pub is_key_value_list: bool,
+}
+
+impl Node {
+    /// Whether only an object makes sense here.
+    pub fn refuses_arrays(&self) -> bool {
+        self.inputs.is_empty() && self.elements.is_empty()
+    }
+
+    #[inline]
+    fn element(&self, index: u32) -> Option<NodeId> {
+        self.elements.iter().find(|(wanted, _)| *wanted == index).map(|(_, id)| *id)
+    }
+}
+
+/// Where a decoder is in a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub node: NodeId,
+    /// Everything within this value is wanted, with the names of its members.
+    pub keeps_all: bool,
+    /// An array here is to be exploded.
+    pub explodes: bool,
+    /// Set if all that a value here needs is to become a cell of this input, which is the usual case.
+    pub only_input: Option<(u16, ColumnType)>,
+}
+
+impl Place {
+    pub const UNWANTED: Self = Self { node: NodeId::NONE, keeps_all: false, explodes: false, only_input: None };
+    pub const ALL: Self = Self { keeps_all: true, ..Self::UNWANTED };
+
+    #[inline(always)]
+    pub fn is_wanted(self) -> bool {
+        self.node != NodeId::NONE || self.keeps_all
+    }
+
+    /// The same place, as a part of `parent`.
+    #[inline(always)]
+    pub fn under(self, parent: Self) -> Self {
+        Self { keeps_all: self.keeps_all | parent.keeps_all, ..self }
+    }
+}
+
+pub struct Selection {
+    nodes: Vec<Node>,
+    /// How many nodes the path of `explode` has. Each value at the last is a row.
+    exploded_depths: usize,
+}
+
+impl Default for Selection {
+    fn default() -> Self {
+        Self { nodes: vec![Node::default(), Node::default()], exploded_depths: 0 }
+    }
+}
+
+impl Selection {
+    /// It has no inputs, and leaves all of a record in tokens.
+    pub fn everything() -> Self {
+        let mut all = Self::default();
+        all.node_mut(NodeId::ROOT).is_whole = true;
+        all
+    }
+
+    fn node_mut(&mut self, id: NodeId) -> &mut Node {
+        &mut self.nodes[id.index()]
+    }
+
+    /// The child of `parent` that `step` leads to, which is added if it is new.
+    fn child(&mut self, parent: NodeId, step: &PathStep) -> NodeId {
+        let new = NodeId(self.nodes.len() as u32);
+        let parent = self.node_mut(parent);
+        let child = match step {
+            PathStep::Member(name) => *parent.members.entry(name.as_bytes().into()).or_insert(new),
+            PathStep::Element(index) => parent.element(*index).unwrap_or_else(|| {
+                parent.elements.push((*index, new));
+                new
+            }),
+        };
+        self.nodes.extend((child == new).then(Node::default));
+        child
+    }
+
+    pub fn add_input(&mut self, path: &[PathStep], input: usize, column: &Input) {
+        let mut at = NodeId::ROOT;
+        for step in path {
+            if matches!(step, PathStep::Member(_)) {
+                self.node_mut(at).input_below.get_or_insert(input);
+            }
+            at = self.child(at, step);
+        }
+        let node = self.node_mut(at);
+        node.inputs.push(input);
+        node.is_whole |= column.kind.is_nested();
+        node.only_input = u16::try_from(input).ok().zip(Some(column.kind));
+        node.only_input.take_if(|_| node.inputs.len() > 1 || column.format.is_some());
+    }
+
+    pub fn add_key_value_list(&mut self, path: &[PathStep]) {
+        let at = path.iter().fold(NodeId::ROOT, |at, step| self.child(at, step));
+        self.node_mut(at).is_key_value_list = true;
+    }
+
+    /// An empty path explodes a record that is itself an array.
+    pub fn explode(&mut self, path: &[PathStep]) {
+        let mut at = NodeId::ROOT;
+        self.node_mut(at).explode_depth = path.is_empty().then_some(0);
+        for (depth, step) in path.iter().enumerate() {
+            at = self.child(at, step);
+            self.node_mut(at).explode_depth = Some(depth);
+        }
+        self.exploded_depths = path.len().max(1);
+    }
+
+    #[inline(always)]
+    pub fn exploded_depths(&self) -> usize {
+        self.exploded_depths
+    }
+
+    #[inline(always)]
+    pub fn node(&self, id: NodeId) -> &Node {
+        &self.nodes[id.index()]
+    }
+
+    fn place(&self, id: NodeId) -> Place {
+        let node = self.node(id);
+        let explodes = node.explode_depth.is_some();
+        Place { node: id, keeps_all: node.is_whole, explodes, only_input: node.only_input.filter(|_| !explodes) }
+    }
+
+    pub fn root(&self) -> Place {
+        self.place(NodeId::ROOT)
+    }
+
+    /// It is yet to be put [`Place::under`] its parent, so that decoders can remember it.
+    #[inline]
+    pub fn member(&self, parent: NodeId, name: &[u8]) -> Place {
+        self.node(parent).members.get(name).map_or(Place::UNWANTED, |id| self.place(*id))
+    }
+
+    #[inline]
+    pub fn element(&self, array: Place, index: u32) -> Place {
+        let node = self.node(array.node);
+        if array.explodes {
+            Place { explodes: false, ..array }
+        } else if node.is_key_value_list {
+            Place::ALL
+        } else {
+            node.element(index).map_or(Place::UNWANTED, |id| self.place(id)).under(array)
+        }
+    }
+}
+
+/// The places of the fields of a schema's record types, so that their names are looked up once and not for each record.
+#[derive(Default)]
+pub struct FieldPlaces {
+    /// By node and record type: where its fields start in `places`.
+    starts: HashMap<(NodeId, usize), usize>,
+    places: Vec<Place>,
+}
+
+impl FieldPlaces {
+    /// The position of the first field of the type `record`, which has these `names`, when it is found at `node`.
+    #[inline]
+    pub fn start<'a>(
+        &mut self,
+        selection: &Selection,
+        node: NodeId,
+        record: usize,
+        names: impl Iterator<Item = &'a str>,
+    ) -> usize {
+        *self.starts.entry((node, record)).or_insert_with(|| {
+            let start = self.places.len();
+            self.places.extend(names.map(|name| selection.member(node, name.as_bytes())));
+            start
+        })
+    }
+
+    #[inline(always)]
+    pub fn get(&self, position: usize) -> Place {
+        self.places[position]
+    }
+}

@@ -1,0 +1,275 @@
+//! A table's way from records to rows.
+
+use crate::{
+    Decoder, MAX_RECORD_BYTES, Schemas,
+    arrow::{self, BatchReader},
+    cell::{Cell, Input},
+    formulas::{Formulas, Located},
+    json::JsonDecoder,
+    rejection::{Rejection, Result},
+    schema,
+    selection::Selection,
+    stage::Stage,
+    value::{Allowance, Text, Value},
+    writer::Writer,
+};
+use arrow_array::RecordBatch;
+use baton_segment::{RowValue, Rows};
+use baton_types::{
+    Millis, Offset, SpecError, TIME, TableSpec,
+    convert::TimeUnit,
+    shaping::{DeclaredColumn, Envelope, EnvelopeField, Origin, PathStep, parse_path},
+};
+
+/// A table with formulas stages records until they have this many rows, or bytes, and then evaluates them together.
+const BATCH_ROWS: usize = 1_024;
+const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Record<'a> {
+    /// It is stored if the rows have `__offset`, and gives them their draws.
+    pub offset: Offset,
+    pub payload: &'a [u8],
+    pub envelope: Option<&'a Envelope>,
+    /// Its rows with an earlier time are too old to be stored.
+    pub accepted_from: Millis,
+}
+
+impl<'a> Record<'a> {
+    pub fn of(payload: &'a [u8]) -> Self {
+        Self { offset: Offset::default(), payload, envelope: None, accepted_from: Millis::MIN }
+    }
+}
+
+/// What became of a record.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// So many of its rows were stored, and so many left out as too old. Together they are at least one.
+    Kept { rows: u32, too_old: u32 },
+    /// It had nothing to explode, or none of its rows met the `where`.
+    Filtered,
+    /// None of its rows were stored.
+    Rejected(Rejection),
+}
+
+impl Outcome {
+    pub fn into_result(self) -> Result<()> {
+        if let Self::Rejected(rejection) = self { Err(rejection) } else { Ok(()) }
+    }
+}
+
+pub struct Shaper {
+    decoder: Box<dyn Decoder>,
+    table: Table,
+}
+
+/// All of a [`Shaper`] that does not depend on the records' format.
+struct Table {
+    /// One for each declared column.
+    inputs: Vec<Input>,
+    selection: Selection,
+    from_envelope: Vec<(usize, EnvelopeField)>,
+    formulas: Formulas,
+    time: Located,
+    time_label: String,
+    stage: Stage,
+}
+
+impl Shaper {
+    /// For the records of the table's source. It must be given only `rows`, or others with the same columns. Those may
+    /// be a later definition's. With a registry, `schemas` must have those that the records name: see [`crate::Registry`].
+    pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
+        Ok(Self { decoder: schema::decoder(&spec.source, schemas)?, table: Table::new(spec, rows, true)? })
+    }
+
+    /// For JSON or Arrow batches, whatever the source has. What Kafka would give a column is read from a field of its name.
+    pub fn for_files(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
+        Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, false)? })
+    }
+
+    /// [`Self::push_all`] is faster for a table with SQL.
+    pub fn push(&mut self, rows: &mut Rows, record: Record) -> Outcome {
+        let mut only = Outcome::Filtered;
+        self.push_all(rows, &[record], |_, outcome| only = outcome);
+        only
+    }
+
+    /// Adds the records' rows, in order. `report` gets each record's position and outcome.
+    pub fn push_all(&mut self, rows: &mut Rows, records: &[Record], mut report: impl FnMut(usize, Outcome)) {
+        let Self { decoder, table } = self;
+        let mut decode = |_, to: &mut Writer| match to.record.len() {
+            0..=MAX_RECORD_BYTES => decoder.decode(0, to),
+            bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
+        };
+        table.push_all(rows, records, None, &mut decode, &mut report);
+    }
+
+    /// As [`Self::push_all`], with each of the batch's rows as a record. Structs and maps are objects, and lists arrays.
+    pub fn push_batch(
+        &mut self,
+        rows: &mut Rows,
+        batch: &RecordBatch,
+        mut report: impl FnMut(usize, Outcome),
+    ) -> std::result::Result<(), arrow_schema::ArrowError> {
+        let reader = BatchReader::new(batch)?;
+        let (records, mut decode) =
+            (vec![Record::of(&[]); batch.num_rows()], |row, to: &mut Writer| reader.row(row, to));
+        self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &mut decode, &mut report);
+        Ok(())
+    }
+}
+
+/// Adds one JSON event. It prepares a [`Shaper`] each time, which suits only tests and small tools.
+pub fn push_json(rows: &mut Rows, spec: &TableSpec, event: impl AsRef<[u8]>, offset: Offset) -> Result<()> {
+    let mut shaper = Shaper::for_files(spec, rows).map_err(Rejection::new)?;
+    shaper.push(rows, Record { offset, ..Record::of(event.as_ref()) }).into_result()
+}
+
+impl Table {
+    fn new(spec: &TableSpec, rows: &Rows, has_envelopes: bool) -> std::result::Result<Self, SpecError> {
+        if spec.has_sql() && spec.formulas.is_empty() {
+            return Err(SpecError("the table's as and where have not been compiled".into()));
+        }
+        let fields: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
+        let field_of = |column: &DeclaredColumn| fields.get(column.name.as_str()).copied().filter(|_| column.stored);
+        let columns = spec.columns.declared();
+        let formulas = Formulas::bind(&spec.formulas, columns, field_of)?;
+        let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::default(), Vec::new());
+        for (input, column) in columns.iter().enumerate() {
+            let is_computed = column.sql.is_some();
+            let origin = match spec.origin_of(column).map_err(SpecError)? {
+                Origin::Envelope(_) if !has_envelopes => Origin::Value(vec![PathStep::Member(column.name.clone())]),
+                origin => origin,
+            };
+            inputs.push(Input {
+                kind: column.kind,
+                format: column.value_format().map_err(SpecError)?,
+                label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
+                field: field_of(column).filter(|_| !is_computed),
+            });
+            match origin {
+                _ if is_computed && !formulas.read(input) => {}
+                Origin::Value(path) => selection.add_input(&path, input, &inputs[input]),
+                Origin::Envelope(field) => from_envelope.push((input, field)),
+            }
+        }
+        for path in &spec.source.key_value_lists {
+            selection.add_key_value_list(&parse_path(path).map_err(SpecError)?);
+        }
+        if let Some(path) = spec.exploded_path().map_err(SpecError)? {
+            selection.explode(&path);
+        }
+        let time = columns.iter().position(|it| it.name == TIME).ok_or(SpecError(format!("there is no {TIME}")))?;
+        let (time, time_label) = (formulas.locate(time), inputs[time].label.clone());
+        Ok(Self { inputs, selection, from_envelope, formulas, time, time_label, stage: Stage::default() })
+    }
+
+    /// `decode` is given a record's position. `record_bytes` stands for the size of records that have no payload.
+    fn push_all(
+        &mut self,
+        rows: &mut Rows,
+        records: &[Record],
+        record_bytes: Option<usize>,
+        decode: &mut dyn FnMut(usize, &mut Writer) -> Result<()>,
+        report: &mut dyn FnMut(usize, Outcome),
+    ) {
+        let mut first = 0;
+        while first < records.len() {
+            self.stage.clear();
+            let mut bytes = 0;
+            for (position, record) in records.iter().enumerate().skip(first) {
+                let allowance = Allowance::of(record_bytes.unwrap_or(record.payload.len()), self.inputs.len());
+                self.stage_record(record, allowance, |to| decode(position, to));
+                bytes += record.payload.len();
+                let is_full = self.stage.rows.len() >= BATCH_ROWS || bytes + self.stage.scratch.len() >= BATCH_BYTES;
+                if is_full || self.formulas.is_empty() {
+                    break;
+                }
+            }
+            let staged = &records[first..first + self.stage.records.len()];
+            if !self.formulas.is_empty() {
+                self.formulas.apply(&mut self.stage, &self.inputs, &|position| staged[position].payload);
+            }
+            for (position, record) in staged.iter().enumerate() {
+                report(first + position, self.store(rows, position, record).unwrap_or_else(Outcome::Rejected));
+            }
+            first += staged.len();
+        }
+    }
+
+    #[inline]
+    fn stage_record(&mut self, record: &Record, allowance: Allowance, decode: impl FnOnce(&mut Writer) -> Result<()>) {
+        let Self { inputs, selection, stage, from_envelope, .. } = self;
+        let first_cell = stage.cells.len();
+        let mut to = Writer { record: record.payload, selection, inputs, stage, allowance };
+        for (input, field) in from_envelope {
+            if let Some(value) = record.envelope.and_then(|it| envelope_value(it, field, &mut to.stage.scratch)) {
+                let converted = inputs[*input].convert(&[value], &[], &mut to.stage.scratch);
+                to.add_cell(*input, converted);
+            }
+        }
+        let read = decode(&mut to);
+        stage.end_record(first_cell, read, selection.exploded_depths() > 0, allowance);
+    }
+
+    /// Adds all the rows of the staged record at `position`, or none.
+    #[inline]
+    fn store(&mut self, to: &mut Rows, position: usize, record: &Record) -> Result<Outcome> {
+        self.stage.records[position].rejection.take().map_or(Ok(()), Err)?;
+        let (stage, staged) = (&self.stage, self.stage.records[position].rows.clone());
+        let kept = staged.clone().filter(|row| !stage.rows[*row].is_filtered);
+        let time_of = |row| match self.formulas.cell(stage, row, self.time) {
+            Cell::Long(time) => Ok(time),
+            _ => Err(Rejection::new("missing").within(&self.time_label)),
+        };
+        if staged.len() > 1 || !stage.faults.is_empty() {
+            for row in kept.clone() {
+                if let Some((_, Cell::Fault(fault))) =
+                    stage.cells_of(row).iter().find(|it| matches!(it.1, Cell::Fault(_)))
+                {
+                    return Err(stage.faults[*fault].clone());
+                }
+                time_of(row)?;
+            }
+        }
+        to.make_room(staged.len()).map_err(Rejection::new)?;
+        let value_of = |cell| match cell {
+            Cell::Null | Cell::Fault(_) => RowValue::Null,
+            Cell::Long(long) => RowValue::Long(long),
+            Cell::Double(double) => RowValue::Double(double),
+            Cell::Text(text) => {
+                let (buffer, range) = text.locate(record.payload, &stage.scratch);
+                RowValue::Text(buffer, range)
+            }
+        };
+        let (mut rows, mut too_old) = (0, 0);
+        for row in kept {
+            if time_of(row)? < record.accepted_from {
+                too_old += 1;
+                continue;
+            }
+            for (input, cell) in stage.cells_of(row) {
+                if let Some(field) = self.inputs[*input].field {
+                    to.set(field, value_of(*cell));
+                }
+            }
+            for (field, cell) in self.formulas.stored_cells(row) {
+                to.set(field, value_of(cell));
+            }
+            to.end_row(record.offset, (row - staged.start) as u64);
+            rows += 1;
+        }
+        Ok(if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
+    }
+}
+
+/// Of a header that is given twice, the last counts.
+fn envelope_value(envelope: &Envelope, field: &EnvelopeField, scratch: &mut Vec<u8>) -> Option<Value> {
+    let bytes = match field {
+        EnvelopeField::Timestamp => return Some(Value::Time(envelope.timestamp?, TimeUnit::Milli)),
+        EnvelopeField::Topic => return Some(Value::String(Text::copied(envelope.topic.as_bytes(), scratch))),
+        EnvelopeField::Key => &envelope.key,
+        EnvelopeField::Header(wanted) => &envelope.headers.iter().rfind(|(name, _)| name == wanted)?.1,
+    };
+    Some(Value::Bytes(Text::copied(bytes.as_ref()?, scratch)))
+}

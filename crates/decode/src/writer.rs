@@ -1,0 +1,171 @@
+//! What a decoder hands a record's values to. Each becomes a cell at once, for every column that takes it.
+
+use crate::{
+    cell::{Cell, Input, as_it_is},
+    rejection::{Rejection, Result},
+    selection::{NodeId, Place, Selection},
+    stage::{Scope, Stage},
+    value::{Allowance, Text, VALUE_BYTES, Value},
+};
+use baton_types::shaping::MAX_NESTING;
+
+pub struct Writer<'a> {
+    pub record: &'a [u8],
+    pub selection: &'a Selection,
+    pub inputs: &'a [Input],
+    pub stage: &'a mut Stage,
+    /// Decoders spend it on whatever can be larger than its bytes in the record.
+    pub allowance: Allowance,
+}
+
+/// Where an object or an array starts that is being written.
+#[must_use]
+pub struct Open {
+    token: usize,
+    cell: usize,
+    scope: usize,
+}
+
+impl Writer<'_> {
+    /// In the place of an exploded array, null is no element.
+    #[inline(always)]
+    pub fn scalar(&mut self, place: Place, value: Value) {
+        match place.only_input.and_then(|(input, kind)| Some((input, as_it_is(kind, value)?))) {
+            Some((input, cell)) if !place.keeps_all => self.stage.cells.push((input.into(), cell)),
+            _ => self.other_scalar(place, value),
+        }
+    }
+
+    fn other_scalar(&mut self, place: Place, value: Value) {
+        if place.keeps_all {
+            self.stage.tokens.push(value);
+        }
+        if place.node != NodeId::NONE && !(place.explodes && matches!(value, Value::Null)) {
+            let start = self.here();
+            self.convert(place.node, Some(value), 0);
+            self.end_scope(place.node, start);
+        }
+    }
+
+    /// Adds a cell for each of the node's inputs, from a scalar or else from the tokens that start at `token`.
+    fn convert(&mut self, node: NodeId, scalar: Option<Value>, token: usize) {
+        for &input in &self.selection.node(node).inputs {
+            let tokens = if scalar.is_some() { scalar.as_slice() } else { &self.stage.tokens[token..] };
+            let converted = self.inputs[input].convert(tokens, self.record, &mut self.stage.scratch);
+            self.add_cell(input, converted);
+        }
+    }
+
+    pub fn add_cell(&mut self, input: usize, converted: Result<Cell>) {
+        let cell = converted.unwrap_or_else(|rejection| {
+            self.stage.faults.push(rejection.within(&self.inputs[input].label));
+            Cell::Fault(self.stage.faults.len() - 1)
+        });
+        self.stage.cells.push((input, cell));
+    }
+
+    #[inline(always)]
+    fn here(&self) -> Open {
+        Open { token: self.stage.tokens.len(), cell: self.stage.cells.len(), scope: self.stage.scopes.len() }
+    }
+
+    /// Notes which cells belong to a value, if it lies on the way to the exploded rows.
+    #[inline(always)]
+    fn end_scope(&mut self, node: NodeId, start: Open) {
+        if let Some(depth) = self.selection.node(node).explode_depth {
+            let inner_scopes = self.stage.scopes.len() - start.scope;
+            let is_row = depth + 1 == self.selection.exploded_depths();
+            self.stage.scopes.push(Scope { cells: start.cell..self.stage.cells.len(), inner_scopes, is_row });
+        }
+    }
+
+    /// For values that may take no bytes in the record.
+    #[inline(always)]
+    pub fn count_values(&mut self, count: usize) -> Result<()> {
+        self.allowance.spend(count * VALUE_BYTES)
+    }
+
+    /// For a text that is not in the record.
+    #[inline]
+    pub fn copy(&mut self, bytes: &[u8]) -> Result<Text> {
+        self.allowance.spend(bytes.len())?;
+        Ok(Text::copied(bytes, &mut self.stage.scratch))
+    }
+
+    #[inline(always)]
+    pub fn bytes(&self, text: Text) -> &[u8] {
+        text.get(self.record, &self.stage.scratch)
+    }
+
+    /// Comes before each member of an object whose names are in a schema.
+    #[inline(always)]
+    pub fn name(&mut self, object: Place, name: &str) -> Result<()> {
+        if object.keeps_all {
+            let name = self.copy(name.as_bytes())?;
+            self.stage.tokens.push(Value::Name(name));
+        }
+        Ok(())
+    }
+
+    /// Comes before each member whose name the record gives, and finds its place.
+    #[inline]
+    pub fn member(&mut self, object: Place, name: Text) -> Place {
+        if object.keeps_all {
+            self.stage.tokens.push(Value::Name(name));
+        }
+        self.selection.member(object.node, self.bytes(name)).under(object)
+    }
+
+    #[inline(always)]
+    pub fn open(&mut self) -> Open {
+        let start = self.here();
+        self.stage.tokens.push(Value::Null);
+        start
+    }
+
+    #[inline(always)]
+    pub fn close_object(&mut self, start: Open, place: Place) {
+        let tokens = (self.stage.tokens.len() - start.token - 1) as u32;
+        self.stage.tokens[start.token] = Value::Object { tokens };
+        self.close(start, place);
+    }
+
+    #[inline(always)]
+    fn close(&mut self, start: Open, place: Place) {
+        if !self.selection.node(place.node).inputs.is_empty() {
+            self.convert(place.node, None, start.token);
+        }
+        if !place.keeps_all {
+            self.stage.tokens.truncate(start.token);
+        }
+        self.end_scope(place.node, start);
+    }
+
+    pub fn close_array(&mut self, start: Open, place: Place, elements: u32) {
+        let tokens = (self.stage.tokens.len() - start.token - 1) as u32;
+        self.stage.tokens[start.token] = Value::Array { tokens };
+        let node = self.selection.node(place.node);
+        if place.explodes {
+            // Its elements have stood in its place.
+            return self.close(start, Place { node: NodeId::NONE, ..place });
+        }
+        if node.is_key_value_list {
+            return self.rewrite_as_object(start.token, place);
+        }
+        if let Some(input) = node.input_below.filter(|_| elements > 0 && node.refuses_arrays()) {
+            self.add_cell(input, Err(Rejection::new("there is an array on this path; explode it, or name an element")));
+        }
+        self.close(start, place);
+    }
+}
+
+/// The depth of the values inside one at `depth`.
+#[inline(always)]
+pub fn deeper(depth: usize) -> Result<usize> {
+    if depth > MAX_NESTING { Err(too_deep()) } else { Ok(depth + 1) }
+}
+
+#[cold]
+pub fn too_deep() -> Rejection {
+    Rejection::new(format_args!("nested more than {MAX_NESTING} deep"))
+}

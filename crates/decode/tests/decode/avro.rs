@@ -1,0 +1,88 @@
+//! Against what `apache-avro` writes.
+
+use crate::*;
+use apache_avro::{Decimal, Schema, types::Value as Avro, writer::datum::GenericDatumWriter};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const SCHEMA: &str = r#"{"type": "record", "name": "Event", "namespace": "shop", "fields": [
+    {"name": "t", "type": {"type": "long", "logicalType": "timestamp-micros"}},
+    {"name": "price", "type": {"type": "bytes", "logicalType": "decimal", "precision": 20, "scale": 2}},
+    {"name": "day", "type": {"type": "int", "logicalType": "date"}},
+    {"name": "colour", "type": {"type": "enum", "name": "Colour", "symbols": ["RED", "BLUE"]}},
+    {"name": "id", "type": {"type": "fixed", "name": "Id", "size": 2}},
+    {"name": "tree", "type": {"type": "record", "name": "Tree", "fields": [
+        {"name": "value", "type": ["null", "boolean", "int", "long", "float", "double", "string", "Colour"]},
+        {"name": "children", "type": {"type": "array", "items": "Tree"}},
+        {"name": "named", "type": {"type": "map", "values": ["null", "shop.Tree"]}}]}}]}"#;
+
+fn source(schema: &str) -> Value {
+    json!({"kafka": "k", "format": "avro", "schema": schema})
+}
+
+fn record(fields: Vec<(&str, Avro)>) -> Avro {
+    Avro::Record(fields.into_iter().map(|(name, value)| (name.into(), value)).collect())
+}
+
+fn tree(random: &mut StdRng, depth: u32) -> (Avro, Value) {
+    let (long, variant) = (random.random::<i64>() >> random.random_range(0..64), random.random_range(0..8));
+    let (value, expected) = match variant {
+        0 => (Avro::Null, Value::Null),
+        1 => (Avro::Boolean(long < 0), json!(long < 0)),
+        2 => (Avro::Int(long as i32), json!(long as i32)),
+        3 => (Avro::Long(long), json!(long)),
+        4 => (Avro::Float(long as f32), json!(f64::from(long as f32))),
+        5 => (Avro::Double(long as f64 / 7.0), json!(long as f64 / 7.0)),
+        6 => (Avro::String(format!("é\"{long}")), json!(format!("é\"{long}"))),
+        _ => (Avro::Enum(1, "BLUE".into()), json!("BLUE")),
+    };
+    let mut trees =
+        || -> (Vec<_>, Vec<_>) { (0..random.random_range(0..=depth)).map(|_| tree(random, depth - 1)).unzip() };
+    let ((children, as_array), (named, as_object)) = (trees(), trees());
+    let names = || (0..).map(|number: u32| number.to_string());
+    let named = names().zip(named.into_iter().map(|it| Avro::Union(1, it.into()))).collect();
+    let written = record(vec![
+        ("value", Avro::Union(variant, value.into())),
+        ("children", Avro::Array(children)),
+        ("named", Avro::Map(named)),
+    ]);
+    (written, json!({"value": expected, "children": as_array, "named": names().zip(as_object).collect::<Value>()}))
+}
+
+fn event(tree: Avro) -> Vec<u8> {
+    let event = record(vec![
+        ("t", Avro::TimestampMicros(1_234_567)),
+        ("price", Avro::Decimal(Decimal::new([0xfb]).unwrap())),
+        ("day", Avro::Date(2)),
+        ("colour", Avro::Enum(0, "RED".into())),
+        ("id", Avro::Fixed(2, vec![0xab, 0xff])),
+        ("tree", tree),
+    ]);
+    let schema = Schema::parse_str(SCHEMA).unwrap();
+    GenericDatumWriter::builder(&schema).build().unwrap().write_value_to_vec(event).unwrap()
+}
+
+#[test]
+fn it_reads_what_was_written_and_refuses_what_is_cut_short() {
+    let columns = ["price double", "day date", "colour string", "id string format=hex", "exact string from=price"];
+    let (spec, random) = (table(&columns, source(SCHEMA)), &mut StdRng::seed_from_u64(1));
+    for _ in 0..200 {
+        let (tree, expected) = tree(random, 3);
+        let whole = event(tree);
+        let read = as_json(&spec.source, &whole).unwrap();
+        assert_eq!((&read["tree"], &read["t"]), (&expected, &json!("1970-01-01T00:00:01.234567Z")));
+        let cut = &whole[..random.random_range(10..whole.len())];
+        let (rows, outcomes) = shape(&spec, &[cut, &whole, &[&whole[..], &[0]].concat()]);
+        assert_eq!(rows, json!([[1_234, -0.05, 172_800_000, "RED", "abff", "-0.05"]]));
+        assert_starts(&outcomes, &["tree.", "1", "the record goes on"]);
+    }
+}
+
+#[test]
+fn values_that_take_no_bytes_cannot_take_all_time() {
+    let nulls =
+        r#"{"type": "record", "name": "R", "fields": [{"name": "a", "type": {"type": "array", "items": "null"}}]}"#;
+    let endless = r#"{"type": "record", "name": "R", "fields": [{"name": "again", "type": "R"}]}"#;
+    let very_many = [0xfe, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f, 0];
+    assert_starts(&shape(&table(&[], source(nulls)), &[very_many]).1, &["a: the record grows"]);
+    assert!(shape(&table(&[], source(endless)), &[b""]).1[0].ends_with("nested more than 64 deep"));
+}

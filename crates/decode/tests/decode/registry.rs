@@ -1,0 +1,58 @@
+//! Records that name their schemas, against a stand-in for a registry.
+
+use crate::*;
+use baton_decode::Registry;
+use baton_testkit::SchemaRegistry;
+
+fn framed(id: u32, body: &[u8]) -> Vec<u8> {
+    [&[0][..], &id.to_be_bytes(), body].concat()
+}
+
+async fn read(spec: &TableSpec, cache: &Registry, payloads: &[Vec<u8>]) -> Result<(Value, Vec<String>), String> {
+    let schemas = cache.schemas(&spec.source, payloads.iter().map(Vec::as_slice)).await.map_err(|it| it.to_string())?;
+    Ok(shape_records(spec, &schemas, &Vec::from_iter(payloads.iter().map(|it| Record::of(it)))))
+}
+
+#[tokio::test]
+async fn each_record_is_read_by_its_own_schema_and_only_an_unknown_id_rejects_it() {
+    let (registry, cache) = (SchemaRegistry::start(), Registry::default());
+    registry.add("kind", "AVRO", r#"{"type": "enum", "name": "shop.Kind", "symbols": ["A", "B"]}"#, &[]);
+    let old = registry.add(
+        "old",
+        "AVRO",
+        r#"{"type": "record", "name": "E", "fields": [{"name": "t", "type": "long"}]}"#,
+        &[],
+    );
+    let new = r#"{"type": "record", "name": "E", "fields": [{"name": "kind", "type": "shop.Kind"}, {"name": "t", "type": "int"}]}"#;
+    let new = registry.add("new", "AVRO", new, &["kind"]);
+    let spec = table(&["kind string"], json!({"kafka": "k", "format": "avro", "registry": registry.url()}));
+    let records = [framed(old, &[2]), framed(new, &[2, 4]), framed(99, &[2]), b"{}".into()];
+
+    for status in [500, 401, 404] {
+        registry.fail_with(Some(status));
+        assert!(read(&spec, &cache, &records).await.unwrap_err().contains(&format!("it answers {status}")));
+    }
+    registry.fail_with(None);
+    let (rows, outcomes) = read(&spec, &cache, &records).await.unwrap();
+    assert_eq!(rows, json!([[1, null], [2, "B"]]));
+    assert_starts(&outcomes[2..], &["the registry has no schema 99", "expected a zero byte"]);
+
+    drop(registry);
+    assert_eq!(read(&spec, &cache, &records[..2]).await.unwrap().0, rows, "schemas are kept");
+    assert!(read(&spec, &cache, &records).await.is_err(), "an unknown id may have been registered since");
+}
+
+#[tokio::test]
+async fn a_protobuf_record_names_its_message() {
+    let registry = SchemaRegistry::start();
+    registry.add("shop/base.proto", "PROTOBUF", r#"syntax = "proto3"; message Base { string s = 1; }"#, &[]);
+    let schema = r#"syntax = "proto3"; import "shop/base.proto";
+        message First { int64 t = 1; }
+        message Second { map<string, int32> m = 1; message Inner { Base base = 1; int64 t = 2; } }"#;
+    let id = registry.add("main", "PROTOBUF", schema, &["shop/base.proto"]);
+    let spec =
+        table(&["s string from=base.s"], json!({"kafka": "k", "format": "protobuf", "registry": registry.url()}));
+    let records = [framed(id, &[0, 8, 1]), framed(id, &[4, 2, 0, 10, 3, 10, 1, b'x', 16, 2]), framed(id, &[2, 4])];
+    let (rows, outcomes) = read(&spec, &Registry::default(), &records).await.unwrap();
+    assert_eq!((rows, &*outcomes[2]), (json!([[1, null], [2, "x"]]), "its schema has no such message"));
+}

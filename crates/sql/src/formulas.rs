@@ -1,0 +1,85 @@
+//! Compiles a table file's `as` and `where`, which ingesters then evaluate without planning anything.
+
+use crate::Engine;
+use baton_types::{
+    Column, ColumnType, QueryError, TIME, TableSpec,
+    scan::Expr,
+    shaping::{DeclaredColumn, Formula},
+};
+use std::{collections::BTreeSet, sync::Arc};
+
+impl Engine {
+    /// The same table file, with its [`TableSpec::formulas`].
+    pub async fn compile_formulas(&self, mut spec: TableSpec) -> Result<TableSpec, QueryError> {
+        let declared = spec.columns.declared();
+        let columns = declared.iter().map(DeclaredColumn::column).collect();
+        let table = Arc::new(TableSpec { columns, ..spec.clone() });
+        let mut computed = Vec::new();
+        for (i, column) in declared.iter().enumerate() {
+            let Some(text) = &column.sql else { continue };
+            let place = format!("columns[{i}].as");
+            let value = self.compile_formula(text, column.kind, &table, &place).await?;
+            let needed = columns_in(&value);
+            if let Some(later) = declared[i + 1..].iter().find(|it| it.sql.is_some() && needed.contains(&it.name)) {
+                let name = &later.name;
+                return Err(QueryError::Invalid(format!("{place}: {name} is computed later; put that column first")));
+            }
+            computed.push(Formula { column: Some(column.name.clone()), value });
+        }
+        spec.formulas = match &spec.source.condition {
+            Some(text) => {
+                let filter = self.untrusted_filter(text, &table).await.map_err(|it| located(it, "source.where"))?;
+                in_order(computed, Expr::condition(filter))
+            }
+            None => computed,
+        };
+        Ok(spec)
+    }
+
+    async fn compile_formula(
+        &self,
+        text: &str,
+        kind: ColumnType,
+        table: &Arc<TableSpec>,
+        place: &str,
+    ) -> Result<Expr, QueryError> {
+        let value = self.untrusted_value(text, table).await.map_err(|error| located(error, place))?;
+        let found = value.kind();
+        if found.stored() != kind.stored() && !(found.is_number() && kind.is_number()) {
+            return Err(QueryError::Invalid(format!(
+                "{place}: it gives a {found} where a {kind} is needed; add a CAST"
+            )));
+        }
+        Ok(value)
+    }
+}
+
+/// Says where in the table file the SQL is, if the error is that SQL's fault.
+fn located(error: QueryError, place: &str) -> QueryError {
+    match error {
+        QueryError::Syntax(why) | QueryError::Invalid(why) | QueryError::Unsupported(why) => {
+            QueryError::Invalid(format!("{place}: {why}"))
+        }
+        other => other,
+    }
+}
+
+fn columns_in(value: &Expr) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    value.for_each_input(&mut |input| _ = names.insert(input.as_column().map_or(TIME, |it: &Column| &it.name).into()));
+    names
+}
+
+/// Puts the condition right after the columns that it needs. So it spares the others the rows that it leaves out, and
+/// `"where": "n > 0"` keeps `"as": "total / n"` from rejecting them.
+fn in_order(computed: Vec<Formula>, condition: Expr) -> Vec<Formula> {
+    let mut needed = columns_in(&condition);
+    let is_in = |needed: &BTreeSet<String>, formula: &Formula| formula.column.iter().any(|it| needed.contains(it));
+    for formula in computed.iter().rev() {
+        if is_in(&needed, formula) {
+            needed.extend(columns_in(&formula.value));
+        }
+    }
+    let (before, after): (Vec<_>, Vec<_>) = computed.into_iter().partition(|formula| is_in(&needed, formula));
+    [before, vec![Formula { column: None, value: condition }], after].concat()
+}

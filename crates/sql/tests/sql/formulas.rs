@@ -1,0 +1,86 @@
+//! A table file's `as` and `where`, from their text to the rows that they give.
+
+use crate::fixture::ENGINE;
+use baton_decode::{Outcome, Record, Shaper};
+use baton_segment::Rows;
+use baton_types::{TableSpec, Value};
+use serde_json::json;
+
+/// It has `a` and `b`, which are longs, the string `s`, and then the `computed` columns.
+async fn table(computed: &[(&str, &str, &str)], condition: Option<&str>) -> Result<TableSpec, String> {
+    let read = [("__time", "timestamp"), ("a", "long"), ("b", "long"), ("s", "string")];
+    let read = read.into_iter().filter(|(name, _)| computed.iter().all(|it| it.0 != *name));
+    let columns = read.map(|(name, kind)| json!({"name": name, "type": kind, "stored": name == "__time"}));
+    let computed = computed.iter().map(|(name, kind, sql)| json!({"name": name, "type": kind, "as": sql}));
+    let file = json!({"name": "t", "columns": Vec::from_iter(columns.chain(computed)), "source": {"where": condition}});
+    ENGINE.compile_formulas(TableSpec::from_json(&file.to_string()).unwrap()).await.map_err(|error| error.to_string())
+}
+
+fn shape(spec: &TableSpec, events: &[String]) -> (Vec<String>, Vec<Outcome>) {
+    let (mut rows, mut outcomes) = (Rows::new(spec), Vec::new());
+    let records: Vec<_> = events.iter().map(|event| Record::of(event.as_bytes())).collect();
+    Shaper::for_files(spec, &rows).unwrap().push_all(&mut rows, &records, |_, outcome| outcomes.push(outcome));
+    let text = |row: Vec<Value>| row.iter().map(Value::to_string).collect::<Vec<_>>().join(" ");
+    (rows.read_back(&spec.columns).unwrap().into_iter().map(text).collect(), outcomes)
+}
+
+#[tokio::test]
+async fn columns_are_computed_in_order_and_the_condition_spares_them() {
+    let computed = [
+        ("s", "string", "LOWER(s)"),
+        ("ratio", "double", "a / b"),
+        ("label", "string", "s || '-' || CAST(ratio AS VARCHAR)"),
+        ("hour", "timestamp", "TIME_FLOOR(__time, 'PT1H')"),
+        ("one", "long", "1"),
+        ("length", "long", "LENGTH(s)"),
+        ("big", "boolean", "a > 5"),
+    ];
+    let spec = table(&computed, Some("s <> 'skip' AND b <> 0")).await.unwrap();
+    let events = [
+        json!({"__time": 3_600_001, "a": 6, "b": 2, "s": "X"}),
+        json!({"__time": 2, "a": 6, "b": 0, "s": "X"}),
+        json!({"a": "of another kind, and without a time", "b": 1, "s": "SKIP"}),
+        json!({"__time": 3, "a": 6, "s": "X"}),
+        json!({"__time": 4, "a": 6, "b": "two", "s": "X"}),
+    ];
+    let (rows, outcomes) = shape(&spec, &events.map(|it| it.to_string()));
+    assert_eq!(rows, ["3600001 'x' 3.0 'x-3.0' 3600000 1 1 true"]);
+    assert!(outcomes[1..4].iter().all(|it| *it == Outcome::Filtered), "{outcomes:?}");
+    assert!(matches!(&outcomes[4], Outcome::Rejected(why) if why.field() == "b"));
+}
+
+#[tokio::test]
+async fn a_record_that_fails_is_rejected_alone_however_records_are_batched() {
+    let computed = [("__time", "timestamp", "MILLIS_TO_TIMESTAMP(6000 / a)"), ("long", "string", "REPEAT(s, b)")];
+    let spec = table(&computed, None).await.unwrap();
+    let event = |i: usize| json!({"a": i % 7, "b": if i % 500 == 1 { 900_000 } else { 2 }, "s": "x"}).to_string();
+    let events: Vec<_> = (0..3_000).map(event).collect();
+    let (_, outcomes) = shape(&spec, &events);
+    for (i, outcome) in outcomes.iter().enumerate() {
+        let blamed = outcome.clone().into_result().err().map(|why| why.field().to_owned());
+        assert_eq!(
+            blamed.as_deref(),
+            if i % 7 == 0 { Some("__time") } else { (i % 500 == 1).then_some("long") },
+            "{i}"
+        );
+    }
+    assert_eq!(outcomes, events.chunks(13).flat_map(|some| shape(&spec, some).1).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn what_would_not_give_the_same_rows_again_is_refused() {
+    for (kind, sql) in [
+        ("timestamp", "NOW()"),
+        ("timestamp", "CURRENT_DATE"),
+        ("double", "RANDOM()"),
+        ("long", "SUM(a)"),
+        ("long", "(SELECT 1)"),
+        ("long", "nowhere"),
+        ("long", "s"),
+        ("long", "later"),
+    ] {
+        let refusal = table(&[("x", kind, sql), ("later", "long", "a")], None).await.expect_err(sql);
+        assert!(refusal.starts_with("columns[4].as: "), "{sql}: {refusal}");
+    }
+    assert!(table(&[], Some("__time > NOW()")).await.unwrap_err().starts_with("source.where: "));
+}

@@ -1,0 +1,215 @@
+//! How a table file says that records become rows: paths, formats and SQL expressions. See docs/ingesting.md.
+
+mod columns;
+
+pub use columns::{Columns, DeclaredColumn};
+
+use crate::{
+    ColumnType, Millis, SpecError, TIME, TableSpec,
+    convert::TimeUnit,
+    json::{self, Step},
+    scan::Expr,
+    table::require,
+    time_text::Pattern,
+};
+use serde::{Deserialize, Serialize};
+
+/// How deep a record's values may nest, and so the most steps that a path can have.
+pub const MAX_NESTING: usize = 64;
+/// Of one `as` or `where`. Each is evaluated for every event.
+const MAX_SQL_BYTES: usize = 16 << 10;
+
+/// What Kafka keeps of a record beside its value.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Envelope {
+    pub topic: String,
+    pub timestamp: Option<Millis>,
+    pub key: Option<Vec<u8>>,
+    pub headers: Vec<(String, Option<Vec<u8>>)>,
+}
+
+impl Envelope {
+    pub fn heap_bytes(&self) -> usize {
+        let bytes = |value: &Option<Vec<u8>>| value.as_ref().map_or(0, Vec::len);
+        let headers = self.headers.iter().map(|header| size_of_val(header) + header.0.len() + bytes(&header.1));
+        self.topic.len() + bytes(&self.key) + headers.sum::<usize>()
+    }
+}
+
+/// A compiled `as` or `where`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Formula {
+    /// The column that it computes. `None` for the source's `where`.
+    pub column: Option<String>,
+    /// Its own column stands for the value that was read from the record.
+    pub value: Expr,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PathStep {
+    Member(String),
+    /// From 0.
+    Element(u32),
+}
+
+/// Reads `site.domain`, `imp[0].id` or `attributes['http.route']`. `$` is the whole record.
+pub fn parse_path(text: &str) -> Result<Vec<PathStep>, String> {
+    let wrong = || format!("{text:?} is not a path; write it like site.domain, imp[0].id or attributes['http.route']");
+    let has_root = text == "$" || text.starts_with("$.") || text.starts_with("$[");
+    let path: json::Path = if has_root { text.parse() } else { format!("$.{text}").parse() }.map_err(|_| wrong())?;
+    let step = |step: &Step| match step {
+        Step::Member(quoted) => Some(PathStep::Member(json::scalar_text(quoted)?.into_owned())),
+        Step::Element(index) => Some(PathStep::Element((*index).try_into().ok()?)),
+    };
+    let steps: Option<Vec<_>> = path.0.iter().map(step).collect();
+    steps.filter(|steps| steps.len() <= MAX_NESTING).ok_or_else(wrong)
+}
+
+/// Where a column's value is read from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Value(Vec<PathStep>),
+    Envelope(EnvelopeField),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum EnvelopeField {
+    Timestamp,
+    Topic,
+    Key,
+    Header(String),
+}
+
+impl Origin {
+    fn parse(text: &str) -> Result<Self, String> {
+        let Some(field) = text.strip_prefix("$kafka.") else { return parse_path(text).map(Self::Value) };
+        Ok(Self::Envelope(match (field, field.strip_prefix("headers.")) {
+            ("timestamp", _) => EnvelopeField::Timestamp,
+            ("topic", _) => EnvelopeField::Topic,
+            ("key", _) => EnvelopeField::Key,
+            (_, Some(name)) => EnvelopeField::Header(name.into()),
+            _ => return Err("use $kafka.timestamp, $kafka.topic, $kafka.key or $kafka.headers.NAME".into()),
+        }))
+    }
+}
+
+/// A column's `format`.
+pub enum ValueFormat {
+    Epoch(TimeUnit),
+    Pattern(Pattern),
+    Hex,
+    Base64,
+}
+
+impl ValueFormat {
+    fn parse(text: &str, kind: ColumnType) -> Result<Self, String> {
+        Ok(match (kind.stored(), text) {
+            (ColumnType::Timestamp, "epoch_s") => Self::Epoch(TimeUnit::Second),
+            (ColumnType::Timestamp, "epoch_ms") => Self::Epoch(TimeUnit::Milli),
+            (ColumnType::Timestamp, "epoch_us") => Self::Epoch(TimeUnit::Micro),
+            (ColumnType::Timestamp, "epoch_ns") => Self::Epoch(TimeUnit::Nano),
+            (ColumnType::Timestamp, _) => Self::Pattern(Pattern::parse(text).map_err(|error| {
+                format!("{error}; use epoch_s, epoch_ms, epoch_us, epoch_ns or a pattern such as dd.MM.yyyy HH:mm")
+            })?),
+            (_, "hex") if kind == ColumnType::String => Self::Hex,
+            (_, "base64") if kind == ColumnType::String => Self::Base64,
+            _ => return Err("only a timestamp or a date has one, or a string that takes bytes as hex or base64".into()),
+        })
+    }
+}
+
+impl DeclaredColumn {
+    pub fn value_format(&self) -> Result<Option<ValueFormat>, String> {
+        self.format.as_ref().map(|text| ValueFormat::parse(text, self.kind)).transpose()
+    }
+}
+
+impl TableSpec {
+    /// Without a `from`, a column is the record's field of the same name, dots and all.
+    pub fn origin_of(&self, column: &DeclaredColumn) -> Result<Origin, String> {
+        let own_field = || Ok(Origin::Value(vec![PathStep::Member(self.field_of(&column.name).into())]));
+        column.from.as_deref().map_or_else(own_field, Origin::parse)
+    }
+
+    /// The members that lead to the elements which become rows. Each array on the way is exploded.
+    pub fn exploded_path(&self) -> Result<Option<Vec<PathStep>>, String> {
+        let path = self.source.explode.as_deref().map(parse_path).transpose()?;
+        if path.iter().flatten().any(|step| matches!(step, PathStep::Element(_))) {
+            return Err("leave out the positions in brackets, since every element gives rows".into());
+        }
+        Ok(path)
+    }
+
+    /// Whether a loaded file's column of this name can matter to its rows.
+    pub fn reads_field(&self, field: &str) -> bool {
+        let leads_there = |path: &[PathStep]| path.first().is_none_or(|step| *step == PathStep::Member(field.into()));
+        let reads = |column: &DeclaredColumn| match self.origin_of(column) {
+            Ok(Origin::Value(path)) => leads_there(&path),
+            _ => column.name == field,
+        };
+        self.columns.declared().iter().any(reads)
+            || self.exploded_path().ok().flatten().is_some_and(|it| leads_there(&it))
+    }
+
+    pub fn reads_envelopes(&self) -> bool {
+        self.columns.mapped().any(|column| matches!(self.origin_of(column), Ok(Origin::Envelope(_))))
+    }
+
+    /// Whether a row is anything but the record's fields of its columns' names.
+    pub fn is_shaped(&self) -> bool {
+        self.columns.mapped().next().is_some() || self.source.shapes_records()
+    }
+
+    /// Whether it has an `as` or a `where`, so that it needs [`Self::formulas`].
+    pub fn has_sql(&self) -> bool {
+        self.source.condition.is_some() || self.columns.mapped().any(|column| column.sql.is_some())
+    }
+
+    /// Whether `next` reads records in another way, beyond filling further columns from fields of their names.
+    pub fn is_reshaped_by(&self, next: &Self) -> bool {
+        self.field_of(TIME) != next.field_of(TIME)
+            || !self.source.decodes_like(&next.source)
+            || !self.columns.mapped().eq(next.columns.mapped())
+    }
+
+    pub(crate) fn validate_shaping(&self) -> Result<(), SpecError> {
+        let exploded = self.exploded_path().map_err(|why| SpecError(format!("source.explode: {why}")))?;
+        for path in &self.source.key_value_lists {
+            let steps = parse_path(path).map_err(|why| SpecError(format!("source.key_value_lists: {why}")))?;
+            require!(
+                exploded.as_ref().is_none_or(|exploded| !exploded.starts_with(&steps)),
+                "source.key_value_lists: {path} cannot be exploded as well"
+            );
+        }
+        let is_short = |sql: &Option<String>| sql.as_ref().is_none_or(|sql| sql.len() <= MAX_SQL_BYTES);
+        require!(is_short(&self.source.condition), "source.where: use at most {MAX_SQL_BYTES} bytes");
+        for (i, column) in self.columns.declared().iter().enumerate() {
+            let placed = |option| move |why| SpecError(format!("columns[{i}].{option}: {why}"));
+            column.value_format().map_err(placed("format"))?;
+            require!(is_short(&column.sql), "columns[{i}].as: use at most {MAX_SQL_BYTES} bytes");
+            if column.name == TIME {
+                require!(column.stored, "columns[{i}]: __time is always stored");
+                require!(
+                    column.from.is_none() || self.source.time_field.is_none(),
+                    "source.time_field: leave it out, since __time has a from"
+                );
+            }
+            match self.origin_of(column).map_err(placed("from"))? {
+                Origin::Envelope(_) => {
+                    require!(self.source.kafka.is_some(), "columns[{i}].from: the table does not read from Kafka");
+                }
+                Origin::Value(path) => require!(
+                    exploded.as_ref().is_none_or(|exploded| !indexes_exploded(&path, exploded)),
+                    "columns[{i}].from: that array is exploded, so its name alone stands for each element"
+                ),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether `path` picks an element of an array that lies on the way to the rows.
+fn indexes_exploded(path: &[PathStep], exploded: &[PathStep]) -> bool {
+    let shared = path.iter().zip(exploded).take_while(|(one, other)| one == other).count();
+    shared < exploded.len() && matches!(path.get(shared), Some(PathStep::Element(_)))
+}

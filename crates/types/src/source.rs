@@ -1,0 +1,233 @@
+//! The `source` of a table file: where its records come from, and how they are encoded. See docs/table-file.md.
+
+use crate::{Millis, SpecError, TableSpec, convert, table::require};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt};
+
+/// Of a schema and its imports together. The table file is sent to every node that reads the table.
+pub const MAX_SCHEMA_BYTES: usize = 1 << 20;
+const MAX_TOPICS: usize = 64;
+
+/// A Kafka topic or several if `kafka` is set, else the built-in log.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Source {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kafka: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub topic: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub topics: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partitions: Option<u32>,
+    /// `earliest`, `latest` or a time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub start: Option<String>,
+    #[serde(default, skip_serializing_if = "Credentials::is_empty")]
+    pub credentials: Credentials,
+    /// What events and loaded files call `__time`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time_field: Option<String>,
+    #[serde(default, skip_serializing_if = "RecordFormat::is_json")]
+    pub format: RecordFormat,
+    /// The URL of a schema registry with Confluent's API. Each record then starts with the id of its schema.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registry: Option<String>,
+    /// In place of a registry: the text of the one schema that all records have.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub schema: Option<String>,
+    /// The texts of the schemas that `schema` refers to, by name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub imports: BTreeMap<String, String>,
+    /// Which of a Protobuf schema's messages a record is. It defaults to the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub message: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub explode: Option<String>,
+    /// The paths of arrays of `{"key": ..., "value": ...}`, which are read as if they were objects.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_value_lists: Vec<String>,
+    #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
+    pub condition: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RecordFormat {
+    #[default]
+    Json,
+    Avro,
+    Protobuf,
+}
+
+impl RecordFormat {
+    pub fn is_json(&self) -> bool {
+        *self == Self::Json
+    }
+}
+
+/// Where a new table starts to read its topics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    Earliest,
+    Latest,
+    /// At the first record whose Kafka timestamp is this or later.
+    At(Millis),
+}
+
+impl Source {
+    /// `None` for Kafka, which says itself how many it has.
+    pub fn builtin_partitions(&self) -> Option<u32> {
+        self.kafka.is_none().then(|| self.partitions.unwrap_or(4))
+    }
+
+    pub fn start(&self) -> Result<Start, SpecError> {
+        match self.start.as_deref() {
+            None | Some("earliest") => Ok(Start::Earliest),
+            Some("latest") => Ok(Start::Latest),
+            Some(time) => convert::time_of_text(time).map(Start::At).map_err(|_| {
+                SpecError("source.start: use earliest, latest or a time such as 2027-01-04T08:00:00Z".into())
+            }),
+        }
+    }
+
+    pub(crate) fn shapes_records(&self) -> bool {
+        self.explode.is_some() || self.condition.is_some() || !self.key_value_lists.is_empty()
+    }
+
+    pub(crate) fn decodes_like(&self, other: &Self) -> bool {
+        let options = |it: &Self| {
+            let schema = (it.registry.is_some(), it.schema.clone(), it.imports.clone(), it.message.clone());
+            (it.format, schema, it.explode.clone(), it.key_value_lists.clone(), it.condition.clone())
+        };
+        options(self) == options(other)
+    }
+
+    pub fn validate(&self) -> Result<(), SpecError> {
+        require!(
+            self.kafka.is_some() || (self.topic.is_none() && self.topics.is_empty()),
+            r#"source: a topic needs "kafka": "HOST:PORT""#
+        );
+        require!(self.topic.is_none() || self.topics.is_empty(), "source: give either topic or topics");
+        require!(self.topics.len() <= MAX_TOPICS, "source.topics: name at most {MAX_TOPICS}");
+        for (i, topic) in self.topics.iter().enumerate() {
+            require!(!self.topics[..i].contains(topic), "source.topics: {topic:?} is there twice; remove one");
+        }
+        require!(self.kafka.is_none() || self.partitions.is_none(), "source: leave out partitions; Kafka knows them");
+        require!(
+            self.partitions.is_none_or(|count| (1..=TableSpec::MAX_PARTITIONS).contains(&count)),
+            "source.partitions: use 1 to {}",
+            TableSpec::MAX_PARTITIONS
+        );
+        require!(self.start()? == Start::Earliest || self.kafka.is_some(), "source.start: only Kafka has older events");
+        self.credentials.validate()?;
+        self.validate_schema()
+    }
+
+    fn validate_schema(&self) -> Result<(), SpecError> {
+        if self.format.is_json() {
+            require!(
+                self.registry.is_none() && self.schema.is_none(),
+                r#"source: a registry or a schema needs "format": "avro" or "protobuf""#
+            );
+        } else {
+            require!(self.kafka.is_some(), "source.format: the built-in log takes only JSON; read from Kafka");
+            require!(
+                self.registry.is_some() != self.schema.is_some(),
+                "source: give either the URL of a registry, or a schema_file"
+            );
+        }
+        require!(self.schema.is_some() || self.imports.is_empty(), "source.imports: they need a schema");
+        require!(
+            self.message.is_none() || (self.schema.is_some() && self.format == RecordFormat::Protobuf),
+            "source.message: it needs a Protobuf schema; with a registry, each record names its own"
+        );
+        let bytes: usize = self.schema.iter().chain(self.imports.values()).map(String::len).sum();
+        require!(bytes <= MAX_SCHEMA_BYTES, "source.schema: use at most {MAX_SCHEMA_BYTES} bytes, with its imports");
+        if let Some(url) = &self.registry {
+            require!(
+                url.starts_with("http://") || url.starts_with("https://"),
+                "source.registry: give a URL such as http://registry:8081"
+            );
+            require!(!url.contains('@'), "source.registry: replies show the URL, so put its user in credentials");
+        }
+        Ok(())
+    }
+}
+
+/// A table's own settings for connecting to Kafka and to its registry. They are serialised and printed with their values
+/// hidden, so that no reply or log can have them by accident. Only [`Self::reveal`] gives the values.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Credentials(BTreeMap<String, String>);
+
+impl Credentials {
+    /// What stands for a value in a reply. In an update it means that the value stays as it is.
+    pub const HIDDEN: &str = "(hidden)";
+    pub const REGISTRY_USERNAME: &str = "registry.username";
+    pub const REGISTRY_PASSWORD: &str = "registry.password";
+    pub const REGISTRY_TOKEN: &str = "registry.token";
+    pub const REGISTRY_CA: &str = "registry.ca.pem";
+    const FOR_REGISTRY: [&str; 4] =
+        [Self::REGISTRY_USERNAME, Self::REGISTRY_PASSWORD, Self::REGISTRY_TOKEN, Self::REGISTRY_CA];
+    /// librdkafka has others that read files, load libraries or run commands, which a table file must not reach.
+    const FOR_KAFKA: [&str; 9] = [
+        "security.protocol",
+        "sasl.mechanism",
+        "sasl.username",
+        "sasl.password",
+        "ssl.ca.pem",
+        "ssl.certificate.pem",
+        "ssl.key.pem",
+        "ssl.key.password",
+        "ssl.endpoint.identification.algorithm",
+    ];
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn reveal(&self) -> &BTreeMap<String, String> {
+        &self.0
+    }
+
+    /// Those that are librdkafka's properties.
+    pub fn for_kafka(&self) -> Self {
+        let mut all = self.0.clone();
+        all.retain(|name, _| Self::FOR_KAFKA.contains(&name.as_str()));
+        Self(all)
+    }
+
+    /// Puts the values of `earlier` in the place of those that are [`Self::HIDDEN`].
+    pub fn fill_from(&mut self, earlier: &Self) -> Result<(), SpecError> {
+        for (name, value) in self.0.iter_mut().filter(|(_, value)| *value == Self::HIDDEN) {
+            let unknown = || SpecError(format!("source.credentials: give the value of {name}"));
+            value.clone_from(earlier.0.get(name).ok_or_else(unknown)?);
+        }
+        Ok(())
+    }
+
+    fn validate(&self) -> Result<(), SpecError> {
+        let known = [&Self::FOR_KAFKA[..], &Self::FOR_REGISTRY].concat();
+        let are_known = self.0.keys().all(|name| known.contains(&name.as_str()));
+        require!(are_known, "source.credentials: use only {}", known.join(", "));
+        Ok(())
+    }
+}
+
+impl From<BTreeMap<String, String>> for Credentials {
+    fn from(values: BTreeMap<String, String>) -> Self {
+        Self(values)
+    }
+}
+
+impl Serialize for Credentials {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map(self.0.keys().map(|name| (name, Self::HIDDEN)))
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_set().entries(self.0.keys()).finish()
+    }
+}
