@@ -1,4 +1,4 @@
-use baton_sim::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, run, run_all};
+use baton_sim::{FIRST_BUSY_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, run, run_all};
 use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
@@ -41,6 +41,7 @@ const MUST_HAPPEN: [&str; 33] = [
 ];
 
 const ROLL_UP_SEEDS: u64 = 200;
+const SHAPED_SEEDS: u64 = 200;
 const BUSY_SEEDS: u64 = 200;
 
 const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
@@ -80,6 +81,12 @@ fn estimates_read_exactly_the_rows_of_their_samples() {
 fn the_promises_hold_with_mirrors_and_extra_copies() {
     let must_happen = ["answers that used a mirror", "files copied ahead"];
     assert_promises_hold(FIRST_BUSY_SEED..FIRST_BUSY_SEED + BUSY_SEEDS, &must_happen, 200);
+}
+
+#[test]
+fn the_promises_hold_when_records_are_exploded_and_filtered() {
+    let must_happen = ["checkpoints with filtered records", "definitions kept for a tail", "deep files restored"];
+    assert_promises_hold(FIRST_SHAPED_SEED..FIRST_SHAPED_SEED + SHAPED_SEEDS, &must_happen, 20);
 }
 
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
