@@ -10,6 +10,10 @@ fn no_input_panics_hangs_or_takes_unbounded_memory() {
         ("commit", 10_000),
         ("snapshot", 5_000),
         ("event", 5_000),
+        ("json", 2_000),
+        ("avro", 2_000),
+        ("protobuf", 2_000),
+        ("schema", 1_000),
         ("table", 2_000),
         ("sql", 300),
     ];

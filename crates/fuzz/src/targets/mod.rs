@@ -4,10 +4,12 @@ mod catalog;
 mod json;
 mod native;
 mod partial;
+mod records;
 mod segment;
 mod sql;
 
 use anyhow::Result;
+use baton_types::RecordFormat;
 use rand::rngs::SmallRng;
 
 pub trait Target {
@@ -30,6 +32,10 @@ pub enum Name {
     Commit,
     Snapshot,
     Event,
+    Json,
+    Avro,
+    Protobuf,
+    Schema,
     Table,
     Sql,
     Native,
@@ -43,6 +49,10 @@ impl Name {
             Self::Commit => Box::new(catalog::Commits(catalog::History::new()?)),
             Self::Snapshot => Box::new(catalog::Snapshots(catalog::History::new()?)),
             Self::Event => Box::new(json::Events),
+            Self::Json => Box::new(records::Shaped::new(RecordFormat::Json)?),
+            Self::Avro => Box::new(records::Shaped::new(RecordFormat::Avro)?),
+            Self::Protobuf => Box::new(records::Shaped::new(RecordFormat::Protobuf)?),
+            Self::Schema => Box::new(records::SchemaTexts::new()?),
             Self::Table => Box::new(json::Tables),
             Self::Sql => Box::new(sql::Queries::new()?),
             Self::Native => Box::new(native::Queries::new(url)?),
