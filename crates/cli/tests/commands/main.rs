@@ -11,6 +11,7 @@ mod repeats;
 mod routes;
 mod secured;
 mod sharing;
+mod sources;
 mod up;
 
 use baton_testkit::{Cluster, wait_for};
