@@ -17,11 +17,13 @@ pub async fn compile(
     Ok(service.engine.compile_summaries(spec).await?)
 }
 
-/// Whether nodes would connect to another address, or with other credentials. Only an admin may have them do that, since
-/// the address gets to see the cluster's credentials, or the table's.
+/// Whether nodes would connect to another address, with other credentials, or to a further topic. Only an admin may have
+/// them do that: an address gets to see the credentials, and those may open topics that are not meant for the table's owner.
 pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
+    let adds_topic = next.topics().iter().any(|topic| !current.topics().contains(topic));
     let (current, mut next) = (&current.source, next.source.clone());
-    next.credentials.fill_from(&current.credentials).is_err()
+    adds_topic
+        || next.credentials.fill_from(&current.credentials).is_err()
         || (&current.kafka, &current.registry, &current.credentials) != (&next.kafka, &next.registry, &next.credentials)
 }
 

@@ -107,10 +107,12 @@ pub async fn update(
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
         wait_until_saved(&named.service, &named.table, |_| true, consequence).await?;
     }
+    // An update that is confirmed waits too, since its sender may have meant to confirm something else.
+    let consequence = "this change removes their topic; nothing was changed. Try again when `baton status` shows no \
+        lag, or add ?confirm=true (--yes) to leave them unread";
+    let drained = wait_until_saved(&named.service, &named.table, |log| !log.is_read_by(&spec), consequence).await;
     if !mode.confirm {
-        let consequence = "this change removes their topic; nothing was changed. Try again when `baton status` shows no lag, or \
-            add ?confirm=true (--yes) to leave them unread";
-        wait_until_saved(&named.service, &named.table, |log| !log.is_read_by(&spec), consequence).await?;
+        drained?;
     }
     table_file::fix_start(&named.service, &mut spec, Some(&named.table.spec)).await?;
     named.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await

@@ -129,15 +129,15 @@ fn every_route_refuses_whoever_lacks_the_right() {
     run(it.by(&writer), &["load", "t", &rows], "").unwrap();
     refused(it.by(&writer), &["load", "t", &rows, "--replace", "0/1000"], &["no admin right"]);
     refused(it.by(&writer), &["sql", "SELECT * FROM t"], &["t"]);
-    let mut spec = table("u");
-    spec["source"] = json!({"kafka": "127.0.0.1:1"});
-    let update = it.cluster.request(
-        "PUT",
-        "/v1/tables/u",
-        &[("Authorization", &format!("Bearer {other}"))],
-        spec.to_string().as_bytes(),
-    );
-    assert_eq!(update.0, 403);
+    let update_source = |token: &str, source: Value| {
+        let (mut spec, authorization) = (table("u"), format!("Bearer {token}"));
+        spec["source"] = source;
+        it.cluster.request("PUT", "/v1/tables/u", &[("Authorization", &authorization)], spec.to_string().as_bytes()).0
+    };
+    assert_eq!(update_source(&other, json!({"kafka": "127.0.0.1:1"})), 403);
+    assert_eq!(update_source(&it.admin, json!({"kafka": "127.0.0.1:1", "topics": ["u", "v"]})), 200);
+    assert_eq!(update_source(&other, json!({"kafka": "127.0.0.1:1", "topics": ["u", "payroll"]})), 403);
+    assert_eq!(update_source(&other, json!({"kafka": "127.0.0.1:1", "topics": ["u"]})), 200);
 }
 
 #[test]
