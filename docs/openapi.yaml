@@ -204,13 +204,13 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [kafka, topic], properties: {kafka: *string, topic: *string}}
+            schema: {$ref: "#/components/schemas/Source"}
       responses:
         "200":
           description: The records, as text
           content:
             application/json:
-              schema: {type: object, required: [events], properties: {events: {type: array, items: *string}}}
+              schema: {type: object, required: [events], properties: {events: {type: array, items: *string}, unreadable: {type: array, items: *string}}}
         default: *error
   /v1/tables/{table}/loads:
     parameters: [*table]
@@ -423,13 +423,36 @@ components:
           type: object
           properties: {rows_read: &statistic {type: [integer, "null"]}, pieces: *statistic, nodes: *statistic, received_bytes: *statistic, cpu_us: *statistic, partitioned_bytes: *statistic}
         query_id: *string
+    Source:
+      type: object
+      properties:
+        kafka: *string
+        topic: *string
+        topics: {type: array, items: *string}
+        partitions: *integer
+        start: {type: string, default: earliest}
+        credentials: {type: object, additionalProperties: *string}
+        time_field: *string
+        format: {enum: [json, avro, protobuf], default: json}
+        registry: *string
+        schema: *string
+        imports: {type: object, additionalProperties: *string}
+        message: *string
+        explode: *string
+        key_value_lists: {type: array, items: *string}
+        where: *string
     Table:
       type: object
       required: [name, columns]
       properties:
         name: *string
-        columns: {$ref: "#/components/schemas/Columns"}
-        source: {type: object, properties: {kafka: *string, topic: *string, partitions: *integer, time_field: *string}}
+        columns:
+          type: array
+          items:
+            type: object
+            required: [name, type]
+            properties: {name: *string, type: *string, from: *string, format: *string, as: *string, stored: {type: boolean, default: true}}
+        source: {$ref: "#/components/schemas/Source"}
         chunk: {type: string, default: 10m}
         replicas: {type: integer, default: 2}
         retention: *string
@@ -496,6 +519,7 @@ components:
               rejected: *integer
               last_rejected: *optional
               rejecting: {type: boolean}
+              filtered: *integer
               too_old: *integer
               expired_before: *optional
               deleted_before: *optional
@@ -512,6 +536,8 @@ components:
                   type: object
                   properties:
                     partition: *integer
+                    topic: *optional
+                    topic_partition: {type: [integer, "null"]}
                     state: {enum: [starting, reading, slowed, stopped]}
                     reason: *optional
                     lag: {type: [integer, "null"]}
