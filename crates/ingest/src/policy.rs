@@ -2,7 +2,7 @@
 
 use crate::{Config, pack::Packing};
 use baton_holder::tail::Batch;
-use baton_types::{FileLimits, Millis};
+use baton_types::{FileLimits, Millis, Partition, TableId};
 use std::sync::Arc;
 
 /// A checkpoint is *thin* up to this size: keeping track of it costs about as much as its rows do.
@@ -16,11 +16,24 @@ pub fn sparse_bytes(columns: usize) -> usize {
     columns * 3 / 4
 }
 
+/// Partitions that start together and get events at one rate would always seal together, and take the cores from queries
+/// all at once. So a leader's first seal is made at this share of the usual size and wait, which differs by partition.
+///
+/// Multiples of the golden ratio lie about evenly between 0 and 1, however many of them there are.
+pub fn first_seal_share(table: TableId, partition: Partition) -> f64 {
+    const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+    /// Sets a table's partitions apart from those of the next table.
+    const TABLE_STEP: f64 = std::f64::consts::SQRT_2;
+    1.0 - (f64::from(partition.0) * GOLDEN_RATIO + table.0.saturating_sub(1) as f64 * TABLE_STEP).fract()
+}
+
 /// The first of the unsealed batches, if it is time to seal them. They end with the one that reaches a limit.
+/// The limits, and the wait beyond the lag, are cut to `share`.
 pub fn seal<'a>(
     config: &Config,
     limits: FileLimits,
     chunk: Millis,
+    share: f64,
     unsealed: &'a [Arc<Batch>],
     now: Millis,
     pressed: bool,
@@ -31,9 +44,10 @@ pub fn seal<'a>(
     let full = unsealed[..ripe].iter().position(|batch| {
         rows += batch.rows;
         bytes += batch.decoded_bytes();
-        rows >= limits.rows || bytes >= limits.bytes
+        rows as f64 >= limits.rows as f64 * share || bytes as f64 >= limits.bytes as f64 * share
     });
-    let overdue = ripe > 0 && (pressed || now - unsealed[0].born >= chunk);
+    let longest_wait = lag + ((chunk - lag) as f64 * share) as Millis;
+    let overdue = ripe > 0 && (pressed || now - unsealed[0].born >= longest_wait);
     full.map(|last| last + 1).or(overdue.then_some(ripe)).map(|count| &unsealed[..count])
 }
 
@@ -141,7 +155,7 @@ mod tests {
         let limits = FileLimits { rows: config.seal_rows, bytes: u64::MAX };
         let sealed = |rows, seconds: usize, chunk, pressed| {
             let unsealed = batches(vec![rows; seconds + 1]);
-            seal(&config, limits, chunk, &unsealed, seconds as Millis * SECOND, pressed).map(<[_]>::len)
+            seal(&config, limits, chunk, 1.0, &unsealed, seconds as Millis * SECOND, pressed).map(<[_]>::len)
         };
         assert_eq!(sealed(10_000, 78, 10 * MINUTE, false), None);
         assert_eq!(sealed(10_000, 79, 10 * MINUTE, false), Some(50));
@@ -150,7 +164,28 @@ mod tests {
         assert_eq!(sealed(1, 600, 10 * MINUTE, false), Some(571));
         assert_eq!(sealed(1, 2, 2 * SECOND, false), Some(2));
         assert_eq!(sealed(1, 5, 10 * MINUTE, true), Some(6));
-        assert!(seal(&config, limits, MINUTE, &[], 0, true).is_none());
+        assert!(seal(&config, limits, MINUTE, 1.0, &[], 0, true).is_none());
+    }
+
+    #[test]
+    fn partitions_that_start_together_seal_at_different_times() {
+        let config = config();
+        let limits = FileLimits { rows: config.seal_rows, bytes: u64::MAX };
+        // The first is sealed for its rows every 34 s, and the second for its age every 31 s.
+        for (rows_a_second, chunk) in [(15_000, 10 * MINUTE), (100, MINUTE)] {
+            let (all, mut seals) = (batches([rows_a_second; 600]), [0; 600]);
+            for partition in 0..40 {
+                let (mut share, mut sealed) = (first_seal_share(TableId(1), Partition(partition)), 0);
+                for second in 0..all.len() {
+                    let now = second as Millis * SECOND;
+                    if let Some(due) = seal(&config, limits, chunk, share, &all[sealed..=second], now, false) {
+                        (share, sealed) = (1.0, sealed + due.len());
+                        seals[second] += 1;
+                    }
+                }
+            }
+            assert!(seals.iter().all(|at_once| *at_once <= 3), "{seals:?}");
+        }
     }
 
     #[test]

@@ -35,7 +35,10 @@ impl Ingester {
             let (due, is_fetching) = {
                 let held = changes.borrow_and_update();
                 let (sealed, now) = (held.tail.sealed, self.clock().steady);
-                let batches = policy::seal(&self.config, limits, held.spec.chunk.0, held.sealable(), now, pressed);
+                let share =
+                    if sealed_in_term == 0 { policy::first_seal_share(slot.table, slot.partition) } else { 1.0 };
+                let batches =
+                    policy::seal(&self.config, limits, held.spec.chunk.0, share, held.sealable(), now, pressed);
                 let due = batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed));
                 (due, held.reach(sealed) < held.tail.saved)
             };

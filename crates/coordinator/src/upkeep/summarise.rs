@@ -5,7 +5,7 @@ use baton_catalog::{KeptSummary, Part, PlannedPart, Table};
 use baton_types::{
     FileId, Interval, Intervals, Level, Millis, SummaryId,
     scan::{Expr, Filter, Output, Scan},
-    time::MINUTE,
+    time::{MINUTE, SECOND},
 };
 use baton_wire::SectionSource;
 use std::sync::Arc;
@@ -18,6 +18,9 @@ const FILES_A_JOB: u64 = 16;
 const MOST_FILES_WAITING: u64 = 4;
 /// A seal waits this long, or for a chunk, for enough others to be merged with before it is summarised.
 const LONGEST_WAIT: Millis = 3 * MINUTE;
+/// While a stream goes on, merged seals wait until the oldest of their rows ended this long ago, or two chunks ago.
+/// Partitions seal in turn, so about a minute of all their rows is then summarised together, which shrinks it more.
+const MERGED_SEALS_WAIT: Millis = 90 * SECOND;
 
 /// Only among roots are new summaries made. Anywhere, old ones are renewed.
 pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -> Vec<Task> {
@@ -47,13 +50,17 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
         return tasks;
     }
 
-    // Seals come in waves. One that is summarised alone hardly shrinks, and can then be merged only with its siblings.
+    // A seal that is summarised alone hardly shrinks, and can then be merged only with its siblings.
     let patience = LONGEST_WAIT.min(table.spec.chunk.0);
     let is_new = |part: &Part| is_seal(part) && (now - part.file.spans.hull().to).abs() < patience;
     if policy.compaction {
         raw.retain(|part| !is_new(part) || policy.is_full(part));
     }
-    let enough = if settling { MOST_FILES_WAITING * policy.file.rows } else { policy.summary_rows };
+    let is_recent =
+        |part: &&Part| (now - part.file.spans.hull().to).abs() < MERGED_SEALS_WAIT.min(2 * table.spec.chunk.0);
+    let more_will_come = table.tails.iter().any(|tail| tail.cut < tail.saved);
+    let is_gathering = more_will_come && raw.iter().all(|part| part.rewrites() > 0) && raw.iter().all(is_recent);
+    let enough = if settling || is_gathering { MOST_FILES_WAITING * policy.file.rows } else { policy.summary_rows };
     if raw.iter().map(|part| part.rows()).sum::<u64>() >= enough {
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         // Tuning's first summaries find all of history without any.
