@@ -14,7 +14,7 @@ use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder, statistics},
 };
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::{basic::Encoding, file::metadata::RowGroupMetaData};
 use std::{fs::File, path::Path, sync::Arc};
 
 const BATCH_ROWS: usize = 8_192;
@@ -80,8 +80,17 @@ fn converts(found: &DataType, kind: ColumnType) -> bool {
 pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<()> {
     let (file, spec) = (File::open(path)?, into.spec().clone());
     let mut footer = footer(&file)?;
-    // Views point into a page's dictionary, where plain strings would be copied out of it.
+    let groups = slice.range.start as usize..slice.range.end as usize;
+    // Strings stay where they are in their pages. Those that come as a dictionary's keys are then looked up only once.
     let view = |field: &arrow_schema::FieldRef| match field.data_type() {
+        DataType::Utf8
+            if has_only_keys(
+                footer.metadata().row_groups().iter().take(groups.end).skip(groups.start),
+                field.name(),
+            ) =>
+        {
+            field.as_ref().clone().with_data_type(coded_strings())
+        }
         DataType::Utf8 | DataType::LargeUtf8 => field.as_ref().clone().with_data_type(DataType::Utf8View),
         _ => field.as_ref().clone(),
     };
@@ -91,7 +100,6 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     let fields = footer.schema().fields().iter().enumerate();
     let wanted = fields.filter(|(_, field)| spec.reads_field(field.name())).map(|(i, _)| i);
     let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
-    let groups = slice.range.start as usize..slice.range.end as usize;
     let earlier = footer.metadata().row_groups().iter().take(groups.start);
     let first: u64 = earlier.map(|group| group.num_rows() as u64).sum();
     let row_bytes = |group: &RowGroupMetaData| group.total_byte_size() / group.num_rows().max(1);
@@ -123,6 +131,19 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     Ok(())
 }
 
+fn coded_strings() -> DataType {
+    DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into())
+}
+
+/// Whether all of a column's pages hold keys of a dictionary. Writers give up on one that grows large.
+fn has_only_keys<'a>(groups: impl Iterator<Item = &'a RowGroupMetaData>, name: &str) -> bool {
+    let mut chunks = groups.flat_map(|group| group.columns()).filter(|chunk| chunk.column_path().parts() == [name]);
+    chunks.all(|chunk| {
+        let encodings = chunk.page_encoding_stats_mask();
+        encodings.is_some_and(|it| it.is_only(Encoding::RLE_DICTIONARY) || it.is_only(Encoding::PLAIN_DICTIONARY))
+    })
+}
+
 /// Fails with the first row that does not fit, and why.
 fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Result<ArrayRef, (usize, String)> {
     let failed = |error: arrow_schema::ArrowError| (0, error.to_string());
@@ -142,6 +163,9 @@ fn convert(array: &ArrayRef, &Column { ref name, kind }: &Column) -> Result<Arra
         };
         let bad = times.iter().enumerate().position(|row| !fits(row));
         return bad.map_or(Ok(Arc::new(times)), |at| Err((at, why)));
+    }
+    if kind == ColumnType::String && *array.data_type() == coded_strings() {
+        return Ok(array.clone());
     }
     let converted = cast(array, &if kind == ColumnType::String { DataType::Utf8View } else { kind.arrow() });
     let converted = converted.map_err(failed)?;

@@ -3,13 +3,16 @@
 use super::{Cells, Field, Rows};
 use crate::{Error, Kind, Result, double};
 use arrow_array::{
-    Array, GenericByteArray, RecordBatch,
+    Array, GenericByteArray, RecordBatch, StringViewArray,
     cast::AsArray,
-    types::{ByteArrayType, Float64Type, Int64Type, TimestampMillisecondType},
+    types::{ByteArrayType, Float64Type, Int32Type, Int64Type, TimestampMillisecondType},
 };
 use arrow_buffer::ArrowNativeType;
 use arrow_schema::{DataType, Schema, TimeUnit};
 use baton_types::{Interval, TIME};
+
+/// String views are copied about this much at a time, which stays in the processor's cache.
+const GATHERED_BYTES: usize = 32 << 10;
 
 fn kind_of(arrow: &DataType) -> Option<Kind> {
     Some(match arrow {
@@ -17,6 +20,9 @@ fn kind_of(arrow: &DataType) -> Option<Kind> {
         DataType::Float64 => Kind::Double,
         DataType::Boolean => Kind::Boolean,
         DataType::Utf8 | DataType::Utf8View => Kind::String,
+        DataType::Dictionary(keys, values) if (&**keys, &**values) == (&DataType::Int32, &DataType::Utf8) => {
+            Kind::String
+        }
         DataType::Binary | DataType::LargeBinary => Kind::Binary,
         _ => return None,
     })
@@ -73,13 +79,32 @@ impl Cells {
         words.intern_all(array.value_data(), array.len(), range, codes);
     }
 
+    /// Copying the values end to end first costs far less than looking them up one at a time, where they lie.
+    fn extend_views(&mut self, array: &StringViewArray) {
+        let Self::Coded { codes, words } = self else { unreachable!("its kind was checked") };
+        let (mut buffer, mut starts) = (Vec::new(), vec![0]);
+        let mut values = array.iter().enumerate().peekable();
+        while let Some(&(first, _)) = values.peek() {
+            buffer.clear();
+            starts.truncate(1);
+            while let Some((_, value)) = values.next_if(|_| buffer.len() < GATHERED_BYTES) {
+                buffer.extend_from_slice(value.unwrap_or("").as_bytes());
+                starts.push(buffer.len());
+            }
+            let range = |i: usize| array.is_valid(first + i).then(|| starts[i]..starts[i + 1]);
+            words.intern_all(&buffer, starts.len() - 1, range, codes);
+        }
+    }
+
     fn extend(&mut self, array: &dyn Array) {
         match array.data_type() {
             DataType::Utf8 => self.extend_bytes(array.as_string::<i32>()),
-            DataType::Utf8View => array
-                .as_string_view()
-                .iter()
-                .for_each(|it| self.push_bytes(it.unwrap_or("").as_bytes(), it.map(|it| 0..it.len()))),
+            DataType::Utf8View => self.extend_views(array.as_string_view()),
+            DataType::Dictionary(..) => {
+                let Self::Coded { codes, words } = self else { unreachable!("its kind was checked") };
+                let array = array.as_dictionary::<Int32Type>();
+                words.intern_entries(array.values().as_string(), array.keys(), codes);
+            }
             DataType::Binary => self.extend_bytes(array.as_binary::<i32>()),
             DataType::LargeBinary => self.extend_bytes(array.as_binary::<i64>()),
             DataType::Boolean => array.as_boolean().iter().for_each(|it| self.push_number(it.map(i64::from))),

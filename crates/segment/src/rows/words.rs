@@ -1,5 +1,6 @@
 //! The distinct values of a coded column, numbered from 1 as they arrive.
 
+use arrow_array::{Array, Int32Array, StringArray};
 use std::{
     hash::{BuildHasher, Hasher},
     hint::black_box,
@@ -55,6 +56,8 @@ pub struct Words {
     /// Probed linearly. Invariant: a power of two of them, at most half in use.
     slots: Vec<Slot>,
     hasher: foldhash::fast::RandomState,
+    /// The last dictionary that values came from, and the code of each of its entries. It is 0 for those not yet used.
+    last_dictionary: Option<(StringArray, Vec<u32>)>,
 }
 
 impl Default for Words {
@@ -64,6 +67,7 @@ impl Default for Words {
             ends: vec![0],
             slots: vec![Slot::default(); 64],
             hasher: Default::default(),
+            last_dictionary: None,
         }
     }
 }
@@ -86,6 +90,7 @@ impl Words {
         self.bytes.resize(Head::BYTES, 0);
         self.ends.truncate(1);
         self.slots.fill(Slot::default());
+        self.last_dictionary = None;
     }
 
     #[inline]
@@ -154,6 +159,22 @@ impl Words {
                 to.push(range(i).map_or(0, |range| self.find_or_add(hashes[i % GROUP], buffer, range)));
             }
         }
+    }
+
+    /// Appends the code of each of the entries that `keys` name, or 0 for a null. An entry is looked up only the first
+    /// time, for as long as batches share their dictionary, as those of one column chunk of a Parquet file do.
+    pub fn intern_entries(&mut self, dictionary: &StringArray, keys: &Int32Array, to: &mut Vec<u32>) {
+        let known = self.last_dictionary.take().filter(|(last, _)| last.to_data().ptr_eq(&dictionary.to_data()));
+        let mut codes = known.map_or_else(|| vec![0; dictionary.len()], |(_, codes)| codes);
+        let entries = || keys.iter().map(|key| key.map(|key| key as usize));
+        let new: Vec<_> = entries().flatten().filter(|entry| codes[*entry] == 0).collect();
+        let (starts, mut found) = (dictionary.value_offsets(), Vec::with_capacity(new.len()));
+        let range =
+            |i: usize| dictionary.is_valid(new[i]).then(|| starts[new[i]] as usize..starts[new[i] + 1] as usize);
+        self.intern_all(dictionary.value_data(), new.len(), range, &mut found);
+        new.into_iter().zip(found).for_each(|(entry, code)| codes[entry] = code);
+        to.extend(entries().map(|entry| entry.map_or(0, |entry| codes[entry])));
+        self.last_dictionary = Some((dictionary.clone(), codes));
     }
 
     #[inline(always)]
