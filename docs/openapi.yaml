@@ -456,7 +456,7 @@ components:
         chunk: {type: string, default: 10m}
         replicas: {type: integer, default: 2}
         retention: *string
-        keep: {type: object, properties: {local: *string, raw: *string, sample: {type: integer, default: 512}}}
+        keep: {type: object, properties: {local: *string, raw: *string, sample: {type: integer, default: 512}, tuned: {type: boolean, default: false}}}
         sort_by: &strings {type: array, items: *string}
         indexes: *strings
         summaries:

@@ -143,11 +143,11 @@ impl Closing {
 
 impl Table {
     /// What a day that closes now would keep: the declared summaries of groups and, unless one of them covers all
-    /// rows, a count of the rows. What tuning chose is left out, since its keys could make a deletion impossible.
-    /// That does not hold for samples, which have all columns.
+    /// rows, a count of the rows. What tuning chose is left out unless `keep.tuned` asks for it, since its keys could
+    /// make a deletion impossible. That does not hold for samples, which have all columns.
     pub(crate) fn summaries_to_keep(&self) -> Vec<KeptSummary> {
-        let declared = self.physical.summaries.iter().filter(|it| it.is_declared && !it.definition.is_copy());
-        let mut kept: Vec<_> = declared.cloned().collect();
+        let grouped = self.physical.summaries.iter().filter(|it| !it.definition.is_copy());
+        let mut kept: Vec<_> = grouped.filter(|it| it.is_declared || self.spec.keep.tuned).cloned().collect();
         if !kept.iter().any(|it| it.definition.filter.is_true()) {
             let count = Summary::groups(Filter::TRUE, Vec::new(), []);
             kept.push(KeptSummary { id: count.id(), definition: Arc::new(count), is_declared: false });
@@ -155,6 +155,13 @@ impl Table {
         kept.extend(self.samples_to_keep().cloned());
         kept.sort_by_key(|it| it.id);
         kept
+    }
+
+    /// With `keep.tuned`, the days that have no leaf yet follow tuning's choices. `earlier` is their list before those.
+    pub(crate) fn relist_after_tuning(&mut self, earlier: &[KeptSummary], version: Version) {
+        if self.spec.keep.tuned && self.summaries_to_keep() != earlier {
+            self.closing = Arc::new(self.closing_at(self.expiry.clock, true, version));
+        }
     }
 
     /// The closing as this clock and the table file have it. If the list has changed, every day without a leaf gets

@@ -27,6 +27,12 @@ impl Table {
         self.closing.stretch_at(leaf.file.spans.hull().from).map_or(&[], |(_, summaries)| summaries)
     }
 
+    /// Whether some rolled-up days keep this summary.
+    pub fn is_in_leaves(&self, id: SummaryId) -> bool {
+        let listing = self.closing.closed.iter().filter(|closed| closed.summaries.iter().any(|it| it.id == id));
+        listing.flat_map(|closed| closed.days.iter()).any(|days| self.leaves(days).next().is_some())
+    }
+
     /// Also of a summary that only closed days still keep.
     pub fn definition_of(&self, id: SummaryId) -> Option<&Summary> {
         let kept = self.physical.summaries_and_samples().chain(self.closing.summaries()).find(|it| it.id == id);

@@ -130,9 +130,10 @@ pub struct Coverage {
 
 impl Table {
     /// For each summary that has any section, also if it has been dropped since. It looks at every part.
+    /// Rolled-up leaves do not count: they have no raw rows to be compared with, and no choice can drop them.
     pub fn coverage(&self) -> BTreeMap<SummaryId, Coverage> {
         let (mut all, mut spans) = (BTreeMap::<_, Coverage>::new(), BTreeMap::<_, Vec<_>>::new());
-        for part in self.timeline.iter() {
+        for part in self.timeline.iter().filter(|part| !part.is_rolled_up()) {
             let Content::Summaries(sections) = &part.file.content else { continue };
             for levels in sections.chunk_by(|a, b| a.summary == b.summary) {
                 let id = levels[0].summary;

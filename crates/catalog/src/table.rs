@@ -235,7 +235,9 @@ impl Table {
                 self.summarise(read_at, &tried, &covers, &absorbs, file, step)
             }
             TableOp::Tune { revision, choices } => {
+                let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.tuned(&self.spec, revision, choices)?);
+                self.relist_after_tuning(&list, step.version);
                 Ok(())
             }
             TableOp::Attach { read_at, host, tried, file } => self.attach(read_at, host, &tried, file, step),

@@ -204,7 +204,7 @@ impl<'a> Round<'a> {
 
     /// One at a time, since two choices that serve the same scans each look useless beside the other.
     fn drop_what_does_not_pay(&mut self) {
-        for option in self.kept.clone().into_iter().filter(|option| option.origin == Origin::Chosen) {
+        for option in self.kept.clone().into_iter().filter(|option| option.origin != Origin::Declared) {
             let id = option.structure.id();
             let Some(note) = self.notes.note(&id) else { continue };
             let others: Vec<_> = self.kept.iter().copied().filter(|it| it.structure != option.structure).collect();
@@ -212,6 +212,7 @@ impl<'a> Round<'a> {
             match review::review(option, note, &without, self.workload, self.inputs) {
                 Verdict::Keep => continue,
                 Verdict::Unused => {}
+                Verdict::DoesNotPay(_) if option.origin == Origin::RolledUp => continue,
                 Verdict::DoesNotPay(reason) => {
                     let (definition, at) = (option.structure.describe(), self.inputs.now);
                     self.notes.rejected.push(Rejection { id, definition, at, reason });
@@ -252,7 +253,8 @@ impl<'a> Round<'a> {
     where
         'a: 'o,
     {
-        let is_fixed = |option: &&DesignOption| option.origin == Origin::Declared || !may_replace;
+        let is_fixed =
+            |option: &&DesignOption| matches!(option.origin, Origin::Declared | Origin::RolledUp) || !may_replace;
         let (fixed, mut open): (Vec<&DesignOption>, Vec<_>) = self.kept.iter().copied().partition(is_fixed);
         // The first column of the sort key needs no index.
         let is_redundant =

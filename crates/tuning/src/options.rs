@@ -53,6 +53,8 @@ impl Structure {
 pub(crate) enum Origin {
     Declared,
     Chosen,
+    /// Chosen, and rolled-up days keep it. Without it in later days, a window that spans both would have no exact answer.
+    RolledUp,
     New,
 }
 
@@ -90,7 +92,8 @@ impl Pricing<'_> {
             let structure = Structure::Summary(kept.definition.clone());
             let unpriced = || DesignOption { structure, origin: Origin::New, bytes: 0.0, effects: Vec::new() };
             let mut option = self.summary(&kept.definition).unwrap_or_else(unpriced);
-            option.origin = origin(kept.is_declared);
+            let is_rolled_up = !kept.is_declared && table.is_in_leaves(kept.id);
+            option.origin = if is_rolled_up { Origin::RolledUp } else { origin(kept.is_declared) };
             if let Some(built) = coverage.get(&kept.id) {
                 let share = (built.covered_rows as f64 / self.rows()).min(1.0);
                 let bytes = built.bytes as f64;

@@ -337,6 +337,9 @@ pub struct Keep {
     /// The densest sample that outlives raw rows has one in so many of them. With 0, none does.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sample: Option<u64>,
+    /// The summaries that tuning has chosen outlive raw rows too, and not only the declared ones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tuned: bool,
 }
 
 impl Keep {

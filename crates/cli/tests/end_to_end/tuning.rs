@@ -2,7 +2,7 @@
 
 use crate::support::{
     Mode, Site, eventually,
-    rows::{DAY, HOUR, NEW_YEAR},
+    rows::{DAY, HOUR, NEW_YEAR, now},
 };
 use serde_json::{Value, json};
 
@@ -90,6 +90,32 @@ fn a_bare_table_tunes_itself_from_the_queries_of_all_brokers_until_tuning_is_tur
     assert_eq!(site.number("SELECT COUNT(*) FROM sys.tuning"), 0);
     let explained = json!(site.rows(&format!("EXPLAIN {}", panel("bolt")))).to_string();
     assert!(explained.contains("faster with") && explained.contains("tuning is off"), "{explained}");
+}
+
+#[test]
+fn with_keep_tuned_a_chosen_summary_outlives_raw_rows_and_stays_chosen() {
+    let eager = ["--tuning-patience", "0s", "--tuning-interval", "200ms", "--tuning-rows", "1", "--expiry-undo", "1s"];
+    let keep = json!({"raw": "30d", "tuned": true});
+    let mut site = Site::start(json!({"sort_by": [], "indexes": [], "summaries": [], "keep": keep}), &eager);
+    let recent = site.dice.rows_within(12_000, now() - 7 * HOUR, now() - HOUR);
+    site.load(&recent);
+    let panel = |tenant: &str| {
+        format!("SELECT flag, SUM(small) FROM t WHERE tenant = '{tenant}' GROUP BY 1 ORDER BY 1 NULLS FIRST")
+    };
+    let uncached = Mode::ALL[1];
+    eventually("a summary answers the panel", || {
+        ["acme", "bolt"].iter().all(|tenant| site.compare(&panel(tenant), uncached).unwrap() < 500)
+    });
+
+    // These days were closed before tuning had chosen anything.
+    let old = site.dice.rows_within(12_000, NEW_YEAR, NEW_YEAR + 6 * DAY);
+    site.load(&old);
+    eventually("they are rolled up", || {
+        site.segments("origin = 'rollup'") > 0 && site.cluster.get("/v1/status").1["settled"] == true
+    });
+    site.compare(&panel("bolt"), uncached).unwrap();
+    let chosen = "SELECT COUNT(*) FROM sys.tuning WHERE origin = 'chosen' AND kind = 'summary' AND coverage = 1";
+    assert!(site.number(chosen) > 0);
 }
 
 #[test]
