@@ -223,7 +223,7 @@ pub(crate) async fn run(term: Arc<Term>) {
 
 async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     let servers = term.members(Role::Server);
-    let (table, version, windows, busy, room, paced_room) = {
+    let (table, version, windows, busy, failures, room, paced_room) = {
         let mut jobs = term.jobs.lock();
         let room: usize = jobs.vacancies(&servers, term.config.job_slots).values().map(|(free, _)| free).sum();
         let paced_room = jobs.room_for_paced(&servers, room, &term.config);
@@ -245,7 +245,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
         if review || size == 0 || windows == Intervals::all() {
             (windows, backlog.reviewed) = (Intervals::all(), Instant::now());
         }
-        (table, catalog.version, windows, backlog.busy.clone(), room, paced_room)
+        (table, catalog.version, windows, backlog.busy.clone(), backlog.failures.clone(), room, paced_room)
     };
 
     let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.fitted_to(&servers));
@@ -261,7 +261,10 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
         let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
         let mut waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
         waiting.extend(deferred);
-        (tasks.into_iter().map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
+        let failed = |task: &Task| failures.get(&task.locks[0]).map_or(0, |(doublings, _)| doublings + 1);
+        let tasks = tasks.into_iter().map(|task| (failed(&task), task));
+        let tasks = tasks.map(|(failures, task)| task.after_failures(failures, &planned_from));
+        (tasks.map(|task| (task.job(&planned_from), task)).collect::<Vec<_>>(), waiting)
     });
     let (starting, waiting) = planning.await;
 

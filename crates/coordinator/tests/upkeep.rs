@@ -1,6 +1,6 @@
 //! The policy for compaction and summaries, run for days of table time with jobs that only make up their files.
 
-use baton_catalog::{Catalog, Checkpoint, Draft, FilePiece, LogIdentity, Op, Part, Sampler, Table, TableOp};
+use baton_catalog::{Catalog, Checkpoint, Closing, Draft, FilePiece, LogIdentity, Op, Part, Sampler, Table, TableOp};
 use baton_coordinator::upkeep::{self, Policy, Task};
 use baton_types::{
     Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Keep, Layout, Level,
@@ -8,13 +8,14 @@ use baton_types::{
     sample::{Ladder, Method, Need, Sampling, WeightedColumn},
     scan::Expr,
     scan::{Filter, Output, Scan},
-    time::{DAY, MINUTE},
+    time::{DAY, HOUR, MINUTE},
 };
-use baton_wire::{Cut, Job, RunJob, SectionSource};
+use baton_wire::{Cut, Job, LeafSource, RunJob, SectionSource};
 use std::{collections::BTreeSet, sync::Arc};
 
 const TABLE: TableId = TableId(1);
 const START: Millis = 20_000 * DAY;
+const CELL_BYTES: u64 = 10;
 
 struct World {
     catalog: Catalog,
@@ -78,7 +79,6 @@ impl World {
 
     /// `None` if it does not pay. Summaries with a filter never do.
     fn section(&self, source: &SectionSource, spans: &Intervals) -> Option<SummarySection> {
-        const CELL_BYTES: u64 = 10;
         let (summary, level) = (source.summary.id(), Some(source.level));
         let Some((per_minute, most)) = self.cells else {
             let section = SummarySection { summary, level, rows: 1, bytes: 1, rows_per_value: 1 };
@@ -93,6 +93,17 @@ impl World {
             rows,
             bytes: rows * CELL_BYTES,
             rows_per_value: 1,
+        })
+    }
+
+    /// Each bucket has a cell for every fourth row, until it has the most that it can.
+    fn leaf_sections(&self, source: &LeafSource, spans: &Intervals, raw_rows: u64) -> [SummarySection; 2] {
+        let (_, most) = self.cells.expect("a table that is rolled up says how many cells it has");
+        Closing::LEVELS.map(|level| {
+            let buckets = spans.widen(&level.grain()).length() / level.grain().bucket(START).length();
+            let rows = (raw_rows / 4).min(most.saturating_mul(buckets as u64));
+            let (summary, level) = (source.summary.id(), Some(level));
+            SummarySection { summary, level, rows, bytes: rows * CELL_BYTES, rows_per_value: 1 }
         })
     }
 
@@ -168,7 +179,11 @@ impl World {
                         let sections = sections.iter().filter_map(|it| self.section(it, &spans)).collect();
                         vec![self.file(spans, Content::Summaries(sections))]
                     }
-                    Job::RollUp { .. } => unreachable!("these tables keep their raw rows"),
+                    Job::RollUp { summaries, spans, .. } => {
+                        let sections =
+                            summaries.iter().flat_map(|it| self.leaf_sections(it, &spans, task.rows)).collect();
+                        vec![self.file(spans, Content::Summaries(sections))]
+                    }
                     Job::Repack { sections, spans } => {
                         let part = |id| table.timeline.get(id).unwrap();
                         let sections = sections.iter().map(|it| part(it.file.id).sections()[it.section as usize]);
@@ -260,6 +275,43 @@ fn eighteen_months_of_the_densest_stream_are_under_one_and_a_half_million_files(
     let (all, raw, samples) = (count(|_| true), count(|it| !it.is_summary()), count(Part::is_attachment));
     println!("18 months are {all} files: {raw} raw, {samples} of samples, and the rest of summaries");
     assert!(samples > 0 && all <= 1_500_000, "{all} files");
+}
+
+/// Four hours of the target in 1,080 files, for a day that is due to be rolled up. Returns the leaves' cells by the hour.
+fn roll_up_dense_hours(world: &mut World) -> Vec<u64> {
+    const FILE_SPAN: Millis = HOUR / 270;
+    let keep = Keep { raw: Some(Span(DAY)), sample: Some(0), ..Keep::default() };
+    let spec = TableSpec { keep, ..TableSpec::clone(&world.table().spec) };
+    world.commit([Op::Table(TABLE, TableOp::Update(spec.into())), Op::StartClocks(LATER)]);
+    let expiry = world.table().expiry.clone();
+    world.commit([Op::Table(TABLE, TableOp::Tick(expiry.tick(expiry.clock.unwrap(), 0)))]);
+    for file in 0..1_080 {
+        let from = START + file * FILE_SPAN;
+        world.hand_off(Partition(0), Interval::new(from, from + FILE_SPAN), 8_000_000);
+        if file % 12 == 11 {
+            world.settle(LATER);
+        }
+    }
+    let table = world.table();
+    assert!(table.timeline.iter().all(|part| part.is_rolled_up()));
+    assert_eq!(table.timeline.iter().map(|leaf| leaf.rows()).sum::<u64>(), world.rows);
+    table.timeline.iter().map(|leaf| leaf.sections()[0].rows).collect()
+}
+
+#[test]
+fn a_dense_hour_is_rolled_up_by_few_jobs_and_leaves_few_files() {
+    let mut world = World { row_bytes: 20, cells: Some((0, 2_000_000)), ..World::new() };
+    let leaves = roll_up_dense_hours(&mut world);
+    assert!(leaves.len() <= 8, "{} leaves", leaves.len());
+    let jobs = world.tasks.iter().filter(|(kind, ..)| *kind == "roll up").count();
+    assert!(jobs <= 150, "{jobs} jobs");
+}
+
+#[test]
+fn cells_that_do_not_shrink_never_outgrow_a_job() {
+    let mut world = World { row_bytes: 20, cells: Some((0, u64::MAX)), ..World::new() };
+    let most_cells = roll_up_dense_hours(&mut world).into_iter().max().unwrap();
+    assert!(most_cells <= 12_000_000, "{most_cells} cells");
 }
 
 const LATER: Millis = START + 400 * DAY;

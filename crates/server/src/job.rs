@@ -16,14 +16,19 @@ use baton_wire::{CallError, Cut, Job, JobDone, LeafSource, RunJob, SectionSource
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::Display,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
 /// A summary job gets a thread for each this many rows, so that a large one does not take much longer than a small one.
 const ROWS_A_THREAD: u64 = 8_000_000;
+/// One connection to deep storage brings a large job's inputs more slowly than the job can read them.
+const FILES_OPENED_AT_ONCE: usize = 4;
 
 pub fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
@@ -31,6 +36,10 @@ pub fn failed(error: impl Display) -> CallError {
 
 pub(crate) fn largest_bytes<'a>(inputs: impl IntoIterator<Item = &'a Input>) -> u64 {
     inputs.into_iter().map(|input| input.segment.decoded_bytes()).max().unwrap_or(0)
+}
+
+fn total_rows(inputs: &[Input]) -> u64 {
+    inputs.iter().map(|input| input.segment.sections()[input.section].rows() as u64).sum()
 }
 
 pub struct Opened {
@@ -128,22 +137,22 @@ impl Server {
 
     /// Files that the server does not hold are kept in memory only up to a bound. Beyond it they are mapped from disk.
     async fn open_for_job(&self, pieces: Vec<&FilePiece>) -> Result<Opened, CallError> {
-        let (mut opened, mut in_memory) = (BTreeMap::new(), 0);
-        for &FilePiece { file, .. } in pieces {
-            if opened.contains_key(&file) {
-                continue;
-            }
+        let in_memory = &AtomicU64::new(0);
+        let open = |file: FileRef| async move {
             let _fetching = if self.shelf.has(file.id) { None } else { Some(self.borrowed.reserve(file.bytes).await) };
             let mut source = self.open(file, true).await.map_err(failed)?;
             if let Source::Deep(segment) = &source {
-                in_memory += segment.decoded_bytes();
-                if in_memory > self.borrowed.round_bytes() {
+                let bytes = segment.decoded_bytes();
+                if in_memory.fetch_add(bytes, Ordering::Relaxed) + bytes > self.borrowed.round_bytes() {
                     source = Source::Disk(Arc::new(self.shelf.spill(file, segment).await.map_err(failed)?));
                 }
             }
-            opened.insert(file, source);
-        }
-        Ok(Opened { files: opened, panic: OnceLock::new() })
+            Ok::<_, CallError>((file, source))
+        };
+        let files: BTreeSet<_> = pieces.iter().map(|piece| piece.file).collect();
+        let opening: Vec<_> = files.into_iter().map(open).collect();
+        let files = stream::iter(opening).buffer_unordered(FILES_OPENED_AT_ONCE).try_collect().await?;
+        Ok(Opened { files, panic: OnceLock::new() })
     }
 
     async fn repack(&self, run: &Run, sections: &[FilePiece], spans: Intervals) -> Result<Segment, CallError> {
@@ -189,7 +198,7 @@ impl Server {
         let largest_input = largest_bytes(candidates.iter().flat_map(|candidate| &candidate.inputs));
         let (definition, spans) = (sources[0].summary.clone(), spans.clone());
         let build = move |allowance| summarise::sections(&definition, candidates, &spans, allowance);
-        self.build_summary(run, largest_input, build).await
+        self.build_summary(run, Allowance::first(run.memory), largest_input, build).await
     }
 
     /// Nothing is stored unless every one of the summaries can be built.
@@ -200,22 +209,30 @@ impl Server {
         spans: &Intervals,
         stay_raw: &[FilePiece],
     ) -> Result<Vec<PartFile>, CallError> {
-        let (mut built, mut bytes) = (Vec::new(), 0);
-        for LeafSource { summary, inputs } in sources {
+        let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
             let largest_input = largest_bytes(&inputs);
             let build = move |allowance| summarise::leaf_sections(&definition, inputs, &spans, allowance);
-            if let Some(sections) = self.build_summary(run, largest_input, build).await? {
+            let built = self.build_summary(run, Allowance::first_for_leaf(run.memory), largest_input, build);
+            built.map_ok(move |sections| (nth, sections))
+        };
+        let rows = sources.iter().map(|source| total_rows(&run.opened.inputs(&source.inputs))).max().unwrap_or(0);
+        let steps: Vec<_> = sources.iter().enumerate().map(step).collect();
+        let mut steps = stream::iter(steps).buffer_unordered(rows.div_ceil(ROWS_A_THREAD).max(1) as usize);
+        let (mut built, mut bytes) = (BTreeMap::new(), 0);
+        while let Some((nth, sections)) = steps.try_next().await? {
+            if let Some(sections) = sections {
                 bytes += sections.decoded_bytes();
-                built.push(sections);
+                built.insert(nth, sections);
             }
             if 2 * bytes > run.memory {
                 return Err(failed("the summaries that these rows must keep do not fit a job's memory"));
             }
         }
+        drop(steps);
         let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, stay_raw, Cut::Time).await? };
         if !built.is_empty() {
-            let leaf = self.join_summaries(run, built, spans.clone()).await?;
+            let leaf = self.join_summaries(run, built.into_values().collect(), spans.clone()).await?;
             files.extend(self.store(run.read_at, vec![leaf]).await?);
         }
         Ok(files)
@@ -240,10 +257,10 @@ impl Server {
     async fn build_summary<T: Send + 'static>(
         &self,
         run: &Run,
+        mut allowance: Allowance,
         largest_input_bytes: u64,
         build: impl FnOnce(Allowance) -> Result<T, Failure> + Clone + Send + 'static,
     ) -> Result<T, CallError> {
-        let mut allowance = Allowance::first(run.memory);
         loop {
             let (memory, build) = (allowance.memory(largest_input_bytes), build.clone());
             let turn = self.summarisers.clone().acquire_owned().await;

@@ -62,6 +62,11 @@ impl Allowance {
         }
     }
 
+    /// A leaf cannot leave a summary out, so its groups may have their whole share, however large.
+    pub fn first_for_leaf(memory: u64) -> Self {
+        Self { most_group_bytes: memory / (GROUP_COPIES + 1), ..Self::first(memory) }
+    }
+
     fn raised(self) -> Option<Self> {
         self.raised_to(self.group_bytes * GROWTH_PER_ATTEMPT)
     }

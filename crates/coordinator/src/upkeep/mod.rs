@@ -209,6 +209,16 @@ fn is_seal(part: &Part) -> bool {
 }
 
 impl Task {
+    /// A roll-up of many raw files may have failed because its cells outgrew the job. So each failure halves the next try.
+    pub(crate) fn after_failures(mut self, failures: u32, table: &Table) -> Self {
+        let part = |id: &FileId| table.timeline.get(*id).expect("planned");
+        if failures > 0 && matches!(self.work, Work::RollUp { .. }) && !part(&self.locks[0]).is_rolled_up() {
+            self.locks.truncate((self.locks.len() >> failures).max(1));
+            self.rows = self.locks.iter().map(|id| part(id).rows()).sum();
+        }
+        self
+    }
+
     /// `table` must be the version that the task was planned from. `None` if it takes only a commit.
     pub fn job(&self, table: &Table) -> Option<RunJob> {
         let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();

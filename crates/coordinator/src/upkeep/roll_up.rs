@@ -1,6 +1,6 @@
 //! When raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
-use super::{Task, View, Work, erase, runs, sample, tier};
+use super::{Policy, Task, View, Work, erase, runs, sample, tier};
 use baton_catalog::{Closing, FilePiece, Part, Table};
 use baton_types::{Interval, Intervals, Level, Millis, PartFile, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
@@ -9,6 +9,15 @@ use std::{collections::BTreeMap, sync::Arc};
 /// Leaves are merged up to this share of a file's bytes. A job holds all the cells of one summary in memory, where they
 /// take several times their decoded size.
 const LEAF_SHARE_OF_A_FILE: u64 = 8;
+/// One leaf is built from at most this many files' worth of raw rows.
+const MOST_FILES_A_JOB: u64 = 16;
+/// A generous bound on a cell in a job's memory is this, and so many times its bytes in a file. The latter is for sketches.
+const CELL_BYTES: u64 = 128;
+const CELL_EXPANSION: u64 = 6;
+/// A server gives the cells of one summary a quarter of a job's memory.
+const CELLS_SHARE_OF_A_JOB: u64 = 4;
+/// Whatever memory servers have, the cells of one summary are to take no more than so many times a file's bytes.
+const MOST_FILES_OF_CELLS: u64 = 4;
 
 /// `parts` are those that no job has locked.
 pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
@@ -33,14 +42,23 @@ pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
         raw.retain(|part| !is_masked(table, part));
         raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
         let due_days = Interval::new(days.from, days.to.min(table.closing.due_before));
-        let raw_runs = runs(&raw, |part| policy.fill(part), policy.file.rows);
-        tasks.extend(raw_runs.map(|run| task("roll up", run, due_days)));
+        if let Some(first) = raw.first() {
+            let files = files_a_job(view, days, first);
+            let by_file: Vec<_> = runs(&raw, |part| policy.fill(part), policy.file.rows).collect();
+            for of_an_hour in by_file.chunk_by(|one, next| first_hour(one[0]) == first_hour(next[0])) {
+                let even = of_an_hour.len().div_ceil(of_an_hour.len().div_ceil(files));
+                tasks.extend(of_an_hour.chunks(even).map(|runs| task("roll up", &runs.concat(), due_days)));
+            }
+        }
 
-        tasks.extend(due_for_samples(view, samples, days, raw.is_empty()));
+        let is_last = table.timeline.children(None, due_days).all(|part| part.is_rolled_up());
+        tasks.extend(due_for_samples(view, samples, days, is_last));
 
         let (masked, clean): (Vec<&Part>, Vec<&Part>) = leaves.into_iter().partition(|leaf| is_masked(table, leaf));
         let purge = |leaf| Task { is_deferred: erase::may_wait(view, leaf), ..task("purge leaf", &[leaf], days) };
         tasks.extend(masked.into_iter().map(purge));
+        let (of_one_hour, clean) = merges_within_hours(view, clean);
+        tasks.extend(of_one_hour.iter().map(|run| task("merge leaves", run, days)));
         let (bytes, most_bytes) = (|leaf: &Part| leaf.file.decoded_bytes, policy.file.bytes / LEAF_SHARE_OF_A_FILE);
         let small = clean.into_iter().filter(|leaf| policy.compaction && bytes(leaf) < most_bytes / 2).collect();
         let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
@@ -48,6 +66,56 @@ pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
         tasks.extend(merges.map(|run| task("merge leaves", run, days)));
     }
     tasks
+}
+
+/// Leaves that start in the same hour have many of the same cells.
+fn first_hour(part: &Part) -> Millis {
+    Closing::LEVELS[0].grain().floor(part.file.spans.hull().from)
+}
+
+/// The share of what one job can build that a leaf takes. A job is safe if its inputs' shares add up to 1 at most.
+fn share_of_a_job(policy: &Policy, leaf: &Part) -> f64 {
+    let cell_memory = leaf.sections().iter().map(|it| it.rows * CELL_BYTES + it.bytes * CELL_EXPANSION).max();
+    let most_cell_memory = (policy.job_bytes / CELLS_SHARE_OF_A_JOB).min(policy.file.bytes * MOST_FILES_OF_CELLS);
+    let by_cells = cell_memory.unwrap_or(0) as f64 / most_cell_memory as f64;
+    by_cells.max(leaf.file.decoded_bytes as f64 / policy.file.bytes as f64)
+}
+
+/// How many files' worth of one hour's raw rows go into one leaf. The more, the more they shrink, but cells that do not
+/// shrink would outgrow the job. So it goes by the leaves of the same day, and is one while there is none.
+fn files_a_job(&View { table, policy, .. }: &View, days: Interval, raw: &Part) -> usize {
+    let day = Level::Day.grain().bucket(raw.file.spans.hull().from).intersect(days);
+    let leaves = table.leaves(day).filter(|leaf| leaf.rolled_up_sample().is_none());
+    let fitting_rows = leaves.map(|leaf| (leaf.rows() as f64 / share_of_a_job(policy, leaf)) as u64).max();
+    (fitting_rows.unwrap_or(0) / policy.file.rows).clamp(1, MOST_FILES_A_JOB) as usize
+}
+
+/// The runs of leaves that start in one hour and are to be merged, and the other leaves. A dense hour is rolled up by many
+/// jobs, and their leaves come out about as large as the leaf of the whole hour.
+fn merges_within_hours<'a>(view: &View, mut leaves: Vec<&'a Part>) -> (Vec<Vec<&'a Part>>, Vec<&'a Part>) {
+    let View { policy, .. } = *view;
+    let bytes = |leaf: &Part| leaf.file.decoded_bytes;
+    leaves.sort_by_key(|leaf| (first_hour(leaf), bytes(leaf), leaf.id()));
+    let (mut merges, mut others) = (Vec::new(), Vec::new());
+    for mut rest in leaves.chunk_by(|one, next| policy.compaction && first_hour(one) == first_hour(next)) {
+        while !rest.is_empty() {
+            let mut filled = 0.0;
+            let fits = |leaf: &&&Part| {
+                filled += share_of_a_job(policy, leaf);
+                filled <= 1.0
+            };
+            let fitting = rest.iter().take_while(fits).count();
+            let run = tier(rest[..fitting].to_vec(), bytes, |_, total, largest| total >= largest + largest / 4);
+            if run.len() > 1 {
+                rest = &rest[run.len()..];
+                merges.push(run);
+            } else {
+                others.push(rest[0]);
+                rest = &rest[1..];
+            }
+        }
+    }
+    (merges, others)
 }
 
 fn is_masked(table: &Table, part: &Part) -> bool {
