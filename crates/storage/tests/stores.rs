@@ -1,7 +1,7 @@
 //! What every store promises, and then what each must do on its own.
 
 use baton_storage::*;
-use baton_testkit::{ConditionalPuts, S3};
+use baton_testkit::{ConditionalPuts, S3, S3Router};
 use baton_types::{Env, SystemEnv, time::HOUR};
 use bytes::Bytes;
 use std::{fs, time::SystemTime};
@@ -61,11 +61,23 @@ async fn directories() {
 #[tokio::test]
 async fn s3() {
     let s3 = S3::start(ConditionalPuts::Atomic);
-    let store = BucketStore::open(Provider::S3, S3::BUCKET, "some/prefix", s3.variables()).await.unwrap();
+    promises_of_s3(s3.variables()).await;
+}
+
+#[tokio::test]
+async fn several_s3_servers_behind_a_router() {
+    let servers = [(); 2].map(|()| S3::start(ConditionalPuts::Atomic));
+    let router =
+        S3Router::start(([127, 0, 0, 1], 0).into(), servers.iter().map(|it| it.address().to_string()).collect());
+    promises_of_s3(S3::variables_for(router.address())).await;
+}
+
+async fn promises_of_s3(variables: Vec<(String, String)>) {
+    let store = BucketStore::open(Provider::S3, S3::BUCKET, "some/prefix", variables.clone()).await.unwrap();
     common_promises(&store).await;
 
-    // More than one page of a listing.
-    let paths: Vec<_> = (0..1_001).map(|n| format!("many/{n:04}")).collect();
+    // More than one page of a listing, also from each of two servers.
+    let paths: Vec<_> = (0..2_001).map(|n| format!("many/{n:04}")).collect();
     for some in paths.chunks(50) {
         futures::future::try_join_all(some.iter().map(|path| store.create(path, Bytes::new()))).await.unwrap();
     }
@@ -73,7 +85,7 @@ async fn s3() {
     store.delete_many(&paths[1..]).await.unwrap();
     assert!(store.list("many").await.unwrap() == paths[..1]);
 
-    let refusal = BucketStore::open(Provider::S3, "absent", "", s3.variables()).await.err().unwrap();
+    let refusal = BucketStore::open(Provider::S3, "absent", "", variables).await.err().unwrap();
     assert!(refusal.to_string().contains("check that the bucket exists"));
 }
 

@@ -10,6 +10,7 @@ mod process;
 mod proxy;
 mod registry;
 mod s3;
+mod s3_router;
 
 pub use cluster::Cluster;
 pub use etcd::Etcd;
@@ -18,3 +19,4 @@ pub use process::{Process, cpu_time, free_port, wait_for};
 pub use proxy::{Illness, Proxy};
 pub use registry::SchemaRegistry;
 pub use s3::{ConditionalPuts, S3, S3Fault};
+pub use s3_router::S3Router;

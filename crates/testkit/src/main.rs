@@ -1,6 +1,6 @@
 //! Runs one of the test servers in the foreground, for scripts.
 
-use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, Proxy, S3, S3Fault};
+use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, Proxy, S3, S3Fault, S3Router};
 use clap::Parser;
 use serde_json::{Map, Value, json};
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
@@ -32,6 +32,14 @@ enum Server {
         #[arg(long)]
         delay_ms: Option<u64>,
     },
+    /// Makes several of those S3 servers look like one, for more bytes than one machine has room for.
+    S3Router {
+        /// The servers. Give every router the same ones, in the same order.
+        #[arg(required = true, value_delimiter = ',', value_name = "HOST:PORT")]
+        stores: Vec<String>,
+        #[arg(long, default_value = "127.0.0.1:0")]
+        listen: SocketAddr,
+    },
     /// Stands in front of a node, which must advertise it, and makes it ill. Each SIGUSR1 moves on to the next illness.
     Proxy {
         /// Where the node listens.
@@ -58,14 +66,22 @@ fn main() {
         Server::S3 { dir, listen, racy, delay_ms } => {
             let s3 = S3::start_at(&dir, listen, if racy { ConditionalPuts::Racy } else { ConditionalPuts::Atomic });
             s3.set_fault(delay_ms.map(Duration::from_millis).map(S3Fault::Delays));
-            let variables: Map<_, _> = s3.variables().into_iter().map(|(name, value)| (name, value.into())).collect();
+            let variables = s3_variables(s3.address());
             announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}), || println!("{}", json!(s3.requests())));
+        }
+        Server::S3Router { stores, listen } => {
+            let router = S3Router::start(listen, stores);
+            announce_and_wait(json!({"bucket": S3::BUCKET, "env": s3_variables(router.address())}), || {});
         }
         Server::Proxy { node, listen, illnesses } => {
             let (proxy, mut illnesses) = (Proxy::start(listen, &node), illnesses.into_iter().cycle());
             announce_and_wait(json!({"proxy": proxy.address()}), || proxy.set(illnesses.next().unwrap_or_default()));
         }
     }
+}
+
+fn s3_variables(address: SocketAddr) -> Map<String, Value> {
+    S3::variables_for(address).into_iter().map(|(name, value)| (name, value.into())).collect()
 }
 
 #[tokio::main(flavor = "current_thread")]

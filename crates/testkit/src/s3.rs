@@ -1,8 +1,11 @@
 //! S3 over HTTP: `s3s-fs`, on threads of this process.
 
+use futures::TryStreamExt;
+use http_body_util::StreamBody;
 use hyper::{
     Method, Request, Response, StatusCode,
-    body::Incoming,
+    body::{Frame, Incoming},
+    header::{CONTENT_LENGTH, CONTENT_RANGE},
     service::{Service, service_fn},
 };
 use hyper_util::{
@@ -14,17 +17,28 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     hash::{BuildHasher, RandomState},
+    io::SeekFrom,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::Duration,
 };
 use tempfile::TempDir;
-use tokio::{net::TcpListener, runtime::Runtime, sync::RwLock};
+use tokio::{
+    io::{AsyncReadExt, AsyncSeekExt},
+    net::TcpListener,
+    runtime::Runtime,
+    sync::RwLock,
+};
+use tokio_util::io::ReaderStream;
 
 const KEY: &str = "baton-test";
 const SECRET: &str = "not-a-secret";
 const LOCKS: usize = 1024;
+/// How much of a large object is read at a time.
+const READ_BYTES: u64 = 1 << 20;
+/// A body of up to this size is left to `s3s-fs`.
+const SMALL_BODY_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ConditionalPuts {
@@ -109,9 +123,18 @@ impl S3 {
         self.requests.lock().unwrap().clone()
     }
 
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
     /// The environment variables that lead a client here.
     pub fn variables(&self) -> Vec<(String, String)> {
-        let endpoint = format!("http://{}", self.address);
+        Self::variables_for(self.address)
+    }
+
+    /// Likewise for a test server or a router at this address.
+    pub fn variables_for(address: SocketAddr) -> Vec<(String, String)> {
+        let endpoint = format!("http://{address}");
         [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET)]
             .map(|(name, value)| (name.into(), value.into()))
             .into()
@@ -195,15 +218,34 @@ impl Server {
             .unwrap())
     }
 
-    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
-        if self.puts == ConditionalPuts::Racy {
-            return Service::call(&self.s3, request).await;
+    /// `s3s-fs` reads an object 4 KiB at a time, each on another thread. So all but small bodies are read here instead.
+    async fn call(&self, request: Request<Incoming>, object: &Path) -> Result<HttpResponse, HttpError> {
+        let is_get = request.method() == Method::GET && request.uri().query().is_none();
+        let mut response = Service::call(&self.s3, request).await?;
+        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+        let length = header(CONTENT_LENGTH).and_then(|length| length.parse().ok()).unwrap_or(0);
+        let start = header(CONTENT_RANGE).and_then(|range| range.split([' ', '-']).nth(1)?.parse().ok()).unwrap_or(0);
+        if is_get
+            && response.status().is_success()
+            && length > SMALL_BODY_BYTES
+            && let Ok(mut file) = tokio::fs::File::open(object).await
+            && file.seek(SeekFrom::Start(start)).await.is_ok()
+        {
+            let frames = ReaderStream::with_capacity(file.take(length), length.min(READ_BYTES) as usize);
+            *response.body_mut() = Body::http_body(StreamBody::new(frames.map_ok(Frame::data)));
         }
+        Ok(response)
+    }
+
+    async fn answer(self: Arc<Self>, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
         let object = self.dir.join(request.uri().path().trim_start_matches('/'));
+        if self.puts == ConditionalPuts::Racy {
+            return self.call(request, &object).await;
+        }
         let lock = &self.locks[self.hasher.hash_one(&object) as usize % LOCKS];
         if matches!(*request.method(), Method::GET | Method::HEAD) {
             let _shared = lock.read().await;
-            return Service::call(&self.s3, request).await;
+            return self.call(request, &object).await;
         }
         let _alone = lock.write().await;
         let response = Service::call(&self.s3, request).await?;
