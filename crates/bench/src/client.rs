@@ -112,6 +112,14 @@ impl Client {
         parse(&self.send(None, |url| self.http.get(format!("{url}{path}"))).await?)
     }
 
+    /// The plain numbers in the table's part of the cluster's status.
+    pub async fn table_status(&self, name: &str) -> Value {
+        let status: Value = self.get("/v1/status").await.unwrap_or_default();
+        let tables = status["tables"].as_array().into_iter().flatten();
+        let fields = tables.filter(|table| table["name"] == name).filter_map(Value::as_object).flatten();
+        fields.filter(|(_, value)| value.is_number()).map(|(name, value)| (name, value.clone())).collect()
+    }
+
     /// The table's saved offsets, once they stand still.
     pub async fn resting_offsets(&self, table: &str) -> anyhow::Result<Offsets> {
         #[derive(Deserialize)]

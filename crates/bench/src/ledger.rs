@@ -1,6 +1,9 @@
 //! The ground truth: everything that the table has been given, in a few hundred bytes.
 
-use crate::generate::{Event, History, Stream};
+use crate::{
+    Shard,
+    generate::{Event, History, Stream},
+};
 use anyhow::Context;
 use baton_types::{Interval, Level, Millis, TableSpec};
 use serde::{Deserialize, Serialize};
@@ -38,9 +41,15 @@ impl Ledger {
         }
     }
 
-    /// Visits the `wanted` events within `window`, of the log up to `offsets`, and of the history unless that is sampled.
+    /// The time before which the table's raw rows may have been rolled up by `now`.
+    pub fn raw_from(&self, now: Millis) -> Millis {
+        self.table.keep.raw.map_or(Interval::ALL.from, |raw| Level::Day.grain().floor(now - raw.0))
+    }
+
+    /// Visits one shard of the `wanted` events within `window`, of the log up to `offsets`, and of the history unless that is sampled.
     pub fn replay(
         &self,
+        shard: Shard,
         window: Interval,
         offsets: &Offsets,
         wanted: impl Fn(Event) -> bool,
@@ -48,7 +57,7 @@ impl Ledger {
     ) {
         let history = &self.history;
         let replayed = window.intersect(Interval::new(self.complete_from(), history.to));
-        for number in history.count_before(replayed.from)..history.count_before(replayed.to) {
+        for number in shard.stretch_of(history.count_before(replayed.from)..history.count_before(replayed.to)) {
             let event = Event::new(history.seed, number);
             if wanted(event) {
                 visit(history.time(number), event);
@@ -60,7 +69,7 @@ impl Ledger {
                 let first = stream.first_offsets[partition];
                 let count = end.saturating_sub(first).min(stream.due_before(partition, window.to + stream.late_by));
                 end = end.min(first);
-                for index in stream.due_before(partition, window.from)..count {
+                for index in shard.stretch_of(stream.due_before(partition, window.from)..count) {
                     let number = stream.number(partition, index);
                     let event = Event::new(stream.seed, number);
                     if let Some(time) = wanted(event).then(|| stream.time(number)).filter(|time| window.contains(*time))

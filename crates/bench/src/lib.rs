@@ -17,7 +17,7 @@ use baton_types::{Millis, Span};
 use client::Client;
 use feed::Feed;
 use ledger::Ledger;
-use std::{path::PathBuf, str::FromStr, time::SystemTime};
+use std::{ops::Range, path::PathBuf, str::FromStr, time::SystemTime};
 
 /// Generates an ad exchange's events and queries, measures the answers, and checks them.
 ///
@@ -70,6 +70,12 @@ enum Command {
     },
     /// Ask queries, and check a sample of the answers against the ledger
     Ask(ask::AskArgs),
+    /// Count and sum every event by the hour, once all streams have ended, and check that against the ledger
+    Count {
+        /// Check the Ith of N stretches of the history's hours. The last also has all later time
+        #[arg(long, value_name = "I/N", default_value = "0/1")]
+        shard: Shard,
+    },
 }
 
 /// Fails if an answer was wrong. Slow and failed queries are results, not failures.
@@ -91,11 +97,16 @@ pub async fn run(Args { url, ledger: path, command }: Args) -> anyhow::Result<()
             let ledger = Ledger::read(&path)?;
             ask::drive(&client, &ledger, &ask).await?.check(ledger).await?;
         }
+        Command::Count { shard } => {
+            let (ledger, mut results) = (Ledger::read(&path)?, ask::Results::default());
+            results.count_everything(&client, &ledger, shard).await?;
+            results.check(ledger).await?;
+        }
         Command::Run { stream, feed, ask } => {
             let mut ledger = Ledger::read(&path)?;
             ledger.streams.push(stream.plan(&client, &ledger).await?);
             ledger.write(&path)?;
-            let mut feed = Feed::start(&client, &ledger, &feed, Shard { index: 0, count: 1 })?;
+            let mut feed = Feed::start(&client, &ledger, &feed, Shard::WHOLE)?;
             let mut results = tokio::select! {
                 results = ask::drive(&client, &ledger, &ask) => results?,
                 Err(error) = feed.finish() => return Err(error),
@@ -103,7 +114,7 @@ pub async fn run(Args { url, ledger: path, command }: Args) -> anyhow::Result<()
             ledger.streams.last_mut().expect("just pushed").end = feed.stop();
             ledger.write(&path)?;
             feed.finish().await?;
-            results.count_everything(&client, &ledger).await?;
+            results.count_everything(&client, &ledger, Shard::WHOLE).await?;
             results.check(ledger).await?;
         }
     }
@@ -118,8 +129,16 @@ struct Shard {
 }
 
 impl Shard {
+    const WHOLE: Self = Self { index: 0, count: 1 };
+
     fn of<T>(self, all: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
         all.skip(self.index).step_by(self.count)
+    }
+
+    /// This shard's consecutive numbers among `all`.
+    fn stretch_of(self, all: Range<u64>) -> Range<u64> {
+        let edge = |index: usize| all.start + all.end.saturating_sub(all.start) * index as u64 / self.count as u64;
+        edge(self.index)..edge(self.index + 1)
     }
 }
 

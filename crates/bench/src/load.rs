@@ -10,18 +10,20 @@ use crate::{
 };
 use anyhow::{Context, ensure};
 use baton_types::{
-    Millis, Source, Span, TableSpec,
+    Keep, Millis, Source, Span, TableSpec,
     time::{self, DAY, SECOND},
 };
 use std::{
     ffi::OsStr,
+    ops::Range,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 const FILE_ROWS: u64 = 2_000_000;
-/// Bounds the temporary files, to about 3 GB.
-const FILES_PER_LOAD: usize = 48;
+/// Bounds the temporary files, to about 2 GB.
+const FILES_PER_LOAD: usize = 32;
+const STATUS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Debug)]
 pub struct TableArgs {
@@ -43,6 +45,9 @@ pub struct TableArgs {
     /// Declare no summaries
     #[arg(long)]
     no_summaries: bool,
+    /// Roll up older days' raw rows, and keep none of them on servers meanwhile. Tuning's summaries outlive them too
+    #[arg(long)]
+    keep_raw: Option<Span>,
 }
 
 impl TableArgs {
@@ -54,6 +59,7 @@ impl TableArgs {
             chunk: self.chunk,
             replicas: self.replicas,
             retention: self.retention,
+            keep: Keep { local: self.keep_raw, raw: self.keep_raw, sample: None, tuned: self.keep_raw.is_some() },
             ..generate::table()
         };
         spec.summaries.retain(|_| !self.no_summaries);
@@ -86,6 +92,12 @@ pub struct LoadArgs {
     /// Load the Ith of N parts of the history. Part 0 creates the table, so start it first
     #[arg(long, value_name = "I/N", default_value = "0/1", requires = "end")]
     shard: Shard,
+    /// Give the history to the ledger's table, which has only had streams so far, and create none
+    #[arg(long, requires = "end", conflicts_with = "out")]
+    backfill: bool,
+    /// Pause while the table has more raw rows than this, such as 2e9, so that roll-ups keep up with the load
+    #[arg(long)]
+    most_raw_rows: Option<f64>,
 }
 
 impl LoadArgs {
@@ -102,20 +114,22 @@ impl LoadArgs {
         std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
         let table_file = folder.join("table.json");
         std::fs::write(&table_file, serde_json::to_vec_pretty(&spec)?)?;
-        if self.out.is_none() && self.shard.index == 0 {
+        if self.out.is_none() && self.shard.index == 0 && !self.backfill {
             if let Some(servers) = &spec.source.kafka {
                 kafka::create_topic(servers, spec.topic(), self.table.partitions).await?;
             }
             baton(client, ["table", "create"], &[table_file]).await?;
         }
-        let ledger = Ledger { table: spec, partitions: self.table.partitions as usize, history, streams: Vec::new() };
+        let ledger = match self.backfill {
+            true => Ledger { history, ..Ledger::read(ledger_path)? },
+            false => Ledger { table: spec, partitions: self.table.partitions as usize, history, streams: Vec::new() },
+        };
         ledger.write(ledger_path)?;
 
         // Each part is one stretch of time, so that parts do not cut up each other's files.
-        let edge = |part: usize| history.rows * part as u64 / self.shard.count as u64;
-        let (start, end) = (edge(self.shard.index), edge(self.shard.index + 1));
+        let Range { start, end } = self.shard.stretch_of(0..history.rows);
         let firsts: Vec<_> = (start..end).step_by(FILE_ROWS as usize).collect();
-        let mut loading = Duration::ZERO;
+        let (mut loading, mut paused) = (Duration::ZERO, Duration::ZERO);
         for firsts in firsts.chunks(FILES_PER_LOAD) {
             let files = firsts.iter().map(|first| (*first, folder.join(format!("{first:013}.parquet"))));
             let write = move |(first, path): (u64, PathBuf)| {
@@ -123,6 +137,7 @@ impl LoadArgs {
             };
             let files = in_parallel(files, write).await?.into_iter().collect::<Result<Vec<_>, _>>()?;
             if self.out.is_none() {
+                paused += self.wait_for_room(client, &ledger.table.name).await;
                 let started = Instant::now();
                 let numbers = firsts[0]..end.min(firsts[firsts.len() - 1] + FILE_ROWS);
                 let sampled = format!("--sampled-one-in {one_in} --sampled-time {}", history.time_of(numbers));
@@ -133,8 +148,20 @@ impl LoadArgs {
                 files.iter().try_for_each(std::fs::remove_file)?;
             }
         }
-        println!("{}", serde_json::json!({"rows": end - start, "load_seconds": loading.as_secs_f64()}));
+        let (loading, paused) = (loading.as_secs_f64(), paused.as_secs_f64());
+        println!("{}", serde_json::json!({"rows": end - start, "load_seconds": loading, "paused_seconds": paused}));
         Ok(())
+    }
+
+    /// Returns how long it waited. It also waits while the status cannot be read.
+    async fn wait_for_room(&self, client: &Client, table: &str) -> Duration {
+        let started = Instant::now();
+        while let Some(most) = self.most_raw_rows
+            && client.table_status(table).await["rows"].as_f64().is_none_or(|rows| rows > most)
+        {
+            tokio::time::sleep(STATUS_EVERY).await;
+        }
+        started.elapsed()
     }
 }
 

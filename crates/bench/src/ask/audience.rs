@@ -1,8 +1,12 @@
 //! Who asks what, and when. It has no clock and does no I/O: a seed decides it all.
 
-use super::query::{ANALYST_OF_SAMPLES, Class, PANELS, Query, Test};
+use super::{
+    query::{ANALYST_OF_SAMPLES, Class, PANELS, Query, Test},
+    reach,
+};
 use crate::{
     generate::{Event, Field},
+    ledger::Ledger,
     share,
 };
 use baton_types::{
@@ -13,6 +17,8 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::time::Duration;
 
 const ANALYSTS_SHARE: f64 = 0.05;
+/// A day counts as rolled up this long before it closes, so that it does not close under a query.
+const ROLL_UP_MARGIN: Millis = MINUTE;
 const SPANS: [Millis; 5] = [HOUR, DAY, 7 * DAY, 30 * DAY, 365 * DAY];
 const DASHBOARD_SPAN_WEIGHTS: [u32; 5] = [35, 25, 15, 15, 10];
 const ANALYST_SPAN_WEIGHTS: [u32; 5] = [15, 20, 20, 20, 25];
@@ -66,18 +72,17 @@ struct Viewer {
 
 pub struct Audience {
     args: AudienceArgs,
-    /// How far back a window may reach.
-    reach: Option<Millis>,
-    /// Earlier time has only a sample, so dashboards start here at the earliest.
-    complete_from: Millis,
+    /// Says how far back a window may reach.
+    ledger: Ledger,
+    allows_estimates: bool,
     random: StdRng,
     viewers: Vec<Viewer>,
 }
 
 impl Audience {
-    pub fn new(args: AudienceArgs, reach: Option<Millis>, complete_from: Millis) -> Self {
-        let mut audience =
-            Self { random: StdRng::seed_from_u64(args.seed), args, reach, complete_from, viewers: Vec::new() };
+    pub fn new(args: AudienceArgs, ledger: Ledger, allows_estimates: bool) -> Self {
+        let random = StdRng::seed_from_u64(args.seed);
+        let mut audience = Self { random, args, ledger, allows_estimates, viewers: Vec::new() };
         audience.viewers = (0..audience.args.viewers).filter_map(|_| audience.newcomer()).collect();
         audience
     }
@@ -156,11 +161,19 @@ impl Audience {
 
     fn refresh(&mut self, viewer: usize, panel: usize, now: Millis) -> Question {
         let mut window = self.window(now, self.viewers[viewer].span, MINUTE);
-        window.from = window.from.max(self.complete_from);
+        // Time that has only a sample has no exact answers.
+        window.from = window.from.max(self.ledger.complete_from());
         let Viewer { class, tenant, opened, .. } = &mut self.viewers[viewer];
+        let mut query = Query { panel: &class.panels()[panel], tests: Vec::from_iter(*tenant), window };
+        // Rolled-up days have summaries of whole hours only.
+        let raw_from = self.ledger.raw_from(now + ROLL_UP_MARGIN);
+        if window.from < raw_from {
+            query.window.from =
+                if query.grain().1 < HOUR { raw_from } else { window.from - window.from.rem_euclid(HOUR) };
+        }
         Question {
             class: *class,
-            query: Query { panel: &class.panels()[panel], tests: Vec::from_iter(*tenant), window },
+            query,
             first_opening: !std::mem::replace(&mut opened[panel], true),
             largest_tenant: matches!(tenant, Some(Test::Is(_, 1))),
         }
@@ -183,9 +196,16 @@ impl Audience {
         }
         let span = self.span(ANALYST_SPAN_WEIGHTS);
         let (nth, window) = (self.random.random_range(0..PANELS), self.window(now, span, SECOND));
-        let panel =
-            if window.from < self.complete_from { ANALYST_OF_SAMPLES[nth] } else { &Class::Analyst.panels()[nth] };
-        let query = Query { panel, tests, window };
+        let panel = if window.from < self.ledger.complete_from() {
+            ANALYST_OF_SAMPLES[nth]
+        } else {
+            &Class::Analyst.panels()[nth]
+        };
+        let mut query = Query { panel, tests, window };
+        // Rolled-up days can answer a new question only with an estimate.
+        if !(self.allows_estimates && panel.is_estimable()) {
+            query.window.from = query.window.from.max(self.ledger.raw_from(now + ROLL_UP_MARGIN));
+        }
         Question { class: Class::Analyst, query, first_opening: false, largest_tenant: false }
     }
 
@@ -205,7 +225,7 @@ impl Audience {
 
     pub fn window(&self, now: Millis, span: Millis, align: Millis) -> Interval {
         let to = (now - self.args.behind.0) / SECOND * SECOND;
-        let from = (to - span).max(self.reach.map_or(Millis::MIN, |reach| now - reach + align));
+        let from = (to - span).max(reach(&self.ledger).map_or(Millis::MIN, |reach| now - reach + align));
         Interval::new(from - from.rem_euclid(align), to)
     }
 }

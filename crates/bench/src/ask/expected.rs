@@ -13,6 +13,7 @@ pub fn totals(history: &History, query: &Query, key: [i64; 2]) -> (f64, Vec<f64>
     for (key, code) in query.panel.keys.iter().zip(key) {
         match *key {
             Key::Time => time = time.intersect(Interval::new(code, code + query.grain().1)),
+            Key::Hour => time = time.intersect(Interval::new(code, code + baton_types::time::HOUR)),
             Key::Of(field) => tests.push(Test::Is(field, code as u32)),
         }
     }

@@ -9,7 +9,7 @@ mod record;
 mod results;
 
 pub use record::Record;
-use results::Results;
+pub use results::Results;
 
 use crate::{
     client::{self, Answer, Client, Failure, PATIENCE, Request},
@@ -106,7 +106,7 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         estimate_rows: args.estimate_rows.map(|rows| rows as u64),
         sticky: args.sticky,
         connections: Semaphore::new(args.connections as usize),
-        audience: Audience::new(args.audience.clone(), reach(ledger), ledger.complete_from()).into(),
+        audience: Audience::new(args.audience.clone(), ledger.clone(), args.estimate).into(),
         tally: Arc::default(),
         sampler: Sampler::new(args.check).into(),
         regressions: Mutex::default(),

@@ -5,12 +5,14 @@ use super::{
     query::{Aggregate, Key, Panel, Query},
 };
 use crate::{
+    Shard,
     client::Bounds,
     generate::Event,
     ledger::{Ledger, Offsets},
 };
 use baton_types::time;
 use foldhash::HashMap;
+use rayon::prelude::*;
 use serde_json::Value;
 use std::cmp::Reverse;
 
@@ -124,19 +126,29 @@ type Groups = HashMap<[i64; 2], Group>;
 
 fn replayed_groups(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Groups {
     let (panel, grain) = (query.panel, query.grain().1);
-    let mut groups = Groups::default();
-    if panel.keys.is_empty() {
-        groups.insert([0; 2], Group::default());
-    }
     let wanted = |event| query.tests.iter().all(|test| test.passes(event));
-    ledger.replay(query.window, offsets, wanted, |time, event| {
-        let key = [0, 1].map(|i| match panel.keys.get(i) {
-            Some(Key::Time) => time - time.rem_euclid(grain),
-            Some(Key::Of(field)) => event.get(*field).into(),
-            None => 0,
+    let count = rayon::current_num_threads();
+    let of_shard = |index| {
+        let mut groups = Groups::default();
+        ledger.replay(Shard { index, count }, query.window, offsets, wanted, |time, event| {
+            let key = [0, 1].map(|i| match panel.keys.get(i) {
+                Some(Key::Time) => time - time.rem_euclid(grain),
+                Some(Key::Hour) => time - time.rem_euclid(time::HOUR),
+                Some(Key::Of(field)) => event.get(*field).into(),
+                None => 0,
+            });
+            groups.entry(key).or_default().add(panel.aggregates, event);
         });
-        groups.entry(key).or_default().add(panel.aggregates, event);
-    });
+        groups
+    };
+    let merge = |mut groups: Groups, more: Groups| {
+        more.into_iter().for_each(|(key, group)| groups.entry(key).or_default().absorb(panel.aggregates, group));
+        groups
+    };
+    let mut groups = (0..count).into_par_iter().map(of_shard).reduce_with(merge).unwrap_or_default();
+    if panel.keys.is_empty() {
+        groups.entry([0; 2]).or_default();
+    }
     groups
 }
 
@@ -151,7 +163,7 @@ fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>
         groups.retain(|(_, group)| rank(group) <= last);
     }
     let spell = |(key, code): (&Key, i64)| match key {
-        Key::Time => time::format(code),
+        Key::Time | Key::Hour => time::format(code),
         Key::Of(field) => field.text(code as u32),
     };
     let mut rows: Vec<(Vec<String>, Group)> =
@@ -186,6 +198,21 @@ impl Group {
         self.rows += 1;
     }
 
+    fn absorb(&mut self, aggregates: &[Aggregate], other: Self) {
+        self.seen.resize(self.seen.len().max(other.seen.len()), 0);
+        self.seen.iter_mut().zip(other.seen).for_each(|(word, more)| *word |= more);
+        for ((aggregate, value), more) in aggregates.iter().zip(&mut self.values).zip(other.values) {
+            *value = match aggregate {
+                Aggregate::Count | Aggregate::CountWhere(_) | Aggregate::Sum(_) | Aggregate::Avg(_) => *value + more,
+                Aggregate::Min(_) if self.rows == 0 => more,
+                Aggregate::Min(_) => more.min(*value),
+                Aggregate::Max(_) => more.max(*value),
+                Aggregate::ApproxDistinct(_) => self.seen.iter().map(|word| u64::from(word.count_ones())).sum(),
+            };
+        }
+        self.rows += other.rows;
+    }
+
     fn finish(&self, aggregates: &[Aggregate]) -> impl Iterator<Item = Value> {
         aggregates.iter().zip(self.values).map(|(aggregate, value)| match aggregate {
             Aggregate::Count | Aggregate::CountWhere(_) | Aggregate::ApproxDistinct(_) => value.into(),
@@ -218,7 +245,9 @@ mod tests {
         let edges = [0, DAY + 1, 8 * DAY + DAY / 2, 9 * DAY + 77, 10 * DAY + 100, 11 * DAY];
         let mut count = 0;
         for window in edges.windows(2) {
-            ledger.replay(Interval::new(window[0], window[1]), &offsets, |_| true, |_, _| count += 1);
+            for shard in (0..3).map(|index| Shard { index, count: 3 }) {
+                ledger.replay(shard, Interval::new(window[0], window[1]), &offsets, |_| true, |_, _| count += 1);
+            }
         }
         assert_eq!(count, 5_000 + 70 + 20);
     }

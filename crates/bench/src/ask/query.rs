@@ -27,7 +27,9 @@ pub enum Test {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Key {
+    /// In buckets that suit the window.
     Time,
+    Hour,
     Of(Field),
 }
 
@@ -111,6 +113,8 @@ pub static ANALYST_OF_SAMPLES: [&Panel; PANELS] = [
 
 /// The sum of a near-unique column tells a lost and a doubled event from none.
 pub static CENSUS: Panel = panel("census", &[Key::Time], &[Count, Sum(UserId)]);
+/// For a table whose raw rows may be gone. Its dashboards' summaries can answer this.
+pub static CENSUS_OF_SUMMARIES: Panel = panel("census", &[Key::Hour], BY_COUNT);
 
 /// A filter that makes any query cheap.
 pub const RARE: Test = Test::Is(Advertiser, 4_000);
@@ -147,6 +151,7 @@ impl Query {
         let Panel { keys, aggregates, top, .. } = self.panel;
         let key = |key: &Key| match key {
             Key::Time => format!("DATE_TRUNC('{}', __time) AS t", self.grain().0),
+            Key::Hour => "DATE_TRUNC('hour', __time) AS t".to_owned(),
             Key::Of(field) => field.name().to_owned(),
         };
         let values = aggregates.iter().enumerate().map(|(i, aggregate)| format!("{} AS v{i}", aggregate.sql()));

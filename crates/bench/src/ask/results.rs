@@ -3,10 +3,11 @@
 use super::{
     audience::Question,
     oracle::{self, Coverage},
-    query::{CENSUS, Query},
+    query::{CENSUS, CENSUS_OF_SUMMARIES, Query},
     reach,
 };
 use crate::{
+    Shard,
     client::{self, Answer, Client, Request},
     in_parallel,
     ledger::Ledger,
@@ -14,7 +15,10 @@ use crate::{
     report::Step,
 };
 use anyhow::{bail, ensure};
-use baton_types::{Interval, time::DAY};
+use baton_types::{
+    Interval, Millis,
+    time::{DAY, HOUR},
+};
 use bytes::Bytes;
 use std::{
     collections::BTreeMap,
@@ -64,13 +68,24 @@ pub struct Results {
     pub(super) wrong: Vec<String>,
 }
 
+/// The shards share out the history's hours. The first and the last also have all the time before and after those.
+fn hours_of(shard: Shard, ledger: &Ledger) -> Interval {
+    let (first, end) = (ledger.history.from.div_euclid(HOUR), ledger.history.to.div_euclid(HOUR));
+    let hours = shard.stretch_of(0..(end - first) as u64);
+    let time = |hour: u64| (first + hour as Millis) * HOUR;
+    let from = if shard.index == 0 { Interval::ALL.from } else { time(hours.start) };
+    Interval::new(from, if shard.index + 1 == shard.count { Interval::ALL.to } else { time(hours.end) })
+}
+
 impl Results {
-    /// Waits until answers reach the end of the last stream, and adds a count of the whole table to the sample.
-    pub async fn count_everything(&mut self, client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
+    /// Waits until answers reach the end of the last stream, and adds a count of the table, or of one shard of it, to the sample.
+    pub async fn count_everything(&mut self, client: &Client, ledger: &Ledger, shard: Shard) -> anyhow::Result<()> {
         let started = Instant::now();
         loop {
             let from = reach(ledger).map_or(0, |reach| now() - reach).max(ledger.complete_from());
-            let query = Query { panel: &CENSUS, tests: Vec::new(), window: Interval::new(from, now() + DAY) };
+            let panel = if ledger.table.keep.raw.is_some() { &CENSUS_OF_SUMMARIES } else { &CENSUS };
+            let window = Interval::new(from, now() + DAY).intersect(hours_of(shard, ledger));
+            let query = Query { panel, tests: Vec::new(), window };
             let request =
                 Request { query: query.sql(&ledger.table.name), cache: true, summaries: true, ..Request::default() };
             let reply = client.sql(&request).await.and_then(|body| Ok((client::parse::<Answer>(&body)?, body)));

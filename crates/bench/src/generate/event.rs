@@ -1,6 +1,7 @@
 //! What one event holds.
 
 use baton_types::Millis;
+use std::ops::Range;
 
 /// A column other than the time. A string column's value is a code, which [`Field::push_text`] spells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +52,23 @@ impl Field {
     }
 
     pub fn is_string(self) -> bool {
-        !matches!(self, UserId | BidMicros | CostMicros | LatencyMs)
+        self.codes().is_some()
+    }
+
+    /// All the codes that a string column can have, and perhaps a few more. `None` for numbers.
+    pub fn codes(self) -> Option<Range<u32>> {
+        let octaves = match self {
+            EventType => return Some(0..EVENT_TYPES.len() as u32),
+            Advertiser => 12,
+            Campaign => 16,
+            Publisher => 13,
+            Domain => 19,
+            Country => 8,
+            Device => 3,
+            Os | AdSize => 4,
+            UserId | BidMicros | CostMicros | LatencyMs => return None,
+        };
+        Some(1..1 << octaves)
     }
 
     /// Appends the value as text, which never needs escaping in JSON or SQL.

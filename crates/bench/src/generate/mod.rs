@@ -4,6 +4,7 @@
 mod distribution;
 mod event;
 mod history;
+mod parquet_file;
 mod stream;
 
 pub use event::{Event, Field};

@@ -6,7 +6,7 @@ use anyhow::Context;
 use baton_types::{Span, time};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{
     fs::File,
     io::Write,
@@ -89,7 +89,7 @@ impl Monitor {
             tokio::time::sleep_until((started + self.args.interval.duration() * point).into()).await;
             let (recent, usage) = (tally.lock().take_recent(), self.usage());
             let (seconds, time, latencies) = (started.elapsed().as_secs(), time::format(now()), recent.summaries());
-            let (table, deep) = tokio::join!(self.table_status(), self.deep_storage());
+            let (table, deep) = tokio::join!(self.client.table_status(&self.table), self.deep_storage());
             let cores = usage.cores_since(&before);
 
             let mut text =
@@ -116,14 +116,6 @@ impl Monitor {
             }
             before = usage;
         }
-    }
-
-    /// The plain numbers in the table's part of the cluster's status.
-    async fn table_status(&self) -> Value {
-        let status: Value = self.client.get("/v1/status").await.unwrap_or_default();
-        let tables = status["tables"].as_array().into_iter().flatten();
-        let fields = tables.filter(|table| table["name"] == *self.table).filter_map(Value::as_object).flatten();
-        fields.filter(|(_, value)| value.is_number()).map(|(name, value)| (name, value.clone())).collect()
     }
 
     async fn deep_storage(&self) -> Option<DeepStorage> {
