@@ -37,10 +37,8 @@ open results, and a query that stops when its client leaves. With its codec alon
 small crates. datafusion-postgres would have brought `pg_catalog`, but is built around a DataFusion session, where our
 queries must go through the service that pins a version and applies rights.
 
-So there is no `pg_catalog`. The listing queries of `psql` and the JDBC driver are recognised by their result's columns and
-answered from `INFORMATION_SCHEMA`; any other use of it is refused. That is brittle, since a new release of a client may
-word them differently, and it leaves out `\d TABLE` and the graphical tools. Real `pg_catalog` tables would need arrays,
-`regclass` casts and a dozen functions as well.
+So at first there was no `pg_catalog`. The listing queries of `psql` and the JDBC driver were recognised by their result's columns and
+answered from `INFORMATION_SCHEMA`. That broke with the driver's next releases, and [pg-catalog.md](pg-catalog.md) says what replaced it.
 
 Passwords are sent as they are, inside TLS. SCRAM would need a second secret stored for each token.
 

@@ -17,6 +17,7 @@ use crate::{
     execute::{self, Input},
     explain,
     parse::Mode,
+    pg_catalog,
     process::{self, Prefetched},
     rehearsed::{Purpose, Rehearsed},
     workers::Workers,
@@ -203,6 +204,19 @@ impl Engine {
         }
         let (plans, sql, known) = (self.plans.clone(), sql.to_owned(), known.to_vec());
         self.workers.plan(move || plans.planner.describe(sql, &known, &*snapshot)).await
+    }
+
+    /// Asks PostgreSQL's catalog. Gives `None` if the query is not one of that catalog.
+    pub async fn ask_catalog(
+        &self,
+        question: &pg_catalog::Question,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Option<(pg_catalog::Findings, Rows)>, QueryError> {
+        if let Some(processes) = &self.processes {
+            return processes.ask_catalog(question, &snapshot).await;
+        }
+        let question = question.clone();
+        self.workers.plan(move || pg_catalog::answer(question, snapshot)).await
     }
 
     /// A `WHERE` clause as a filter that can run where the data is. Its conditions on time stay in it.

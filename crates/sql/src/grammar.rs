@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::{
     ast::{
-        CaseWhen, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, UnaryOperator,
+        CaseWhen, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments, Ident, UnaryOperator, Value,
         helpers::attached_token::AttachedToken,
     },
     dialect::{Dialect, Precedence},
@@ -42,6 +42,12 @@ pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
 /// Reads an expression that starts here, if it is one of these forms.
 pub fn prefix(parser: &mut Parser) -> Option<Parsed> {
     use Keyword::{BOTH, CASE, CEILING, FROM, LEADING, POSITION, TRAILING, TRIM, WHEN};
+    // PostgreSQL's drivers write a string that has a backslash as `E'...'`.
+    if let Token::EscapedStringLiteral(text) = &parser.peek_token_ref().token {
+        let string = Expr::value(Value::SingleQuotedString(text.clone()));
+        parser.advance_token();
+        return Some(Ok(string));
+    }
     let is_call = parser.peek_nth_token_ref(1).token == Token::LParen;
     Some(match keywords(parser) {
         [TRIM, _, BOTH, FROM] if is_call => trim_spaces(parser, "btrim"),

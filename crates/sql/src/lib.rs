@@ -28,6 +28,7 @@ mod functions;
 mod grammar;
 mod information;
 mod parse;
+pub mod pg_catalog;
 mod pitfalls;
 mod plan;
 pub mod process;

@@ -1,180 +1,211 @@
-//! The statements that drivers send about their session rather than about data.
+//! Tells queries from the statements that are about the session: its settings, transactions and cursors.
 
-use super::listings;
+use super::{
+    copy,
+    settings::{DEFAULT, MAX_VALUE_BYTES},
+    tokens::{Token, Tokens},
+};
 use crate::{ApiError, Code};
-use baton_types::{Span, Value};
-use chrono_tz::Tz;
-use regex::Regex;
-use std::{num::NonZeroU64, sync::LazyLock, time::Duration};
+use baton_pg_catalog::{SettingChange, is_catalog_word};
 
-/// The release whose behaviour we follow. Clients choose features by it.
-const VERSION: &str = "14.0";
-
-/// These are reported at the start. None can be changed, but drivers set some to what they are.
-const FIXED: [(&str, &str); 9] = [
-    ("server_version", VERSION),
-    ("server_encoding", "UTF8"),
-    ("client_encoding", "UTF8"),
-    ("DateStyle", "ISO, MDY"),
-    ("integer_datetimes", "on"),
-    ("standard_conforming_strings", "on"),
-    ("default_transaction_read_only", "on"),
-    ("transaction_isolation", "read committed"),
-    ("search_path", "druid"),
-];
-
-/// Setting these changes nothing that a client could see.
-const HARMLESS: [&str; 4] = ["application_name", "extra_float_digits", "client_min_messages", "intervalstyle"];
-
+/// A query's text, and what its words say of how to run it.
 #[derive(Clone, Default)]
-pub struct Settings {
-    pub zone: Option<Tz>,
-    /// Without one, the broker's default holds.
-    pub timeout: Option<Duration>,
-    /// The row budget of queries with `ESTIMATE(...)`.
-    pub estimate_rows: Option<NonZeroU64>,
+pub struct Sql {
+    pub text: String,
+    pub may_be_for_catalog: bool,
+    /// Whether it may have arrays, which are [written out](super::arguments::expand) first.
+    pub may_have_arrays: bool,
 }
 
-impl Settings {
-    /// A parameter of the first message.
-    pub fn start_with(&mut self, name: &str, value: &str) -> Result<(), ApiError> {
-        match name {
-            // We speak UTF-8 whatever is asked, and say so in the reply.
-            "user" | "database" | "client_encoding" => Ok(()),
-            "options" => value.split("-c").map(str::trim).filter(|it| !it.is_empty()).try_for_each(|option| {
-                let (name, value) = option.split_once('=').unwrap_or((option, ""));
-                self.set(name, value)
-            }),
-            _ if name.starts_with("_pq_.") => Ok(()),
-            _ => self.set(name, value),
+impl Sql {
+    pub fn new(text: &str) -> Self {
+        let mut sql = Self { text: text.into(), ..Self::default() };
+        let mut tokens = Tokens::new(text).peekable();
+        while let Some(token) = tokens.next() {
+            let is_called = tokens.peek().is_some_and(|next| next.is("("));
+            sql.may_be_for_catalog |= is_catalog_word(token.text.trim_matches('"'), is_called);
+            sql.may_have_arrays |= token.is("[") || is_called && (token.is("any") || token.is("all"));
         }
-    }
-
-    pub fn set(&mut self, name: &str, value: &str) -> Result<(), ApiError> {
-        let (name, is_default) = (name.to_lowercase(), value.eq_ignore_ascii_case("default"));
-        let plain = |text: &str| text.to_lowercase().replace(['-', ' '], "");
-        match name.as_str() {
-            "timezone" => self.zone = if is_default { None } else { baton_sql::parse_zone(value)? },
-            "statement_timeout" if is_default => self.timeout = None,
-            "statement_timeout" => {
-                let span = value.parse().map(Span).or_else(|_| value.replace("min", "m").parse());
-                let span = span.map_err(|why| Code::InvalidQuery.because(why))?;
-                self.timeout = Some(if span.0 == 0 { Duration::MAX } else { span.duration() });
-            }
-            "estimate_rows" if is_default => self.estimate_rows = None,
-            "estimate_rows" => {
-                let refusal = |_| Code::InvalidQuery.because("estimate_rows must be a positive whole number");
-                self.estimate_rows = Some(value.parse().map_err(refusal)?);
-            }
-            _ if HARMLESS.contains(&name.as_str()) => {}
-            _ if self.get(&name).is_ok_and(|fixed| is_default || plain(&fixed).starts_with(&plain(value))) => {}
-            _ => {
-                return Err(Code::Unsupported
-                    .because(format!("{name} cannot be set; TimeZone, statement_timeout and estimate_rows can")));
-            }
-        }
-        Ok(())
-    }
-
-    pub fn get(&self, name: &str) -> Result<String, ApiError> {
-        let found = self.reported().find(|(it, _)| it.eq_ignore_ascii_case(name)).map(|(_, value)| value.to_owned());
-        found.ok_or_else(|| Code::Unsupported.because(format!("there is no setting {name} to show")))
-    }
-
-    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &'static str)> + use<> {
-        FIXED.into_iter().chain([("TimeZone", self.zone.unwrap_or(Tz::UTC).name())])
+        sql
     }
 }
 
 #[derive(Clone)]
 pub enum Command {
     Empty,
-    Query(String),
+    Query(Sql),
+    Copy(Sql, copy::Format),
+    Declare {
+        cursor: String,
+        query: Sql,
+        is_binary: bool,
+        is_held: bool,
+    },
+    Fetch {
+        cursor: String,
+        rows: usize,
+    },
+    Move {
+        cursor: String,
+        rows: usize,
+    },
+    /// One cursor, or all.
+    Close(Option<String>),
     Show(String),
-    Set(String, String),
-    /// Each statement sees the newest data, so a transaction only changes the state that is reported.
+    Set(SettingChange),
+    ResetAll,
+    /// Each statement sees the newest data, so a transaction only bounds the life of cursors and local settings.
     Begin,
     End(&'static str),
     /// One prepared statement, or all.
     Deallocate(Option<String>),
     Discard,
+    /// It is about something that a session here cannot have, such as changes to undo. This is its reply.
+    Nothing(&'static str),
 }
 
-/// A quoted text, a comment, or the end of a statement. One that is never closed runs to the end of the text: otherwise
-/// each would be searched to the end and then given up, which takes quadratic time.
-static TOKEN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(?s)\b[Ee]'(?:[^'\\]|\\.|'')*(?:'|\\?\z)|'[^']*'?|"[^"]*"?|--[^\n]*|/\*.*?(?:\*/|\z)|;"#)
-        .expect("a valid pattern")
-});
+/// How such statements start, and their replies.
+const WITHOUT_EFFECT: [(&str, &str); 9] = [
+    ("savepoint", "SAVEPOINT"),
+    ("release", "RELEASE"),
+    ("rollback to", "ROLLBACK"),
+    ("unlisten", "UNLISTEN"),
+    ("discard plans", "DISCARD PLANS"),
+    ("discard sequences", "DISCARD SEQUENCES"),
+    ("discard temp", "DISCARD TEMP"),
+    ("set session authorization default", "SET"),
+    ("reset session authorization", "RESET"),
+];
 
-fn past_comments(text: &str) -> &str {
-    let mut text = text.trim();
-    while let Some(comment) =
-        text.starts_with(['-', '/']).then(|| TOKEN.find(text)).flatten().filter(|it| it.start() == 0)
-        && (text.starts_with("--") || comment.as_str().ends_with("*/"))
-    {
-        text = text[comment.end()..].trim();
-    }
-    text
-}
-
-pub fn split(text: &str) -> impl Iterator<Item = &str> {
-    let ends = TOKEN.find_iter(text).filter(|token| token.as_str() == ";").map(|it| it.start()).chain([text.len()]);
-    let parts = ends.scan(0, |start, end| Some(past_comments(&text[std::mem::replace(start, end + 1)..end])));
-    parts.filter(|part| !part.is_empty())
-}
-
-/// The value of a `SELECT` of one of the functions by which clients learn where they are.
-fn greeting(call: &str) -> Option<String> {
-    let name = call.strip_prefix("pg_catalog.").unwrap_or(call).trim_end_matches("()");
-    let value = match name {
-        "version" => format!("PostgreSQL {VERSION} (Baton {})", env!("CARGO_PKG_VERSION")),
-        "current_schema" | "current_database" | "current_catalog" => "druid".into(),
-        _ => return None,
-    };
-    Some(format!("SELECT {} AS {name}", Value::String(value)))
+pub fn malformed(tokens: &Tokens) -> ApiError {
+    let near: String = tokens.rest().chars().take(40).collect();
+    Code::Syntax.because(if near.is_empty() {
+        "the statement ends too soon".into()
+    } else {
+        format!("unexpected {near:?}")
+    })
 }
 
 impl Command {
+    /// `text` is one statement.
     pub fn read(text: &str) -> Result<Self, ApiError> {
-        let text = past_comments(text).trim_end_matches(';');
-        let start: String = text.chars().take(200).collect::<String>().replace('=', " = ");
-        let lower = start.to_lowercase();
-        let value =
-            |skip: usize| start.split_whitespace().skip(skip).collect::<Vec<_>>().join(" ").replace(['\'', '"'], "");
-        let words: Vec<_> = lower.split_whitespace().collect();
-        let scope = usize::from(matches!(words[..], ["set", "session" | "local", ..]));
-        Ok(match words[..] {
-            [] => Self::Empty,
-            ["begin", ..]
-            | ["start", "transaction", ..]
-            | ["set", "transaction", ..]
-            | ["set", "session", "characteristics", ..]
-                if lower.contains("serializable") || lower.contains("repeatable") =>
-            {
-                return Err(Code::Unsupported.because("each statement sees the newest data; use READ COMMITTED"));
+        let text = text.trim_end().trim_end_matches(';');
+        let mut tokens = Tokens::new(text);
+        let Some(first) = tokens.peek() else { return Ok(Self::Empty) };
+        if first.is("select") {
+            return Ok(Self::Query(Sql::new(text)));
+        }
+        if let Some((_, reply)) = WITHOUT_EFFECT.iter().find(|(words, _)| tokens.eat(words)) {
+            return Ok(Self::Nothing(reply));
+        }
+        let mut eat = |choices: &[&str]| tokens.eat_any(choices);
+        Ok(match () {
+            () if eat(&["begin", "start transaction"]) => refuse_isolation(tokens).map(|()| Self::Begin)?,
+            () if eat(&["set transaction", "set session characteristics"]) => {
+                refuse_isolation(tokens).map(|()| Self::Nothing("SET"))?
             }
-            ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
-            ["commit" | "end", ..] => Self::End("COMMIT"),
-            ["rollback" | "abort"] => Self::End("ROLLBACK"),
-            ["set", "transaction", ..] | ["set", "session", "characteristics", ..] => {
-                Self::Set("transaction_isolation".into(), "default".into())
+            () if eat(&["commit", "end"]) => Self::End("COMMIT"),
+            () if eat(&["rollback", "abort"]) => Self::End("ROLLBACK"),
+            () if eat(&["set local"]) => Self::Set(SettingChange { is_local: true, ..assignment(tokens)? }),
+            () if eat(&["set session", "set"]) => Self::Set(assignment(tokens)?),
+            () if eat(&["reset all"]) => Self::ResetAll,
+            () if eat(&["reset"]) => {
+                Self::Set(SettingChange { name: setting(&mut tokens)?, value: DEFAULT.into(), is_local: false })
             }
-            ["set", ..] if matches!(words[1 + scope..], ["time", "zone", _]) => {
-                Self::Set("timezone".into(), value(3 + scope))
+            () if eat(&["show"]) => Self::Show(setting(&mut tokens)?),
+            () if eat(&["deallocate prepare", "deallocate"]) => Self::Deallocate(name_or_all(tokens)?),
+            () if eat(&["discard all"]) => Self::Discard,
+            () if eat(&["declare"]) => declaration(tokens)?,
+            () if eat(&["fetch"]) => movement(tokens).map(|(cursor, rows)| Self::Fetch { cursor, rows })?,
+            () if eat(&["move"]) => movement(tokens).map(|(cursor, rows)| Self::Move { cursor, rows })?,
+            () if eat(&["close"]) => Self::Close(name_or_all(tokens)?),
+            () if eat(&["copy"]) => {
+                copy::read(text, tokens).map(|(query, format)| Self::Copy(Sql::new(&query), format))?
             }
-            ["set", ..] if matches!(words[1 + scope..], [_, "=" | "to", _, ..]) => {
-                Self::Set(words[1 + scope].into(), value(3 + scope))
-            }
-            ["reset", name] => Self::Set(name.into(), "default".into()),
-            ["show", "time", "zone"] => Self::Show("TimeZone".into()),
-            ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".into()),
-            ["show", name] => Self::Show(name.into()),
-            ["deallocate", "all"] => Self::Deallocate(None),
-            ["deallocate", _] => Self::Deallocate(Some(value(1))),
-            ["discard", "all"] => Self::Discard,
-            ["select", call] if let Some(sql) = greeting(call) => Self::Query(sql),
-            _ => Self::Query(listings::translate(text)?.unwrap_or_else(|| text.into())),
+            () => Self::Query(Sql::new(text)),
         })
     }
+}
+
+fn refuse_isolation(mut tokens: Tokens) -> Result<(), ApiError> {
+    if tokens.any(|token| token.is("serializable") || token.is("repeatable")) {
+        return Err(Code::Unsupported.because("each statement sees the newest data; use READ COMMITTED"));
+    }
+    Ok(())
+}
+
+fn name(tokens: &mut Tokens) -> Result<String, ApiError> {
+    tokens.next().map(|token| token.name()).ok_or_else(|| malformed(tokens))
+}
+
+fn last_name(mut tokens: Tokens) -> Result<String, ApiError> {
+    let name = name(&mut tokens)?;
+    if tokens.peek().is_some() { Err(malformed(&tokens)) } else { Ok(name) }
+}
+
+fn name_or_all(mut tokens: Tokens) -> Result<Option<String>, ApiError> {
+    if tokens.eat("all") { Ok(None) } else { last_name(tokens).map(Some) }
+}
+
+fn setting(tokens: &mut Tokens) -> Result<String, ApiError> {
+    const SPELLED_OUT: [(&str, &str); 3] = [
+        ("time zone", "TimeZone"),
+        ("transaction isolation level", "transaction_isolation"),
+        ("names", "client_encoding"),
+    ];
+    SPELLED_OUT.iter().find(|(words, _)| tokens.eat(words)).map_or_else(|| name(tokens), |(_, it)| Ok((*it).into()))
+}
+
+/// What follows `SET`.
+fn assignment(mut tokens: Tokens) -> Result<SettingChange, ApiError> {
+    let name = setting(&mut tokens)?;
+    tokens.eat_any(&["=", "to"]);
+    if tokens.peek().is_none() {
+        return Err(malformed(&tokens));
+    }
+    let unquoted = |token: Token| token.string().unwrap_or_else(|| token.text.trim_matches('"').into());
+    Ok(SettingChange { name, value: tokens.take(MAX_VALUE_BYTES + 1).map(unquoted).collect(), is_local: false })
+}
+
+/// What follows `DECLARE`.
+fn declaration(mut tokens: Tokens) -> Result<Command, ApiError> {
+    let (cursor, mut is_binary) = (name(&mut tokens)?, false);
+    while !tokens.eat("cursor") {
+        if tokens.eat("binary") {
+            is_binary = true;
+        } else if !tokens.eat_any(&["no scroll", "scroll", "insensitive", "asensitive"]) {
+            return Err(malformed(&tokens));
+        }
+    }
+    let is_held = tokens.eat("with hold");
+    if !tokens.eat_any(&["for", "without hold for"]) {
+        return Err(malformed(&tokens));
+    }
+    Ok(Command::Declare { cursor, query: Sql::new(tokens.rest()), is_binary, is_held })
+}
+
+/// The cursor and the number of rows that follow `FETCH` or `MOVE`.
+fn movement(mut tokens: Tokens) -> Result<(String, usize), ApiError> {
+    if tokens.eat_any(&[
+        "prior",
+        "first",
+        "last",
+        "absolute",
+        "relative",
+        "backward",
+        "-",
+        "0",
+        "forward -",
+        "forward 0",
+    ]) {
+        return Err(Code::Unsupported.because("a cursor can only move forward, by a number of rows or ALL"));
+    }
+    tokens.eat_any(&["forward", "next"]);
+    let count =
+        tokens.peek().and_then(|token| if token.is("all") { Some(usize::MAX) } else { token.text.parse().ok() });
+    if count.is_some() {
+        tokens.next();
+    }
+    tokens.eat_any(&["from", "in"]);
+    Ok((last_name(tokens)?, count.unwrap_or(1)))
 }

@@ -25,6 +25,26 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a client whose further messages wait unread is checked for having left.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
+pub enum Failure {
+    /// The client is told, and the session goes on.
+    Statement(ApiError),
+    /// The same, for a portal or a cursor of this name. Drivers tell this error from others by its code.
+    NoPortal(String),
+    Connection(io::Error),
+}
+
+impl From<ApiError> for Failure {
+    fn from(error: ApiError) -> Self {
+        Self::Statement(error)
+    }
+}
+
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        Self::Connection(error)
+    }
+}
+
 pub struct Link {
     pub context: DecodeContext,
     stream: Box<dyn Stream>,
@@ -152,7 +172,15 @@ impl Link {
             Code::MissingData | Code::Unavailable => "58000",
             _ => "XX000",
         };
-        let message: String = error.message.chars().filter(|c| *c != '\0').take(4_000).collect();
+        self.send_error(severity, state, &error.message)
+    }
+
+    pub fn fail_for_lack_of_portal(&mut self, name: &str) -> io::Result<()> {
+        self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"))
+    }
+
+    fn send_error(&mut self, severity: &str, state: &str, message: &str) -> io::Result<()> {
+        let message: String = message.chars().filter(|c| *c != '\0').take(4_000).collect();
         let fields = [(b'S', severity), (b'V', severity), (b'C', state), (b'M', &message)];
         self.send(ErrorResponse::new(fields.map(|(tag, text)| (tag, text.to_owned())).into()))
     }

@@ -1,10 +1,15 @@
 //! The PostgreSQL protocol, carrying our SQL. Its clients cannot show that an answer is partial, so missing data is an
 //! error. `pgwire` reads and writes the messages; the conversation is here, where its sizes and waits are bounded.
 
+mod arguments;
 mod commands;
+mod copy;
 mod link;
-mod listings;
+mod portal;
+mod runner;
 mod session;
+mod settings;
+mod tokens;
 mod values;
 
 use crate::{ApiError, Code, Credential, Service, connections};
@@ -14,7 +19,9 @@ use pgwire::messages::{
     PgWireFrontendMessage as Front, SslNegotiationMetaMessage as Encryption,
     startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup},
 };
+use runner::{Client, Runner};
 use session::Session;
+use settings::Settings;
 use std::{io, sync::Arc};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
@@ -105,12 +112,13 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
         }
     }
     let (process, secret) = (SystemEnv.random() as i32 & i32::MAX, SystemEnv.random() as i32);
-    let mut session = Session::new(service, credential, label(process, secret));
-    if let Err(refusal) =
-        startup.parameters.iter().try_for_each(|(name, value)| session.settings.start_with(name, value))
-    {
-        return Ok(Err(refusal));
-    }
+    let settings = match Settings::at_start(&startup.parameters) {
+        Ok(settings) => settings,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let user = startup.parameters.get("user").cloned().unwrap_or_default();
+    let client = Client { credential, user, process_id: process, label: label(process, secret) };
+    let mut session = Session::new(Runner { service, client, settings });
     link.trust();
     link.send(Authentication::Ok)?;
     link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;

@@ -1,13 +1,20 @@
-//! One client's statements, simple and prepared.
+//! One client's conversation: its simple and prepared statements, and its cursors.
 
 use super::{
-    commands::{self, Command, Settings},
-    link::Link,
-    values,
+    arguments::{self, Argument},
+    commands::{Command, Sql},
+    copy,
+    link::{Failure, Link},
+    portal::{Portal, Statement},
+    runner::Runner,
+    tokens,
+    values::{self, BINARY, Cells},
 };
-use crate::{ApiError, Code, Credential, Query, Service, buffer::off_network_thread};
-use baton_sql::{Description, Parameter, Rows};
-use baton_types::{ColumnType, Value, in_flight::Reservation};
+use crate::{ApiError, Code, buffer::off_network_thread};
+use arrow_array::RecordBatch;
+use baton_pg_catalog::Type;
+use baton_sql::Rows;
+use baton_types::Value;
 use pgwire::messages::{
     PgWireFrontendMessage as Front,
     data::{NoData, ParameterDescription},
@@ -15,7 +22,7 @@ use pgwire::messages::{
     response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus},
     startup::ParameterStatus,
 };
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, io};
 use tokio_util::sync::CancellationToken;
 
 const MAX_STATEMENTS: usize = 1_000;
@@ -23,80 +30,12 @@ const MAX_STATEMENTS: usize = 1_000;
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
 /// Each may hold a whole result.
 const MAX_PORTALS: usize = 8;
-/// What a prepared statement, or a column of its result, takes beside its text.
-const ENTRY_BYTES: usize = 256;
-/// A row is copied into a message, and that into the output.
-const ROW_COPIES: usize = 2;
 
 /// The unnamed one is `None`.
 type Name = Option<String>;
 
-enum Failure {
-    /// The client is told, and the session goes on.
-    Statement(ApiError),
-    Connection(io::Error),
-}
-
-impl From<ApiError> for Failure {
-    fn from(error: ApiError) -> Self {
-        Self::Statement(error)
-    }
-}
-
-impl From<io::Error> for Failure {
-    fn from(error: io::Error) -> Self {
-        Self::Connection(error)
-    }
-}
-
-#[derive(Clone)]
-struct Statement {
-    command: Command,
-    /// The parameters' types. Until it is described, some may be unknown and some missing.
-    ids: Vec<u32>,
-    /// What the client was told that its rows are like.
-    promised: Option<arrow_schema::SchemaRef>,
-    bytes: usize,
-    held: Arc<Reservation>,
-}
-
-impl Statement {
-    /// `bytes` are those of its message.
-    fn new(text: &str, ids: Vec<u32>, bytes: usize) -> Result<Self, ApiError> {
-        let held = Arc::new(Reservation::new(bytes + ENTRY_BYTES)?);
-        let command = off_network_thread(text.len(), || Command::read(text))?;
-        Ok(Self { command, ids, promised: None, bytes, held })
-    }
-}
-
-struct Portal {
-    statement: Statement,
-    parameters: Vec<Parameter>,
-    formats: Vec<i16>,
-    /// Once it has run, the rows not yet sent. The result is whole before its first row is.
-    rows: Option<Rows>,
-    /// For its copy of the statement and its parameters, and for its rows until all have been sent.
-    held: Reservation,
-}
-
-impl Portal {
-    fn new(statement: Statement, parameters: Vec<Parameter>, formats: Vec<i16>) -> Result<Self, ApiError> {
-        let mut portal = Self { statement, parameters, formats, rows: None, held: Reservation::default() };
-        portal.held.grow(portal.bytes_without_rows())?;
-        Ok(portal)
-    }
-
-    fn bytes_without_rows(&self) -> usize {
-        let parameter_bytes = |parameter: &Parameter| size_of::<Parameter>() + parameter.text_bytes();
-        self.statement.bytes + self.parameters.iter().map(parameter_bytes).sum::<usize>()
-    }
-}
-
 pub struct Session {
-    pub settings: Settings,
-    service: Arc<Service>,
-    credential: Credential,
-    label: String,
+    runner: Runner,
     statements: BTreeMap<Name, Statement>,
     portals: BTreeMap<Name, Portal>,
     in_transaction: bool,
@@ -104,30 +43,36 @@ pub struct Session {
     reported: Option<Option<chrono_tz::Tz>>,
 }
 
-fn unknown(what: &str, name: &Name) -> ApiError {
-    Code::NotFound.because(format!("there is no {what} {:?}", name.as_deref().unwrap_or_default()))
+fn unknown_statement(name: &Name) -> ApiError {
+    Code::NotFound.because(format!("there is no prepared statement {:?}", name.as_deref().unwrap_or_default()))
 }
 
 impl Session {
-    pub fn new(service: Arc<Service>, credential: Credential, label: String) -> Self {
-        let (settings, statements, portals) = Default::default();
-        Self { settings, service, credential, label, statements, portals, in_transaction: false, reported: None }
+    pub fn new(runner: Runner) -> Self {
+        Self { runner, statements: BTreeMap::new(), portals: BTreeMap::new(), in_transaction: false, reported: None }
     }
 
     pub fn ready(&mut self, link: &mut Link) -> io::Result<()> {
-        if self.reported.replace(self.settings.zone) != Some(self.settings.zone) {
-            self.settings
+        if !self.in_transaction {
+            self.end_transaction();
+        }
+        let settings = &self.runner.settings.current;
+        if self.reported.replace(settings.zone) != Some(settings.zone) {
+            settings
                 .reported()
                 .try_for_each(|(name, value)| link.send(ParameterStatus::new(name.into(), value.into())))?;
-        }
-        if !self.in_transaction {
-            self.portals.clear();
         }
         link.send(ReadyForQuery::new(if self.in_transaction {
             TransactionStatus::Transaction
         } else {
             TransactionStatus::Idle
         }))
+    }
+
+    fn end_transaction(&mut self) {
+        self.in_transaction = false;
+        self.portals.retain(|_, portal| portal.is_held_cursor() == Some(true));
+        self.runner.settings.end_transaction();
     }
 
     pub async fn converse(mut self, mut link: Link, stop: CancellationToken) -> io::Result<()> {
@@ -143,6 +88,7 @@ impl Session {
             };
             match &outcome {
                 Err(Failure::Statement(error)) => link.fail(error, "ERROR")?,
+                Err(Failure::NoPortal(name)) => link.fail_for_lack_of_portal(name)?,
                 Err(Failure::Connection(error)) => return Err(error.kind().into()),
                 Ok(()) => {}
             }
@@ -163,28 +109,29 @@ impl Session {
                 link.while_there(self.bind(bind)).await?.map(|()| link.send(BindComplete::new()))??
             }
             Front::Describe(it) if it.target_type == b'S' => {
-                let statement = link.while_there(self.describe(&it.name)).await??;
-                link.send(ParameterDescription::new(statement.ids))?;
-                match statement.promised {
-                    Some(schema) => link.send(values::describe(&schema, &[]))?,
+                let statement = link.while_there(self.resolve(&it.name)).await??;
+                link.send(ParameterDescription::new(statement.types.iter().flatten().map(|it| it.id()).collect()))?;
+                match &statement.promised {
+                    Some(schema) => link.send(values::describe(schema, &[]))?,
                     None => link.send(NoData::new())?,
                 }
+                self.statements.insert(it.name, statement);
             }
             Front::Describe(it) => {
-                let mut portal = self.portals.remove(&it.name).ok_or_else(|| unknown("portal", &it.name))?;
+                let mut portal = self.take_portal(&it.name)?;
                 link.while_there(self.run(&mut portal)).await??;
-                match &portal.rows {
-                    Some(rows) => link.send(values::describe(&rows.schema, &portal.formats))?,
+                match portal.schema() {
+                    Some(schema) => link.send(values::describe(schema, &portal.formats))?,
                     None => link.send(NoData::new())?,
                 }
                 self.portals.insert(it.name, portal);
             }
             Front::Execute(it) => {
-                let mut portal = self.portals.remove(&it.name).ok_or_else(|| unknown("portal", &it.name))?;
+                let mut portal = self.take_portal(&it.name)?;
                 link.while_there(self.run(&mut portal)).await??;
                 let most = usize::try_from(it.max_rows).ok().filter(|rows| *rows > 0).unwrap_or(usize::MAX);
                 self.execute(&mut portal, most, link).await?;
-                self.portals.insert(it.name, portal);
+                self.portals.entry(it.name).or_insert(portal);
             }
             Front::Close(it) => {
                 if it.target_type == b'S' {
@@ -201,13 +148,16 @@ impl Session {
     }
 
     async fn simple(&mut self, text: &str, link: &mut Link) -> Result<(), Failure> {
-        let mut texts = commands::split(text);
+        let mut texts = tokens::statements(text);
         let mut next_text = || off_network_thread(text.len(), || texts.next());
         let mut next = Some(next_text().unwrap_or(""));
         while let Some(text) = next {
             let mut portal = Portal::new(Statement::new(text, Vec::new(), text.len())?, Vec::new(), Vec::new())?;
+            if let Command::Fetch { cursor, .. } = &portal.statement.command {
+                portal.formats = self.cursor(cursor)?.formats.clone();
+            }
             link.while_there(self.run(&mut portal)).await??;
-            portal.rows.iter().try_for_each(|rows| link.send(values::describe(&rows.schema, &[])))?;
+            portal.schema().into_iter().try_for_each(|schema| link.send(values::describe(schema, &portal.formats)))?;
             self.execute(&mut portal, usize::MAX, link).await?;
             link.flush_if_full().await?;
             next = next_text();
@@ -217,139 +167,175 @@ impl Session {
 
     fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> Result<(), ApiError> {
         self.statements.remove(&name);
-        let bytes = query.len() + name.as_ref().map_or(0, String::len) + 4 * type_oids.len();
+        let types = type_oids.into_iter().map(arguments::declared_type).collect::<Result<Vec<_>, _>>()?;
+        let bytes = query.len() + name.as_ref().map_or(0, String::len) + size_of_val(&types[..]);
         let held: usize = self.statements.values().map(|statement| statement.bytes).sum();
         if self.statements.len() >= MAX_STATEMENTS || held + bytes > MAX_STATEMENT_BYTES {
             return Err(Code::TooLarge.because("this session has too many prepared statements; close some"));
         }
-        self.statements.insert(name, Statement::new(&query, type_oids, bytes)?);
+        self.statements.insert(name, Statement::new(&query, types, bytes)?);
         Ok(())
     }
 
-    /// The SQL of a command that gives rows.
-    fn sql(&self, command: &Command) -> Result<Option<String>, ApiError> {
-        Ok(match command {
-            Command::Query(sql) => Some(sql.clone()),
-            Command::Show(name) => Some(format!("SELECT {} AS {name}", Value::String(self.settings.get(name)?))),
-            _ => None,
-        })
+    fn take_portal(&mut self, name: &Name) -> Result<Portal, Failure> {
+        self.portals.remove(name).ok_or_else(|| Failure::NoPortal(name.clone().unwrap_or_default()))
     }
 
-    fn query<'a>(&'a self, sql: &'a str) -> Query<'a> {
-        let mut query =
-            Query { label: Some(&self.label), time_zone: self.settings.zone, ..Query::new(&self.credential, sql) };
-        query.estimate_rows = self.settings.estimate_rows;
-        query.options.timeout = self.settings.timeout.unwrap_or(query.options.timeout);
-        query
+    fn cursor(&self, name: &str) -> Result<&Portal, Failure> {
+        self.portals.get(&Some(name.into())).ok_or_else(|| Failure::NoPortal(name.into()))
     }
 
-    /// The statement with all its types known.
-    async fn resolve(&self, name: &Name) -> Result<Statement, ApiError> {
-        let mut statement = self.statements.get(name).ok_or_else(|| unknown("prepared statement", name))?.clone();
-        let Some(sql) = self.sql(&statement.command)? else { return Ok(statement) };
-        let known = statement.ids.iter().map(|id| values::kind(*id)).collect::<Result<Vec<_>, _>>()?;
-        let describe = |snapshot| self.service.engine.describe(&sql, &known, snapshot);
-        let Description { schema, parameters } = self.service.run(&self.query(&sql), describe).await?.value;
-        let id = |(place, kind): (usize, Option<ColumnType>)| match known.get(place) {
-            Some(Some(_)) => statement.ids[place],
-            _ => values::id(kind.unwrap_or(ColumnType::String)).0,
-        };
-        let schema_bytes: usize = schema.fields().iter().map(|field| field.name().len() + ENTRY_BYTES).sum();
-        let id_bytes = parameters.len() * size_of::<u32>();
-        statement.held = Arc::new(Reservation::new(statement.bytes + ENTRY_BYTES + schema_bytes + id_bytes)?);
-        (statement.ids, statement.promised) = (parameters.into_iter().enumerate().map(id).collect(), Some(schema));
-        Ok(statement)
-    }
-
-    async fn describe(&mut self, name: &Name) -> Result<Statement, ApiError> {
-        let statement = self.resolve(name).await?;
-        self.statements.insert(name.clone(), statement.clone());
-        Ok(statement)
-    }
-
-    async fn bind(&mut self, bind: Bind) -> Result<(), ApiError> {
-        let name = &bind.statement_name;
-        let statement = self.statements.get_mut(name).ok_or_else(|| unknown("prepared statement", name))?;
-        if statement.ids.len() < bind.parameters.len()
-            || statement.ids.iter().any(|id| matches!(values::kind(*id), Ok(None)))
-        {
-            let Statement { ids, held, .. } = self.resolve(name).await?;
-            self.statements.entry(name.clone()).and_modify(|statement| (statement.ids, statement.held) = (ids, held));
-        }
-        let statement = self.statements[name].clone();
-        let parameter = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
-            let (id, binary) = (
-                statement.ids.get(place).copied().unwrap_or(0),
-                values::is_binary(&bind.parameter_format_codes, place),
-            );
-            bytes
-                .as_ref()
-                .map_or(Ok(Parameter::Value(Value::Null)), |it| values::parameter(it, id, binary, self.settings.zone))
-        };
-        let parameters = bind.parameters.iter().enumerate().map(parameter).collect::<Result<_, _>>()?;
-        self.portals.remove(&bind.portal_name);
+    fn add_portal(&mut self, name: Name, portal: Portal) -> Result<(), ApiError> {
+        self.portals.remove(&name);
         // Drivers close the portals that they have read to the end only later.
         if self.portals.len() >= MAX_PORTALS {
-            self.portals.retain(|_, portal| portal.rows.as_ref().is_none_or(|rows| !rows.batches.is_empty()));
+            self.portals.retain(|_, portal| !portal.has_sent_all() || portal.is_held_cursor().is_some());
         }
         if self.portals.len() >= MAX_PORTALS {
             return Err(Code::TooLarge.because("this session has too many open results; close some"));
         }
-        self.portals.insert(bind.portal_name, Portal::new(statement, parameters, bind.result_column_format_codes)?);
+        self.portals.insert(name, portal);
         Ok(())
+    }
+
+    /// The query whose rows are the command's reply.
+    fn query_of<'a>(&self, command: &'a Command) -> Result<Option<Cow<'a, Sql>>, ApiError> {
+        Ok(match command {
+            Command::Query(sql) => Some(Cow::Borrowed(sql)),
+            Command::Show(name) => {
+                let value = Value::String(self.runner.settings.current.get(name)?);
+                Some(Cow::Owned(Sql::new(&format!("SELECT {value} AS {name}"))))
+            }
+            _ => None,
+        })
+    }
+
+    /// The statement with all its types known.
+    async fn resolve(&self, name: &Name) -> Result<Statement, Failure> {
+        let statement = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
+        let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
+            (_, Some(sql)) => {
+                self.runner.describe(&sql, &statement.types).await.map(|(schema, types)| (types, Some(schema)))?
+            }
+            (Command::Declare { query, .. } | Command::Copy(query, _), _) => {
+                (self.runner.describe(query, &statement.types).await?.1, None)
+            }
+            (Command::Fetch { cursor, .. }, _) => (Vec::new(), self.cursor(cursor)?.schema().cloned()),
+            _ => (statement.types.iter().map(|it| it.unwrap_or(Type::TEXT)).collect(), None),
+        };
+        Ok(statement.clone().described(types.into_iter().map(Some).collect(), promised)?)
+    }
+
+    async fn bind(&mut self, bind: Bind) -> Result<(), Failure> {
+        let name = &bind.statement_name;
+        let Statement { types, promised, .. } = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
+        if types.len() < bind.parameters.len() || types.contains(&None) {
+            let promised = promised.clone();
+            let mut resolved = self.resolve(name).await?;
+            resolved.promised = promised;
+            self.statements.insert(name.clone(), resolved);
+        }
+        let (statement, zone) = (self.statements[name].clone(), self.runner.settings.current.zone);
+        let argument = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
+            let kind = statement.types.get(place).copied().flatten().unwrap_or(Type::TEXT);
+            Argument::read(bytes.as_deref(), kind, values::is_binary(&bind.parameter_format_codes, place), zone)
+        };
+        let bytes = bind.parameters.iter().flatten().map(|it| it.len()).sum();
+        let arguments =
+            off_network_thread(bytes, || arguments::within_limit(bind.parameters.iter().enumerate().map(argument)))?;
+        Ok(self.add_portal(bind.portal_name, Portal::new(statement, arguments, bind.result_column_format_codes)?)?)
     }
 
     /// Gets the portal's rows, if it gives any and has not run.
-    async fn run(&self, portal: &mut Portal) -> Result<(), ApiError> {
-        let Some(sql) = self.sql(&portal.statement.command)?.filter(|_| portal.rows.is_none()) else { return Ok(()) };
-        let mut rows = self.service.sql(&self.query(&sql), &portal.parameters).await?.value;
-        // A null parameter has no type, so a column that is nothing else may differ.
-        let is_promised = |(place, field): (usize, &arrow_schema::FieldRef)| {
-            let all_null = || rows.batches.iter().all(|batch| batch.column(place).null_count() == batch.num_rows());
-            rows.schema.fields().get(place).is_some_and(|it| it.data_type() == field.data_type() || all_null())
-        };
-        if portal.statement.promised.as_ref().is_some_and(|promised| {
-            promised.fields().len() != rows.schema.fields().len()
-                || !promised.fields().iter().enumerate().all(is_promised)
-        }) {
-            return Err(Code::Unsupported.because("the result's columns have changed; prepare the statement again"));
+    async fn run(&mut self, portal: &mut Portal) -> Result<(), Failure> {
+        if let Command::Fetch { cursor, rows } = &portal.statement.command
+            && portal.schema().is_none()
+        {
+            let rows = self.advance(cursor, *rows).await?;
+            return Ok(portal.fill(rows)?);
         }
-        portal.held.grow(rows.bytes())?;
-        portal.held.grow(rows.widest_row() * ROW_COPIES)?;
-        rows.batches.reverse();
-        portal.rows = Some(rows);
-        Ok(())
+        Ok(self.run_query(portal).await?)
+    }
+
+    async fn run_query(&mut self, portal: &mut Portal) -> Result<(), ApiError> {
+        let Some(sql) = self.query_of(&portal.statement.command)?.filter(|_| portal.schema().is_none()) else {
+            return Ok(());
+        };
+        let rows = self.runner.run(&sql, &portal.arguments).await?;
+        portal.fill(rows)
+    }
+
+    /// Takes the next rows of a cursor, which may also be a portal that was bound and has not run.
+    async fn advance(&mut self, name: &str, most: usize) -> Result<Rows, Failure> {
+        let mut cursor = self.take_portal(&Some(name.into()))?;
+        self.run_query(&mut cursor).await?;
+        let schema = cursor.schema().cloned().ok_or_else(|| Failure::NoPortal(name.into()))?;
+        let rows = Rows::exact(schema, cursor.take(most));
+        cursor.release_if_sent();
+        self.portals.insert(Some(name.into()), cursor);
+        Ok(rows)
     }
 
     async fn execute(&mut self, portal: &mut Portal, most: usize, link: &mut Link) -> Result<(), Failure> {
-        let tag = match &portal.statement.command {
-            Command::Empty => return Ok(link.send(EmptyQueryResponse::new())?),
-            Command::Query(_) | Command::Show(_) => {
-                let mut sent = 0;
-                while let Some(batches) = portal.rows.as_mut().map(|rows| &mut rows.batches)
-                    && let Some(batch) = batches.pop()
-                {
-                    let count = batch.num_rows().min(most - sent);
-                    for row in 0..count {
-                        link.send(values::row(&batch, row, &portal.formats, self.settings.zone))?;
-                        link.flush_if_full().await?;
-                    }
-                    sent += count;
-                    if count < batch.num_rows() {
-                        batches.push(batch.slice(count, batch.num_rows() - count));
-                        return Ok(link.send(PortalSuspended::new())?);
-                    }
-                }
-                portal.held.shrink_to(portal.bytes_without_rows());
-                format!("SELECT {sent}")
+        let Some(schema) = portal.schema().cloned() else {
+            return match self.perform(portal, link).await? {
+                Some(tag) => Ok(link.send(CommandComplete::new(tag))?),
+                None => Ok(link.send(EmptyQueryResponse::new())?),
+            };
+        };
+        let batches = portal.take(most);
+        for batch in &batches {
+            let cells = Cells::new(&schema, batch, &portal.formats, self.runner.settings.current.zone);
+            for row in 0..batch.num_rows() {
+                link.send(cells.message(row))?;
+                link.flush_if_full().await?;
             }
-            Command::Set(name, value) => self.settings.set(name, value).map(|()| "SET".into())?,
+        }
+        if !portal.has_sent_all() {
+            return Ok(link.send(PortalSuspended::new())?);
+        }
+        portal.release_if_sent();
+        let verb = if matches!(portal.statement.command, Command::Fetch { .. }) { "FETCH" } else { "SELECT" };
+        let sent: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        Ok(link.send(CommandComplete::new(format!("{verb} {sent}")))?)
+    }
+
+    /// Carries out a command whose reply is not rows. Returns the tag that says so, which an empty command lacks.
+    async fn perform(&mut self, portal: &Portal, link: &mut Link) -> Result<Option<String>, Failure> {
+        Ok(Some(match &portal.statement.command {
+            Command::Empty | Command::Query(_) | Command::Show(_) | Command::Fetch { .. } => return Ok(None),
+            Command::Copy(sql, format) => {
+                format!("COPY {}", Box::pin(copy::send(&mut self.runner, sql, &portal.arguments, format, link)).await?)
+            }
+            Command::Declare { cursor: name, query, is_binary, .. } => {
+                if self.cursor(name).is_ok() {
+                    return Err(Code::InvalidQuery.because(format!("there is a cursor {name:?} already")).into());
+                }
+                let formats = if *is_binary { vec![BINARY] } else { Vec::new() };
+                let mut cursor = Portal::new(portal.statement.clone(), Vec::new(), formats)?;
+                cursor.fill(link.while_there(self.runner.run(query, &portal.arguments)).await??)?;
+                self.add_portal(Some(name.clone()), cursor)?;
+                "DECLARE CURSOR".into()
+            }
+            Command::Move { cursor, rows } => {
+                format!("MOVE {}", link.while_there(self.advance(cursor, *rows)).await??.count())
+            }
+            Command::Close(name @ Some(_)) => self.take_portal(name).map(|_| "CLOSE CURSOR".into())?,
+            Command::Close(None) => {
+                self.portals.clear();
+                "CLOSE CURSOR ALL".into()
+            }
+            Command::Set(change) => self.runner.settings.change(change).map(|()| "SET".into())?,
+            Command::ResetAll => {
+                self.runner.settings.reset();
+                "RESET".into()
+            }
             Command::Begin => {
                 self.in_transaction = true;
                 "BEGIN".into()
             }
             Command::End(tag) => {
-                self.in_transaction = false;
+                self.end_transaction();
                 (*tag).into()
             }
             Command::Deallocate(name) => {
@@ -357,10 +343,11 @@ impl Session {
                 "DEALLOCATE".into()
             }
             Command::Discard => {
-                (self.statements, self.settings) = Default::default();
+                (self.statements, self.portals) = Default::default();
+                self.runner.settings.reset();
                 "DISCARD ALL".into()
             }
-        };
-        Ok(link.send(CommandComplete::new(tag))?)
+            Command::Nothing(tag) => (*tag).into(),
+        }))
     }
 }

@@ -18,12 +18,17 @@ use baton_catalog::{Node, Role};
 use baton_types::Span;
 use baton_wire::Credentials;
 use futures::future::OptionFuture;
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    path::PathBuf,
+    time::Duration,
+};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 
 /// After SIGTERM, how long the requests in flight may take.
 pub const STOP_PATIENCE: Duration = Duration::from_secs(10);
+const DEFAULT_PG_PORT: u16 = 5432;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -62,7 +67,7 @@ pub struct Args {
     /// Where it serves /health, /ready and /metrics, and a broker its clients
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8888")]
     http: SocketAddr,
-    /// A broker also speaks PostgreSQL's protocol on this port, at the address of --http; 0 for none
+    /// A broker speaks PostgreSQL's protocol on this port, at the address of --http; 0 for none [default: 5432 on loopback, if it is free]
     #[arg(long, value_name = "PORT")]
     pg_port: Option<u16>,
     /// Copies are put in different zones [default: the node's name]
@@ -125,8 +130,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let (node_tls, tls) = (security.between_nodes()?, security.for_clients()?);
     let _dir = machine::claim(&args.dir)?;
     let (nodes, clients) = (bind(args.listen, "--listen")?, bind(args.http, "--http")?);
-    let postgres = args.pg_port.filter(|port| *port != 0 && role == Role::Broker);
-    let postgres = postgres.map(|port| bind((args.http.ip(), port).into(), "--pg-port")).transpose()?;
+    let postgres = if role == Role::Broker { bind_postgres(args.http.ip(), args.pg_port)? } else { None };
     let (version, listen, http) = (env!("CARGO_PKG_VERSION"), args.listen, args.http);
     tracing::info!(node = node.name, version, %listen, %http, "starting");
 
@@ -172,6 +176,18 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     tokio::select! {
         served = serve => served,
         () = stopped => Ok(()),
+    }
+}
+
+/// Without a chosen `port`, a real PostgreSQL or another broker may have the usual one, and that must not stop this node.
+pub fn bind_postgres(ip: IpAddr, port: Option<u16>) -> anyhow::Result<Option<TcpListener>> {
+    match port {
+        Some(0) => Ok(None),
+        Some(port) => bind((ip, port).into(), "--pg-port").map(Some),
+        None => {
+            let usual = bind((Ipv4Addr::LOCALHOST, DEFAULT_PG_PORT).into(), "--pg-port");
+            Ok(usual.inspect_err(|error| tracing::warn!("PostgreSQL's protocol is off: {error:#}")).ok())
+        }
     }
 }
 

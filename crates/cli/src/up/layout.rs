@@ -25,9 +25,9 @@ pub struct Layout {
     etcd_prefix: String,
     /// Of the first broker. Zero for one from the blocks.
     pub port: u16,
-    /// Of the first broker. Zero for none.
+    /// Of the first broker, if one was chosen. Zero for none.
     #[serde(default)]
-    pub pg_port: u16,
+    pg_port: Option<u16>,
     port_blocks: Vec<u16>,
     /// Every node that there has been, in the order that gives them their ports.
     nodes: Vec<(Role, u16)>,
@@ -56,6 +56,11 @@ impl Layout {
         dir.join(FILE).exists()
     }
 
+    /// `None` leaves it to the first broker. A cluster that is told to take any free ports does not take the usual one.
+    pub fn pg_port(&self) -> Option<u16> {
+        self.pg_port.or((self.port == 0).then_some(0))
+    }
+
     pub fn forget(dir: &Path) {
         _ = fs::remove_file(dir.join(FILE));
     }
@@ -73,7 +78,7 @@ impl Layout {
                 etcd: etcd.clone(),
                 etcd_prefix: prefix.clone().unwrap_or_else(|| format!("baton-{:08x}", rand::random::<u32>())),
                 port: DEFAULT_PORT,
-                pg_port: 0,
+                pg_port: None,
                 port_blocks: Vec::new(),
                 nodes: Vec::new(),
                 counts: vec![
@@ -103,7 +108,7 @@ impl Layout {
             layout.etcd = etcd.clone();
         }
         layout.port = args.port.unwrap_or(layout.port);
-        layout.pg_port = args.pg_port.unwrap_or(layout.pg_port);
+        layout.pg_port = args.pg_port.or(layout.pg_port);
         for (role, count) in &mut layout.counts {
             *count = args.count(*role).unwrap_or(*count);
             let new: Vec<_> = (0..*count).map(|i| (*role, i)).filter(|node| !layout.nodes.contains(node)).collect();
@@ -159,7 +164,8 @@ impl Layout {
                 ("deep-storage", self.deep_storage(dir)),
             ];
             if role == Role::Broker {
-                flags.push(("pg-port", if i == 0 { self.pg_port } else { 0 }.to_string()));
+                let port = if i == 0 { self.pg_port() } else { Some(0) };
+                flags.extend(port.map(|port| ("pg-port", port.to_string())));
             }
             if !self.etcd.is_empty() {
                 flags.extend([("etcd", self.etcd.join(",")), ("etcd-prefix", self.etcd_prefix.clone())]);

@@ -40,7 +40,7 @@ pub struct Args {
     /// Of the first broker; 0 takes a free one [default: 8888]
     #[arg(long)]
     port: Option<u16>,
-    /// The first broker also speaks PostgreSQL's protocol on this port; 0 turns that off
+    /// The first broker speaks PostgreSQL's protocol on this port; 0 turns that off [default: 5432 if it is free, and off with --port 0]
     #[arg(long, value_name = "PORT")]
     pg_port: Option<u16>,
     /// [default: 2]
@@ -95,7 +95,8 @@ pub async fn run(
     storage.open_deep(Duration::ZERO).await?;
     storage.open_home(&args.settings.security, Duration::ZERO).await?;
     let first_broker = node::bind(([127, 0, 0, 1], layout.port).into(), "--port")?;
-    let postgres = node::bind(([127, 0, 0, 1], layout.pg_port).into(), "--pg-port")?;
+    let postgres = node::bind_postgres([127, 0, 0, 1].into(), layout.pg_port())?;
+    let postgres_address = postgres.as_ref().map(|it| it.local_addr()).transpose()?;
     let ports = layout.settle(&dir)?;
     // After the layout is saved, so that a cluster is never founded under an etcd prefix that nobody remembers.
     if let Err(error) = storage.join(&dir, CatalogUse::Write("up"), &args.settings.security, Duration::ZERO).await {
@@ -121,6 +122,9 @@ pub async fn run(
         }
         let (url, logs) = (broker.url.origin().ascii_serialization(), dir.join("logs"));
         terminal::print(&format!("Baton answers at {url}. Logs are in {}. Ctrl-C stops it.\n", logs.display()));
+        if let Some(address) = postgres_address {
+            terminal::print(&format!("PostgreSQL's clients connect to postgresql://{address}/druid.\n"));
+        }
         beside(broker).await?;
         std::future::pending().await
     };

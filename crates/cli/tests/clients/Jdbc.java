@@ -22,6 +22,27 @@ public class Jdbc {
             expect(List.of(), column(about.getTables(null, "druid", "%", new String[] {"VIEW"}), "TABLE_NAME"));
             expect(List.of("timestamptz", "text", "text", "int8", "float8"),
                     column(about.getColumns(null, "druid", "visits", "%"), "TYPE_NAME"));
+            expect(true, column(about.getCatalogs(), "TABLE_CAT").contains(connection.getCatalog()));
+            expect("druid", connection.getSchema());
+            expect(true, column(about.getTypeInfo(), "TYPE_NAME").containsAll(List.of("int8", "text", "timestamptz")));
+            expect(true, column(about.getTablePrivileges(null, "druid", "visits"), "PRIVILEGE").contains("SELECT"));
+            expect(63, about.getMaxTableNameLength());
+            about.getSQLKeywords();
+            for (var none : List.of(
+                    about.getPrimaryKeys(null, "druid", "visits"), about.getImportedKeys(null, "druid", "visits"),
+                    about.getExportedKeys(null, "druid", "visits"), about.getIndexInfo(null, "druid", "visits", false, true),
+                    about.getBestRowIdentifier(null, "druid", "visits", 0, true), about.getUDTs(null, "druid", "no%", null),
+                    about.getFunctions(null, "druid", "%"), about.getProcedures(null, "druid", "%"))) {
+                expect(false, none.next());
+            }
+            expect(Connection.TRANSACTION_READ_COMMITTED, connection.getTransactionIsolation());
+            expect(true, connection.isValid(0));
+
+            var listed = connection.prepareStatement("SELECT bytes FROM visits WHERE bytes = ANY(?) ORDER BY 1");
+            listed.setArray(1, connection.createArrayOf("int8", new Long[] {419L, 116L}));
+            var found = listed.executeQuery();
+            expect("int8", found.getMetaData().getColumnTypeName(1));
+            expect(List.of("116", "419"), column(found, "bytes"));
 
             // From the fifth use on, the driver names the statement and asks for binary results.
             var first = Instant.parse("2024-03-08T01:00:00Z");

@@ -130,6 +130,19 @@ class Postgres(unittest.TestCase):
             client.kill()
         self.await_endless(0)
 
+    def test_a_runaway_query_of_the_catalog_is_stopped(self):
+        endless = "WITH RECURSIVE t(n) AS (SELECT oid FROM pg_type UNION ALL SELECT n FROM t) SELECT COUNT(*) FROM t"
+        self.connection.execute("SET statement_timeout = '300ms'")
+        with self.assertRaises(psycopg.errors.QueryCanceled):
+            self.connection.execute(endless)
+        self.connection.execute("SET statement_timeout = 0")
+        # The first takes its memory inside SQLite, which has an allocator of its own.
+        sorting = endless.replace("COUNT(*) FROM t", f"n || '{'x' * 100_000}' FROM t ORDER BY 1")
+        for greedy in (sorting, "SELECT * FROM pg_type, generate_series(1, 1e12::int8)", "SELECT pg_backend_pid()" + " + 1" * 5_000):
+            with self.assertRaises(psycopg.errors.ProgramLimitExceeded):
+                self.connection.execute(greedy)
+        self.assertEqual(self.connection.execute("SELECT current_schema").fetchone(), ("druid",))
+
     def test_nonsense_ends_only_its_connection(self):
         hello = struct.pack("!ii", 16, 3 << 16) + b"user\0a\0\0"
         for nonsense in (b"GET / HTTP/1.1\r\n\r\n", b"\0" * 16, hello + b"B\0\0\0\x06\0\0", hello + b"P\0\0\0\x01!"):
@@ -143,11 +156,11 @@ class Postgres(unittest.TestCase):
     def test_psql(self):
         psql = lambda command: subprocess.check_output(["psql", PG, "-XAtc", command], text=True).splitlines()
         self.assertEqual(psql("\\dt"), ["druid|visits|table|baton"])
-        self.assertEqual(psql("\\dt sys.que*"), ["sys|queries|table|baton", "sys|query_log|table|baton"])
-        self.assertEqual(psql("\\dn"), ["druid|baton"])
+        self.assertEqual(psql("\\dv sys.que*"), ["sys|queries|view|baton", "sys|query_log|view|baton"])
+        self.assertEqual(psql("\\dn"), ["druid|baton", "sys|baton"])
         self.assertEqual(psql("\\dv"), [])
         self.assertEqual(psql("SELECT ';', COUNT(*) FROM visits; -- all"), [f";|{len(ROWS)}"])
-        self.assertEqual(psql("SELECT column_name FROM information_schema.columns WHERE table_name = 'visits'"), COLUMNS)
+        self.assertEqual(psql("SELECT column_name FROM information_schema.columns WHERE table_name = 'visits' ORDER BY ordinal_position"), COLUMNS)
 
 
 unittest.main()

@@ -53,6 +53,13 @@ fn pydruid_psycopg_and_psql_work() {
 }
 
 #[test]
+fn postgres_drivers_data_frames_and_dashboards_work() {
+    let python = install::python("postgres-clients", include_str!("postgres/requirements.txt"));
+    let (_cluster, port) = start();
+    run(Command::new(python).arg("postgres/tools.py").env("PG", format!("postgresql://anyone@127.0.0.1:{port}/druid")));
+}
+
+#[test]
 fn the_jdbc_driver_works() {
     let (jars, (_cluster, port)) = (install::jars("jdbc", include_str!("jdbc.pom.xml")), start());
     let url = format!("jdbc:postgresql://127.0.0.1:{port}/druid?user=anyone");

@@ -300,6 +300,11 @@ fn postgres_clients_need_tls_and_a_token_and_get_only_their_rows() {
     assert_eq!(psql(format!("user=admin password={}", it.admin), count), "30\n");
     assert_eq!([count, "\\dt"].map(|sql| psql(own.clone(), sql)), ["10\n", "druid|t|table|baton\n"]);
     assert!(psql(own.clone(), "SELECT * FROM u").contains("no table u"));
+    let listed = "SELECT DISTINCT table_name, to_regclass('u'), current_user FROM information_schema.columns \
+                  WHERE table_schema = 'druid' ORDER BY 1";
+    assert_eq!(psql(own.clone(), listed), "t||tenant\n");
+    assert_eq!(psql(format!("user=admin password={}", it.admin), listed), "t|u|admin\nu|u|admin\n");
+    assert_eq!(psql(own.clone(), "COPY t (s) TO STDOUT"), "k1\n".repeat(10));
     assert!(psql(format!("{own} sslmode=disable"), count).contains("needs TLS"));
     assert!(psql(format!("user=admin password={tenant}"), count).contains("FATAL"));
 }

@@ -15,7 +15,7 @@ mod worker;
 pub use protocol::OUT_OF_MEMORY;
 pub use worker::serve;
 
-use crate::{Description, Limits, Rows, Statement, error, execute};
+use crate::{Description, Limits, Rows, Statement, error, execute, pg_catalog};
 use baton_types::{
     ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage,
     scan::{Expr, Filter},
@@ -164,6 +164,17 @@ impl Pool {
     pub async fn value(&self, text: &str, table: &Arc<TableSpec>) -> Result<Expr, QueryError> {
         match self.perform(Task::Value(Cow::Borrowed(text), table.clone()), &[], None).await? {
             (Outcome::Valued(value), _) => Ok(value),
+            _ => Err(unexpected()),
+        }
+    }
+
+    pub async fn ask_catalog(
+        &self,
+        question: &pg_catalog::Question,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Option<(pg_catalog::Findings, Rows)>, QueryError> {
+        match self.perform(Task::AskCatalog(Cow::Borrowed(question)), &[], Some(snapshot)).await? {
+            (Outcome::AskedCatalog(findings), rows) => Ok(findings.zip(rows)),
             _ => Err(unexpected()),
         }
     }

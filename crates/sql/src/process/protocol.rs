@@ -5,7 +5,7 @@
 //!
 //! A frame is two lengths, a message in postcard's format, and perhaps rows as an Arrow IPC stream.
 
-use crate::{Accuracy, Rows, Statement};
+use crate::{Accuracy, Rows, Statement, pg_catalog};
 use baton_types::{
     ColumnType, Millis, QueryError, TableScan, TableSpec,
     sample::Need,
@@ -47,6 +47,7 @@ pub enum Task<'a> {
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
     Value(Cow<'a, str>, Arc<TableSpec>),
+    AskCatalog(Cow<'a, pg_catalog::Question>),
 }
 
 /// How a task of the same name ended. The durations are the CPU time that it took.
@@ -60,6 +61,8 @@ pub enum Outcome {
     Described(Vec<Option<ColumnType>>, Duration),
     Filtered(Filter),
     Valued(Expr),
+    /// The frame has the result. `None` says that the query is not one of the catalog.
+    AskedCatalog(Option<pg_catalog::Findings>),
 }
 
 /// Most stand for the method of [`baton_types::Snapshot`] with the same name. Each says what the answer's message is.

@@ -89,6 +89,10 @@ async fn perform(
             (Outcome::Described(description.parameters, took()), Some(schema))
         }
         Task::Value(text, table) => (Outcome::Valued(engine.value(&text, &table)?), None),
+        Task::AskCatalog(question) => {
+            let (findings, rows) = engine.ask_catalog(&question, snapshot).await?.unzip();
+            (Outcome::AskedCatalog(findings), rows)
+        }
         Task::Filter(text, table) => (Outcome::Filtered(engine.filter(&text, &table)?), None),
     })
 }

@@ -1,0 +1,400 @@
+//! The values that a client binds to parameters, and how arrays and intervals among them are written into the query.
+//!
+//! Drivers send a list as one parameter, as in `site = ANY($1)`. That becomes `site IN ($1, $2, $3)`, which prunes, is
+//! pushed down and has its plan cached like any other list.
+
+use super::{
+    tokens::{Token, Tokens},
+    values::EPOCH,
+};
+use crate::{ApiError, Code};
+use baton_pg_catalog::{Category, Type, arrays};
+use baton_sql::Parameter;
+use baton_types::{Millis, Value, time::DAY};
+use bytes::Buf;
+use chrono_tz::Tz;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Parameters are numbered in 16 bits, and each element of an array becomes one.
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+/// The engine takes no longer query.
+const MAX_EXPANDED_BYTES: usize = 4 << 20;
+const NULL: Parameter = Parameter::Value(Value::Null);
+
+#[derive(Clone)]
+pub enum Argument {
+    One(Parameter),
+    /// With the array's type.
+    Array(Vec<Parameter>, Type),
+    /// The text of an `INTERVAL` literal. Our SQL has no such values, only such literals.
+    Interval(String),
+}
+
+/// `None` where the client left the type to us.
+pub fn declared_type(id: u32) -> Result<Option<Type>, ApiError> {
+    match Type::with_id(id) {
+        _ if id == 0 || id == Type::UNKNOWN.id() => Ok(None),
+        Some(kind) if is_readable(kind) => Ok(Some(kind)),
+        _ => Err(Code::Unsupported.because(format!("parameters of the type with the id {id} are not supported"))),
+    }
+}
+
+fn is_readable(kind: Type) -> bool {
+    kind != Type::UNKNOWN && kind.element().category() != Category::Other || kind == Type::INTERVAL
+}
+
+impl Argument {
+    pub fn read(bytes: Option<&[u8]>, kind: Type, is_binary: bool, zone: Option<Tz>) -> Result<Self, ApiError> {
+        let Some(bytes) = bytes else { return Ok(Self::One(NULL)) };
+        let reader = Reader { kind: kind.element(), is_binary, zone };
+        let argument = match kind {
+            Type::INTERVAL => reader.interval(bytes).map(Self::Interval),
+            _ if kind.is_array() => reader.array(bytes).map(|elements| Self::Array(elements, kind)),
+            _ => reader.value(bytes).map(Self::One),
+        };
+        argument.ok_or_else(|| {
+            let start = String::from_utf8_lossy(&bytes[..bytes.len().min(100)]);
+            let limit = if kind.is_array() { " of one dimension and at most 65,535 elements" } else { "" };
+            Code::InvalidQuery.because(format!("{start:?} is not a {kind}{limit}"))
+        })
+    }
+
+    /// Stands for any argument of the type, so that a query can be described before it has arguments.
+    pub fn example(kind: Option<Type>) -> Self {
+        match kind {
+            Some(Type::INTERVAL) => Self::Interval("1 day".into()),
+            Some(kind) if kind.is_array() => Self::Array(vec![NULL], kind),
+            _ => Self::One(NULL),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let of = |parameter: &Parameter| size_of::<Self>() + parameter.text_bytes();
+        match self {
+            Self::One(parameter) => of(parameter),
+            Self::Array(elements, _) => elements.iter().map(of).sum(),
+            Self::Interval(text) => size_of::<Self>() + text.len(),
+        }
+    }
+}
+
+/// Reads a message's arguments. Elements take many times the room that they do in the message, so they are counted as they come.
+pub fn within_limit(arguments: impl Iterator<Item = Result<Argument, ApiError>>) -> Result<Vec<Argument>, ApiError> {
+    let mut elements = 0;
+    let count = |argument: Result<Argument, ApiError>| {
+        if let Ok(Argument::Array(array, _)) = &argument {
+            elements += array.len();
+        }
+        if elements > MAX_PARAMETERS { Err(too_many_elements()) } else { argument }
+    };
+    arguments.map(count).collect()
+}
+
+fn too_many_elements() -> ApiError {
+    Code::TooLarge.because("the query's arrays have too many elements")
+}
+
+struct Reader {
+    kind: Type,
+    is_binary: bool,
+    zone: Option<Tz>,
+}
+
+impl Reader {
+    fn value(&self, bytes: &[u8]) -> Option<Parameter> {
+        let category = self.kind.category();
+        let value = match self.is_binary && category != Category::Text {
+            true => self.binary(bytes)?,
+            false => self.text(str::from_utf8(bytes).ok()?)?,
+        };
+        Some(match value {
+            Value::Long(time) if category == Category::Time => Parameter::Timestamp(time),
+            value => Parameter::Value(value),
+        })
+    }
+
+    fn text(&self, text: &str) -> Option<Value> {
+        Some(match self.kind.category() {
+            Category::Time => Value::Long(baton_sql::parse_time(text, self.zone)?),
+            Category::Integer => Value::Long(text.trim().parse().ok()?),
+            Category::Float => Value::Double(text.trim().parse().ok()?),
+            Category::Boolean => match text.trim().to_lowercase().as_str() {
+                "t" | "true" | "1" => Value::Boolean(true),
+                "f" | "false" | "0" => Value::Boolean(false),
+                _ => return None,
+            },
+            // In its binary form, `jsonb` is its text after a version number.
+            _ if self.is_binary && self.kind == Type::JSONB => Value::String(text.strip_prefix('\u{1}')?.into()),
+            _ => Value::String(text.into()),
+        })
+    }
+
+    fn binary(&self, bytes: &[u8]) -> Option<Value> {
+        let on_the_wall =
+            |time: Millis| baton_sql::parse_time(baton_types::time::format(time).trim_end_matches('Z'), self.zone);
+        Some(match self.kind {
+            Type::BOOL => Value::Boolean(integer(bytes)? != 0),
+            Type::DATE => Value::Long(on_the_wall(integer(bytes)?.checked_mul(DAY)?.checked_add(EPOCH)?)?),
+            Type::TIMESTAMP => Value::Long(on_the_wall(integer(bytes)?.div_euclid(1_000) + EPOCH)?),
+            Type::TIMESTAMPTZ => Value::Long(integer(bytes)?.div_euclid(1_000) + EPOCH),
+            Type::NUMERIC => Value::Double(numeric(bytes)?),
+            Type::FLOAT4 => Value::Double(f32::from_be_bytes(bytes.try_into().ok()?).into()),
+            Type::FLOAT8 => Value::Double(f64::from_be_bytes(bytes.try_into().ok()?)),
+            _ => Value::Long(integer(bytes)?),
+        })
+    }
+
+    fn interval(&self, mut bytes: &[u8]) -> Option<String> {
+        if !self.is_binary {
+            // Drivers end it with a time on a clock, as in `2 days 1:30:00`.
+            let text = str::from_utf8(bytes).ok()?;
+            let (units, clock) = text.rsplit_once(' ').unwrap_or(("", text));
+            let [hours, minutes, seconds] = clock.splitn(4, ':').collect::<Vec<_>>()[..] else {
+                return Some(text.into());
+            };
+            let sign = if hours.starts_with('-') { "-" } else { "" };
+            return Some(format!("{units} {hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"));
+        }
+        let (micros, days, months) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
+        Some(format!("{months} months {days} days {} milliseconds", micros.div_euclid(1_000)))
+    }
+
+    fn array(&self, mut bytes: &[u8]) -> Option<Vec<Parameter>> {
+        if !self.is_binary {
+            let elements = arrays::parse(str::from_utf8(bytes).ok()?, MAX_PARAMETERS)?;
+            return elements
+                .iter()
+                .map(|it| it.as_ref().map_or(Some(NULL), |text| self.value(text.as_bytes())))
+                .collect();
+        }
+        // The dimensions, a flag and the type. Then, unless it is empty, the length and the first index.
+        let mut word = || bytes.try_get_u32().ok();
+        let count = match (word()?, word()?, word()?) {
+            (0, ..) => 0,
+            (1, ..) => (word().filter(|count| *count as usize <= MAX_PARAMETERS)?, word()?).0,
+            _ => return None,
+        };
+        let mut element = || match usize::try_from(bytes.try_get_i32().ok()?) {
+            Ok(length) => self.value(bytes.split_off(..length)?),
+            Err(_) => Some(NULL),
+        };
+        (0..count).map(|_| element()).collect()
+    }
+}
+
+fn integer(bytes: &[u8]) -> Option<i64> {
+    let (first, rest) = bytes.split_first().filter(|_| bytes.len() <= 8)?;
+    Some(rest.iter().fold(i64::from(*first as i8), |sum, byte| sum << 8 | i64::from(*byte)))
+}
+
+/// A count, a weight, a sign, a scale, and then digits in base 10,000.
+fn numeric(bytes: &[u8]) -> Option<f64> {
+    let words: Vec<_> = bytes.chunks(2).map(integer).collect::<Option<_>>()?;
+    let ([count, weight, sign @ (0 | 0x4000), _], digits) = words.split_first_chunk()? else { return None };
+    let digits: String = digits.iter().map(|digit| format!("{digit:04}")).collect();
+    let sign = if *sign == 0 { "" } else { "-" };
+    format!("{sign}0{digits}e{}", 4 * (weight + 1 - count)).parse().ok()
+}
+
+/// A query that the engine can take.
+#[derive(Default)]
+pub struct Expanded {
+    pub sql: String,
+    /// Each argument, or its first element, keeps its place. The other elements come after all of those.
+    pub parameters: Vec<Parameter>,
+    /// The places of the parameters that follow `ANY` or `ALL`.
+    pub arrays: BTreeSet<usize>,
+}
+
+/// Writes out arrays and intervals. `may_have_arrays` is false if the text is known to have none.
+pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Result<Expanded, ApiError> {
+    let first = |argument: &Argument| match argument {
+        Argument::One(parameter) => parameter.clone(),
+        Argument::Array(elements, _) => elements.first().cloned().unwrap_or(NULL),
+        Argument::Interval(_) => NULL,
+    };
+    let expanded = Expanded { parameters: arguments.iter().map(first).collect(), ..Expanded::default() };
+    if !may_have_arrays && arguments.iter().all(|it| matches!(it, Argument::One(_))) {
+        return Ok(Expanded { sql: sql.into(), ..expanded });
+    }
+    let mut expander = Expander { sql, arguments, expanded, numbers: BTreeMap::new() };
+    let (mut tokens, mut copied) = (Tokens::new(sql), 0);
+    while let Some(token) = tokens.peek() {
+        let mut ahead = tokens.clone();
+        let Some(written) = expander.membership(&mut ahead).or_else(|| {
+            tokens.next();
+            ahead = tokens.clone();
+            expander.parameter(token, &mut ahead)
+        }) else {
+            continue;
+        };
+        expander.expanded.sql.extend([&sql[copied..token.start], " ", &written]);
+        (copied, tokens) = (ahead.offset(), ahead);
+        if expander.expanded.sql.len() > MAX_EXPANDED_BYTES || expander.expanded.parameters.len() > MAX_PARAMETERS {
+            return Err(too_many_elements());
+        }
+    }
+    let mut expanded = expander.expanded;
+    expanded.sql += &sql[copied..];
+    // The engine refuses a value for a parameter that the text no longer has.
+    let last_used = Tokens::new(&expanded.sql).filter_map(|token| token.parameter()).max();
+    expanded.parameters.truncate(last_used.map_or(0, |place| place + 1));
+    Ok(expanded)
+}
+
+struct Expander<'a> {
+    sql: &'a str,
+    arguments: &'a [Argument],
+    expanded: Expanded,
+    /// For each array that has been met, the numbers of the parameters that are its elements.
+    numbers: BTreeMap<usize, Vec<usize>>,
+}
+
+impl Expander<'_> {
+    /// Takes `= ANY (array)` or `<> ALL (array)`, and gives it as `IN` or `NOT IN`.
+    fn membership(&mut self, tokens: &mut Tokens) -> Option<String> {
+        let is_after_comparison = self.sql[..tokens.offset()].ends_with(['<', '>', '!']);
+        let is_any = !is_after_comparison && tokens.eat("= any (");
+        if !is_any && !tokens.eat_any(&["< > all (", "! = all ("]) {
+            return None;
+        }
+        let list = self.list(tokens).filter(|_| tokens.eat(")"))?;
+        Some(match (is_any, list.trim().is_empty()) {
+            (true, false) => format!("IN ({list})"),
+            (false, false) => format!("NOT IN ({list})"),
+            // SQL has no empty list. These are false and true for every value, null too.
+            (true, true) => "IN (NULL) IS TRUE".into(),
+            (false, true) => "IN (NULL) IS NOT TRUE".into(),
+        })
+    }
+
+    /// Takes a parameter, `'{a,b}'` or `ARRAY[a, b]`, and gives its elements with commas between them.
+    fn list(&mut self, tokens: &mut Tokens) -> Option<String> {
+        if tokens.eat("array [") {
+            let start = tokens.offset();
+            let end = tokens.find(|it| it.is("[") || it.is("]")).filter(|it| it.is("]"))?;
+            return Some(self.sql[start..end.start].into());
+        }
+        let (token, cast) = (tokens.next()?, cast(self.sql, ": :", tokens));
+        tokens.peek().filter(|next| next.is(")"))?;
+        let (elements, kind) = match token.parameter() {
+            Some(place) => {
+                self.expanded.arrays.insert(place);
+                self.elements(place)
+            }
+            None if token.is("null") => (vec!["NULL".into()], None),
+            None => {
+                let literal = |element: Option<String>| element.map_or(Value::Null, Value::String).to_string();
+                (arrays::parse(&token.string()?, MAX_PARAMETERS)?.into_iter().map(literal).collect(), None)
+            }
+        };
+        let cast = cast.filter(|_| kind != cast).map(|it| format!("::{}", it.element())).unwrap_or_default();
+        Some(elements.into_iter().map(|it| it + &cast).collect::<Vec<_>>().join(", "))
+    }
+
+    /// What stands for the parameter `token` anywhere else, if not itself.
+    fn parameter(&mut self, token: Token, after: &mut Tokens) -> Option<String> {
+        let place = token.parameter()?;
+        match self.arguments.get(place)? {
+            Argument::One(_) => None,
+            Argument::Array(..) => Some(format!("ARRAY[{}]", self.elements(place).0.join(", "))),
+            Argument::Interval(text) => {
+                after.eat(": : interval");
+                Some(format!("INTERVAL {}", Value::String(text.clone())))
+            }
+        }
+    }
+
+    /// The parameters that are the elements of the argument at `place`, and its type. A null array is one null element.
+    fn elements(&mut self, place: usize) -> (Vec<String>, Option<Type>) {
+        let Some(Argument::Array(elements, kind)) = self.arguments.get(place) else {
+            return (vec![format!("${}", place + 1)], None);
+        };
+        let parameters = &mut self.expanded.parameters;
+        let numbers = self.numbers.entry(place).or_insert_with(|| {
+            let second = parameters.len() + 1;
+            parameters.extend(elements.iter().skip(1).cloned());
+            [place + 1].into_iter().chain(second..).take(elements.len()).collect()
+        });
+        (numbers.iter().map(|number| format!("${number}")).collect(), Some(*kind))
+    }
+}
+
+/// The types that casts give to parameters, as in `$1::bigint[]` and `CAST($2 AS date)`.
+pub fn cast_types(sql: &str) -> BTreeMap<usize, Type> {
+    let (mut types, mut tokens) = (BTreeMap::new(), Tokens::new(sql));
+    while tokens.peek().is_some() {
+        let operator = if tokens.eat("cast (") { "as" } else { ": :" };
+        let Some(place) = tokens.clone().next().and_then(|token| token.parameter()) else {
+            // After `CAST(`, another cast may start here.
+            if operator != "as" {
+                tokens.next();
+            }
+            continue;
+        };
+        tokens.next();
+        types.extend(cast(sql, operator, &mut tokens).filter(|kind| is_readable(*kind)).map(|kind| (place, kind)));
+    }
+    types
+}
+
+/// Takes `operator` and the name of a type, if those come next.
+fn cast(sql: &str, operator: &str, tokens: &mut Tokens) -> Option<Type> {
+    /// As in `pg_catalog.timestamp with time zone[]`.
+    const MAX_NAME_TOKENS: usize = 8;
+    let mut ahead = tokens.clone();
+    let start = ahead.eat(operator).then(|| ahead.offset())?;
+    let names = std::iter::from_fn(|| {
+        let end = ahead.next().filter(|token| !token.is("("))?.end();
+        Some(Type::named(&sql[start..end]).map(|kind| (kind, ahead.clone())))
+    });
+    let (kind, after) = names.take(MAX_NAME_TOKENS).flatten().last()?;
+    *tokens = after;
+    Some(kind)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn expanded(sql: &str, arrays: &[&str]) -> (String, usize) {
+        let read = |text: &&str| Argument::read(Some(text.as_bytes()), Type::INT8.array(), false, None).unwrap();
+        let expanded = expand(sql, true, &arrays.iter().map(read).collect::<Vec<_>>()).unwrap();
+        (expanded.sql.split_whitespace().collect::<Vec<_>>().join(" "), expanded.parameters.len())
+    }
+
+    #[test]
+    fn arrays_become_lists() {
+        for (sql, arrays, wanted, parameters) in [
+            ("a=ANY($1) OR b <> ALL($2)", &["{1,2}", "{3,4}"][..], "a IN ($1, $3) OR b NOT IN ($2, $4)", 4),
+            ("a = any($1::int8[]) OR f($1)", &["{1,2}"], "a IN ($1, $2) OR f( ARRAY[$1, $2])", 2),
+            ("a = ANY($1::text[])", &["{1}"], "a IN ($1::text)", 1),
+            ("a = ANY($1)", &["{}"], "a IN (NULL) IS TRUE", 0),
+            ("a != ALL('{it''s,NULL}') AND b = ANY(ARRAY[1, 2])", &[], "a NOT IN ('it''s', NULL) AND b IN (1, 2)", 0),
+            ("a >= ANY($1)", &["{1}"], "a >= ANY( ARRAY[$1])", 1),
+            (
+                "a = ANY(SELECT 1) AND b = ANY(c) AND '= ANY($1)'",
+                &[],
+                "a = ANY(SELECT 1) AND b = ANY(c) AND '= ANY($1)'",
+                0,
+            ),
+        ] {
+            assert_eq!(expanded(sql, arrays), (wanted.into(), parameters));
+        }
+    }
+
+    #[test]
+    fn casts_give_types() {
+        let sql =
+            "$1::timestamp with time zone AND CAST(CAST($2 AS int8[]) AS text), $3::varchar(9), ($4 AS name), $5::x";
+        let types = [(0, Type::TIMESTAMPTZ), (1, Type::INT8.array()), (2, Type::VARCHAR)];
+        assert_eq!(cast_types(sql), types.into());
+    }
+
+    #[test]
+    fn a_short_text_cannot_expand_without_bound() {
+        let array = Argument::Array(vec![NULL; 60_000], Type::INT8.array());
+        let refusal = expand(&"f($1)".repeat(10_000), true, &[array]).err().unwrap();
+        assert_eq!(refusal.code, Code::TooLarge);
+    }
+}

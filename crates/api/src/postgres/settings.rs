@@ -1,0 +1,153 @@
+//! What `SET` changes and `SHOW` shows.
+
+use crate::{ApiError, Code};
+use baton_pg_catalog::{DATABASE, SettingChange};
+use baton_types::Span;
+use chrono_tz::Tz;
+use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
+
+/// These are reported at the start. None can be changed, but drivers set some to what they are.
+const REPORTED: [(&str, &str); 8] = [
+    // The release whose behaviour we follow. Clients choose features by it.
+    ("server_version", "14.0"),
+    ("server_encoding", "UTF8"),
+    ("client_encoding", "UTF8"),
+    ("DateStyle", "ISO, MDY"),
+    ("integer_datetimes", "on"),
+    ("standard_conforming_strings", "on"),
+    ("default_transaction_read_only", "on"),
+    ("search_path", DATABASE),
+];
+
+/// These cannot be changed either, and are shown only on request.
+const FIXED: [(&str, &str); 7] = [
+    ("server_version_num", "140000"),
+    ("transaction_isolation", "read committed"),
+    ("default_transaction_isolation", "read committed"),
+    ("transaction_read_only", "on"),
+    ("default_table_access_method", "heap"),
+    ("max_identifier_length", "63"),
+    ("max_index_keys", "32"),
+];
+
+/// These have no effect here. They are remembered so that a client reads back what it set.
+const HARMLESS: [(&str, &str); 8] = [
+    ("application_name", ""),
+    ("extra_float_digits", "1"),
+    ("client_min_messages", "notice"),
+    ("intervalstyle", "postgres"),
+    ("bytea_output", "hex"),
+    ("jit", "off"),
+    ("lock_timeout", "0"),
+    ("idle_in_transaction_session_timeout", "0"),
+];
+
+/// As a value, it stands for the one that the session started with.
+pub const DEFAULT: &str = "default";
+/// Longer values are refused, so that a session's settings stay small.
+pub const MAX_VALUE_BYTES: usize = 256;
+
+#[derive(Clone, Default)]
+pub struct Values {
+    pub zone: Option<Tz>,
+    /// Without one, the broker's default holds.
+    pub timeout: Option<Duration>,
+    /// The row budget of queries with `ESTIMATE(...)`.
+    pub estimate_rows: Option<NonZeroU64>,
+    harmless: BTreeMap<&'static str, String>,
+}
+
+impl Values {
+    fn set(&mut self, name: &str, value: &str, defaults: &Self) -> Result<(), ApiError> {
+        let (name, is_default) = (name.to_lowercase(), value.eq_ignore_ascii_case(DEFAULT));
+        let plain = |text: &str| text.to_lowercase().replace(['-', ' '], "");
+        match name.as_str() {
+            _ if value.len() > MAX_VALUE_BYTES => return Err(Code::TooLarge.because("the setting's value is too long")),
+            "timezone" => self.zone = if is_default { defaults.zone } else { baton_sql::parse_zone(value)? },
+            "statement_timeout" if is_default => self.timeout = defaults.timeout,
+            "statement_timeout" => {
+                let span = value.parse().map(Span).or_else(|_| value.replace("min", "m").parse());
+                let span = span.map_err(|why| Code::InvalidQuery.because(why))?;
+                self.timeout = Some(if span.0 == 0 { Duration::MAX } else { span.duration() });
+            }
+            "estimate_rows" if is_default => self.estimate_rows = defaults.estimate_rows,
+            "estimate_rows" => {
+                let refusal = |_| Code::InvalidQuery.because("estimate_rows must be a positive whole number");
+                self.estimate_rows = Some(value.parse().map_err(refusal)?);
+            }
+            // The other schemas that tools put on the path do not exist, and PostgreSQL skips those too.
+            "search_path" if value.split(',').any(|schema| schema.trim().trim_matches('"') == DATABASE) => {}
+            _ if let Some((name, _)) = HARMLESS.iter().find(|(it, _)| *it == name) => {
+                self.harmless.insert(name, if is_default { defaults.get(name)? } else { value.into() });
+            }
+            _ if self.get(&name).is_ok_and(|fixed| is_default || plain(&fixed).starts_with(&plain(value))) => {}
+            _ => {
+                return Err(Code::Unsupported
+                    .because(format!("{name} cannot be set; TimeZone, statement_timeout and estimate_rows can")));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get(&self, name: &str) -> Result<String, ApiError> {
+        let found = self.all().into_iter().find(|(it, _)| it.eq_ignore_ascii_case(name)).map(|(_, value)| value);
+        found.ok_or_else(|| Code::Unsupported.because(format!("there is no setting {name} to show")))
+    }
+
+    /// Those that the client is told of without asking.
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &'static str)> + use<> {
+        REPORTED.into_iter().chain([("TimeZone", self.zone.unwrap_or(Tz::UTC).name())])
+    }
+
+    pub fn all(&self) -> Vec<(String, String)> {
+        let harmless = HARMLESS.map(|(name, default)| (name, self.harmless.get(name).map_or(default, String::as_str)));
+        let timeout =
+            self.timeout.map(|it| if it == Duration::MAX { "0".into() } else { format!("{}ms", it.as_millis()) });
+        let limits = [("statement_timeout", timeout), ("estimate_rows", self.estimate_rows.map(|it| it.to_string()))];
+        let owned = |(name, value): (&str, &str)| (name.to_owned(), value.to_owned());
+        let mut all: Vec<_> = self.reported().chain(FIXED).map(owned).chain(harmless.map(owned)).collect();
+        all.extend(limits.map(|(name, value)| (name.into(), value.unwrap_or_else(|| DEFAULT.into()))));
+        all
+    }
+}
+
+pub struct Settings {
+    pub current: Values,
+    /// What holds once the transaction has ended, and with it each `SET LOCAL`.
+    lasting: Values,
+    initial: Values,
+}
+
+impl Settings {
+    /// From the parameters of the client's first message.
+    pub fn at_start(parameters: &BTreeMap<String, String>) -> Result<Self, ApiError> {
+        let mut initial = Values::default();
+        let mut set = |(name, value)| initial.set(name, value, &Values::default());
+        for (name, value) in parameters {
+            match name.as_str() {
+                // We speak UTF-8 whatever is asked, and say so in the reply.
+                "user" | "database" | "client_encoding" => {}
+                "options" => {
+                    let options = value.split("-c").map(str::trim).filter(|it| !it.is_empty());
+                    options.map(|option| option.split_once('=').unwrap_or((option, ""))).try_for_each(&mut set)?;
+                }
+                _ if name.starts_with("_pq_.") => {}
+                _ => set((name, value))?,
+            }
+        }
+        Ok(Self { current: initial.clone(), lasting: initial.clone(), initial })
+    }
+
+    pub fn change(&mut self, SettingChange { name, value, is_local }: &SettingChange) -> Result<(), ApiError> {
+        self.current.set(name, value, &self.initial)?;
+        if *is_local { Ok(()) } else { self.lasting.set(name, value, &self.initial) }
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.current.clone_from(&self.lasting);
+    }
+
+    pub fn reset(&mut self) {
+        (self.current, self.lasting) = (self.initial.clone(), self.initial.clone());
+    }
+}

@@ -1,0 +1,166 @@
+//! Just enough of SQL's lexical structure to find statements, keywords and parameters. It takes linear time and
+//! allocates nothing, so it is safe on a broker's own threads, where a parser is not.
+
+/// A word, a number, a parameter, a quoted text with its quotes, or one other character.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Token<'a> {
+    pub text: &'a str,
+    /// Where it starts in the statement.
+    pub start: usize,
+}
+
+impl<'a> Token<'a> {
+    pub fn end(&self) -> usize {
+        self.start + self.text.len()
+    }
+
+    pub fn is(&self, word: &str) -> bool {
+        self.text.eq_ignore_ascii_case(word)
+    }
+
+    /// The place of `$1` is 0.
+    pub fn parameter(&self) -> Option<usize> {
+        usize::from(self.text.strip_prefix('$')?.parse::<u16>().ok()?).checked_sub(1)
+    }
+
+    /// What a string literal stands for.
+    pub fn string(&self) -> Option<String> {
+        let inside = |text: &'a str| text.strip_prefix('\'')?.strip_suffix('\'');
+        let Some(escaped) = self.text.strip_prefix(['E', 'e']) else {
+            return Some(inside(self.text)?.replace("''", "'"));
+        };
+        let (mut string, mut characters) = (String::new(), inside(escaped)?.chars());
+        while let Some(character) = characters.next() {
+            string.push(match character {
+                '\'' => characters.next()?,
+                '\\' => match characters.next()? {
+                    't' => '\t',
+                    'n' => '\n',
+                    'r' => '\r',
+                    other => Some(other).filter(char::is_ascii_punctuation)?,
+                },
+                other => other,
+            });
+        }
+        Some(string)
+    }
+
+    /// The name of a cursor, a statement or a setting: in lower case, unless it is quoted.
+    pub fn name(&self) -> String {
+        match self.text.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
+            Some(quoted) => quoted.replace("\"\"", "\""),
+            None => self.text.to_ascii_lowercase(),
+        }
+    }
+}
+
+/// Skips spaces and comments. A quote or a comment that is never closed runs to the end of the text.
+#[derive(Clone)]
+pub struct Tokens<'a> {
+    text: &'a str,
+    at: usize,
+}
+
+fn is_word(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || byte == b'$' || !byte.is_ascii()
+}
+
+/// The length of the quoted text that `bytes` start with.
+fn quoted_length(bytes: &[u8], has_escapes: bool) -> usize {
+    let (quote, mut at) = (bytes[0], 1);
+    while let Some(&byte) = bytes.get(at) {
+        let is_pair = byte == quote && bytes.get(at + 1) == Some(&quote) || byte == b'\\' && has_escapes;
+        if byte == quote && !is_pair {
+            return at + 1;
+        }
+        at += 1 + usize::from(is_pair);
+    }
+    bytes.len()
+}
+
+impl<'a> Tokens<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self { text, at: 0 }
+    }
+
+    pub fn peek(&self) -> Option<Token<'a>> {
+        self.clone().next()
+    }
+
+    /// The text from the next token on.
+    pub fn rest(&self) -> &'a str {
+        self.peek().map_or("", |token| &self.text[token.start..])
+    }
+
+    /// Where the last token ended.
+    pub fn offset(&self) -> usize {
+        self.at
+    }
+
+    /// Takes the tokens that `words` lists with spaces between them, if they all come next.
+    pub fn eat(&mut self, words: &str) -> bool {
+        let mut ahead = self.clone();
+        let is_next = words.split(' ').all(|word| ahead.next().is_some_and(|token| token.is(word)));
+        if is_next {
+            *self = ahead;
+        }
+        is_next
+    }
+
+    pub fn eat_any(&mut self, choices: &[&str]) -> bool {
+        choices.iter().any(|words| self.eat(words))
+    }
+}
+
+impl<'a> Iterator for Tokens<'a> {
+    type Item = Token<'a>;
+
+    fn next(&mut self) -> Option<Token<'a>> {
+        loop {
+            let (start, rest) = (self.at, &self.text[self.at..]);
+            let through = |end: &str| rest[2..].find(end).map_or(rest.len(), |at| 2 + at + end.len());
+            let (length, is_token) = match rest.as_bytes() {
+                [] => return None,
+                [b'-', b'-', ..] => (through("\n"), false),
+                [b'/', b'*', ..] => (through("*/"), false),
+                [space, ..] if space.is_ascii_whitespace() => (1, false),
+                quoted @ [b'\'' | b'"', ..] => (quoted_length(quoted, false), true),
+                [b'E' | b'e', quoted @ ..] if quoted.starts_with(b"'") => (1 + quoted_length(quoted, true), true),
+                bytes => (bytes.iter().take_while(|byte| is_word(**byte)).count().max(1), true),
+            };
+            self.at += length;
+            if is_token {
+                return Some(Token { text: &rest[..length], start });
+            }
+        }
+    }
+}
+
+/// The statements of a text, each from its first token to its last.
+pub fn statements(text: &str) -> impl Iterator<Item = &str> {
+    let mut tokens = Tokens::new(text);
+    std::iter::from_fn(move || {
+        let first = tokens.find(|token| !token.is(";"))?;
+        let last = tokens.by_ref().take_while(|token| !token.is(";")).last().unwrap_or(first);
+        Some(&text[first.start..last.end()])
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn statements_end_only_at_semicolons_outside_quotes_and_comments() {
+        let text = r#"; a ';''' ";"; /* ; */ b E'\';é' -- ;
+            ; c 'open;"#;
+        assert_eq!(statements(text).collect::<Vec<_>>(), [r#"a ';''' ";""#, r"b E'\';é'", "c 'open;"]);
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn any_text_can_be_split(text in r#"[Eea'"\\/*;é \n$-]*"#) {
+            statements(&text).flat_map(Tokens::new).for_each(|token| drop((token.string(), token.name())));
+        }
+    }
+}

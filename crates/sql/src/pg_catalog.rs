@@ -1,0 +1,131 @@
+//! Queries of PostgreSQL's catalog, which [`baton_pg_catalog`] answers from the tables that a snapshot shows.
+
+use crate::{
+    Parameter, Rows, bounds,
+    catalog::{SYSTEM, TABLES},
+    error::{carry, invalid},
+    values,
+};
+use baton_pg_catalog::{Category, Column, Error, Session, SettingChange, Statement, Table, Type};
+use baton_types::{ColumnType, QueryError, Snapshot, Value};
+use datafusion::{
+    arrow::{
+        array::RecordBatch,
+        datatypes::{Field, Schema},
+    },
+    error::{DataFusionError, Result},
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// In the metadata of a result's column: its PostgreSQL type, where that is more exact than ours.
+const TYPE_KEY: &str = "postgres_type";
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Question {
+    pub sql: String,
+    /// Without them the query is only described, and its result has no rows.
+    pub parameters: Option<Vec<Parameter>>,
+    pub session: Session,
+}
+
+/// What a query gives beside its rows.
+#[derive(Serialize, Deserialize)]
+pub struct Findings {
+    /// `None` where the query does not tell.
+    pub parameters: Vec<Option<Type>>,
+    pub changes: Vec<SettingChange>,
+}
+
+pub fn postgres_type(kind: ColumnType) -> Type {
+    match kind {
+        ColumnType::Timestamp => Type::TIMESTAMPTZ,
+        ColumnType::String => Type::TEXT,
+        ColumnType::Long => Type::INT8,
+        ColumnType::Double => Type::FLOAT8,
+        ColumnType::Boolean => Type::BOOL,
+        ColumnType::Date => Type::DATE,
+        ColumnType::Json => Type::JSON,
+        ColumnType::StringArray => Type::TEXT.array(),
+        ColumnType::LongArray => Type::INT8.array(),
+        ColumnType::DoubleArray => Type::FLOAT8.array(),
+        ColumnType::BooleanArray => Type::BOOL.array(),
+    }
+}
+
+/// The type that holds PostgreSQL's in a result or a parameter. An array in a result is JSON text.
+pub fn own_type(kind: Type) -> ColumnType {
+    match kind.category() {
+        Category::Boolean => ColumnType::Boolean,
+        Category::Integer => ColumnType::Long,
+        Category::Float => ColumnType::Double,
+        Category::Time => ColumnType::Timestamp,
+        Category::Text | Category::Reference | Category::Array | Category::Other => ColumnType::String,
+    }
+}
+
+/// Of a table's column or a result's.
+pub fn type_of(field: &Field) -> Type {
+    let exact = field.metadata().get(TYPE_KEY).and_then(|id| Type::with_id(id.parse().ok()?));
+    exact.unwrap_or_else(|| postgres_type(ColumnType::of_field(field)))
+}
+
+pub(crate) fn answer(question: Question, snapshot: Arc<dyn Snapshot>) -> Result<Option<(Findings, Rows)>> {
+    bounds::check_text(&question.sql)?;
+    let Some(statement) = Statement::prepare(&question.sql).map_err(refusal)? else { return Ok(None) };
+    let run = |parameters: Vec<Parameter>| {
+        let parameters: Vec<_> = parameters.iter().map(|it| to_catalog(it.value())).collect();
+        statement.run(&parameters, question.session, move || tables(&*snapshot)).map_err(refusal)
+    };
+    let answer = question.parameters.map(run).transpose()?.unwrap_or_default();
+    let (mut fields, mut columns) = (Vec::new(), Vec::new());
+    for (place, Column { name, kind, .. }) in statement.columns.iter().enumerate() {
+        let own = own_type(*kind);
+        fields.push(Field::new(name, own.arrow(), true).with_metadata([(TYPE_KEY, kind.id().to_string())]));
+        columns.push(values::array(answer.rows.iter().map(|row| from_catalog(&row[place], own)), own)?);
+    }
+    let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+    let findings = Findings { parameters: statement.parameters, changes: answer.changes };
+    Ok(Some((findings, Rows::exact(batch.schema(), vec![batch]))))
+}
+
+fn tables(snapshot: &dyn Snapshot) -> Vec<Table> {
+    let table = |schema: &str, name: &str, fields: &Schema| {
+        let column =
+            |it: &Arc<Field>| Column { name: it.name().clone(), kind: type_of(it), is_nullable: it.is_nullable() };
+        let columns = fields.fields().iter().map(column).collect();
+        // As views, the system's tables stay out of the tools' lists of tables.
+        Table { schema: schema.into(), name: name.into(), columns, is_view: schema == SYSTEM }
+    };
+    let users = snapshot.tables().into_iter().map(|it| table(TABLES, &it.name, &it.arrow_schema()));
+    users.chain(snapshot.system_tables().into_iter().map(|(name, schema)| table(SYSTEM, name, &schema))).collect()
+}
+
+fn refusal(error: Error) -> DataFusionError {
+    carry(match error {
+        Error::Invalid(_) => QueryError::Invalid(error.to_string()),
+        Error::Unsupported(_) => QueryError::Unsupported(error.to_string()),
+        Error::TooLarge => QueryError::TooLarge(error.to_string()),
+    })
+}
+
+fn to_catalog(value: Value) -> baton_pg_catalog::Value {
+    match value {
+        Value::Null => ().into(),
+        Value::Boolean(it) => it.into(),
+        Value::Long(it) => it.into(),
+        Value::Double(it) => it.into(),
+        Value::String(it) => it.into(),
+    }
+}
+
+fn from_catalog(value: &baton_pg_catalog::Value, kind: ColumnType) -> Result<Value> {
+    let converted = match kind {
+        _ if value.is_null() => Some(Value::Null),
+        ColumnType::Boolean => value.as_bool().map(Value::Boolean),
+        ColumnType::Long | ColumnType::Timestamp => value.as_i64().map(Value::Long),
+        ColumnType::Double => value.as_f64().map(Value::Double),
+        _ => Some(Value::String(value.as_str().map_or_else(|| value.to_string(), str::to_owned))),
+    };
+    converted.ok_or_else(|| invalid(format!("{value} is in a column of the type {kind}")))
+}
