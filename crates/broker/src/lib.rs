@@ -538,6 +538,7 @@ fn check_upload(
         return Err(baton_segment::Error::Input(why));
     }
     segment.verify()?;
+    segment.verify_declared_types(spec)?;
     let table = Rows::new(spec);
     let known = |(name, kind)| table.fields().iter().any(|field| field.name == name && field.kind == kind);
     match segment.sections().iter().flat_map(|section| section.columns()).find(|column| !known(*column)) {

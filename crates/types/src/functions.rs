@@ -7,6 +7,16 @@ use crate::{QueryError, scan::Call};
 use arrow_array::ArrayRef;
 use std::sync::OnceLock;
 
+// SQL reads a string as a number with these functions. They are named here because `json::path_column` knows their results.
+
+/// These give null for a string that is not a number. They differ in what they do with a fraction.
+pub const TEXT_TO_LONG: &str = "text_to_long";
+pub const TEXT_TO_LONG_FLOOR: &str = "text_to_long_floor";
+pub const TEXT_TO_LONG_CEIL: &str = "text_to_long_ceil";
+/// For a test of equality. A string that no value of the type equals gives the smallest long, or NaN, and not null.
+pub const TEXT_TO_EQUAL_LONG: &str = "text_to_equal_long";
+pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
+
 /// One call of a function, with its literal arguments filled in. The others are called its columns.
 pub trait Kernel: Send + Sync {
     /// The cost of one row, given the bytes of the longest string in each column.

@@ -492,6 +492,24 @@ impl Scan {
         }
     }
 
+    /// A copy with the expressions and filters directly inside it replaced. `None` if any replacement is.
+    pub fn map_children(&self, expr: Replace<Expr>, filter: Replace<Filter>) -> Option<Self> {
+        let output = match &self.output {
+            Output::Rows(values) => Output::Rows(values.iter().map(expr).collect::<Option<_>>()?),
+            Output::Groups { keys, aggregates } => {
+                let (keys, mut aggregates) = (keys.iter().map(&mut *expr).collect::<Option<_>>()?, aggregates.clone());
+                for aggregate in &mut aggregates {
+                    aggregate.filter = filter(&aggregate.filter)?;
+                    if let Some(argument) = aggregate.function.argument_mut() {
+                        *argument = expr(argument)?;
+                    }
+                }
+                Output::Groups { keys, aggregates }
+            }
+        };
+        Some(Self { filter: filter(&self.filter)?, output, top: self.top.clone(), sieve: self.sieve.clone() })
+    }
+
     /// Whether it has groups, and all its aggregates are [subtractable](Function::is_subtractable).
     pub fn is_subtractable(&self) -> bool {
         let Output::Groups { aggregates, .. } = &self.output else { return false };

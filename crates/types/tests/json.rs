@@ -29,7 +29,15 @@ fn elements_convert_if_nothing_is_lost() {
     assert_eq!(stored(r#"["a", 1, true]"#, StringArray), r#"["a","1","true"]"#);
     assert_eq!(stored(r#"[true, "false", 1]"#, BooleanArray), "[true,false,true]");
     assert_eq!((stored(r#""a""#, StringArray), stored("[]", LongArray)), (r#"["a"]"#.into(), "[]".into()));
-    for lossy in ["[1, 12.5]", "[1, true]", "[1, 9223372036854775808]", "[1, [2]]", "[1, {}]", r#"[1, "x"]"#] {
+    for lossy in [
+        "[1, 12.5]",
+        "[1, true]",
+        "[1, 9007199254740993.0]",
+        "[1, 9223372036854775808]",
+        "[1, [2]]",
+        "[1, {}]",
+        r#"[1, "x"]"#,
+    ] {
         assert_eq!(stored(lossy, LongArray), "element 1 is not a long");
     }
 }

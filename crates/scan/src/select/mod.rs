@@ -39,7 +39,7 @@ pub struct Input {
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
     pub hidden: Vec<Hidden>,
-    /// The scan in terms of a summary's own columns, where those differ. Whatever runs the scan fills it in.
+    /// The scan in terms of a summary's own columns or of path columns, where those differ. Whatever runs the scan fills it in.
     pub rewritten: Option<Arc<Scan>>,
 }
 

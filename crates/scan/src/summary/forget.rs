@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_types::{
     Hidden, Interval, Level, QueryError, Summary, Value,
-    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    scan::{Expr, Filter, Function, Scan},
 };
 use std::ops::Bound;
 
@@ -19,21 +19,7 @@ pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[Hi
         return None;
     }
     let blanker = Blanker { summary, hidden };
-    let aggregate = |Aggregate { function, filter }: &Aggregate| {
-        let mut function = function.clone();
-        if let Some(argument) = function.argument_mut() {
-            *argument = blanker.expr(argument)?;
-        }
-        Some(Aggregate { function, filter: blanker.filter(filter)? })
-    };
-    let each = |values: &[Expr]| values.iter().map(|value| blanker.expr(value)).collect::<Option<_>>();
-    let output = match &scan.output {
-        Output::Groups { keys, aggregates } => {
-            Output::Groups { keys: each(keys)?, aggregates: aggregates.iter().map(aggregate).collect::<Option<_>>()? }
-        }
-        Output::Rows(values) => Output::Rows(each(values)?),
-    };
-    Some(Scan { filter: blanker.filter(&scan.filter)?, output, top: scan.top.clone(), sieve: scan.sieve.clone() })
+    scan.map_children(&mut |it| blanker.expr(it), &mut |it| blanker.filter(it))
 }
 
 /// Its methods never give `None`. They return an option because `map_children` asks for one.

@@ -22,6 +22,7 @@ use arrow_array::{ArrayRef, BinaryArray, RecordBatch};
 use baton_segment::{Field, Kind, MAX_SECTION_ROWS, Rows, Section, SummaryWriter};
 use baton_types::{
     Column, ColumnType, DRAW, Level, QueryError, Summary, SummaryId, SummaryShape, TIME,
+    json::path_column,
     scan::{Aggregate, Expr, Function, Output, Scan},
 };
 use std::sync::Arc;
@@ -97,6 +98,18 @@ pub fn answers(summary: &Summary, scan: &Scan) -> bool {
 
 /// Sets [`Input::rewritten`] for `scan`. Inputs of the same summary share one rewritten scan.
 pub(crate) fn prepare(scan: &Scan, inputs: &mut [Input]) {
+    rewrite_for_summaries(scan, inputs);
+    if !path_column::may_serve(scan) {
+        return;
+    }
+    // This comes second, since a path column still has the values that a forgotten column had.
+    for input in inputs {
+        let (Ok(section), Ok(scan)) = (input.section(), input.scan(scan)) else { continue };
+        input.rewritten = Some(Arc::new(path_column::rewrite(scan, &|name| section.has_column(name))));
+    }
+}
+
+fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
     let mut known = Vec::<(SummaryId, Option<Arc<Scan>>)>::new();
     for input in inputs {
         let Ok(section) = input.section() else { continue };

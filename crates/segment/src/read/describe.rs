@@ -66,7 +66,7 @@ impl Segment {
 }
 
 impl SectionEntry {
-    pub(super) fn metadata_bytes(&self) -> u64 {
+    pub(crate) fn metadata_bytes(&self) -> u64 {
         self.columns.len() as u64 * COLUMN_METADATA_BYTES
     }
 }

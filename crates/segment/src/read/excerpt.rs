@@ -13,9 +13,9 @@ use crate::{
     Error, Result, check,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent, Footer, PAGE_BLOCKS, SectionEntry},
     pack::SLACK,
-    write::File,
+    write::{File, paths},
 };
-use baton_types::FileRef;
+use baton_types::{FileRef, json::path_column};
 use bytes::Bytes;
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -91,6 +91,11 @@ impl Excerpt {
         self.pages.is_empty()
     }
 
+    /// Whether the section has it, be it among those to be read or not.
+    pub fn has_column(&self, name: &str) -> bool {
+        self.entry().columns.binary_search_by(|it| it.name.as_str().cmp(name)).is_ok()
+    }
+
     pub fn retain_columns(&mut self, is_wanted: impl Fn(&str) -> bool) {
         let entries = &self.contents.0.sections[self.section].columns;
         self.columns.retain(|&position| is_wanted(&entries[position].name));
@@ -156,11 +161,15 @@ impl Excerpt {
         let (mut file, mut columns) = (File::with_capacity(bytes), Vec::new());
         for (position, entry) in section.columns.iter().enumerate() {
             if self.columns.binary_search(&position).is_ok() {
-                columns.extend(self.copy_column(entry, fetched, &mut file)?);
+                // A path column that was just left out would send a scan to the JSON values, which were not fetched.
+                let marker = || path_column::parse(&entry.name).map(|(of, path)| path_column::null_marker(of, path));
+                columns.extend(self.copy_column(entry, fetched, &mut file)?.or_else(|| marker().map(paths::marker)));
             } else {
                 columns.push(entry.moved_to(NOT_FETCHED));
             }
         }
+        columns.sort_by(|a, b| a.name.cmp(&b.name));
+        columns.dedup_by(|a, b| a.name == b.name);
         file.sections.push(SectionEntry { summary: section.summary.clone(), rows, columns });
         file.finish(self.contents.0.holds.clone())
     }

@@ -7,6 +7,7 @@ mod block;
 mod column;
 #[cfg(test)]
 mod damage_tests;
+mod declared;
 mod describe;
 mod excerpt;
 mod index;
@@ -22,7 +23,7 @@ use crate::{
     format::{self, BLOCK, ColumnEntry, Extent, Footer, Holds, Kind, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
-use baton_types::{FileId, FileRef, Format, Level, Summary, SummaryId};
+use baton_types::{FileId, FileRef, Format, Level, Summary, SummaryId, json::path_column};
 use bytes::Bytes;
 use std::{
     fmt,
@@ -109,10 +110,11 @@ impl Segment {
         Ok(bytes)
     }
 
-    /// Compares the columns of these names with their checksums, trusting no earlier check.
+    /// Compares the columns of these names, and their path columns, with their checksums, trusting no earlier check.
     pub fn verify_columns_afresh(&self, names: &[String]) -> Result<()> {
+        let is_named = |name: &str| names.iter().any(|it| it == path_column::parse(name).map_or(name, |(of, _)| of));
         for section in self.sections() {
-            for entry in section.entry.columns.iter().filter(|entry| names.contains(&entry.name)) {
+            for entry in section.entry.columns.iter().filter(|entry| is_named(&entry.name)) {
                 for extent in entry.extents() {
                     section.body.fetch(extent)?;
                 }
@@ -246,9 +248,13 @@ impl Section {
         Ok((entry, bytes))
     }
 
-    /// Those that are not all null.
+    /// Those that are not all null, but for [path columns](path_column).
     pub fn columns(&self) -> impl Iterator<Item = (&str, Kind)> {
-        self.entry.columns.iter().map(|it| (it.name.as_str(), it.kind))
+        self.entry.columns.iter().map(|it| (it.name.as_str(), it.kind)).filter(|it| path_column::parse(it.0).is_none())
+    }
+
+    pub fn has_column(&self, name: &str) -> bool {
+        self.position(name).is_some()
     }
 
     /// The bytes in the file of a column's blocks, and of its dictionary or Bloom filter.

@@ -20,7 +20,40 @@ pub(crate) enum Keys {
     Codes(Vec<u32>),
 }
 
-impl Loaded<'_> {
+impl<'a> Loaded<'a> {
+    /// `codes` are numbers in `words`, and are renumbered to order as their values do.
+    pub fn of_words(words: Cow<'a, Words>, mut codes: Vec<u32>) -> Self {
+        let (sorted, mut ranks) = (words.sorted(), vec![0; words.len() + 1]);
+        sorted.iter().zip(1..).for_each(|(&number, rank)| ranks[number as usize] = rank);
+        codes.iter_mut().for_each(|code| *code = ranks[*code as usize]);
+        Self { keys: Keys::Codes(codes), words, sorted }
+    }
+
+    pub fn of_numbers(keys: impl Iterator<Item = Option<i64>>) -> Self {
+        let (keys, valid) = keys.map(|key| (key.unwrap_or(0), key.is_some())).unzip();
+        Self { keys: Keys::Numbers { keys, valid: Some(valid) }, words: Cow::default(), sorted: Vec::new() }
+    }
+
+    pub fn has_same_values(&self, other: &Loaded) -> bool {
+        match (&self.keys, &other.keys) {
+            (Keys::Numbers { keys, valid }, Keys::Numbers { keys: others, valid: others_valid }) => {
+                let at = |keys: &[i64], valid: &Option<Vec<bool>>, row: usize| {
+                    valid.as_ref().is_none_or(|valid| valid[row]).then_some(keys[row])
+                };
+                keys.len() == others.len()
+                    && (0..keys.len()).all(|row| at(keys, valid, row) == at(others, others_valid, row))
+            }
+            // This takes it that neither has words that no row uses.
+            (Keys::Codes(codes), Keys::Codes(others)) => {
+                let has_same_word = |code| self.word(code) == other.word(code);
+                codes == others
+                    && self.distinct() == other.distinct()
+                    && (1..=self.distinct() as u32).all(has_same_word)
+            }
+            _ => false,
+        }
+    }
+
     pub fn distinct(&self) -> usize {
         self.sorted.len()
     }
@@ -117,10 +150,7 @@ impl Rows {
         }
         self.gaps[field].spread(own_codes, &mut codes);
         codes.resize(self.len(), 0);
-        let (sorted, mut ranks) = (words.sorted(), vec![0; words.len() + 1]);
-        sorted.iter().zip(1..).for_each(|(&number, rank)| ranks[number as usize] = rank);
-        codes.iter_mut().for_each(|code| *code = ranks[*code as usize]);
-        Ok(Loaded { keys: Keys::Codes(codes), words, sorted })
+        Ok(Loaded::of_words(words, codes))
     }
 
     /// A copy that is checked here and now, so that damage never gets a valid checksum in a new file.

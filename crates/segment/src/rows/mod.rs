@@ -9,11 +9,11 @@ mod words;
 pub(crate) use load::{Keys, Loaded};
 pub use values::RowValue;
 pub use words::Head;
+pub(crate) use words::Words;
 
 use crate::{Compression, Error, Kind, Result, Segment};
-use baton_types::{DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
+use baton_types::{ColumnType, DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
 use std::ops::Range;
-use words::Words;
 
 /// A hidden column: see [`Rows::with_labels`].
 pub const LABEL: &str = "__label";
@@ -32,6 +32,8 @@ pub struct Rows {
     fields: Vec<Field>,
     pub(crate) sort_by: Vec<String>,
     pub(crate) indexes: Vec<String>,
+    /// The positions of the fields that hold JSON, whose frequent paths get columns of their own.
+    pub(crate) json_fields: Vec<usize>,
     pub(crate) compression: Compression,
     /// The rows that were pushed as events or batches, by field.
     cells: Vec<Cells>,
@@ -119,7 +121,8 @@ impl Rows {
         let compression = if hidden.is_some() { Compression::Light } else { Compression::Full };
         let draw = Field { name: DRAW.to_owned(), kind: Kind::Long };
         let rows = Self::with_fields(fields.chain([draw]).chain(hidden).collect());
-        Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), compression, ..rows }
+        let json_fields = (0..spec.columns.len()).filter(|&it| spec.columns[it].kind == ColumnType::Json).collect();
+        Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), json_fields, compression, ..rows }
     }
 
     /// For a summary's rows. The names must differ, and `__time` be among them.
@@ -137,6 +140,7 @@ impl Rows {
             fields,
             sort_by: Vec::new(),
             indexes: Vec::new(),
+            json_fields: Vec::new(),
             compression: Compression::Full,
             own_rows: 0,
             borrowed: Vec::new(),

@@ -3,6 +3,7 @@
 mod block;
 mod encode;
 mod index;
+pub(crate) mod paths;
 mod sort;
 mod split;
 
@@ -75,6 +76,8 @@ impl Rows {
             }
             self.check_output(files.iter().map(File::decoded_bytes).sum::<u64>() as usize)?;
         }
+        self.encode_paths(order, cuts, files, &mut sections)?;
+        sections.iter_mut().for_each(|section| section.columns.sort_by(|a, b| a.name.cmp(&b.name)));
         files.iter_mut().zip(sections).for_each(|(file, section)| file.sections.push(section));
         Ok(())
     }

@@ -12,7 +12,7 @@ use baton_catalog::FilePiece;
 use baton_holder::{Deep, FetchError};
 use baton_segment::{Excerpt, Extent, Segment};
 use baton_storage::Store;
-use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, scan::Expr, scan::Scan};
+use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, json::path_column, scan::Expr, scan::Scan};
 use fetch::Fetcher;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -61,6 +61,10 @@ impl RangeReader {
         // A summary's columns have other names than the scan uses. It is read from here only while its holders are away.
         let is_pruned = !excerpt.is_of_summary();
         let mut outlines = Vec::new();
+        // The scan will read path columns in place of JSON values.
+        let reads_paths = path_column::may_serve(scan);
+        let rewritten = reads_paths.then(|| Arc::new(path_column::rewrite(scan, &|name| excerpt.has_column(name))));
+        let scan = rewritten.as_ref().unwrap_or(scan);
         if is_pruned {
             let needed = needed_columns(scan, piece);
             excerpt.retain_columns(|name| needed.contains(name));

@@ -1,15 +1,15 @@
 //! Makes canonical text, in one pass and without building a tree.
 
-use super::{NULL, array, elements, scalar_text, to_boolean, to_double};
-use crate::{ColumnType, Value};
+use super::{NULL, array, elements, scalar_text};
+use crate::{ColumnType, Value, convert};
 use serde::{
     Deserializer, Serialize,
     de::{DeserializeSeed, MapAccess, SeqAccess, Visitor},
 };
 use std::{borrow::Cow, fmt, ops::Range};
 
-/// Up to this size every whole number is exactly a double.
-const MAX_EXACT_DOUBLE: f64 = (1_u64 << 53) as f64;
+/// Below this size every whole number is exactly a double.
+const MAX_EXACT_DOUBLE: u64 = 1 << 53;
 
 /// Why a value does not fit an array or a `json` column.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -51,19 +51,22 @@ fn malformed(error: impl fmt::Display) -> Mismatch {
 }
 
 /// The canonical text of a scalar as one of another type. `None` if that would lose anything.
-pub fn convert_element(element: &str, wanted: ColumnType) -> Option<Cow<'_, str>> {
+fn convert_element(element: &str, wanted: ColumnType) -> Option<Cow<'_, str>> {
     if element == NULL || (wanted == ColumnType::String && element.starts_with('"')) {
         return Some(element.into());
     }
     let scalar = scalar_text(element)?;
-    let is_word = matches!(&*scalar, "true" | "false");
     let value = match wanted {
-        ColumnType::Long if !is_word => {
-            let is_whole = |double: &f64| double.fract() == 0.0 && double.abs() < MAX_EXACT_DOUBLE;
-            Value::Long(scalar.parse().ok().or_else(|| to_double(&scalar).filter(is_whole).map(|it| it as i64))?)
+        ColumnType::Long => {
+            // A number with a point or an exponent has been a double, which may have lost a large one's last digits.
+            let is_exact = |long: &i64| {
+                element.starts_with('"') || !element.contains(['.', 'e']) || long.unsigned_abs() < MAX_EXACT_DOUBLE
+            };
+            Value::Long(convert::long(&scalar).ok().filter(is_exact)?)
         }
-        ColumnType::Double if !is_word => Value::Double(to_double(&scalar)?),
-        ColumnType::Boolean => Value::Boolean(to_boolean(&scalar)?),
+        ColumnType::Double if ["NaN", "Infinity", "-Infinity"].contains(&&*scalar) => return Some(element.into()),
+        ColumnType::Double => Value::Double(convert::double(&scalar).ok()?),
+        ColumnType::Boolean => Value::Boolean(convert::boolean(&scalar).ok()?),
         ColumnType::String => Value::String(scalar.into_owned()),
         _ => return None,
     };

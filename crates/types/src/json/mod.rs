@@ -8,11 +8,17 @@
 
 mod canonical;
 mod path;
+pub mod path_column;
 mod read;
 
-pub use canonical::{Mismatch, canonical, canonical_of, convert_element, of_scalar};
+pub use canonical::{Mismatch, canonical, canonical_of, of_scalar};
 pub use path::{Path, Step};
 pub use read::{NULL, elements, members, scalar_text, to_boolean, to_double, to_long, to_value};
+
+/// The scalar function that gives the [`scalar_text`] at a [`Path`], and those that apply [`to_long`] and [`to_double`].
+pub const VALUE_FUNCTION: &str = "json_value";
+pub const LONG_FUNCTION: &str = "as_long";
+pub const DOUBLE_FUNCTION: &str = "as_double";
 
 /// The text of an array that has these elements, each of which is canonical text.
 pub fn array(elements: impl IntoIterator<Item = impl AsRef<str>>) -> String {

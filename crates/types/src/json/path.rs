@@ -32,6 +32,11 @@ impl Path {
         })
     }
 
+    /// The one way in which it is written. `None` if a name in it has so many quotes that it cannot be.
+    pub fn spelling(&self) -> Option<String> {
+        Some(self.to_string()).filter(|text| Self::parse(text).as_ref() == Some(self))
+    }
+
     fn parse(text: &str) -> Option<Self> {
         let (mut rest, mut steps) = (text.strip_prefix('$')?, Vec::new());
         while !rest.is_empty() {

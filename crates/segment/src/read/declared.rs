@@ -1,0 +1,61 @@
+//! Checks that an uploaded file holds what its table's dates, times, arrays and JSON columns promise.
+
+use super::{Column, Segment};
+use crate::{BLOCK, Kind, Result, check, write::paths};
+use baton_types::{
+    ColumnType, Interval, TableSpec,
+    json::{self, path_column},
+    time,
+};
+use std::collections::BTreeMap;
+
+impl Segment {
+    /// For a file of raw rows that has passed [`Self::verify`]. A column of the wrong kind is left for the caller to refuse.
+    ///
+    /// Replies have arrays and JSON as they are stored, and scans read path columns in their place, so neither may be
+    /// taken on trust.
+    pub fn verify_declared_types(&self, spec: &TableSpec) -> Result<()> {
+        let Some(section) = self.sections().first() else { return Ok(()) };
+        for baton_types::Column { name, kind } in spec.columns.iter() {
+            if let Some(column) = section.column(name)?.filter(|column| column.kind() == Kind::from(*kind)) {
+                check!(holds_only(column, *kind), "{name} has a value that is not a {kind} as Baton stores it");
+            }
+        }
+        let mut by_json_column = BTreeMap::<&str, Vec<&str>>::new();
+        for name in section.entry.columns.iter().map(|entry| entry.name.as_str()) {
+            if let Some((json_column, _)) = path_column::parse(name) {
+                let is_json = spec.column(json_column).is_some_and(|it| it.kind == ColumnType::Json);
+                check!(is_json, "{name:?} belongs to no column of JSON");
+                by_json_column.entry(json_column).or_default().push(name);
+            }
+        }
+        let count: usize = by_json_column.values().map(Vec::len).sum();
+        check!(count <= paths::max_columns(section.rows()), "it has too many path columns");
+        by_json_column.into_iter().try_for_each(|(json_column, names)| paths::verify(self, json_column, &names))
+    }
+}
+
+fn holds_only(column: &Column, kind: ColumnType) -> bool {
+    match kind {
+        ColumnType::Timestamp => Interval::ALL.contains(column.min()) && Interval::ALL.contains(column.max()),
+        ColumnType::Date => keys(column).flatten().all(time::is_date),
+        _ if kind.is_nested() => {
+            let (dictionary, mut are_canonical) = (column.dictionary(), true);
+            dictionary.for_each(dictionary.codes(), |_, text| {
+                are_canonical &= json::canonical(text, kind).is_ok_and(|it| it.is_some_and(|it| it.as_bytes() == text));
+            });
+            are_canonical
+        }
+        _ => true,
+    }
+}
+
+/// Each row's key, or `None` for null.
+fn keys(column: &Column) -> impl Iterator<Item = Option<i64>> {
+    (0..column.blocks()).map(|i| column.block(i)).flat_map(|block| {
+        let mut keys = [0; BLOCK];
+        block.unpack(&mut keys);
+        let valid = block.has_nulls().then(|| block.valid());
+        (0..block.rows()).map(move |row| valid.as_ref().is_none_or(|valid| valid.contains(row)).then_some(keys[row]))
+    })
+}
