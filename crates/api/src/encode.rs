@@ -10,7 +10,6 @@ use arrow_array::{
     cast::AsArray,
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
-use arrow_schema::Field;
 use baton_sql::{Estimate, Rows};
 use baton_types::{ColumnType, Interval, Millis, in_flight::Reservation, time};
 use bytes::Bytes;
@@ -68,6 +67,18 @@ pub async fn write_reply(
 }
 
 pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), ApiError> {
+    rows_with_strings(rows, layout, |_| false, out)
+}
+
+/// The arrays or JSON values whose type `is_stringified` are written as strings that hold their text.
+pub fn rows_with_strings(
+    rows: &Rows,
+    layout: &Layout,
+    is_stringified: impl Fn(ColumnType) -> bool,
+    out: &mut ReplyBuffer,
+) -> Result<(), ApiError> {
+    let kind =
+        |field| Some(ColumnType::of_field(field)).filter(|it| !is_stringified(*it)).unwrap_or(ColumnType::String);
     let key = |field: &arrow_schema::FieldRef| {
         let mut key = Vec::new();
         json_string(field.name(), &mut key);
@@ -81,7 +92,7 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
     };
     for batch in &rows.batches {
         let columns = batch.columns().iter().zip(rows.schema.fields());
-        let columns = columns.map(|(array, field)| Ok((array.nulls(), Values::of(array, field)?)));
+        let columns = columns.map(|(array, field)| Ok((array.nulls(), Values::of(array, kind(field))?)));
         let columns = columns.collect::<Result<Vec<_>, ApiError>>()?;
         for row in 0..batch.num_rows() {
             out.extend_from_slice(open);
@@ -109,7 +120,7 @@ pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), A
 pub fn bounds(rows: &Rows, estimate: &Estimate, out: &mut ReplyBuffer) -> Result<(), ApiError> {
     let layout = Layout { shape: Shape::Array, separator: b',', zone: None };
     let column = |place| {
-        let values = |end| Values::of(end, rows.schema.field(place));
+        let values = |end| Values::of(end, ColumnType::of_field(rows.schema.field(place)));
         estimate.ends_of(place).map(|[low, high]| Ok((low, [values(low)?, values(high)?]))).transpose()
     };
     let columns = (0..rows.schema.fields().len()).map(column).collect::<Result<Vec<_>, ApiError>>()?;
@@ -153,9 +164,9 @@ enum Values<'a> {
 }
 
 impl<'a> Values<'a> {
-    fn of(array: &'a dyn Array, field: &Field) -> Result<Self, ApiError> {
+    fn of(array: &'a dyn Array, kind: ColumnType) -> Result<Self, ApiError> {
         let times = || array.as_primitive_opt::<TimestampMillisecondType>().map(|it| &it.values()[..]);
-        let values = match ColumnType::of_field(field) {
+        let values = match kind {
             ColumnType::Timestamp => times().map(Self::Times),
             ColumnType::Date => times().map(Self::Dates),
             ColumnType::Long => array.as_primitive_opt::<Int64Type>().map(|it| Self::Longs(it.values())),

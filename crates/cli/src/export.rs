@@ -7,6 +7,7 @@ use crate::{
 use anyhow::{Context, bail, ensure};
 use arrow_array::RecordBatch;
 use baton_api::export::{Frame, csv_lines, json_lines};
+use baton_sql::with_arrow_types;
 use bytes::BytesMut;
 use indicatif::ProgressBar;
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
@@ -66,7 +67,11 @@ impl<'a> Writer<'a> {
         Ok(match format {
             Format::Parquet => {
                 let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-                Self::Parquet(Box::new(ArrowWriter::try_new(file, first.schema(), Some(properties.build()))?))
+                Self::Parquet(Box::new(ArrowWriter::try_new(
+                    file,
+                    with_arrow_types(first)?.schema(),
+                    Some(properties.build()),
+                )?))
             }
             Format::Csv => {
                 let mut header = Vec::new();
@@ -84,7 +89,7 @@ impl<'a> Writer<'a> {
     fn write(&mut self, rows: RecordBatch) -> anyhow::Result<()> {
         match self {
             Self::Parquet(writer) => {
-                writer.write(&rows)?;
+                writer.write(&with_arrow_types(&rows)?)?;
                 if writer.memory_size() > ROW_GROUP_BYTES {
                     writer.flush()?;
                 }

@@ -194,6 +194,9 @@ fn size(expr: &Expr, columns: &HashMap<String, Size>) -> Result<Size> {
         Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nullif") => {
             call.args.iter().rev().skip(1).collect()
         }
+        Expr::ScalarFunction(call) if matches!(call.name(), "any_equals" | "scalar_in_array") => {
+            call.args.iter().flat_map(|argument| [argument; 3]).collect()
+        }
         _ => Vec::new(),
     };
     let mut total = LEAF;

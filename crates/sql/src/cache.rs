@@ -56,7 +56,7 @@ struct EstimatedBytes;
 impl Weighter<Shape, Entry> for EstimatedBytes {
     fn weight(&self, shape: &Shape, Entry { plan, steps, .. }: &Entry) -> u64 {
         let known = |it: &Argument| {
-            if let Argument::Known(Parameter::Value(Value::String(text))) = it { text.len() } else { 0 }
+            if let Argument::Known(parameter) = it { parameter.text_bytes() } else { 0 }
         };
         let text = shape.text.len() + shape.parameters.iter().map(known).sum::<usize>();
         let columns = plan.iter().flat_map(|plan| &plan.sources).map(|it| it.schema.fields().len()).sum::<usize>();

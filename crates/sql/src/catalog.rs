@@ -4,6 +4,7 @@ use crate::{
     error::invalid,
     functions::{self, Library},
     information::View,
+    nested::{calls, planned_schema},
     template::Template,
 };
 use baton_types::{Snapshot, TableSpec, sample::draw_column};
@@ -71,11 +72,11 @@ impl Names<'_> {
                 if self.shows_draws {
                     Arc::make_mut(&mut table).columns.push(draw_column());
                 }
-                Some(Source { schema: table.arrow_schema().into(), origin: Origin::Table(table) })
+                Some(Source { schema: planned_schema(&table.arrow_schema()), origin: Origin::Table(table) })
             }
             SYSTEM => {
                 let (name, schema) = snapshot.system_tables().into_iter().find(|(it, _)| *it == name.table())?;
-                Some(Source { schema, origin: Origin::System(name) })
+                Some(Source { schema: planned_schema(&schema), origin: Origin::System(name) })
             }
             schema if schema.eq_ignore_ascii_case(INFORMATION) => {
                 let view = View::ALL.into_iter().find(|view| view.name().eq_ignore_ascii_case(name.table()))?;
@@ -103,7 +104,8 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        functions::scalar(name, self.zone).or_else(|| self.library.scalars.get(name).cloned())
+        let ours = calls::function(name).or_else(|| functions::scalar(name, self.zone));
+        ours.or_else(|| self.library.scalars.get(name).cloned())
     }
 
     fn get_higher_order_meta(&self, _: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -127,7 +129,11 @@ impl ContextProvider for Names<'_> {
     }
 
     fn udf_names(&self) -> Vec<String> {
-        functions::scalar_names().map(String::from).chain(self.library.scalars.keys().cloned()).collect()
+        functions::scalar_names()
+            .chain(calls::names())
+            .map(String::from)
+            .chain(self.library.scalars.keys().cloned())
+            .collect()
     }
 
     fn higher_order_function_names(&self) -> Vec<String> {

@@ -27,6 +27,7 @@ mod formulas;
 mod functions;
 mod grammar;
 mod information;
+mod nested;
 mod parse;
 pub mod pg_catalog;
 mod pitfalls;
@@ -52,6 +53,7 @@ pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::{install_functions, scan_function_names},
 };
+pub use nested::lists::with_arrow_types;
 
 use baton_types::{ColumnType, Millis, Value};
 use chrono_tz::Tz;
@@ -95,6 +97,7 @@ impl Default for Options {
 pub enum Parameter {
     Value(Value),
     Timestamp(Millis),
+    Array(Vec<Value>),
 }
 
 /// A query as its client sent it.

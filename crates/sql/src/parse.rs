@@ -73,6 +73,10 @@ impl Dialect for Baton {
         true
     }
 
+    fn supports_array_typedef_with_brackets(&self) -> bool {
+        true
+    }
+
     fn allow_extract_single_quotes(&self) -> bool {
         true
     }
@@ -90,6 +94,7 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     bounds::check_tokens(&tokens)?;
+    crate::nested::syntax::list_members(&mut tokens);
     Ok(tokens)
 }
 
@@ -138,7 +143,9 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
 /// Whether it is one `SELECT` from one table, in which all that is computed is needed for the result.
 pub fn is_plain(query: &Query) -> bool {
     let SetExpr::Select(select) = &*query.body else { return false };
-    let [TableWithJoins { relation: TableFactor::Table { .. }, joins }] = &select.from[..] else { return false };
+    let [TableWithJoins { relation: TableFactor::Table { args: None, .. }, joins }] = &select.from[..] else {
+        return false;
+    };
     query.with.is_none() && joins.is_empty() && select.having.is_none() && select.distinct.is_none()
 }
 

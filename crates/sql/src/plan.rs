@@ -10,6 +10,7 @@ use crate::{
     exact,
     execute::Direct,
     functions::Library,
+    nested,
     parse::{self, Mode},
     pitfalls,
     pushdown::{self, OnlyFormat, Translator},
@@ -154,7 +155,7 @@ impl Planner {
         query.parameters = parameters.iter().map(|kind| Argument::Slot(*kind)).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let schema = match resolved.mode {
-            Mode::Run => result_schema(self.analyze(resolved.logical, None)?.schema()),
+            Mode::Run => self.analyze(resolved.logical, None)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
         Ok(Description { schema, parameters })
@@ -164,7 +165,7 @@ impl Planner {
     fn over_rows(&self, text: &str, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
         let mut expression = parse::expression(text)?;
         rewrite::apply(&mut expression, &[], Now::Refused)?;
-        let schema = Arc::new(DFSchema::try_from(table.arrow_schema())?);
+        let schema = Arc::new(DFSchema::try_from(nested::planned_schema(&table.arrow_schema()))?);
         let expression =
             SqlToRel::new(&self.names(None, None)).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
@@ -173,8 +174,7 @@ impl Planner {
 
     pub fn value(&self, text: &str, table: &TableSpec) -> Result<scan::Expr> {
         let (value, rows) = self.over_rows(text, table)?;
-        let plan = self.analyze(rows.project([value.alias("value")])?.build()?, None)?;
-        let schema = result_schema(plan.schema());
+        let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None)?;
         let is_condition = *schema.field(0).data_type() == DataType::Boolean;
         let pushed = match self.simplify(with_types(plan, &schema)?)? {
             LogicalPlan::Projection(top) => match &*top.input {
@@ -195,7 +195,7 @@ impl Planner {
 
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter> {
         let (condition, rows) = self.over_rows(text, table)?;
-        let plan = self.analyze(rows.filter(condition)?.build()?, None)?;
+        let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None)?;
         let pushed = match self.simplify(plan)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
@@ -249,11 +249,15 @@ impl Planner {
         Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
     }
 
-    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<LogicalPlan> {
+    /// Resolves the types, and also gives the columns of the result as a client is shown them.
+    fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
-        let plan = conversions::apply(plan)?;
-        exact::expressions(self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?, zone)
+        let plan = conversions::apply(nested::unnest::plan(plan)?)?;
+        let plan = self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?;
+        let (plan, kinds) = nested::lower::lower(plan, zone)?;
+        let schema = result_schema(plan.schema(), kinds);
+        Ok((exact::expressions(plan, zone)?, schema))
     }
 
     fn context(&self) -> OptimizerContext {
@@ -280,8 +284,7 @@ impl Planner {
         query: &Shape,
         may_regroup: bool,
     ) -> Result<Plan> {
-        let logical = self.analyze(logical, query.zone)?;
-        let schema = result_schema(logical.schema());
+        let (logical, schema) = self.analyze(logical, query.zone)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), &self.context(), |_, _| {})?;
@@ -322,12 +325,11 @@ impl Planner {
     }
 }
 
-fn result_schema(schema: &DFSchema) -> SchemaRef {
-    let field = |field: &Arc<Field>| {
-        let name = field.name().split(rewrite::REPEATED).next().unwrap_or_default();
-        Field::new(name, values::nearest_kind(field.data_type()).arrow(), true)
+fn result_schema(schema: &DFSchema, kinds: Vec<ColumnType>) -> SchemaRef {
+    let field = |(field, kind): (&Arc<Field>, ColumnType)| {
+        kind.field(field.name().split(rewrite::REPEATED).next().unwrap_or_default())
     };
-    Arc::new(Schema::new(schema.fields().iter().map(field).collect::<Vec<_>>()))
+    Arc::new(Schema::new(schema.fields().iter().zip(kinds).map(field).collect::<Vec<_>>()))
 }
 
 fn with_types(plan: LogicalPlan, wanted: &Schema) -> Result<LogicalPlan> {

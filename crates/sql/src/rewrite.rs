@@ -8,7 +8,7 @@ use crate::{
     Parameter, bounds,
     decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
-    grammar, parse,
+    grammar, nested, parse,
     shape::Argument,
 };
 use baton_types::{Millis, Value};
@@ -79,6 +79,7 @@ pub enum Now {
 }
 
 pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now) -> Result<()> {
+    nested::syntax::apply(tree)?;
     tree.visit(&mut Rewriter { parameters, now, depth: 0, copied: 0 }).break_value().map_or(Ok(()), Err)
 }
 
@@ -236,6 +237,11 @@ impl Rewriter<'_> {
     fn literal(&mut self, parameter: &Parameter) -> Result<Expr> {
         Ok(match parameter {
             Parameter::Timestamp(time) => return self.expand("millis_to_timestamp($1)", [number(time.to_string())]),
+            Parameter::Array(values) => {
+                let element = |value: &Value| self.literal(&Parameter::Value(value.clone()));
+                let array = nested::syntax::array(values.iter().map(element).collect::<Result<_>>()?);
+                return self.copy(&array);
+            }
             Parameter::Value(Value::Null) => Expr::value(ast::Value::Null),
             Parameter::Value(Value::Boolean(it)) => Expr::value(ast::Value::Boolean(*it)),
             Parameter::Value(Value::Long(it)) => number(it.to_string()),

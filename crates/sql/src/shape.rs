@@ -160,7 +160,9 @@ impl Lexer<'_> {
                 }
                 b'=' | b'<' | b'>' => After::Comparison,
                 b',' => After::Comma,
-                b'*' | b'.' | b'+' | b'-' | b'/' | b'%' | b'!' | b'|' | b':' | b';' | b'?' | b'~' => After::Other,
+                b'*' | b'.' | b'+' | b'-' | b'/' | b'%' | b'!' | b'|' | b':' | b';' | b'?' | b'~' | b'[' | b']' => {
+                    After::Other
+                }
                 _ => return None,
             };
         }

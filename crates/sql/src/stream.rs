@@ -18,10 +18,14 @@ use tokio::sync::mpsc::{self, Sender};
 const BATCH_BYTES: usize = 2 << 20;
 
 impl Bound {
-    /// The plan's only scan, if each of its rows gives at most one row of the result, whatever the others are.
+    /// The plan's only scan, if what each of its rows gives does not depend on the others.
     pub fn row_wise_scan(&self) -> Option<TableScan> {
         let mut node = &self.plan.logical;
-        while let LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) = node {
+        while let LogicalPlan::Projection(_)
+        | LogicalPlan::Filter(_)
+        | LogicalPlan::SubqueryAlias(_)
+        | LogicalPlan::Unnest(_) = node
+        {
             node = node.inputs()[0];
         }
         let mut has_subquery = false;

@@ -69,16 +69,20 @@ pub fn array(values: impl Iterator<Item = Result<Value>>, kind: ColumnType) -> R
 }
 
 impl Parameter {
-    /// The length of a string, and 0 for any other parameter.
+    /// The length of a string, about that of an array written out, and 0 for any other parameter.
     pub fn text_bytes(&self) -> usize {
-        if let Self::Value(value) = self { value.text_bytes() } else { 0 }
+        match self {
+            Self::Value(value) => value.text_bytes(),
+            Self::Timestamp(_) => 0,
+            Self::Array(values) => values.iter().map(|value| value.text_bytes() + size_of::<Value>()).sum(),
+        }
     }
 
-    /// A null has none.
+    /// A null has none. Nor has an array, which is written into the query.
     pub(crate) fn kind(&self) -> Option<ColumnType> {
         Some(match self {
             Self::Timestamp(_) => ColumnType::Timestamp,
-            Self::Value(Value::Null) => return None,
+            Self::Value(Value::Null) | Self::Array(_) => return None,
             Self::Value(Value::Boolean(_)) => ColumnType::Boolean,
             Self::Value(Value::Long(_)) => ColumnType::Long,
             Self::Value(Value::Double(_)) => ColumnType::Double,
@@ -90,6 +94,7 @@ impl Parameter {
         match self {
             Self::Timestamp(time) => Value::Long(*time),
             Self::Value(value) => value.clone(),
+            Self::Array(_) => Value::Null,
         }
     }
 }

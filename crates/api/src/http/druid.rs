@@ -67,6 +67,7 @@ pub struct Context {
     estimate: Option<Json>,
     #[serde(alias = "estimate_rows")]
     estimate_rows: Option<Json>,
+    sql_stringify_arrays: Option<Json>,
     sql_time_zone: Option<String>,
     #[serde(alias = "queryId")]
     sql_query_id: Option<String>,
@@ -108,7 +109,7 @@ fn parameter(i: usize, typed: &Option<Typed>, zone: Option<Tz>) -> Result<Parame
         "FLOAT" | "REAL" | "DOUBLE" | "DECIMAL" => plain(lenient(value).map(Value::Double)),
         "BOOLEAN" => plain(lenient(value).map(Value::Boolean)),
         "TIMESTAMP" | "DATE" => value.as_i64().or_else(|| parse_time(value.as_str()?, zone)).map(Parameter::Timestamp),
-        "OTHER" => return sql::parameter(value),
+        "ARRAY" | "OTHER" => return sql::parameter(value),
         _ => return Err(Code::Unsupported.because(format!("parameters[{i}]: the type {kind} is not supported"))),
     };
     parameter.ok_or_else(|| Code::BadRequest.because(format!("parameters[{i}]: {value} is not a {kind}")))
@@ -122,6 +123,8 @@ struct Format {
     header: bool,
     types: bool,
     sql_types: bool,
+    /// Whether arrays are written as strings that hold their JSON. JSON values always are.
+    stringifies_arrays: bool,
 }
 
 impl Format {
@@ -142,7 +145,9 @@ impl Format {
         if !header && (types || sql_types) {
             return Err(Code::BadRequest.because("typesHeader and sqlTypesHeader need header: true"));
         }
-        Ok(Self { shape, lines, header, types, sql_types })
+        let stringifies = request.context.as_ref().map_or(&None, |context| &context.sql_stringify_arrays);
+        let stringifies_arrays = setting("sqlStringifyArrays", stringifies)?.unwrap_or(true);
+        Ok(Self { shape, lines, header, types, sql_types, stringifies_arrays })
     }
 
     fn content_type(self) -> &'static str {
@@ -159,7 +164,8 @@ impl Format {
         if self.header {
             self.write_header(rows, layout.separator, out);
         }
-        encode::rows(rows, &layout, out)?;
+        let is_stringified = |kind: ColumnType| kind == ColumnType::Json || kind.is_nested() && self.stringifies_arrays;
+        encode::rows_with_strings(rows, &layout, is_stringified, out)?;
         if !self.lines {
             encode::close(b']', out);
         }

@@ -184,7 +184,7 @@ fn write_as_of(AsOf { now, catalog, tables }: &AsOf, out: &mut Vec<u8>) {
 }
 
 pub fn parameter(value: &Json) -> Result<Parameter, ApiError> {
-    let value = match value {
+    let scalar = |value: &Json| match value {
         Json::Null => Some(Value::Null),
         Json::Bool(value) => Some(Value::Boolean(*value)),
         Json::Number(number) if number.is_f64() => number.as_f64().map(Value::Double),
@@ -192,8 +192,13 @@ pub fn parameter(value: &Json) -> Result<Parameter, ApiError> {
         Json::String(text) => Some(Value::String(text.clone())),
         _ => None,
     };
-    let refusal = || Code::BadRequest.because("a parameter must be null, a boolean, a string, a long or a double");
-    value.map(Parameter::Value).ok_or_else(refusal)
+    let refusal =
+        || Code::BadRequest.because("a parameter must be null, a boolean, a string, a number, or a list of those");
+    let parameter = match value {
+        Json::Array(elements) => elements.iter().map(scalar).collect::<Option<_>>().map(Parameter::Array),
+        other => scalar(other).map(Parameter::Value),
+    };
+    parameter.ok_or_else(refusal)
 }
 
 pub async fn cancel(by: Known, Name(name): Name) -> Result<StatusCode, ApiError> {

@@ -63,6 +63,13 @@ pub enum Filter {
         match_value_type: String,
         match_value: Json,
     },
+    ArrayContainsElement {
+        column: String,
+        #[serde(rename = "elementMatchValueType")]
+        _element_type: Option<String>,
+        #[serde(default)]
+        element_match_value: Json,
+    },
     Range {
         column: String,
         match_value_type: String,
@@ -168,7 +175,19 @@ fn literal(value: &Json, kind: ColumnType) -> Option<String> {
     }
 }
 
+/// An array with those of `values` that can be elements of this type.
+fn array(values: &[Json], element: ColumnType) -> String {
+    let literal = |value: &Json| literal(value, element).or_else(|| value.is_null().then(|| "NULL".into()));
+    format!("ARRAY[{}]", values.iter().filter_map(literal).collect::<Vec<_>>().join(", "))
+}
+
+/// An array is taken as Druid takes a string with several values: one of them must be listed.
 fn one_of(term: &Term, values: &[Json]) -> String {
+    if let Some(element) = term.kind.element() {
+        let has_one = format!("ARRAY_OVERLAP({}, {})", term.sql, array(values, element));
+        let is_empty = format!("COALESCE(ARRAY_LENGTH({}), 0) = 0", term.sql);
+        return if values.contains(&Json::Null) { format!("({has_one} OR {is_empty})") } else { has_one };
+    }
     let list: Vec<_> = values.iter().filter_map(|value| literal(value, term.kind)).collect();
     let listed = match list.is_empty() {
         true => format!("{0} <> {0}", term.sql), // false, or for null unknown
@@ -195,6 +214,7 @@ fn between(term: &Term, lower: (&Option<Json>, bool), upper: (&Option<Json>, boo
 
 /// A number stays one whatever type its bound is given in, and a string becomes one if its bound is.
 fn typed(term: Term, given: &str) -> Result<Term> {
+    let term = term.scalar()?;
     match given.to_uppercase().as_str() {
         "LONG" | "FLOAT" | "DOUBLE" if term.kind == ColumnType::String => Ok(term.number()),
         "LONG" | "FLOAT" | "DOUBLE" | "STRING" => Ok(term),
@@ -214,8 +234,12 @@ pub fn ordered(term: &Term, ordering: Option<&str>) -> Result<Term> {
 impl Filter {
     pub fn sql(&self, names: Names) -> Result<String> {
         let each = |filters: &[Self]| filters.iter().map(|filter| filter.sql(names)).collect::<Result<_>>();
-        let value = |name, extraction| Extraction::apply(extraction, names(name)?);
+        let value = |name, extraction| Extraction::apply(extraction, names(name)?.scalar()?);
         let string = |name, extraction| value(name, extraction).map(|term| term.to(ColumnType::String).sql);
+        let listed = |name, extraction: &Option<_>| match names(name)? {
+            array if array.kind.element().is_some() && extraction.is_none() => Ok(array),
+            other => Extraction::apply(extraction, other.scalar()?),
+        };
         Ok(match self {
             Self::True {} => "true".into(),
             Self::False {} => "false".into(),
@@ -224,15 +248,30 @@ impl Filter {
             Self::Not { field } => format!("NOT ({})", field.sql(names)?),
             Self::Wrapped { filter } => filter.sql(names)?,
             Self::Selector { dimension, value: one, extraction_fn } => {
-                one_of(&value(dimension, extraction_fn)?, std::slice::from_ref(one))
+                one_of(&listed(dimension, extraction_fn)?, std::slice::from_ref(one))
             }
-            Self::In { dimension, values, extraction_fn } => one_of(&value(dimension, extraction_fn)?, values),
+            Self::In { dimension, values, extraction_fn } => one_of(&listed(dimension, extraction_fn)?, values),
             Self::Bound { alpha_numeric: true, .. } => return Err(unsupported("the ordering alphanumeric")),
             Self::Bound { dimension, lower, upper, lower_strict, upper_strict, ordering, extraction_fn, .. } => {
                 let term = ordered(&value(dimension, extraction_fn)?, ordering.as_deref())?;
                 between(&term, (lower, *lower_strict), (upper, *upper_strict))?
             }
             Self::Null { column } => format!("{} IS NULL", names(column)?.sql),
+            Self::ArrayContainsElement { column, element_match_value, .. } => {
+                let term = names(column)?;
+                let wanted = array(std::slice::from_ref(element_match_value), term.kind.element().unwrap_or(term.kind));
+                format!("ARRAY_OVERLAP({}, {wanted})", term.sql)
+            }
+            Self::Equals { column, match_value: Json::Array(values), .. } => {
+                let term = names(column)?;
+                let element = term.kind.element().ok_or_else(|| invalid(format!("{column} is not an array")))?;
+                let fits = values.iter().all(|value| value.is_null() || literal(value, element).is_some());
+                if fits {
+                    format!("{} = {}", term.sql, array(values, element))
+                } else {
+                    format!("{0} <> {0}", term.sql)
+                }
+            }
             Self::Equals { column, match_value_type, match_value } => {
                 one_of(&typed(names(column)?, match_value_type)?, std::slice::from_ref(match_value))
             }

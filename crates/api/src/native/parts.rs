@@ -159,6 +159,14 @@ impl Term {
         Self { sql, kind }
     }
 
+    /// Refuses an array or JSON, whose text is not what a query means.
+    pub fn scalar(self) -> Result<Self> {
+        if self.kind.is_nested() {
+            return Err(unsupported(format!("using the {} {} as a single value", self.kind, self.sql)));
+        }
+        Ok(self)
+    }
+
     pub fn to(&self, kind: ColumnType) -> Self {
         let cast = if self.kind == ColumnType::String { "TRY_CAST" } else { "CAST" };
         let sql = match kind {
@@ -193,7 +201,12 @@ impl Columns<'_> {
     pub fn dimension(self, given: &Json) -> Result<(String, Term)> {
         let Dimension { _kind, dimension, output_name, output_type, extraction_fn } =
             spelled_out(given, "default", "dimension")?;
-        let value = Extraction::apply(&extraction_fn, self.column(&dimension)?)?;
+        let value = self.column(&dimension)?;
+        let is_own_type = |name: &String| name.eq_ignore_ascii_case(super::druid_type(value.kind));
+        if value.kind.is_nested() && extraction_fn.is_none() && output_type.as_ref().is_some_and(is_own_type) {
+            return Ok((output_name.unwrap_or(dimension), value));
+        }
+        let value = Extraction::apply(&extraction_fn, value.scalar()?)?;
         let kind = match output_type.unwrap_or("STRING".into()).to_uppercase().as_str() {
             "STRING" => ColumnType::String,
             "LONG" => ColumnType::Long,

@@ -65,3 +65,11 @@ fn the_jdbc_driver_works() {
     let url = format!("jdbc:postgresql://127.0.0.1:{port}/druid?user=anyone");
     run(Command::new("java").args([OsStr::new("-cp"), jars.join("*").as_ref()]).args(["Jdbc.java", &url]));
 }
+
+#[test]
+fn arrays_json_and_dates_give_the_answers_of_duckdb() {
+    let mut python = Command::new(install::python("duckdb", "duckdb==2.0.1\n"));
+    let cluster = Cluster::start(BATON, &["--file-rows", "6000", "--fan-in", "3", "--summary-rows", "300"]);
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-nested");
+    run(python.args([script, BATON, "--queries", "1000"]).env("BATON_URL", cluster.url()));
+}

@@ -8,13 +8,10 @@ use baton_types::{
 };
 use datafusion::error::Result;
 
-/// These give null for a string that is not a number. They differ in what they do with a fraction.
-pub const TEXT_TO_LONG: &str = "text_to_long";
-pub const TEXT_TO_LONG_FLOOR: &str = "text_to_long_floor";
-pub const TEXT_TO_LONG_CEIL: &str = "text_to_long_ceil";
-/// For a test of equality. A string that no value of the type equals gives the smallest long, or NaN, and not null.
-pub const TEXT_TO_EQUAL_LONG: &str = "text_to_equal_long";
-pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
+pub use baton_types::functions::{
+    TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR,
+};
+
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 

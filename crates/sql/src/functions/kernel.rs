@@ -5,6 +5,7 @@ use crate::{error::classify, values};
 use baton_types::{
     ColumnType, QueryError, Value,
     functions::{Kernel, WorstCase},
+    json::{self, Path},
     scan::{Call, Expr},
 };
 use chrono_tz::Tz;
@@ -25,7 +26,8 @@ use std::{
 };
 
 /// These give a result for any arguments. Any other is taken to be able to fail, unless [`is_total`] knows better.
-const TOTAL: &str = "acos asin atan atan2 bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
+const TOTAL: &str = "acos array_contains array_element array_first_match array_length array_overlap as_boolean as_double \
+    as_long asin atan atan2 bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
     bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
@@ -48,6 +50,11 @@ const CHARACTER_BYTES: usize = 4;
 pub const CASE_GROWTH: usize = 3;
 /// How much longer the result of `TIME_FORMAT` can be than its pattern.
 const FORMAT_GROWTH: usize = 32;
+
+/// How much longer an array or JSON value can be than what it is made from, as when `1,` gets a sort key of 17 bytes.
+const NESTED_GROWTH: usize = 9;
+/// What a function of arrays or JSON takes at most for each byte that it reads, as when it hashes one-digit elements.
+const NESTED_BYTE_NANOS: usize = 30;
 
 static LIBRARY: LazyLock<Library> = LazyLock::new(Library::new);
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
@@ -77,6 +84,9 @@ fn is_total(name: &str, arguments: &[Expr], kind: ColumnType) -> bool {
             let is_zone = |zone: &Expr| matches!(zone, Expr::Literal(Value::String(it), _) if parse_zone(it).is_ok());
             super::time::is_field(field) && zone.iter().all(is_zone)
         }
+        (json::VALUE_FUNCTION | "json_query", [_, Expr::Literal(Value::String(path), _)]) => {
+            path.parse::<Path>().is_ok()
+        }
         _ => TOTAL.split(' ').any(|total| total == name),
     }
 }
@@ -100,6 +110,11 @@ pub fn null_source(value: &Expr) -> &Expr {
         }
         _ => value,
     }
+}
+
+/// Whether it is a function of arrays or JSON.
+fn is_nested(name: &str) -> bool {
+    super::array::FUNCTIONS.iter().chain(super::json::FUNCTIONS).any(|it| it.names == name)
 }
 
 enum Body {
@@ -195,6 +210,19 @@ impl BoundCall {
             "decode_base64_utf8" => CHARACTER_BYTES * text,
             "ipv4_stringify" => "255.255.255.255".len(),
             "lower" | "upper" | "initcap" => CASE_GROWTH * text,
+            "array_element" | json::VALUE_FUNCTION | "json_query" => text,
+            "array_slice" => match self.literal(2) {
+                Some(Value::Long(end)) => {
+                    capped(text.saturating_add(NESTED_GROWTH.saturating_mul(end.max(0) as usize)))
+                }
+                _ => capped(if bytes.len() > 2 { usize::MAX } else { text }),
+            },
+            "array_to_string" => capped(text.saturating_mul(bytes_of(1) + 1)),
+            "array_sort_key" => NESTED_GROWTH * text,
+            "json_paths" => capped(NESTED_GROWTH.saturating_mul(text + 1).saturating_mul(text + 1)),
+            name if name == "regexp_split" || is_nested(name) => {
+                capped(NUMBER_BYTES + NESTED_GROWTH * (bytes.iter().sum::<usize>() + bytes.len()))
+            }
             "translate" => CHARACTER_BYTES * text,
             "time_format" => NUMBER_BYTES + FORMAT_GROWTH * bytes_of(1),
             _ if *self.arguments[0].data_type() != ColumnType::String.arrow() => NUMBER_BYTES,
@@ -222,6 +250,7 @@ impl Kernel for BoundCall {
                 let pattern = self.literals[1].as_ref().and_then(|literal| literal.try_as_str().flatten());
                 regexp::usual_nanos(bytes[0], pattern)
             }
+            _ if is_nested(name) => NESTED_BYTE_NANOS * bytes.iter().sum::<usize>(),
             _ if super::time::defines(name) => SLOW_CALL_NANOS,
             _ => 0,
         };

@@ -1,9 +1,11 @@
 //! The functions that a query may call: ours, and a chosen list of DataFusion's.
 
 mod address;
+mod array;
 pub mod calendar;
 pub mod canonical;
 pub mod conversion;
+mod json;
 pub mod kernel;
 pub mod moving;
 mod numeric;
@@ -14,6 +16,8 @@ mod scalar;
 mod text;
 pub mod time;
 
+pub use array::array as array_text;
+pub use json::unless_null;
 pub use numeric::CHECKED;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::GROWING;
@@ -43,7 +47,7 @@ const SCALARS: &str = "abs acos asin atan atan2 btrim cbrt ceil coalesce cos cot
     initcap isnan least left ln log log10 log2 lower ltrim nullif pi power radians reverse right rtrim signum \
     sin split_part starts_with substr tan translate upper";
 
-const AGGREGATES: &str = "approx_percentile_cont avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
+const AGGREGATES: &str = "approx_percentile_cont array_agg avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop \
     covar_samp first_value grouping last_value max median min percentile_cont stddev stddev_pop string_agg sum var \
     var_pop";
 
@@ -106,6 +110,8 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
         conversion::FUNCTIONS,
         address::FUNCTIONS,
         printf::FUNCTIONS,
+        array::FUNCTIONS,
+        json::FUNCTIONS,
     ]
     .into_iter()
     .flatten()

@@ -40,6 +40,7 @@ pub const FUNCTIONS: &[Definition] = &[
     define("regexp_like", &[Text, Text], 2..=2, Boolean, like),
     define("regexp_extract", &[Text, Text, Long], 2..=3, Text, extract),
     define("regexp_replace", &[Text, Text, Text], 3..=3, Text, replace),
+    define("regexp_split", &[Text, Text], 2..=2, Text, split),
 ];
 
 struct Compiled {
@@ -200,6 +201,25 @@ fn replace(call: &Call) -> Result<Value> {
             check_length(result.len())?;
         }
         Ok(Value::String(result))
+    })
+}
+
+/// The canonical text of an array of what is between the matches. As in Druid, empty strings at its end are left out.
+fn split(call: &Call) -> Result<Value> {
+    with_pattern(call, |compiled| {
+        let text = call.text(0);
+        let mut searcher = regex_automata::util::iter::Searcher::new(Input::new(text));
+        let (mut parts, mut start) = (Vec::new(), 0);
+        loop {
+            compiled.spend(text.len() - start)?;
+            let found = searcher.advance(|input| Ok(compiled.regex.search_with(&mut compiled.cache, input)));
+            let Some(found) = found else { break };
+            parts.extend((found.end() > 0).then(|| &text[start..found.start()]));
+            start = found.end();
+        }
+        parts.push(&text[start..]);
+        while !text.is_empty() && parts.pop_if(|last| last.is_empty()).is_some() {}
+        super::array::array(parts.into_iter().map(super::json::quoted))
     })
 }
 

@@ -17,8 +17,19 @@ use datafusion::{
 use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
-pub const GROWING: [&str; 8] =
-    ["concat", "string_format", "lpad", "rpad", "repeat", "replace", "regexp_replace", "like_escape"];
+pub const GROWING: [&str; 11] = [
+    "concat",
+    "string_format",
+    "lpad",
+    "rpad",
+    "repeat",
+    "replace",
+    "regexp_replace",
+    "like_escape",
+    "array_slice",
+    "array_to_string",
+    "json_paths",
+];
 
 pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),

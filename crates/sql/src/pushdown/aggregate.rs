@@ -44,8 +44,8 @@ pub fn push(access: &mut Access, aggregate: &Aggregate) -> Option<()> {
 
 /// The keys and aggregates of a `GROUP BY`, one for each of its columns, if a single scan can compute them as they are.
 pub fn grouping(aggregate: &Aggregate) -> Option<(Vec<scan::Expr>, Vec<scan::Aggregate>)> {
-    let access =
-        Access::of(&aggregate.input).filter(|it| it.is_rows() && it.earlier.is_empty() && it.residual.is_empty())?;
+    let access = Access::of(&aggregate.input)
+        .filter(|it| it.is_rows() && it.earlier.is_empty() && it.residual.is_empty() && it.unnested.is_empty())?;
     let (table, schema) = (Translator(&access.table), aggregate.input.schema());
     let key = |key| table.value(&access.inline(key, schema)?);
     let call = |call| {

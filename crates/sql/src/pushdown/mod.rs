@@ -6,6 +6,7 @@
 mod aggregate;
 mod regroup;
 mod translate;
+mod unnest;
 mod upgrade;
 
 pub use aggregate::grouping;
@@ -59,6 +60,8 @@ struct Access {
     conditions: Vec<Condition>,
     /// The conditions that a scan cannot check. While there are any, nothing later is pushed.
     residual: Vec<Expr>,
+    /// The arrays that are unnested above the scan, in terms of its columns. See [`unnest`].
+    unnested: Vec<Expr>,
     outputs: Outputs,
     grouped: bool,
     top: Option<Top>,
@@ -122,8 +125,16 @@ impl Outputs {
                     let floor = self.value(floor);
                     if is_floor { floor } else { substitute(expr, |_| Ok(floor.clone()))? }
                 }
+                (None, Expr::Column(column)) if unnest::element_place(column).is_some() => expr,
                 (None, Expr::Column(_)) => {
                     self.value(table.value(&expr).ok_or_else(|| invalid("a column is unknown"))?)
+                }
+                // A file may have this as a column, and the whole JSON value would make a group of nearly every row.
+                (None, Expr::ScalarFunction(call))
+                    if call.name() == baton_types::json::VALUE_FUNCTION
+                        && let Some(value) = table.value(&expr).filter(|value| !value.can_fail()) =>
+                {
+                    self.value(value)
                 }
                 _ => return Ok(Transformed::no(expr)),
             };
@@ -169,7 +180,10 @@ impl Access {
                 for part in split_conjunction_owned(inline(&access, &it.predicate)?) {
                     match access.condition(&part) {
                         Some(condition) => access.conditions.push(condition),
-                        None => access.residual.push(part),
+                        None => {
+                            access.conditions.extend(access.condition_on_array(&part));
+                            access.residual.push(part);
+                        }
                     }
                 }
                 if was_grouped && access.conditions.is_empty() {
@@ -177,7 +191,8 @@ impl Access {
                 }
             }
             _ if !access.residual.is_empty() => return None,
-            LogicalPlan::Aggregate(it) if access.top.is_none() => {
+            LogicalPlan::Unnest(it) if access.is_rows() => access.unnest(it)?,
+            LogicalPlan::Aggregate(it) if access.top.is_none() && access.unnested.is_empty() => {
                 access = access.with_rows();
                 aggregate::push(&mut access, it)?;
             }
@@ -220,6 +235,7 @@ impl Access {
             earlier: Vec::new(),
             conditions: Vec::new(),
             residual: Vec::new(),
+            unnested: Vec::new(),
             outputs: Outputs::default(),
             grouped: false,
             top: None,
@@ -315,8 +331,11 @@ impl Access {
         Ok(())
     }
 
-    /// The scan, then the residual conditions or the offset.
+    /// The scan, then what is unnested, and then the residual conditions or the offset.
     fn scan(mut self) -> Result<LogicalPlan> {
+        // Each of the scan's rows gives at least one when it is unnested, so its limit is enough, but must be applied again.
+        let limit = self.top.as_ref().and_then(|top| top.limit).filter(|_| !self.unnested.is_empty());
+        let fetch = limit.map(|rows| (rows as usize).saturating_sub(self.skip));
         let last = self.end_stage();
         let schema = last.1.schema().into();
         let mut stages = self.earlier.into_iter().chain([last]);
@@ -326,11 +345,12 @@ impl Access {
         let origin = Origin::Scan(Box::new(Template::new(self.table.name.clone(), condition, first, later)));
         let name = datafusion::common::TableReference::bare(self.table.name.as_str());
         let mut plan = LogicalPlanBuilder::scan(name, Arc::new(Source { origin, schema }), None)?;
+        plan = unnest::above(plan, self.unnested)?;
         if let Some(residual) = conjunction(self.residual) {
             plan = plan.filter(residual)?;
         }
-        if self.skip > 0 {
-            plan = plan.limit(self.skip, None)?;
+        if self.skip > 0 || fetch.is_some() {
+            plan = plan.limit(self.skip, fetch)?;
         }
         plan.build()
     }

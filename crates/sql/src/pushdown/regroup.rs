@@ -105,7 +105,7 @@ fn step(expr: Expr, access: &Access) -> Option<Step> {
         ("min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "first_value" | APPROX_DISTINCT, _) => {
             Step::Again(call)
         }
-        ("count" | "sum" | "avg" | "string_agg", true) => Step::Again(call),
+        ("count" | "sum" | "avg" | "string_agg" | "array_agg", true) => Step::Again(call),
         ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weigh(call),
         _ => return None,
     })

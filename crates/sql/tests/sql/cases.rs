@@ -5,14 +5,22 @@
 
 use crate::fixture::{Fixture, lines};
 use baton_sql::{Options, parse_zone};
+use baton_types::ColumnType;
+use datafusion::arrow::datatypes::Field;
 use std::{fs, path::Path};
 
-async fn answer(case: &str, sql: &str, plan_cache: bool) -> String {
+fn type_name(field: &Field) -> String {
+    let kind = ColumnType::of_field(field);
+    if kind == kind.stored() { field.data_type().to_string() } else { kind.to_string() }
+}
+
+async fn answer(file: &Path, case: &str, sql: &str, plan_cache: bool) -> String {
     let time_zone = case.lines().find_map(|line| parse_zone(line.strip_prefix("# zone ")?).unwrap());
-    match Fixture::sample().run(sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await {
+    let fixture = if file.ends_with("nested.txt") { Fixture::nested() } else { Fixture::sample() };
+    match fixture.run(sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await {
         Ok(rows) => {
             let names: Vec<_> =
-                rows.schema.fields().iter().map(|it| format!("{}: {}", it.name(), it.data_type())).collect();
+                rows.schema.fields().iter().map(|it| format!("{}: {}", it.name(), type_name(it))).collect();
             let names = case.lines().any(|line| line == "# names").then(|| names.join(" | "));
             names.into_iter().chain(lines(&rows)).map(|line| line + "\n").collect()
         }
@@ -31,13 +39,17 @@ async fn give_what_their_files_say() {
         for case in fs::read_to_string(&path).unwrap().trim_end().split("\n\n") {
             let question = case.split("\n----").next().unwrap();
             let sql = question.lines().filter(|line| !line.starts_with('#')).collect::<Vec<_>>().join("\n");
-            let given = answer(question, &sql, false).await;
+            let given = answer(&path, question, &sql, false).await;
             let mut expect = |other: &str, source: &str| {
                 failures.extend((other != given).then(|| format!("{sql}\ngives\n{given}but {source}\n{other}")));
             };
-            expect(&answer(question, &sql, true).await, "through the plan cache");
-            if sql.starts_with("SELECT") && sql.contains("FROM events") && !sql.contains("APPROX") {
-                let plain = answer(question, &sql.replace("FROM events", "FROM sys.plain"), false).await;
+            expect(&answer(&path, question, &sql, true).await, "through the plan cache");
+            if sql.starts_with("SELECT")
+                && sql.contains("FROM events")
+                && !question.contains("# no system table")
+                && !sql.contains("APPROX")
+            {
+                let plain = answer(&path, question, &sql.replace("FROM events", "FROM sys.plain"), false).await;
                 let both_fail = [&plain, &given].iter().all(|it| it.starts_with("Invalid"));
                 expect(if both_fail { &given } else { &plain }, "without pushdown");
             }

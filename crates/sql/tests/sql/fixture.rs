@@ -32,6 +32,11 @@ pub const SPEC: &str = r#"{"name": "events", "sort_by": ["domain"], "columns": [
     {"name": "cost", "type": "long"}, {"name": "big", "type": "long"}, {"name": "price", "type": "double"},
     {"name": "won", "type": "boolean"}]}"#;
 
+pub const NESTED_SPEC: &str = r#"{"name": "events", "columns": [
+    {"name": "__time", "type": "timestamp"}, {"name": "id", "type": "long"}, {"name": "tags", "type": "string[]"},
+    {"name": "sizes", "type": "long[]"}, {"name": "prices", "type": "double[]"}, {"name": "flags", "type": "boolean[]"},
+    {"name": "ext", "type": "json"}, {"name": "born", "type": "date"}, {"name": "seen", "type": "timestamp"}]}"#;
+
 pub static ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine::new(Limits { query_memory: 64 << 20, threads: 2 }));
 
 pub struct Fixture {
@@ -62,7 +67,12 @@ pub struct Shares {
 
 impl Fixture {
     pub fn new(events: &[String]) -> Arc<Self> {
-        let spec = TableSpec::from_json(SPEC).unwrap();
+        Self::of_table(SPEC, events)
+    }
+
+    /// The events go into three files.
+    pub fn of_table(spec: &str, events: &[String]) -> Arc<Self> {
+        let spec = TableSpec::from_json(spec).unwrap();
         let write = |events: &[String]| {
             let mut rows = baton_segment::Rows::new(&spec);
             events.iter().for_each(|event| {
@@ -70,7 +80,9 @@ impl Fixture {
             });
             rows.write(&Split::default()).unwrap()
         };
-        Self::of_segments(events.chunks(events.len().div_ceil(3)).flat_map(write).collect(), None)
+        let fixture = Self::of_segments(events.chunks(events.len().div_ceil(3)).flat_map(write).collect(), None);
+        *fixture.spec.lock() = Arc::new(spec);
+        fixture
     }
 
     /// The same rows, with the draws that `seed` gives them.
@@ -94,6 +106,15 @@ impl Fixture {
 
     pub fn sample() -> Arc<Self> {
         Self::new(&include_str!("events.ndjson").lines().map(String::from).collect::<Vec<_>>())
+    }
+
+    /// A table `events` with dates, arrays and JSON.
+    pub fn nested() -> Arc<Self> {
+        Self::of_table(NESTED_SPEC, &include_str!("nested.ndjson").lines().map(String::from).collect::<Vec<_>>())
+    }
+
+    pub fn has_stored_column(&self, name: &str) -> bool {
+        self.segments.iter().any(|segment| segment.sections()[0].has_column(name))
     }
 
     pub async fn run(

@@ -1,0 +1,142 @@
+//! Functions of JSON values, which they take and give as [canonical text](json). [`crate::nested`] turns a query's calls
+//! into these. A JSON null that would be a whole result is SQL's null instead.
+
+use super::{
+    array::array,
+    scalar::{Call, Definition, check_length, define},
+};
+use crate::error::{invalid, spend};
+use baton_types::{
+    ColumnType::{self, Boolean, Double, Long, String as Text},
+    Value,
+    json::{self, Path, Step},
+};
+use datafusion::error::Result;
+use serde_json::Value as Tree;
+use std::collections::BTreeMap;
+
+/// No stored or parsed value is nested so deeply. It bounds the stack and the time that it takes to list paths.
+const MAX_PATH_STEPS: usize = 256;
+
+pub const FUNCTIONS: &[Definition] =
+    &[
+        define(json::VALUE_FUNCTION, &[Text, Text], 2..=2, Text, |c| {
+            Ok(found(c)?.and_then(json::scalar_text).map_or(Value::Null, |text| Value::String(text.into_owned())))
+        }),
+        define("json_query", &[Text, Text], 2..=2, Text, |c| Ok(unless_null(found(c)?))),
+        define("json_query_array", &[Text, Text], 2..=2, Text, |c| match found(c)? {
+            Some(other) if other != json::NULL && json::elements(other).is_none() => array([other]),
+            array => Ok(unless_null(array)),
+        }),
+        define("json_keys", &[Text, Text], 2..=2, Text, keys),
+        define("json_paths", &[Text], 1..=1, Text, |c| {
+            let mut paths = Vec::new();
+            list_paths(c.text(0), &mut Path::default(), &mut paths, &mut 0)?;
+            array(paths)
+        }),
+        // Names and the canonical text of their values, in turn.
+        define("json_object", &[Text], 0..=usize::MAX, Text, object),
+        define("json_merge", &[Text], 1..=usize::MAX, Text, merge_all),
+        define("parse_json", &[Text], 1..=1, Text, |c| {
+            stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
+        }),
+        define("try_parse_json", &[Text], 1..=1, Text, |c| {
+            stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).unwrap_or(None))
+        }),
+        define("string_to_json", &[Text], 1..=1, Text, |c| stored(Some(quoted(c.text(0))))),
+        define("double_to_json", &[Double], 1..=1, Text, |c| {
+            stored(Some(json::of_scalar(&Value::Double(c.double(0)))))
+        }),
+        // These take what JSON_VALUE gives, and make null of what does not convert.
+        define(json::LONG_FUNCTION, &[Text], 1..=1, Long, |c| {
+            Ok(json::to_long(c.text(0)).map_or(Value::Null, Value::Long))
+        }),
+        define(json::DOUBLE_FUNCTION, &[Text], 1..=1, Double, |c| {
+            Ok(json::to_double(c.text(0)).map_or(Value::Null, Value::Double))
+        }),
+        define("as_boolean", &[Text], 1..=1, Boolean, |c| {
+            Ok(json::to_boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
+        }),
+    ];
+
+pub fn unless_null(text: Option<&str>) -> Value {
+    text.filter(|text| *text != json::NULL).map_or(Value::Null, |text| Value::String(text.into()))
+}
+
+pub fn quoted(text: &str) -> String {
+    json::of_scalar(&Value::String(text.into()))
+}
+
+fn stored(text: Option<String>) -> Result<Value> {
+    text.map_or(Ok(Value::Null), |text| check_length(text.len()).map(|()| Value::String(text)))
+}
+
+/// What the first argument has at the path that is the second.
+fn found<'a>(call: &'a Call) -> Result<Option<&'a str>> {
+    let path = call.parsed(1, |path| path.parse::<Path>().map_err(|bad| invalid(bad.to_string())))?;
+    // Each step reads what the one before has found.
+    spend(call.text(0).len() * path.0.len().min(MAX_PATH_STEPS))?;
+    Ok(path.find(call.text(0)))
+}
+
+/// An array's keys are its offsets.
+fn keys(call: &Call) -> Result<Value> {
+    let text = found(call)?.unwrap_or(json::NULL);
+    match (json::members(text), json::elements(text)) {
+        (Some(members), _) => array(members.map(|(name, _)| name)),
+        (_, Some(elements)) => array((0..elements.count()).map(|offset| format!("\"{offset}\""))),
+        _ => Ok(Value::Null),
+    }
+}
+
+/// As in Druid, an array of scalars has one path, and an empty object none.
+fn list_paths(text: &str, path: &mut Path, paths: &mut Vec<String>, bytes: &mut usize) -> Result<()> {
+    spend(text.len())?;
+    let is_scalar = |text: &str| !text.starts_with(['{', '[']);
+    let children: Vec<_> = match (json::members(text), json::elements(text)) {
+        _ if path.0.len() == MAX_PATH_STEPS => return Err(invalid("a JSON value is nested too deeply")),
+        (Some(members), _) => members.map(|(name, value)| (Step::Member(name.into()), value)).collect(),
+        (_, Some(elements)) if !elements.clone().all(is_scalar) => (0..).map(Step::Element).zip(elements).collect(),
+        _ => {
+            paths.push(quoted(&path.to_string()));
+            *bytes += paths[paths.len() - 1].len();
+            return check_length(*bytes);
+        }
+    };
+    for (step, child) in children {
+        path.0.push(step);
+        list_paths(child, path, paths, bytes)?;
+        path.0.pop();
+    }
+    Ok(())
+}
+
+fn object(call: &Call) -> Result<Value> {
+    let mut members = BTreeMap::new();
+    for place in (0..call.count()).step_by(2) {
+        let name = quoted(call.optional_text(place).ok_or_else(|| invalid("a key of JSON_OBJECT is null"))?);
+        members.insert(name[1..name.len() - 1].to_owned(), call.optional_text(place + 1).unwrap_or(json::NULL));
+    }
+    let members: Vec<_> = members.iter().map(|(name, value)| format!("\"{name}\":{value}")).collect();
+    stored(Some(format!("{{{}}}", members.join(","))))
+}
+
+/// Later values win. Those that are null are passed over.
+fn merge_all(call: &Call) -> Result<Value> {
+    let mut merged = Tree::Null;
+    for text in (0..call.count()).filter_map(|place| call.optional_text(place)) {
+        merge(&mut merged, serde_json::from_str(text).map_err(|error| invalid(format!("malformed JSON: {error}")))?);
+    }
+    stored(json::canonical_of(&merged, ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
+}
+
+/// Objects are merged member by member, and arrays are put end to end.
+fn merge(into: &mut Tree, from: Tree) {
+    match (into, from) {
+        (Tree::Object(into), Tree::Object(from)) => {
+            from.into_iter().for_each(|(name, value)| merge(into.entry(name).or_insert(Tree::Null), value));
+        }
+        (Tree::Array(into), Tree::Array(from)) => into.extend(from),
+        (into, from) => *into = from,
+    }
+}

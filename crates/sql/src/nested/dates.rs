@@ -1,0 +1,51 @@
+//! Columns of dates. In a query a date is the time of its midnight in the query's zone, just as `DATE '...'` is, while
+//! files and results have its midnight in UTC.
+
+use crate::{
+    catalog::{Origin, Source},
+    functions,
+};
+use baton_types::ColumnType;
+use chrono_tz::Tz;
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+
+/// These give one of the values of their first argument.
+const PICKING_AGGREGATES: [&str; 4] = ["min", "max", "first_value", "last_value"];
+
+/// The midnight in `to` of the day that has this midnight in `from`.
+pub fn move_midnight(midnight: Expr, from: Option<Tz>, to: Option<Tz>) -> Expr {
+    functions::call("time_parse", to, vec![functions::call("time_format", from, vec![midnight, lit("yyyy-MM-dd")])])
+}
+
+/// Whether a column of the plan only passes on the values of a table's column of dates. It is then shown as a date, and
+/// whatever is computed from a date is shown as a time.
+pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
+    let passes_on = |expr: &Expr, input: &LogicalPlan| {
+        let value = match expr.clone().unalias() {
+            Expr::AggregateFunction(mut call) if PICKING_AGGREGATES.contains(&call.func.name()) => {
+                call.params.args.swap_remove(0)
+            }
+            other => other,
+        };
+        let place = value.try_as_col().and_then(|column| input.schema().maybe_index_of_column(column));
+        place.is_some_and(|place| is_date(input, place))
+    };
+    match plan {
+        LogicalPlan::TableScan(scan) => Source::of(scan).is_some_and(|source| {
+            let Origin::Table(table) = &source.origin else { return false };
+            table.column(scan.projected_schema.field(place).name()).is_some_and(|it| it.kind == ColumnType::Date)
+        }),
+        LogicalPlan::Projection(it) => passes_on(&it.expr[place], &it.input),
+        LogicalPlan::Aggregate(it) if !matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
+            let mut columns = it.group_expr.iter().chain(&it.aggr_expr);
+            columns.clone().count() == it.schema.fields().len()
+                && columns.nth(place).is_some_and(|expr| passes_on(expr, &it.input))
+        }
+        LogicalPlan::Union(union) => union.inputs.iter().all(|input| is_date(input, place)),
+        LogicalPlan::SubqueryAlias(it) => is_date(&it.input, place),
+        _ => {
+            let column = Expr::Column(plan.schema().qualified_field(place).into());
+            plan.inputs().into_iter().any(|input| passes_on(&column, input))
+        }
+    }
+}

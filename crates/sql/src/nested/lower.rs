@@ -1,0 +1,312 @@
+//! Replaces the arrays and JSON values of a plan whose types are resolved by their canonical text.
+
+use super::{
+    calls::{self, TypedFunction},
+    dates, element_of, is_nested, lowered_type, shown_kind,
+    typed::{Typed, read_scalar},
+};
+use crate::{
+    catalog::{Origin, Source},
+    error::{invalid, unsupported},
+    functions::{APPROX_DISTINCT, NAMED},
+    pushdown::project_as,
+};
+use baton_types::{ColumnType, json};
+use chrono_tz::Tz;
+use datafusion::{
+    arrow::datatypes::{DataType, FieldRef, Schema},
+    common::{
+        DFSchema, DFSchemaRef, ScalarValue,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    functions_aggregate::first_last::first_value_udaf,
+    logical_expr::{
+        BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, SortExpr, Subquery, TryCast,
+        Union, WindowFrameBound, expr_rewriter::NamePreserver, utils::merge_schema,
+    },
+};
+use std::{mem, sync::Arc};
+
+/// Besides those of [`calls`], the functions that take arrays. They count or pick values, and do not look into them.
+const OPAQUE_FUNCTIONS: [&str; 13] = [
+    APPROX_DISTINCT,
+    NAMED,
+    "array_agg",
+    "coalesce",
+    "count",
+    "estimate",
+    "first_value",
+    "grouping",
+    "lag",
+    "last_value",
+    "lead",
+    "nth_value",
+    "nullif",
+];
+
+/// Gives the plan in the stored types alone, and the type as which each column of its result is shown.
+pub fn lower(plan: LogicalPlan, zone: Option<Tz>) -> Result<(LogicalPlan, Vec<ColumnType>)> {
+    let shown = |(place, field): (usize, &FieldRef)| match shown_kind(field.data_type()) {
+        ColumnType::Timestamp if dates::is_date(&plan, place) => ColumnType::Date,
+        kind => kind,
+    };
+    let kinds: Vec<_> = plan.schema().fields().iter().enumerate().map(shown).collect();
+    if !needs_lowering(&plan, zone)? {
+        return Ok((plan, kinds));
+    }
+    let plan = plan.transform_down_up_with_subqueries(lower_expressions, |node| lower_schema(node, zone))?.data;
+    let plan = move_dates(plan, |place| kinds[place] == ColumnType::Date, zone, None)?;
+    Ok((plan, kinds))
+}
+
+fn needs_lowering(plan: &LogicalPlan, zone: Option<Tz>) -> Result<bool> {
+    let is_typed = |term: &Expr| match term {
+        Expr::ScalarFunction(call) => Ok(TypedFunction::of(call).is_some()),
+        _ => Ok(false),
+    };
+    let mut found = false;
+    plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(_) | LogicalPlan::EmptyRelation(_) = node {
+            let fields = node.schema().fields();
+            found |= fields.iter().any(|field| is_nested(field.data_type()));
+            found |= zone.is_some() && (0..fields.len()).any(|place| dates::is_date(node, place));
+        }
+        node.apply_expressions(|expr| {
+            found = found || expr.exists(is_typed)?;
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(found)
+}
+
+/// Takes the chosen columns from midnight in one zone to midnight in another.
+fn move_dates(
+    plan: LogicalPlan,
+    is_date: impl Fn(usize) -> bool,
+    from: Option<Tz>,
+    to: Option<Tz>,
+) -> Result<LogicalPlan> {
+    let schema = plan.schema().clone();
+    if from == to || !(0..schema.fields().len()).any(&is_date) {
+        return Ok(plan);
+    }
+    let moved = |(place, column)| if is_date(place) { dates::move_midnight(column, from, to) } else { column };
+    project_as(plan, schema.columns().into_iter().map(Expr::Column).enumerate().map(moved).collect(), &schema)
+}
+
+/// Runs before the node's inputs are lowered, while they still have their types.
+fn lower_expressions(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let schema = merge_schema(&node.inputs());
+    let lowering = Lowering(&schema);
+    match &mut node {
+        LogicalPlan::Unnest(unnest) => {
+            let listed = |column| match unnest.exec_columns.contains(&column) {
+                true => calls::typed_call(calls::TO_LIST, Expr::Column(column)),
+                false => Expr::Column(column),
+            };
+            let (input, columns) = (LogicalPlan::clone(&unnest.input), schema.columns().into_iter().map(listed));
+            unnest.input = Arc::new(project_as(input, columns.collect(), &schema)?);
+        }
+        LogicalPlan::Sort(sort) => lowering.order_by(&mut sort.expr)?,
+        LogicalPlan::Subquery(subquery) => lowering.outer_columns(subquery)?,
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.iter().try_for_each(|key| lowering.check_key(key))?,
+        _ => {}
+    }
+    let names = NamePreserver::new(&node);
+    let lower = |expr: Expr| -> Result<_> {
+        let name = names.save(&expr);
+        Ok(Transformed::yes(name.restore(lowering.expr(expr)?)))
+    };
+    match node {
+        LogicalPlan::Sort(_) | LogicalPlan::Unnest(_) => Ok(Transformed::yes(node)),
+        // `map_expressions` would work out a projection's types at once, from an input that is not lowered yet.
+        LogicalPlan::Projection(mut projection) => {
+            projection.expr = projection.expr.into_iter().map(|it| lower(it).data()).collect::<Result<_>>()?;
+            Ok(Transformed::yes(LogicalPlan::Projection(projection)))
+        }
+        _ => node.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(lower),
+            _ => lower(expr),
+        }),
+    }
+}
+
+fn lowered_field(field: &FieldRef) -> FieldRef {
+    Arc::new(field.as_ref().clone().with_data_type(lowered_type(field.data_type())))
+}
+
+fn lowered_schema(schema: &DFSchema) -> Result<DFSchemaRef> {
+    let fields = schema.iter().map(|(table, field)| (table.cloned(), lowered_field(field)));
+    Ok(Arc::new(DFSchema::new_with_metadata(fields.collect(), schema.metadata().clone())?))
+}
+
+/// Runs after the node's inputs are lowered.
+fn lower_schema(mut node: LogicalPlan, zone: Option<Tz>) -> Result<Transformed<LogicalPlan>> {
+    match &mut node {
+        LogicalPlan::Values(values) => values.schema = lowered_schema(&values.schema)?,
+        LogicalPlan::EmptyRelation(empty) => empty.schema = lowered_schema(&empty.schema)?,
+        LogicalPlan::Union(union) => *union = Union::try_new_with_loose_types(mem::take(&mut union.inputs))?,
+        LogicalPlan::TableScan(scan) if let Some(source) = Source::of(scan) => {
+            let origin = match &source.origin {
+                Origin::Table(table) => Origin::Table(table.clone()),
+                Origin::System(name) => Origin::System(name),
+                _ => return Ok(Transformed::no(node)),
+            };
+            let schema = Arc::new(Schema::new(source.schema.fields().iter().map(lowered_field).collect::<Vec<_>>()));
+            let rows = LogicalPlanBuilder::scan(scan.table_name.clone(), Arc::new(Source { origin, schema }), None)?;
+            return move_dates(rows.build()?, |place| dates::is_date(&node, place), None, zone).map(Transformed::yes);
+        }
+        _ => {}
+    }
+    node.recompute_schema().map(Transformed::yes)
+}
+
+/// Lowers expressions over columns of these types.
+#[derive(Clone, Copy)]
+struct Lowering<'a>(&'a DFSchema);
+
+impl Lowering<'_> {
+    fn typed(self, expr: Expr) -> Result<Typed> {
+        let kind = expr.get_type(self.0)?;
+        Ok(Typed::new(self.expr(expr)?, kind))
+    }
+
+    fn is_array(self, expr: &Expr) -> bool {
+        expr.get_type(self.0).is_ok_and(|kind| element_of(&kind).is_some())
+    }
+
+    fn children(self, expr: Expr) -> Result<Expr> {
+        expr.map_children(|child| self.expr(child).map(Transformed::yes)).data()
+    }
+
+    fn expr(self, mut expr: Expr) -> Result<Expr> {
+        use Operator::{Gt, GtEq, Lt, LtEq};
+        match &mut expr {
+            Expr::ScalarFunction(call) if let Some(function) = TypedFunction::of(call) => {
+                let arguments = call.args.iter().map(|argument| self.typed(argument.clone()));
+                return Ok(function.lower(arguments.collect::<Result<_>>()?)?.expr);
+            }
+            // The query's own casts are named. One that DataFusion adds must not drop a fraction.
+            Expr::ScalarFunction(call)
+                if call.name() == NAMED
+                    && let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) =
+                        &call.args[0]
+                    && is_json_value(value)
+                    && matches!(field.data_type(), DataType::Int64 | DataType::Boolean) =>
+            {
+                call.args[0] = read_scalar(self.expr((**value).clone())?, field.data_type());
+                return Ok(expr);
+            }
+            Expr::ScalarFunction(call) => self.check_arguments(call.name(), &call.args)?,
+            Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) => {
+                let (from, to) = (value.get_type(self.0)?, field.data_type());
+                if is_json_value(value) && *to == DataType::Float64 {
+                    return Ok(read_scalar(self.expr(mem::take(value))?, to));
+                }
+                if is_nested(&from) || is_nested(to) {
+                    let refused = || invalid(format!("a {} cannot be cast to {}", shown_kind(&from), shown_kind(to)));
+                    return self.typed(mem::take(value))?.to(to).ok_or_else(refused);
+                }
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) if self.is_array(left) => {
+                return self.by_sort_keys([left, right]).map(|()| expr);
+            }
+            Expr::Between(it) if self.is_array(&it.expr) => {
+                return self.by_sort_keys([&mut it.expr, &mut it.low, &mut it.high]).map(|()| expr);
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if !op.supports_propagation()
+                    && !matches!(op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom)
+                    && (self.is_array(left) || self.is_array(right)) =>
+            {
+                return Err(unsupported(format!("{op} does not take arrays; use the ARRAY_ functions")));
+            }
+            Expr::AggregateFunction(call) => {
+                if let ("min" | "max", [array]) = (call.func.name(), &call.params.args[..])
+                    && self.is_array(array)
+                {
+                    call.params.order_by = vec![array.clone().sort(call.func.name() == "min", false)];
+                    (call.func, call.params.distinct) = (first_value_udaf(), false);
+                }
+                self.check_arguments(call.func.name(), &call.params.args)?;
+                self.mark_sort_keys(&mut call.params.order_by);
+            }
+            Expr::WindowFunction(window) => {
+                self.check_arguments(window.fun.name(), &window.params.args)?;
+                self.mark_sort_keys(&mut window.params.order_by);
+                let frame = &mut window.params.window_frame;
+                for bound in [&mut frame.start_bound, &mut frame.end_bound] {
+                    if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound {
+                        lower_null(offset);
+                    }
+                }
+            }
+            Expr::SetComparison(it) if self.is_array(&it.expr) => {
+                return Err(unsupported("ANY and ALL do not compare arrays with a subquery; use IN or EXISTS"));
+            }
+            Expr::Literal(value, _) => lower_null(value),
+            Expr::Placeholder(it) => it.field = it.field.as_ref().map(lowered_field),
+            Expr::OuterReferenceColumn(field, _) => *field = lowered_field(field),
+            Expr::ScalarSubquery(subquery) => self.outer_columns(subquery)?,
+            Expr::Exists(it) => self.outer_columns(&mut it.subquery)?,
+            Expr::InSubquery(it) => self.outer_columns(&mut it.subquery)?,
+            Expr::SetComparison(it) => self.outer_columns(&mut it.subquery)?,
+            _ => {}
+        }
+        self.children(expr)
+    }
+
+    fn outer_columns(self, subquery: &mut Subquery) -> Result<()> {
+        subquery.outer_ref_columns.iter_mut().try_for_each(|column| self.expr(mem::take(column)).map(|it| *column = it))
+    }
+
+    /// An array's text does not order as the array does.
+    fn by_sort_keys<const COUNT: usize>(self, values: [&mut Expr; COUNT]) -> Result<()> {
+        values.into_iter().try_for_each(|value| self.typed(mem::take(value)).map(|it| *value = it.sort_key()))
+    }
+
+    fn order_by(self, order: &mut [SortExpr]) -> Result<()> {
+        order.iter_mut().try_for_each(|sort| self.by_sort_keys([&mut sort.expr]))
+    }
+
+    /// Like [`Self::order_by`], for keys that are still to be lowered.
+    fn mark_sort_keys(self, order: &mut [SortExpr]) {
+        for sort in order.iter_mut().filter(|sort| self.is_array(&sort.expr)) {
+            sort.expr = calls::typed_call(calls::SORT_KEY, mem::take(&mut sort.expr));
+        }
+    }
+
+    /// Any other function would get an array's text, which is not what its caller means.
+    fn check_arguments(self, function: &str, arguments: &[Expr]) -> Result<()> {
+        let is_array = |it: &Expr| self.is_array(it) || matches!(it, Expr::Cast(cast) if self.is_array(&cast.expr));
+        if OPAQUE_FUNCTIONS.contains(&function) || !arguments.iter().any(is_array) {
+            return Ok(());
+        }
+        let name = function.to_uppercase();
+        Err(invalid(format!("{name} does not take an array here; use UNNEST, or one of the ARRAY_ functions")))
+    }
+
+    /// Druid would make a group for each element of such a key, so a group for each array would be a wrong answer.
+    fn check_key(self, key: &Expr) -> Result<()> {
+        let is_multi_value = |name: &str| name != calls::TO_ARRAY && (name.starts_with("mv_") || name.ends_with("_mv"));
+        match key {
+            Expr::Alias(alias) => self.check_key(&alias.expr),
+            Expr::ScalarFunction(call) if is_multi_value(call.name()) && self.is_array(key) => Err(unsupported(
+                "to group by each of several values, write CROSS JOIN UNNEST(...) AS u(x), and group by x",
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn is_json_value(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.name() == json::VALUE_FUNCTION)
+}
+
+/// No query can write a list or JSON as a literal, but DataFusion makes nulls of those types.
+fn lower_null(value: &mut ScalarValue) {
+    if is_nested(&value.data_type()) && value.is_null() {
+        *value = ScalarValue::Utf8(None);
+    }
+}

@@ -1,0 +1,247 @@
+//! The syntax of arrays and JSON, as plain calls of the functions in [`calls`].
+
+use super::calls::{CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED};
+use crate::{
+    error::{flow, invalid, unsupported},
+    parse,
+};
+use baton_types::json;
+use datafusion::{
+    error::{DataFusionError, Result},
+    sql::sqlparser::{
+        ast::{
+            AccessExpr, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, DuplicateTreatment, Expr, Function,
+            FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArgumentList, FunctionArguments, Ident,
+            ObjectName, SelectItem, SetExpr, Subscript, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+        },
+        keywords::Keyword,
+        tokenizer::{Token, TokenWithSpan},
+    },
+};
+use std::{mem, ops::ControlFlow};
+
+/// These take a number, so a `JSON_VALUE` that is their first argument is read as one.
+const NUMERIC_FUNCTIONS: [&str; 8] =
+    ["abs", "approx_quantile", "approx_quantile_ds", "avg", "round", "stddev", "sum", "variance"];
+
+/// Turns `JSON_OBJECT(KEY k VALUE v, k: v)` into `JSON_OBJECT(k, v, k, v)`, which the parser knows.
+pub fn list_members(tokens: &mut Vec<TokenWithSpan>) {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Place {
+        Elsewhere,
+        BeforeMember,
+        BeforeKey,
+        InKey,
+        InValue,
+    }
+    let is = |token: &Token, keyword| matches!(token, Token::Word(it) if it.keyword == keyword);
+    let (mut outer, mut place, mut follows_name) = (Vec::new(), Place::Elsewhere, false);
+    tokens.retain_mut(|TokenWithSpan { token, .. }| {
+        let is_name = matches!(token, Token::Word(it) if it.value.eq_ignore_ascii_case("json_object"));
+        let opens_object = mem::replace(&mut follows_name, is_name);
+        match place {
+            Place::BeforeMember if is(token, Keyword::KEY) => {
+                place = Place::BeforeKey;
+                return false;
+            }
+            Place::BeforeMember | Place::BeforeKey => place = Place::InKey,
+            Place::InKey if is(token, Keyword::VALUE) || matches!(token, Token::Colon | Token::Comma) => {
+                (*token, place) = (Token::Comma, Place::InValue);
+            }
+            Place::InValue if *token == Token::Comma => place = Place::BeforeMember,
+            _ => {}
+        }
+        if matches!(token, Token::LParen | Token::LBracket) {
+            outer.push(mem::replace(&mut place, if opens_object { Place::BeforeMember } else { Place::Elsewhere }));
+        } else if matches!(token, Token::RParen | Token::RBracket) {
+            place = outer.pop().unwrap_or(Place::Elsewhere);
+        }
+        true
+    });
+}
+
+pub fn apply(tree: &mut impl VisitMut) -> Result<()> {
+    tree.visit(&mut Rewriter).break_value().map_or(Ok(()), Err)
+}
+
+struct Rewriter;
+
+impl VisitorMut for Rewriter {
+    type Break = DataFusionError;
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        flow(rewrite(expr))
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Self::Break> {
+        flow(unnest(table))
+    }
+}
+
+fn take(expr: &mut Expr) -> Expr {
+    mem::replace(expr, Expr::value(Value::Null))
+}
+
+fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    let args = arguments.into_iter().map(|it| FunctionArg::Unnamed(FunctionArgExpr::Expr(it))).collect();
+    Expr::Function(Function {
+        name: ObjectName::from(vec![Ident::new(name)]),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        args: FunctionArguments::List(FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() }),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}
+
+pub fn array(elements: Vec<Expr>) -> Expr {
+    call(MAKE_ARRAY, elements)
+}
+
+fn is_named(name: &ObjectName, wanted: &str) -> bool {
+    matches!(&name.0[..], [only] if only.as_ident().is_some_and(|it| it.value.eq_ignore_ascii_case(wanted)))
+}
+
+fn first_argument(arguments: &mut [FunctionArg]) -> Option<&mut Expr> {
+    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(first)) = arguments.first_mut()? { Some(first) } else { None }
+}
+
+fn rewrite(expr: &mut Expr) -> Result<()> {
+    use BinaryOperator::{Divide, Eq, Minus, Modulo, Multiply, NotEq, Plus};
+    match expr {
+        Expr::Array(written) => *expr = array(mem::take(&mut written.elem)),
+        Expr::Cast { expr: value, data_type, .. } if is_nested(data_type) => {
+            *expr = cast(take(value), data_type.clone())
+        }
+        Expr::CompoundFieldAccess { root, access_chain } => *expr = subscripts(take(root), mem::take(access_chain))?,
+        Expr::AnyOp { left, compare_op: Eq, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
+            *expr = is_among(take(left), take(right));
+        }
+        Expr::AllOp { left, compare_op: NotEq, right } if !matches!(**right, Expr::Subquery(_)) => {
+            *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(is_among(take(left), take(right))) };
+        }
+        Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
+            read_as_number(left);
+            read_as_number(right);
+        }
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
+        Expr::Function(_) => rewrite_call(expr),
+        _ => {}
+    }
+    Ok(())
+}
+
+/// `x = ANY(array)`. An array that is written out is a list for `IN`, which scans and indexes know best.
+fn is_among(value: Expr, array: Expr) -> Expr {
+    if let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = &array
+        && is_named(name, MAKE_ARRAY)
+        && !list.args.is_empty()
+    {
+        let element = |it: &FunctionArg| first_argument(&mut [it.clone()]).map(take);
+        return Expr::InList {
+            expr: value.into(),
+            list: list.args.iter().filter_map(element).collect(),
+            negated: false,
+        };
+    }
+    call("any_equals", [value, array])
+}
+
+/// `t.tags[1]` is the first element.
+fn subscripts(root: Expr, chain: Vec<AccessExpr>) -> Result<Expr> {
+    chain.into_iter().try_fold(root, |value, access| match (value, access) {
+        (value, AccessExpr::Subscript(Subscript::Index { index })) => Ok(call("array_ordinal", [value, index])),
+        (Expr::Identifier(table), AccessExpr::Dot(Expr::Identifier(column))) => {
+            Ok(Expr::CompoundIdentifier(vec![table, column]))
+        }
+        _ => Err(unsupported("use ARRAY_SLICE for a part of an array, and JSON_VALUE for a member of JSON")),
+    })
+}
+
+fn element_type(array: &DataType) -> Option<&DataType> {
+    use ArrayElemTypeDef::{AngleBracket, Qualified, SquareBracket};
+    match array {
+        DataType::Array(AngleBracket(element) | SquareBracket(element, _) | Qualified(element, _)) => Some(element),
+        _ => None,
+    }
+}
+
+fn is_nested(kind: &DataType) -> bool {
+    matches!(kind, DataType::JSON | DataType::JSONB) || element_type(kind).is_some()
+}
+
+fn cast(value: Expr, to: DataType) -> Expr {
+    match element_type(&to) {
+        // The second argument only has the elements' type.
+        Some(element) => call(CAST_TO_ARRAY, [value, cast(Expr::value(Value::Null), element.clone())]),
+        None if is_nested(&to) => call(CAST_TO_JSON, [value]),
+        None => Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type: to, format: None },
+    }
+}
+
+/// `JSON_VALUE` without `RETURNING` gives a string, except where only a number will do.
+fn read_as_number(expr: &mut Expr) {
+    match expr {
+        Expr::Nested(inner) => read_as_number(inner),
+        Expr::Function(function) if is_named(&function.name, json::VALUE_FUNCTION) => {
+            *expr = cast(take(expr), DataType::DoublePrecision);
+        }
+        _ => {}
+    }
+}
+
+fn rewrite_call(expr: &mut Expr) {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else { return };
+    let is_concat = is_named(name, "array_concat_agg");
+    if is_named(name, json::VALUE_FUNCTION)
+        && let [FunctionArgumentClause::JsonReturningClause(returning)] = &list.clauses[..]
+    {
+        let kind = returning.data_type.clone();
+        list.clauses.clear();
+        if is_nested(&kind) {
+            *name = ObjectName::from(vec![Ident::new("json_query")]);
+        }
+        *expr = cast(take(expr), kind);
+    } else if is_concat || is_named(name, "array_agg") {
+        // Druid's second argument bounds the result's size. Here the query's memory does.
+        list.args.truncate(1);
+        let is_set = list.duplicate_treatment == Some(DuplicateTreatment::Distinct) && list.clauses.is_empty();
+        *name = ObjectName::from(vec![Ident::new("array_agg")]);
+        if let Some(array) = first_argument(&mut list.args).filter(|_| is_concat) {
+            *array = call(TO_ARRAY, [take(array)]);
+        }
+        let steps = [(OF_LIST, true), (FLATTEN, is_concat), (SORTED_SET, is_set)];
+        for (step, _) in steps.into_iter().filter(|(_, is_needed)| *is_needed) {
+            *expr = call(step, [take(expr)]);
+        }
+    } else if let Some(first) = first_argument(&mut list.args) {
+        if is_named(name, "unnest") {
+            *first = call(TO_ARRAY, [take(first)]);
+        } else if NUMERIC_FUNCTIONS.iter().any(|numeric| is_named(name, numeric)) {
+            read_as_number(first);
+        }
+    }
+}
+
+/// `UNNEST(array) AS u(x)` becomes `LATERAL (SELECT unnested(array) AS x) AS u`, for [`super::unnest`] to find.
+fn unnest(table: &mut TableFactor) -> Result<()> {
+    let TableFactor::Table { name, args: Some(arguments), alias, with_ordinality, .. } = table else { return Ok(()) };
+    if !is_named(name, "unnest") {
+        return Ok(());
+    }
+    let has_one = arguments.args.len() == 1 && alias.as_ref().is_none_or(|alias| alias.columns.len() <= 1);
+    let array = first_argument(&mut arguments.args).filter(|_| has_one && !*with_ordinality).map(take);
+    let array =
+        array.ok_or_else(|| invalid("UNNEST takes one array and gives one column, as in UNNEST(tags) AS u(tag)"))?;
+    let mut alias = alias.take();
+    let column = alias.as_mut().map(|alias| alias.columns.pop().map_or(alias.name.clone(), |column| column.name));
+    let mut subquery = parse::query("SELECT 1", false)?.query;
+    if let SetExpr::Select(select) = &mut *subquery.body {
+        let (expr, alias) = (call(UNNESTED, [call(TO_ARRAY, [array])]), column.unwrap_or(Ident::new("EXPR$0")));
+        select.projection = vec![SelectItem::ExprWithAlias { expr, alias }];
+    }
+    *table = TableFactor::Derived { lateral: true, subquery, alias, sample: None };
+    Ok(())
+}
