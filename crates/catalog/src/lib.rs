@@ -10,6 +10,7 @@ mod clock;
 mod closing;
 mod cluster;
 mod codec;
+mod columns;
 mod commit;
 mod corrections;
 mod erasure;

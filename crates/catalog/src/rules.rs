@@ -3,8 +3,8 @@
 //! Only the writer of a commit applies them. A replica replays commits that an earlier or a later release accepted, so the checks
 //! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
 
-use crate::{Catalog, Grant, Op, Refusal, TableOp, UserOp, commit::require, decode, encode};
 use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
+use crate::{Catalog, Grant, Op, Refusal, Table, TableOp, UserOp, commit::require, decode, encode};
 
 const MOST_USERS: usize = 100_000;
 
@@ -29,13 +29,16 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
         }
         Op::CreateTable(spec) => spec.validate().map_err(invalid),
         Op::Table(id, op) => {
-            catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(&table.spec, op, catalog.format))
+            catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(catalog, table, op))
         }
         Op::User(_, UserOp::Create(_)) => {
             require!(catalog.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
             Ok(())
         }
-        Op::User(_, UserOp::Grant(_, Some(Grant { rows: Some((_, filter)), .. }))) => check_stored_filter(filter),
+        Op::User(_, UserOp::Grant(table, Some(Grant { rows: Some((_, filter)), .. }))) => {
+            table.and_then(|id| catalog.tables.get(&id)).map_or(Ok(()), |table| table.require_current(filter))?;
+            check_stored_filter(filter)
+        }
         _ => Ok(()),
     }
 }
@@ -50,20 +53,32 @@ fn check_further_timestamps(format: Format, spec: &TableSpec) -> Result<(), Refu
     Ok(())
 }
 
-fn check_table_op(declared: &TableSpec, op: &TableOp, format: Format) -> Result<(), Refusal> {
+fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), Refusal> {
     match op {
-        TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => {
-            require!(spec.name == declared.name, Invalid, "name: a table cannot be renamed");
-            require!(
-                format >= Format::V0_3 || declared.has_same_logs_as(spec),
-                Invalid,
-                "source: a table's topics cannot change until `baton upgrade finish` has been run"
-            );
-            declared.validate_change(spec).map_err(invalid)
+        // Its definition follows from one that is gone, so `perform` has the better reason to refuse it.
+        TableOp::UpdateIfUnchanged { declared_at, .. } if *declared_at != table.declared_at => Ok(()),
+        TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => catalog.check_update(table, spec),
+        TableOp::Tune { choices, .. } => check_choices(&table.spec, choices),
+        TableOp::Delete { filter, .. } | TableOp::Forget { filter, .. } => {
+            table.require_current(filter)?;
+            check_stored_filter(filter)
         }
-        TableOp::Tune { choices, .. } => check_choices(declared, choices),
-        TableOp::Delete { filter, .. } | TableOp::Forget { filter, .. } => check_stored_filter(filter),
         _ => Ok(()),
+    }
+}
+
+impl Catalog {
+    /// Whether `table` may get the definition `next`.
+    pub fn check_update(&self, table: &Table, next: &TableSpec) -> Result<(), Refusal> {
+        require!(next.name == table.spec.name, Invalid, "name: a table cannot be renamed");
+        require!(
+            self.format >= Format::V0_3 || table.spec.has_same_logs_as(next),
+            Invalid,
+            "source: a table's topics cannot change until `baton upgrade finish` has been run"
+        );
+        table.spec.validate_change(next).map_err(invalid)?;
+        self.check_row_filters(next)?;
+        table.check_widening(next)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::{
 use anyhow::Context;
 use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::Rows;
-use baton_types::{TIME, TableSpec, Value as Stored, time::DAY};
+use baton_types::{TIME, TableSpec, Value as Stored, shaping::LastingChanges, time::DAY};
 use reqwest::{Method, RequestBuilder, header::IF_MATCH};
 use serde_json::{Value, json};
 use std::path::{Path, PathBuf};
@@ -255,11 +255,12 @@ async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: boo
     let path = ["tables", next.name.as_str()];
     let (current, revision) = read_table(client, &next.name).await?;
     let current: TableSpec = serde_json::from_value(current)?;
-    current.validate_change(&next).with_context(|| file.display().to_string())?;
+    let checked = next.clone().succeeding(Some(&current)).and_then(|it| current.validate_change(&it).map(|()| it));
+    let lasting = LastingChanges::between(&current, &checked.with_context(|| file.display().to_string())?).describe();
     let expected = format!("\"{}\"", if_revision.unwrap_or(revision));
     let put = || client.request(Method::PUT, &path).header(IF_MATCH, &expected).json(&body);
     let (retention, raw) = (next.retention_if_shorter_than(&current), next.keep_raw_if_shorter_than(&current));
-    if retention.is_none() && raw.is_none() {
+    if retention.is_none() && raw.is_none() && lasting.is_none() {
         return Ok(client.change(put().query(&[("confirm", yes)])).await?);
     }
     let counts = client.send(put().query(&[("dry_run", true)])).await.unwrap_or_default();
@@ -268,7 +269,7 @@ async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: boo
         Some(rows) => Some(terminal::count(rows, "row")),
         None => Some("all rows".into()),
     };
-    let mut consequences = Vec::new();
+    let mut consequences = Vec::from_iter(lasting.map(|what| format!("This {what}.")));
     if let Some((kept, rows)) = retention.zip(affected("rows")) {
         let undo = "A longer retention brings them back until --expiry-undo has passed (a day by default).";
         consequences.push(format!("This expires {rows} older than {kept}. {undo}"));

@@ -131,7 +131,7 @@ impl Table {
             return Err(SpecError("the table's as and where have not been compiled".into()));
         }
         let fields: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
-        let field_of = |column: &DeclaredColumn| fields.get(column.name.as_str()).copied().filter(|_| column.stored);
+        let field_of = |column: &DeclaredColumn| fields.get(column.stored_name()).copied().filter(|_| column.stored);
         let columns = spec.columns.declared();
         let formulas = Formulas::bind(&spec.formulas, columns, field_of)?;
         let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::default(), Vec::new());

@@ -77,7 +77,7 @@ impl Engine {
 
     async fn compile_summary(&self, declared: &DeclaredSummary, table: &Arc<TableSpec>) -> Result<Summary, QueryError> {
         let recorder = Arc::new(Recorder { table: table.clone(), scans: Mutex::default() });
-        let sql = format!("EXPLAIN {}", query(declared, table).map_err(invalid)?);
+        let sql = format!("EXPLAIN {}", query(declared, &table.as_file()).map_err(invalid)?);
         self.run(&sql, &[], Options { plan_cache: false, ..Options::default() }, recorder.clone()).await?;
         let scans = recorder.scans.lock();
         let cannot_be_kept = || QueryError::Invalid("some of it cannot run where the data is; see EXPLAIN".into());

@@ -30,6 +30,10 @@ impl Layout {
         self.sort_by.starts_with(&wanted.sort_by) && wanted.indexes.iter().all(|name| self.indexes.contains(name))
     }
 
+    pub fn has(&self, column: &str) -> bool {
+        self.sort_by.iter().chain(&self.indexes).any(|name| name == column)
+    }
+
     /// The columns whose values can be found without a scan: the first of the sort key, then the indexed ones.
     pub fn seekable_columns(&self) -> impl Iterator<Item = &String> {
         self.sort_by.first().into_iter().chain(&self.indexes)

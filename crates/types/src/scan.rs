@@ -306,6 +306,13 @@ impl Filter {
         }
     }
 
+    /// The columns that it reads, each as often as it names it.
+    pub fn columns(&self) -> Vec<&Column> {
+        let mut columns = Vec::new();
+        self.for_each_input(&mut |input| columns.extend(input.as_column()));
+        columns
+    }
+
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] in it.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
         self.walk(&mut |part| part.visit_if_input(visit));

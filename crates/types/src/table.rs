@@ -153,6 +153,7 @@ impl TableSpec {
         self.retention.is_some() || !self.keep.is_everything()
     }
 
+    /// The stored column of this name. [`Columns::find`] gives the column that a query means.
     pub fn column(&self, name: &str) -> Option<&Column> {
         self.columns.iter().find(|column| column.name == name)
     }
@@ -190,9 +191,10 @@ impl TableSpec {
         Ok(definitions)
     }
 
+    /// The columns as queries see them.
     pub fn arrow_schema(&self) -> Schema {
-        let field = |column: &Column| column.kind.field(&column.name).with_nullable(column.name != TIME);
-        Schema::new(self.columns.iter().map(field).collect::<Vec<_>>())
+        let field = |column: &DeclaredColumn| column.kind.field(&column.name).with_nullable(column.name != TIME);
+        Schema::new(self.columns.queryable().map(field).collect::<Vec<_>>())
     }
 
     pub fn validate(&self) -> Result<(), SpecError> {
@@ -236,6 +238,10 @@ impl TableSpec {
     fn validate_columns(&self) -> Result<(), SpecError> {
         require!(self.columns.declared().len() <= Self::MAX_COLUMNS, "columns: keep at most {}", Self::MAX_COLUMNS);
         require!(
+            self.columns.len() <= 2 * Self::MAX_COLUMNS,
+            "columns: too many have been dropped or widened; make a new table"
+        );
+        require!(
             self.column(TIME).is_some(),
             r#"columns: add the event time, as {{"name": "__time", "type": "timestamp"}}"#
         );
@@ -265,18 +271,14 @@ impl TableSpec {
         self.column(name).ok_or_else(|| SpecError(format!("{place}: there is no column {name:?}; add it to columns")))
     }
 
-    /// Refuses a change that would lose or reinterpret data.
+    /// Refuses a change that would lose or reinterpret data. Columns are changed by [`Self::succeeding`].
     pub fn validate_change(&self, next: &Self) -> Result<(), SpecError> {
         next.validate()?;
         for Column { name, kind } in &self.columns {
-            match next.column(name) {
-                None => require!(false, "columns: removing {name:?} would lose its data; keep it, or make a new table"),
-                Some(column) => require!(
-                    column.kind == *kind,
-                    "columns: changing {name:?} from {kind} to {} would reinterpret its data; add a new column",
-                    column.kind
-                ),
-            }
+            require!(
+                next.column(name).is_some_and(|column| column.kind == *kind),
+                "columns: the stored column {name:?} must stay a {kind}, since files have it"
+            );
         }
         match (self.source.builtin_partitions(), next.source.builtin_partitions()) {
             (None, Some(_)) => require!(false, "source: a table that has read from Kafka cannot use the built-in log"),

@@ -87,7 +87,13 @@ pub async fn delete(named: Ruling, Options(mode): Options<Mode>, Json(what): Jso
         Some(text) => named.service.engine.untrusted_filter(text, &named.table.spec).await?,
         None => Filter::TRUE,
     };
-    if let Some(columns) = what.forget {
+    if let Some(names) = what.forget {
+        let mut columns = Vec::new();
+        for name in names {
+            let unknown = || Code::BadRequest.because(format!("{name:?} is no column that can be forgotten"));
+            let stored = named.table.spec.columns.find(&name).ok_or_else(unknown)?.stored_columns();
+            columns.extend(stored.into_iter().map(|it| it.name));
+        }
         return forget(named, mode, interval, filter, Forget { columns, may_drop_summaries: what.drop_summaries })
             .await;
     }

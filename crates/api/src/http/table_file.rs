@@ -12,6 +12,7 @@ pub async fn compile(
 ) -> Result<TableSpec, ApiError> {
     spec.source.credentials.fill_from(current.map_or(&Credentials::default(), |it| &it.source.credentials))?;
     spec.validate()?;
+    let spec = spec.succeeding(current)?;
     baton_decode::validate_schema(&spec.source)?;
     let spec = service.engine.compile_formulas(spec).await?;
     Ok(service.engine.compile_summaries(spec).await?)

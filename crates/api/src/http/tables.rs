@@ -13,25 +13,27 @@ use axum::{
     response::IntoResponse,
 };
 use baton_catalog::{Op, TableOp, Tail, raw_from};
-use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, Version, scan::Filter};
+use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, Version, scan::Filter, shaping::LastingChanges};
+use baton_wire::CallError;
 use serde_json::{Value, json};
 
 pub async fn list(Known { caller, .. }: Known) -> Reply {
     let known = caller.catalog.tables.values().filter(|table| caller.knows(&table.spec.name));
-    Ok(known.map(|table| json!(table.spec)).collect::<Value>().into())
+    Ok(known.map(|table| json!(table.spec.as_file())).collect::<Value>().into())
 }
 
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShowMode {
-    /// With the sort columns and indexes that tuning has added: how new files are to be written.
+    /// With the sort columns and indexes that tuning has added: how new files are to be written. Columns have
+    /// their stored names too.
     #[serde(default)]
     tuned_layout: bool,
 }
 
 pub async fn show(named: Looking, Options(mode): Options<ShowMode>) -> impl IntoResponse {
-    let spec = if mode.tuned_layout { &named.table.physical.spec } else { &named.table.spec };
-    ([(header::ETAG, format!("\"{}\"", named.table.declared_at))], axum::Json(json!(spec)))
+    let spec = if mode.tuned_layout { json!(named.table.physical.spec) } else { json!(named.table.spec.as_file()) };
+    ([(header::ETAG, format!("\"{}\"", named.table.declared_at))], axum::Json(spec))
 }
 
 /// The revision that `If-Match` names. `None` without that header, or for `*`.
@@ -54,10 +56,11 @@ pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
 #[derive(serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateMode {
-    /// Only answers how many rows would expire, or be rolled up.
+    /// Only answers how many rows would expire or be rolled up, and which columns would be dropped or widened.
     #[serde(default)]
     dry_run: bool,
-    /// Allows a shorter retention or `keep.raw`, and removing a topic that has not been read to its end.
+    /// Allows a shorter retention or `keep.raw`, dropping and widening columns, and removing a topic that has not been read
+    /// to its end.
     #[serde(default)]
     confirm: bool,
 }
@@ -74,16 +77,25 @@ pub async fn update(
         named.caller.require_admin()?;
     }
     let mut spec = table_file::compile(&named.service, spec, Some(&named.table.spec)).await?;
+    named.caller.catalog.check_update(&named.table, &spec).map_err(CallError::from)?;
+    let lasting = LastingChanges::between(&named.table.spec, &spec);
     if mode.dry_run {
-        named.table.spec.validate_change(&spec)?;
         let now = SystemEnv.now();
         let expiring = Interval::new(Interval::ALL.from, named.table.retained_from(&spec, now));
-        let mut reply = json!({"rows": changes::count(&named, expiring, Filter::TRUE).await?});
+        let mut reply = json!(lasting);
+        reply["rows"] = changes::count(&named, expiring, Filter::TRUE).await?.into();
         if spec.keep_raw_if_shorter_than(&named.table.spec).is_some() {
             let closing = Interval::new(expiring.to.max(named.table.closing.due_before), raw_from(&spec, now));
             reply["rolled_up_rows"] = changes::count(&named, closing, Filter::TRUE).await?.into();
         }
         return Ok(reply.into());
+    }
+    if let Some(what) = lasting.describe()
+        && !mode.confirm
+    {
+        return Err(Code::Conflict.because(format!(
+            "this {what}; add ?confirm=true (--yes) to go ahead, or to rename a column give it \"was\": its old name"
+        )));
     }
     if let Some(retention) = spec.retention_if_shorter_than(&named.table.spec)
         && !mode.confirm
@@ -102,7 +114,6 @@ pub async fn update(
         )));
     }
     if spec.field_of(TIME) != named.table.spec.field_of(TIME) {
-        named.table.spec.validate_change(&spec)?;
         let consequence =
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
         wait_until_saved(&named.service, &named.table, |_| true, consequence).await?;

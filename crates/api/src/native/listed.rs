@@ -47,7 +47,7 @@ enum Format {
 
 impl Scan {
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
-        let all = || scope.table.0.columns.iter().map(|column| column.name.clone()).collect();
+        let all = || scope.table.0.columns.queryable().map(|column| column.name.clone()).collect();
         let names: Vec<String> = self.columns.clone().unwrap_or_else(all);
         if names.len() > TableSpec::MAX_COLUMNS {
             return Err(invalid(format!("a result has at most {} columns", TableSpec::MAX_COLUMNS)));
@@ -96,7 +96,7 @@ enum Sort {
 
 impl Search {
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
-        let strings = scope.table.0.columns.iter().filter(|column| column.kind == ColumnType::String);
+        let strings = scope.table.0.columns.queryable().filter(|column| column.kind == ColumnType::String);
         let dimensions =
             self.search_dimensions.clone().unwrap_or_else(|| strings.map(|it| it.name.clone().into()).collect());
         let (most, floor) = (self.limit.map_or(1_000, |it| it.get() as usize), scope.floor.as_ref());
@@ -205,7 +205,7 @@ impl SegmentMetadata {
             Some(Include::List { columns }) => columns.contains(name),
             other => !matches!(other, Some(Include::None {})),
         };
-        let columns: Vec<_> = scope.table.0.columns.iter().filter(|it| included(&it.name)).cloned().collect();
+        let columns: Vec<_> = scope.table.0.columns.queryable().filter(|it| included(&it.name)).map(|it| it.column()).collect();
         let analyses = [
             ("cardinality", "APPROX_COUNT_DISTINCT", cardinality),
             ("minValue", "MIN", extremes),

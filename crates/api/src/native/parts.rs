@@ -189,7 +189,7 @@ pub struct Columns<'a>(pub &'a TableSpec);
 
 impl Columns<'_> {
     pub fn column(self, wanted: &str) -> Result<Term> {
-        match self.0.column(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
+        match self.0.columns.find(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
             ColumnType::Timestamp | ColumnType::Date => {
                 Ok(Term::new(format!("TIMESTAMP_TO_MILLIS({})", name(wanted)), ColumnType::Long))
             }

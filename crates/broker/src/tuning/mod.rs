@@ -199,13 +199,14 @@ async fn tune_tables(
     for entry in broker.query_log.read(broker).await.map_err(unavailable)? {
         logs.entry(entry.table).or_default().push(entry);
     }
-    for (id, log) in logs {
+    for (id, mut log) in logs {
         let Some(table) = broker.newest().tables.get(&id).filter(|table| is_tuned(table, &policy)).cloned() else {
             continue;
         };
         if states.get(&id).is_some_and(|state| Instant::now() < state.next_round) {
             continue;
         }
+        log.retain(|entry| can_recur(entry, &table));
         let mut state = states.remove(&id).unwrap_or_else(|| TableState::new(&table));
         match tune_table(broker, table, log, &status, &mut state).await {
             Ok(()) => state.failures = 0,
@@ -311,6 +312,13 @@ async fn answer(
     Err(QueryError::Internal("tuning keeps asking for further measurements".into()))
 }
 
+/// A scan cannot be asked again once one of its columns has been dropped or widened, so nothing is built for it.
+fn can_recur(entry: &LoggedScan, table: &Table) -> bool {
+    let mut read = Vec::new();
+    entry.scan.for_each_input(&mut |input| read.extend(input.as_column()));
+    table.spec.columns.are_current(&read)
+}
+
 impl Broker {
     /// The table's file with what tuning would choose now, if it did not wait to see whether the traffic lasts.
     /// Nothing is changed. `bytes_share` stands in for the configured budget.
@@ -318,7 +326,7 @@ impl Broker {
         let catalog = self.head().await?;
         let table = catalog.table(name).ok_or_else(|| QueryError::Invalid(format!("there is no table {name:?}")))?;
         let mut log = self.query_log.read(self).await.map_err(unavailable)?;
-        log.retain(|entry| entry.table == table.id);
+        log.retain(|entry| entry.table == table.id && can_recur(entry, table));
         if log.is_empty() {
             let why = format!("the cluster has seen no queries on {name}; run your dashboards for a minute first");
             return Err(QueryError::Invalid(why));
@@ -332,8 +340,9 @@ impl Broker {
         let mut spec = table.spec.with_layout(table.spec.layout().extended_by(&choices.layout));
         let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);
         let added = choices.summaries.iter().filter(|summary| !is_declared(summary.id()));
-        spec.summaries.extend(added.map(|summary| DeclaredSummary::of(summary)));
+        let added = added.filter_map(|summary| table.spec.columns.declared_summary(summary));
+        spec.summaries.extend(added.map(|summary| DeclaredSummary::of(&summary)));
         spec.samples = table.spec.samples.extended_by(&choices.samples);
-        Ok(spec)
+        Ok(spec.as_file())
     }
 }

@@ -230,6 +230,10 @@ impl Task {
             &Work::Compact { cut } => {
                 let kept = table.kept().into();
                 let inputs = parts.iter().filter_map(|part| table.rows_of(part, &kept)).collect();
+                if !spec.columns.dropped().is_empty() {
+                    let purged = table.purgeable_columns();
+                    Arc::make_mut(&mut spec).columns.retain(|column| !purged.contains(&column));
+                }
                 Job::Compact { inputs, cut }
             }
             Work::Summarise { summaries, absorbs } => {

@@ -173,7 +173,7 @@ impl Translator<'_> {
         };
         match expr {
             Expr::Alias(alias) => self.plain(&alias.expr),
-            Expr::Column(column) => self.0.column(&column.name).cloned().map(scan::Expr::Column),
+            Expr::Column(column) => self.0.columns.find(&column.name).map(|it| it.value()),
             Expr::Literal(it, _) => Some(scan::Expr::Literal(values::value(it)?, values::kind(&it.data_type())?)),
             Expr::Cast(cast) => self.cast(scan::Call::CAST, &cast.expr, cast.field.data_type()),
             Expr::TryCast(cast) => self.cast(scan::Call::TRY_CAST, &cast.expr, cast.field.data_type()),

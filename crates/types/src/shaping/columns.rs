@@ -1,6 +1,6 @@
 //! The `columns` of a table file.
 
-use crate::{Column, ColumnType};
+use crate::{Column, ColumnType, SpecError, table::require};
 use serde::{Deserialize, Serialize};
 use std::ops::Deref;
 
@@ -20,6 +20,16 @@ pub struct DeclaredColumn {
     /// If not, it is read only for `as` and `where`, and queries do not know it.
     #[serde(default = "yes", skip_serializing_if = "bool::clone")]
     pub stored: bool,
+    /// The name that it had before it was renamed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub was: Option<String>,
+    /// The stored columns that have its values, newest first. Empty if that is one with its own name and type.
+    /// This and `dropped` are not for the table's owner to set: see [`crate::TableSpec::succeeding`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stored_as: Vec<Column>,
+    /// It is only a stored column that older files may have.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub dropped: bool,
 }
 
 fn yes() -> bool {
@@ -30,20 +40,37 @@ impl DeclaredColumn {
     pub fn column(&self) -> Column {
         Column { name: self.name.clone(), kind: self.kind }
     }
+
+    /// The name of the stored column that new rows have its value in.
+    pub fn stored_name(&self) -> &str {
+        self.stored_as.first().map_or(&self.name, |newest| &newest.name)
+    }
+
+    /// Newest first.
+    pub fn stored_columns(&self) -> Vec<Column> {
+        if self.stored_as.is_empty() { vec![self.column()] } else { self.stored_as.clone() }
+    }
+
+    /// For sorting, indexing or sampling by it.
+    pub fn only_stored_column(&self) -> Result<Column, SpecError> {
+        require!(self.stored_as.len() <= 1, "a widened column cannot be listed here; leave out {:?}", self.name);
+        Ok(Column { name: self.stored_name().into(), kind: self.kind })
+    }
 }
 
 impl From<Column> for DeclaredColumn {
     fn from(Column { name, kind }: Column) -> Self {
-        Self { name, kind, from: None, format: None, sql: None, stored: true }
+        Self { name, kind, from: None, format: None, sql: None, stored: true, was: None, stored_as: Vec::new(), dropped: false }
     }
 }
 
-/// As a list it has the stored columns, which are all that anything but ingestion needs.
+/// As a list it has the stored columns, which are all that files and scans know. Ingestion and SQL go by the declared ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Vec<DeclaredColumn>", into = "Vec<DeclaredColumn>")]
 pub struct Columns {
     stored: Vec<Column>,
     declared: Vec<DeclaredColumn>,
+    dropped: Vec<Column>,
 }
 
 impl Columns {
@@ -51,20 +78,43 @@ impl Columns {
         &self.declared
     }
 
+    /// The declared columns that queries know.
+    pub fn queryable(&self) -> impl Iterator<Item = &DeclaredColumn> {
+        self.declared.iter().filter(|it| it.stored)
+    }
+
+    /// The column that a query means by this name.
+    pub fn find(&self, name: &str) -> Option<&DeclaredColumn> {
+        self.queryable().find(|it| it.name == name)
+    }
+
+    /// The declared column that has values in the stored column of this name.
+    pub fn owner_of(&self, stored: &str) -> Option<&DeclaredColumn> {
+        self.queryable().find(|it| it.stored_name() == stored || it.stored_as.iter().any(|it| it.name == stored))
+    }
+
+    /// The stored columns that no declared column has any more.
+    pub fn dropped(&self) -> &[Column] {
+        &self.dropped
+    }
+
     /// Those that are declared with more than a name and a type.
     pub fn mapped(&self) -> impl Iterator<Item = &DeclaredColumn> {
-        self.declared.iter().filter(|it| it.from.is_some() || it.format.is_some() || it.sql.is_some() || !it.stored)
+        let is_converted = |it: &DeclaredColumn| it.from.is_some() || it.format.is_some() || it.sql.is_some();
+        self.declared.iter().filter(move |it| is_converted(it) || !it.stored || !it.stored_as.is_empty())
     }
 
     pub fn push(&mut self, column: impl Into<DeclaredColumn>) {
         let column = column.into();
-        self.stored.extend(column.stored.then(|| column.column()));
-        self.declared.push(column);
+        if column.stored {
+            self.stored.extend(column.stored_columns());
+        }
+        if column.dropped { self.dropped.push(column.column()) } else { self.declared.push(column) }
     }
 
+    /// Keeps only some of the stored columns, for writing files. What was declared is forgotten.
     pub fn retain(&mut self, keep: impl Fn(&Column) -> bool) {
-        self.stored.retain(&keep);
-        self.declared.retain(|it| keep(&it.column()));
+        *self = self.stored.iter().filter(|it| keep(it)).cloned().collect();
     }
 }
 
@@ -84,7 +134,8 @@ impl<C: Into<DeclaredColumn>> From<Vec<C>> for Columns {
 
 impl From<Columns> for Vec<DeclaredColumn> {
     fn from(columns: Columns) -> Self {
-        columns.declared
+        let dropped = columns.dropped.into_iter().map(|it| DeclaredColumn { dropped: true, ..it.into() });
+        columns.declared.into_iter().chain(dropped).collect()
     }
 }
 

@@ -1,8 +1,10 @@
 //! How a table file says that records become rows: paths, formats and SQL expressions. See docs/ingesting.md.
 
 mod columns;
+mod evolution;
 
 pub use columns::{Columns, DeclaredColumn};
+pub use evolution::LastingChanges;
 
 use crate::{
     ColumnType, Millis, SpecError, TIME, TableSpec,
@@ -157,7 +159,7 @@ impl TableSpec {
 
     /// Whether a row is anything but the record's fields of its columns' names.
     pub fn is_shaped(&self) -> bool {
-        self.columns.mapped().next().is_some() || self.source.shapes_records()
+        self.columns.mapped().next().is_some() || !self.columns.dropped().is_empty() || self.source.shapes_records()
     }
 
     /// Whether it has an `as` or a `where`, so that it needs [`Self::formulas`].
@@ -170,6 +172,7 @@ impl TableSpec {
         self.field_of(TIME) != next.field_of(TIME)
             || !self.source.decodes_like(&next.source)
             || !self.columns.mapped().eq(next.columns.mapped())
+            || self.columns.dropped() != next.columns.dropped()
     }
 
     pub(crate) fn validate_shaping(&self) -> Result<(), SpecError> {

@@ -2,8 +2,9 @@
 
 use super::{Summary, SummaryShape};
 use crate::{
-    Column, SpecError, TableSpec,
+    SpecError, TableSpec,
     scan::{Aggregate, Expr, Filter, Function, Sql},
+    shaping::DeclaredColumn,
     table::require,
 };
 use serde::{Deserialize, Serialize};
@@ -82,14 +83,15 @@ impl DeclaredSummary {
 
     /// The second copy that it declares, given what its condition means.
     pub fn copy(&self, filter: Filter, table: &TableSpec) -> Result<Summary, SpecError> {
-        let known = |names: &[String]| names.iter().map(|name| column(name, table)).collect::<Result<Vec<_>, _>>();
-        Ok(Summary::copy(filter, known(&self.columns)?, known(&self.sort_by)?))
+        let columns = self.columns.iter().map(|name| Ok(column(name, table)?.stored_columns()));
+        let sort_by = self.sort_by.iter().map(|name| column(name, table)?.only_stored_column());
+        Ok(Summary::copy(filter, columns.collect::<Result<Vec<_>, _>>()?.concat(), sort_by.collect::<Result<_, _>>()?))
     }
 
     /// A key that is the name of a column. `None` if it is other SQL.
     pub fn plain_key(text: &str, table: &TableSpec) -> Result<Option<Expr>, SpecError> {
         let is_word = text.chars().all(|c| c.is_alphanumeric() || c == '_');
-        if is_word || table.column(text).is_some() { Ok(Some(Expr::Column(column(text, table)?))) } else { Ok(None) }
+        if is_word || table.columns.find(text).is_some() { Ok(Some(column(text, table)?.value())) } else { Ok(None) }
     }
 
     /// `COUNT(*)`, or a function of one column, whose name needs no quotes here. `None` if it is other SQL.
@@ -118,6 +120,6 @@ impl DeclaredSummary {
     }
 }
 
-fn column(name: &str, table: &TableSpec) -> Result<Column, SpecError> {
-    table.column(name).cloned().ok_or_else(|| SpecError(format!("there is no column {name:?}; add it to columns")))
+fn column<'a>(name: &str, table: &'a TableSpec) -> Result<&'a DeclaredColumn, SpecError> {
+    table.columns.find(name).ok_or_else(|| SpecError(format!("there is no column {name:?}; add it to columns")))
 }

@@ -144,6 +144,18 @@ impl Summary {
         }
     }
 
+    /// Whether it is defined by the stored column of this name, or sorted or indexed by it.
+    pub fn depends_on(&self, name: &str) -> bool {
+        let mut is_read = false;
+        self.for_each_input(&mut |input| is_read |= input.as_column().is_some_and(|it| it.name == name));
+        is_read
+            || match &self.shape {
+                SummaryShape::Groups { .. } => false,
+                SummaryShape::Copy { columns, .. } => columns.iter().any(|it| it.name == name),
+                SummaryShape::Sample { layout, .. } => layout.has(name),
+            }
+    }
+
     pub fn validate(&self, table: &TableSpec) -> Result<(), SpecError> {
         let encoded = format::encode(self);
         require!(encoded.len() <= Self::MAX_BYTES, "its definition is longer than {} bytes", Self::MAX_BYTES);

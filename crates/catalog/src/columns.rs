@@ -1,0 +1,63 @@
+//! What a table's rows, summaries and grants require of a change to its columns. See `baton_types::shaping` for the change.
+
+use crate::{Catalog, Refusal, Table, commit::require};
+use baton_types::{Column, ColumnType, TableSpec, scan::Filter};
+
+/// Every long of a smaller magnitude is a double too.
+const FIRST_INEXACT_DOUBLE: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+impl Catalog {
+    /// A row filter that read a column which is no longer filled would find nulls in all new rows, and might show them.
+    pub(crate) fn check_row_filters(&self, next: &TableSpec) -> Result<(), Refusal> {
+        for (name, user) in &self.users {
+            let Some((text, filter)) = user.tables.get(&next.name).and_then(|it| it.rows.as_ref()) else { continue };
+            require!(
+                next.columns.are_current(&filter.columns()),
+                Invalid,
+                "columns: user {name} may read only the rows where {text}; revoke that before you drop or widen its columns"
+            );
+        }
+        Ok(())
+    }
+}
+
+impl Table {
+    /// Refuses a filter that was compiled before one of its columns was dropped or widened.
+    pub(crate) fn require_current(&self, filter: &Filter) -> Result<(), Refusal> {
+        let is_current = self.spec.columns.are_current(&filter.columns());
+        require!(is_current, Stale, "a column of the condition has just been dropped or widened; send it again");
+        Ok(())
+    }
+
+    /// Refuses to widen a column if that would change a value, or leave rolled-up days without an answer about it.
+    pub(crate) fn check_widening(&self, next: &TableSpec) -> Result<(), Refusal> {
+        for column in self.spec.columns.queryable() {
+            let (name, stored) = (&column.name, column.stored_name());
+            let Some(widened) = next.columns.owner_of(stored).filter(|it| it.kind != column.kind) else { continue };
+            let is_exact = |(low, high): (f64, f64)| low.abs().max(high.abs()) < FIRST_INEXACT_DOUBLE;
+            require!(
+                widened.kind != ColumnType::Double || self.ranges.of(stored).is_none_or(is_exact),
+                Invalid,
+                "columns: {name:?} has had values too large for a double to hold exactly; widen it to a string instead"
+            );
+            require!(
+                self.closing.summaries().all(|kept| !kept.definition.depends_on(stored)),
+                Invalid,
+                "columns: rolled-up days have {name:?} only in summaries, which cannot be widened; add a column instead"
+            );
+        }
+        Ok(())
+    }
+
+    /// The dropped columns that compaction leaves out. A column stays for as long as a summary, a sample or a deletion
+    /// depends on it, since those must agree with the raw rows.
+    pub fn purgeable_columns(&self) -> Vec<&Column> {
+        let is_needed = |column: &Column| {
+            let mut kept = self.physical.summaries_and_samples().chain(self.closing.summaries());
+            self.physical.current_layout().1.has(&column.name)
+                || kept.any(|it| it.definition.depends_on(&column.name))
+                || self.masks.iter().any(|mask| mask.filter.columns().contains(&column))
+        };
+        self.spec.columns.dropped().iter().filter(|it| !is_needed(it)).collect()
+    }
+}

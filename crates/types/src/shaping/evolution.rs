@@ -1,0 +1,258 @@
+//! Renaming, widening and dropping columns without rewriting any file. See docs/changing-tables.md.
+//!
+//! A table's *stored* columns, which files and scans know, are only ever added to, and keep their names and types. The
+//! columns that its owner *declares* are mapped onto them:
+//!
+//! - A renamed column keeps its stored column.
+//! - A widened column gets a further stored column. A row has its value in the one that was the newest when it was written.
+//! - A dropped column's stored columns are no longer filled, and no query can name them.
+//!
+//! In the catalog, `sort_by`, `indexes` and `samples` have stored names. SQL text always has declared names.
+
+use super::{Columns, DeclaredColumn};
+use crate::{
+    Column, ColumnType, SpecError, Summary, SummaryShape, TIME, TableSpec,
+    scan::{Call, Expr, Filter},
+    table::require,
+};
+use serde::Serialize;
+use std::collections::BTreeSet;
+
+/// The changes to columns that cannot be undone, by their declared names.
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct LastingChanges {
+    pub dropped_columns: Vec<String>,
+    pub widened_columns: Vec<String>,
+}
+
+impl LastingChanges {
+    /// `next` must come from [`TableSpec::succeeding`].
+    pub fn between(current: &TableSpec, next: &TableSpec) -> Self {
+        let mut changes = Self::default();
+        for column in current.columns.queryable() {
+            match next.columns.owner_of(column.stored_name()) {
+                None => changes.dropped_columns.push(column.name.clone()),
+                Some(successor) if successor.kind != column.kind => changes.widened_columns.push(column.name.clone()),
+                Some(_) => {}
+            }
+        }
+        changes
+    }
+
+    /// A sentence for whoever is asked to confirm them. `None` if there are none.
+    pub fn describe(&self) -> Option<String> {
+        let phrase = |verb, names: &[String]| (!names.is_empty()).then(|| format!("{verb} {}", names.join(", ")));
+        let phrases = [phrase("drops", &self.dropped_columns), phrase("widens", &self.widened_columns)];
+        let phrases: Vec<_> = phrases.into_iter().flatten().collect();
+        (!phrases.is_empty()).then(|| format!("{}, which cannot be undone", phrases.join(" and ")))
+    }
+}
+
+impl ColumnType {
+    /// Whether a column of this type may become one of the type `wider`.
+    pub fn widens_to(self, wider: Self) -> bool {
+        match wider {
+            Self::Double => self == Self::Long,
+            Self::String => matches!(self, Self::Long | Self::Double | Self::Boolean),
+            Self::Timestamp => self == Self::Date,
+            Self::Json => self.element().is_some(),
+            _ => false,
+        }
+    }
+}
+
+impl DeclaredColumn {
+    /// What a query reads for it.
+    pub fn value(&self) -> Expr {
+        let mut stored = self.stored_columns().into_iter().rev().map(Expr::Column);
+        let oldest = converted(stored.next().expect("a column has a stored column"), self.kind);
+        stored.fold(oldest, |earlier, later| {
+            Expr::Case(vec![(Filter::IsNull(later.clone()), earlier)], Box::new(converted(later, self.kind)))
+        })
+    }
+}
+
+fn converted(value: Expr, wider: ColumnType) -> Expr {
+    match wider.stored() {
+        kind if kind == value.kind() => value,
+        ColumnType::Double => Expr::ToDouble(Box::new(value)),
+        kind => Expr::Call(Box::new(Call {
+            name: Call::CAST.into(),
+            arguments: vec![value],
+            kind,
+            zone: None,
+            can_fail: false,
+        })),
+    }
+}
+
+impl TableSpec {
+    /// This table file as the catalog is to keep it, after the definition `current`, or for a new table.
+    pub fn succeeding(mut self, current: Option<&Self>) -> Result<Self, SpecError> {
+        let no_columns = Columns::default();
+        let before = current.map_or(&no_columns, |it| &it.columns);
+        let mut taken: BTreeSet<_> = before.iter().map(|it| it.name.clone()).collect();
+        let (mut columns, mut continued) = (Columns::default(), BTreeSet::new());
+        for (i, column) in self.columns.declared().iter().enumerate() {
+            let placed = |error| SpecError(format!("columns[{i}]: {error}"));
+            let mut column = DeclaredColumn { stored_as: Vec::new(), ..column.clone() };
+            let predecessor = match current {
+                Some(_) => predecessor(&column, before, &self.columns).map_err(placed)?,
+                None => None,
+            };
+            if let Some(former) = &column.was
+                && column.from.is_none()
+            {
+                // Producers do not know of the new name, so it goes on reading the field that it has read so far.
+                column.from = predecessor.and_then(|it| it.from.clone()).or_else(|| Some(field_path(former)));
+            }
+            if let Some(name) = predecessor.map(|it| &it.name) {
+                require!(continued.insert(name), "columns[{i}]: another column already continues {name:?}");
+            }
+            if column.stored {
+                let inherited = predecessor.filter(|it| it.stored).map(DeclaredColumn::stored_columns);
+                column.stored_as = storage(&column, inherited.unwrap_or_default(), &mut taken).map_err(placed)?;
+            }
+            columns.push(column);
+        }
+        let in_use: BTreeSet<_> = columns.iter().map(|it| it.name.clone()).collect();
+        for column in before.iter().filter(|it| !in_use.contains(&it.name)) {
+            columns.push(DeclaredColumn { dropped: true, ..column.clone().into() });
+        }
+        self.columns = columns;
+        let columns = self.columns.clone();
+        for (place, name) in self.column_lists() {
+            if let Some(column) = columns.find(name) {
+                *name = column.only_stored_column().map_err(|error| SpecError(format!("{place}: {error}")))?.name;
+            }
+        }
+        Ok(self)
+    }
+
+    /// The table file as its owner would write it: the reverse of [`Self::succeeding`].
+    pub fn as_file(&self) -> Self {
+        let plain = |column: &DeclaredColumn| DeclaredColumn { stored_as: Vec::new(), ..column.clone() };
+        let mut file = Self { columns: self.columns.declared().iter().map(plain).collect(), ..self.clone() };
+        // Tuning may have added columns that have been dropped or widened since, which a table file cannot list.
+        let owner = |name: &String| self.columns.owner_of(name).filter(|it| it.only_stored_column().is_ok());
+        let can_be_listed = |name: &String| owner(name).is_some();
+        file.sort_by.retain(can_be_listed);
+        file.indexes.retain(can_be_listed);
+        file.samples.distinct.retain(can_be_listed);
+        file.samples.weights.retain(|it| can_be_listed(&it.column));
+        file.samples.orders.retain(|it| it.sort_by.iter().chain(&it.indexes).all(can_be_listed));
+        for (_, name) in file.column_lists() {
+            name.clone_from(&owner(name).expect("the others were left out").name);
+        }
+        file
+    }
+
+    /// Each name of a column that is not in SQL text, with the option that lists it.
+    fn column_lists(&mut self) -> impl Iterator<Item = (&'static str, &mut String)> {
+        let Self { sort_by, indexes, samples, .. } = self;
+        let weights = samples.weights.iter_mut().map(|it| &mut it.column);
+        let orders = samples.orders.iter_mut().flat_map(|it| it.sort_by.iter_mut().chain(&mut it.indexes));
+        let sampled = weights.chain(orders).chain(&mut samples.distinct).map(|name| ("samples", name));
+        let sorted = sort_by.iter_mut().map(|name| ("sort_by", name));
+        sorted.chain(indexes.iter_mut().map(|name| ("indexes", name))).chain(sampled)
+    }
+}
+
+/// The column of the current definition that `column` continues. Applying a table file twice gives the same answer.
+fn predecessor<'a>(
+    column: &DeclaredColumn,
+    current: &'a Columns,
+    next: &Columns,
+) -> Result<Option<&'a DeclaredColumn>, SpecError> {
+    let named = |name: &str| current.declared().iter().find(|it| it.name == name);
+    let (name, same_name) = (&column.name, named(&column.name));
+    let Some(former) = &column.was else {
+        let takes_it = |other: &DeclaredColumn| other.was.as_ref() == Some(name) && named(&other.name).is_none();
+        return Ok(same_name.filter(|_| !next.declared().iter().any(takes_it)));
+    };
+    require!(name != TIME && former != TIME, "{TIME} cannot be renamed");
+    match (same_name, named(former)) {
+        (None, None) => Err(SpecError(format!("there is no column {former:?} to rename"))),
+        (Some(same_name), Some(_)) if same_name.was != column.was => Err(SpecError(format!(
+            "{former:?} cannot be renamed, since there is a column {name:?}; rename or drop that in an update of its own"
+        ))),
+        (same_name, renamed) => Ok(same_name.or(renamed)),
+    }
+}
+
+/// The [`DeclaredColumn::stored_as`] of a column that has `inherited` these stored columns. It adds a new one to `taken`.
+fn storage(
+    column: &DeclaredColumn,
+    mut inherited: Vec<Column>,
+    taken: &mut BTreeSet<String>,
+) -> Result<Vec<Column>, SpecError> {
+    let DeclaredColumn { name, kind, .. } = column;
+    let had = inherited.first().map(|it| it.kind);
+    if let Some(had) = had.filter(|had| had != kind) {
+        require!(
+            had.widens_to(*kind),
+            "{name:?} is a {had}, and not all of those are a {kind}; add a column of another name, or drop this one first"
+        );
+    }
+    if had != Some(*kind) {
+        let numbered = (2..).map(|number| format!("{name}#{number}"));
+        let free = std::iter::once(name.clone()).chain(numbered).find(|it| taken.insert(it.clone()));
+        inherited.insert(0, Column { name: free.expect("there is no end to the numbers"), kind: *kind });
+    }
+    Ok(if inherited == [column.column()] { Vec::new() } else { inherited })
+}
+
+/// The `from` that reads a record's field of this name.
+fn field_path(name: &str) -> String {
+    if name.chars().all(|c| c.is_ascii_alphanumeric() || c == '_') {
+        return name.into();
+    }
+    format!("$[\"{name}\"]")
+}
+
+impl Columns {
+    /// Whether something that reads these stored columns means what it did when it was compiled. It does not if one of them
+    /// has been dropped since, or if it misses the values that a widened column has got since.
+    pub fn are_current(&self, read: &[&Column]) -> bool {
+        let is_read = |name: &str| read.iter().any(|it| it.name == name);
+        let is_dropped = |column: &&Column| self.dropped().contains(column);
+        let is_outgrown = |it: &DeclaredColumn| it.stored_as.iter().any(|old| is_read(&old.name)) && !is_read(it.stored_name());
+        !read.iter().any(is_dropped) && !self.declared().iter().any(is_outgrown)
+    }
+
+    /// The same summary in terms of the declared columns, if they can express it.
+    pub fn declared_summary(&self, summary: &Summary) -> Option<Summary> {
+        let filter = self.declared_filter(&summary.filter)?;
+        let declared = |name: &String| Some(self.owner_of(name)?.column());
+        match &summary.shape {
+            SummaryShape::Groups { keys, aggregates } => {
+                let keys = keys.iter().map(|key| self.declared_value(key)).collect::<Option<_>>()?;
+                let mut aggregates = aggregates.clone();
+                for aggregate in &mut aggregates {
+                    aggregate.filter = self.declared_filter(&aggregate.filter)?;
+                    if let Some(argument) = aggregate.function.argument_mut() {
+                        *argument = self.declared_value(argument)?;
+                    }
+                }
+                Some(Summary::groups(filter, keys, aggregates))
+            }
+            SummaryShape::Copy { columns, sort_by } => {
+                let columns = columns.iter().map(|it| declared(&it.name)).collect::<Option<_>>()?;
+                Some(Summary::copy(filter, columns, sort_by.iter().map(declared).collect::<Option<_>>()?))
+            }
+            SummaryShape::Sample { .. } => None,
+        }
+    }
+
+    fn declared_filter(&self, filter: &Filter) -> Option<Filter> {
+        filter.map_children(&mut |it| self.declared_value(it), &mut |it| self.declared_filter(it))
+    }
+
+    fn declared_value(&self, value: &Expr) -> Option<Expr> {
+        match self.queryable().find(|it| it.value() == *value) {
+            Some(column) => Some(Expr::Column(column.column())),
+            None if value.as_column().is_some() => None,
+            None => value.map_children(&mut |it| self.declared_value(it), &mut |it| self.declared_filter(it)),
+        }
+    }
+}
