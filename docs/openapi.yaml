@@ -109,7 +109,7 @@ paths:
       parameters: [{name: tuned_layout, in: query, schema: {type: boolean, default: false}}]
       responses: &table_reply {"200": {description: A table file, content: *table_file}, default: *error}
     put:
-      summary: Changes a table. A shorter retention or `keep.raw` needs `confirm`, and a dry run counts the rows that would go
+      summary: Changes a table. Dropping or widening a column, or a shorter retention or `keep.raw`, needs `confirm`. A dry run says what would go
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: confirm, in: query, schema: {type: boolean, default: false}}
@@ -256,6 +256,38 @@ paths:
                 forget: {type: array, items: *string, description: The columns that become null in matching rolled-up rows}
                 drop_summaries: {type: boolean, description: Rolled-up days may lose the summaries that cannot forget those}
       responses: *destroyed
+  /v1/tables/{table}/replay:
+    parameters: [*table]
+    post:
+      summary: Replays one batch of the rejected events. Repeat it with the reply's `up_to` until that says `done`
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {up_to: *integer}}}}
+      responses:
+        "200":
+          description: What became of the batch's events
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [done, up_to]
+                properties:
+                  done: {type: boolean}
+                  up_to: *integer
+                  version: *integer
+                  accepted: *integer
+                  rows: *integer
+                  filtered: *integer
+                  too_old: *integer
+                  rejected: *integer
+                  reason: {type: [string, "null"]}
+                  lost: *integer
+        default: *error
+  /v1/tables/{table}/rejected:
+    parameters: [*table]
+    delete:
+      summary: Deletes the rejected events that are kept
+      parameters: *dry_run
+      responses: *destroyed
   /v1/tables/{table}/rollback:
     parameters: [*table]
     post:
@@ -357,7 +389,8 @@ components:
           schema:
             type: object
             properties: {version: *integer, rows: *integer, rolled_up_rows: *integer, interval: *string, from: *integer, to: *integer, reason: *string,
-                         still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}}
+                         still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}, events: *integer,
+                         dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string}}
     Error:
       description: api.md lists the codes and their statuses
       content:
@@ -451,7 +484,7 @@ components:
           items:
             type: object
             required: [name, type]
-            properties: {name: *string, type: *string, from: *string, format: *string, as: *string, stored: {type: boolean, default: true}}
+            properties: {name: *string, type: *string, from: *string, format: *string, as: *string, was: *string, stored: {type: boolean, default: true}}
         source: {$ref: "#/components/schemas/Source"}
         chunk: {type: string, default: 10m}
         replicas: {type: integer, default: 2}
@@ -517,6 +550,7 @@ components:
               cold_before: *optional
               lag: {type: [integer, "null"]}
               rejected: *integer
+              replayable: *integer
               last_rejected: *optional
               rejecting: {type: boolean}
               filtered: *integer

@@ -45,6 +45,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
+| [changing-tables](changing-tables.md) | Renaming, widening and dropping columns without a rewrite, and replaying rejected events |
 | [sharing](sharing.md) | Limits for each user across the cluster, and traces |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |

@@ -20,6 +20,7 @@ mod quarantine;
 mod quota;
 mod rechecks;
 mod rejects;
+mod replay;
 mod reuse;
 mod rounds;
 mod route;
@@ -31,6 +32,8 @@ mod tuning;
 mod way;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
+pub use replay::StagedReplay;
+
 use baton_catalog::{Catalog, Node, Op, Plan, Receipt, Refusal, Replica, RequestKey, Role, Table, TableOp};
 use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
@@ -427,7 +430,7 @@ impl Broker {
 
     /// As [`Self::propose_with`], for a caller that will look for `id` in the commits. It must be random.
     pub async fn propose_as(&self, id: u64, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
-        let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. }));
+        let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
         let request = Propose { stamp: self.head().await?.version, id, op, receipt, clock: self.env.now() };
         self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
     }

@@ -3,8 +3,9 @@
 use crate::Broker;
 use baton_catalog::{Catalog, KeptRejects, RejectFile};
 use baton_holder::{Deep, FetchError};
-use baton_types::{QueryError, Reject, TableId, in_flight::Reservation};
+use baton_types::{FileRef, QueryError, Reject, TableId, in_flight::Reservation};
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 
 /// One query reads about this many files at most. The tables that have any share them equally.
@@ -36,15 +37,19 @@ pub(crate) async fn read(broker: &Broker, catalog: &Catalog, memory: &mut Reserv
     Ok(rejects)
 }
 
+/// The events of a [`RejectFile`]. `None` if it is lost or damaged.
+pub(crate) async fn fetch<T: DeserializeOwned>(deep: &Deep, file: FileRef) -> Result<Option<Vec<T>>, QueryError> {
+    match deep.fetch_unchecked(file).await {
+        Ok(bytes) => Ok(RejectFile::decode(&bytes, &file)),
+        Err(FetchError::Damaged(_)) => Ok(None),
+        Err(FetchError::Unavailable(why)) => Err(QueryError::Unavailable(format!("deep storage: {why}"))),
+    }
+}
+
 /// A file that is damaged gives one entry that says so.
 async fn read_file(deep: &Deep, kept: &KeptRejects) -> Result<Vec<Reject>, QueryError> {
     let KeptRejects { rejects: RejectFile { file, events }, partition, offsets, .. } = kept;
-    let decoded = match deep.fetch_unchecked(*file).await {
-        Ok(bytes) => RejectFile::decode(&bytes, file),
-        Err(FetchError::Damaged(_)) => None,
-        Err(FetchError::Unavailable(why)) => return Err(QueryError::Unavailable(format!("deep storage: {why}"))),
-    };
-    Ok(decoded.unwrap_or_else(|| {
+    Ok(fetch(deep, *file).await?.unwrap_or_else(|| {
         let reason =
             format!("deep storage has lost {events} rejected events from here on, in {}", file.object().path());
         vec![Reject { partition: *partition, offset: offsets.start, reason, sample: String::new() }]

@@ -3,8 +3,8 @@
 //! Ops are stored, so new variants go at the end of their enum, and what an old op does must not change (docs/upgrading.md).
 
 use crate::{
-    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RequestKey, Rewrite,
-    SampledLoad, Stop, Table, Tick, UserOp,
+    Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RejectFile, Replay,
+    RequestKey, Rewrite, SampledLoad, Stop, Table, Tick, UserOp,
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition,
@@ -229,6 +229,12 @@ pub enum TableOp {
     TopicPartitions {
         topic: String,
         count: u32,
+    },
+    FinishReplay(Replay),
+    /// Swaps files of rejected records for one with the same records.
+    MergeRecordFiles {
+        inputs: Vec<FileId>,
+        output: RejectFile,
     },
 }
 

@@ -1,15 +1,18 @@
-//! Where the events that could not be read are kept. The catalog has only their count, and the names of the newest files.
+//! The newest rejected events and their reasons, for `sys.rejected`. The catalog has only their count, and the names of their
+//! files. The whole records are kept apart from these samples: see `replay.rs`.
 
 use crate::{Refusal, Table, commit::Step};
-use baton_types::{FileRef, Millis, Offsets, Partition, Reject, time::DAY};
-use serde::{Deserialize, Serialize};
+use baton_types::{FileId, FileRef, Millis, Offsets, Partition, time::DAY};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A table keeps its newest files until they have this many events,
 const EVENTS_KEPT: u64 = 1_000;
 /// or are this many.
 const FILES_KEPT: usize = 200;
 
-/// The rejected events of one checkpoint: a `Vec<Reject>` as [`crate::encode`] writes it.
+/// A file with a list of rejected events, either as [`baton_types::Reject`] or as [`crate::RejectedRecord`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RejectFile {
     pub file: FileRef,
@@ -17,13 +20,20 @@ pub struct RejectFile {
 }
 
 impl RejectFile {
-    pub fn checksum(bytes: &[u8]) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(bytes)
+    /// The file's bytes, and its description once they are the object `id`.
+    pub fn encode<T: Serialize>(events: &Vec<T>, id: FileId) -> (Self, Bytes) {
+        let bytes = crate::encode(events);
+        let file = FileRef { id, bytes: bytes.len() as u64, checksum: xxh3_64(&bytes), packed: None };
+        (Self { file, events: events.len() as u32 }, bytes)
+    }
+
+    pub fn is_intact(bytes: &[u8], file: &FileRef) -> bool {
+        xxh3_64(bytes) == file.checksum
     }
 
     /// `None` unless `bytes` are the file that `file` names.
-    pub fn decode(bytes: &[u8], file: &FileRef) -> Option<Vec<Reject>> {
-        crate::decode(bytes).ok().filter(|_| Self::checksum(bytes) == file.checksum)
+    pub fn decode<T: DeserializeOwned>(bytes: &[u8], file: &FileRef) -> Option<Vec<T>> {
+        Self::is_intact(bytes, file).then(|| crate::decode(bytes).ok())?
     }
 }
 
@@ -47,6 +57,12 @@ impl Table {
         self.rejects.back().map(|kept| kept.at)
     }
 
+    /// Whether it still keeps an event that was rejected before this time.
+    pub fn has_rejects_before(&self, time: Millis) -> bool {
+        let oldest = [self.rejects.front().map(|it| it.at), self.record_files.front().map(|it| it.at)];
+        oldest.into_iter().flatten().any(|at| at < time)
+    }
+
     pub(crate) fn keep_rejects(&mut self, kept: KeptRejects, step: &mut Step) -> Result<(), Refusal> {
         step.admit_ref(&kept.rejects.file)?;
         self.rejects.push_back(kept);
@@ -62,6 +78,7 @@ impl Table {
 
     pub(crate) fn forget_rejects(&mut self, before: Millis, step: &mut Step) {
         self.forget_oldest_rejects(self.rejects.iter().take_while(|kept| kept.at < before).count(), step);
+        self.forget_records(before, step);
     }
 
     fn forget_oldest_rejects(&mut self, files: usize, step: &mut Step) {

@@ -3,8 +3,8 @@
 //! Only the writer of a commit applies them. A replica replays commits that an earlier or a later release accepted, so the checks
 //! that replay makes (`perform` and `sound`) must never become stricter within a format. New limits go here.
 
-use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
 use crate::{Catalog, Grant, Op, Refusal, Table, TableOp, UserOp, commit::require, decode, encode};
+use baton_types::{Choices, ColumnType, Format, SpecError, TIME, TableSpec, format::RELEASE, scan::Filter};
 
 const MOST_USERS: usize = 100_000;
 
@@ -28,9 +28,7 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Ok(())
         }
         Op::CreateTable(spec) => spec.validate().map_err(invalid),
-        Op::Table(id, op) => {
-            catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(catalog, table, op))
-        }
+        Op::Table(id, op) => catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(catalog, table, op)),
         Op::User(_, UserOp::Create(_)) => {
             require!(catalog.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");
             Ok(())

@@ -51,7 +51,7 @@ fn table(table: &Table) -> Result<(), Refusal> {
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
     in_tails.chain(table.loads.values().flat_map(|load| load.files.values())).try_for_each(file)?;
-    table.rejects.iter().try_for_each(|kept| size(&kept.rejects.file))?;
+    table.reject_files().try_for_each(|file| size(&file))?;
     let mut appended = table.changes.partitions();
     require!(appended.all(|it| (it.0 as usize) < table.tails.len()), Invalid, "a change names no partition");
     // A part that no root leads to would be left out of every answer, or be its own ancestor.

@@ -1,8 +1,8 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Mask, Part, Physical, Refusal, RequestKey, SampledLoad,
-    SampledTime, TableOp, Tail, Timeline,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Mask, Part, Physical, RecordFile, Refusal, RequestKey,
+    SampledLoad, SampledTime, TableOp, Tail, Timeline,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
@@ -49,6 +49,9 @@ pub struct Table {
     pub filtered: u64,
     /// The files with the newest of the `rejected`, oldest first.
     pub rejects: Vector<KeptRejects>,
+    /// The files with the `rejected` records that can still be replayed, oldest first.
+    #[serde(with = "Since0_3")]
+    pub record_files: Vector<RecordFile>,
     /// The cold parts that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
@@ -103,6 +106,7 @@ impl Table {
             filtered: 0,
             earlier_definitions: Vec::new(),
             rejects: Vector::new(),
+            record_files: Vector::new(),
             unreadable: Arc::default(),
             rolled_back_at: Version::default(),
             changes: Changes::default(),
@@ -155,7 +159,11 @@ impl Table {
     pub fn files_outside_timeline(&self) -> impl Iterator<Item = FileRef> + '_ {
         let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
-        tails.chain(staged).map(|file| file.file).chain(self.rejects.iter().map(|kept| kept.rejects.file))
+        tails.chain(staged).map(|file| file.file).chain(self.reject_files())
+    }
+
+    pub(crate) fn reject_files(&self) -> impl Iterator<Item = FileRef> + '_ {
+        self.rejects.iter().map(|it| it.rejects.file).chain(self.record_files.iter().map(|it| it.records.file))
     }
 
     pub fn unreadable_parts(&self) -> impl Iterator<Item = (&Arc<Part>, &str)> {
@@ -218,6 +226,8 @@ impl Table {
             TableOp::Stage { load, files } => self.stage(load, files, step),
             TableOp::StageOnce { load, key, file } => self.stage_once(load, key, file, step),
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
+            TableOp::FinishReplay(replay) => self.finish_replay(replay, step),
+            TableOp::MergeRecordFiles { inputs, output } => self.merge_record_files(&inputs, output, step),
             TableOp::AbortLoad(load) => self.abort_load(load, step),
             TableOp::Delete { interval, filter, probe } => self.delete(interval, filter, probe, step),
             TableOp::FinishProbe(version) => self.finish_probe(version),

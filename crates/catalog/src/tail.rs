@@ -131,6 +131,9 @@ pub struct Checkpoint {
     pub rejected: u64,
     /// The first [`Self::MAX_REJECTS`] of the `rejected`.
     pub rejects: Option<RejectFile>,
+    /// All of the `rejected`, whole.
+    #[serde(with = "Since0_3")]
+    pub records: Option<RejectFile>,
     /// How many records gave no row.
     #[serde(with = "Since0_3")]
     pub filtered: u64,
@@ -334,6 +337,7 @@ impl Table {
             columns,
             rejected,
             rejects,
+            records,
             filtered,
             too_old,
             accepted_from,
@@ -368,6 +372,7 @@ impl Table {
         self.filtered = self.filtered.saturating_add(filtered);
         self.too_old = self.too_old.saturating_add(too_old);
         self.rejected = self.rejected.saturating_add(rejected);
+        records.map_or(Ok(()), |records| self.keep_records(records, step))?;
         let at = step.at;
         rejects.map_or(Ok(()), |rejects| self.keep_rejects(KeptRejects { rejects, partition, offsets, at }, step))
     }

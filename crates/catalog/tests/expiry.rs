@@ -87,6 +87,7 @@ impl Fixture {
             columns: 1,
             rejected: 0,
             rejects: None,
+            records: None,
             filtered: 0,
             too_old: u64::from(time < accepted_from),
             accepted_from,

@@ -33,6 +33,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         columns: 1,
         rejected: u64::MAX,
         rejects: None,
+        records: None,
         filtered: 0,
         too_old: u64::MAX,
         accepted_from: Interval::ALL.from,

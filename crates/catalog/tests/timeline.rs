@@ -163,6 +163,7 @@ impl World {
                     columns: 1,
                     rejected: 0,
                     rejects,
+                    records: None,
                     filtered: 0,
                     too_old,
                     accepted_from,

@@ -11,6 +11,7 @@ mod load;
 mod machine;
 mod node;
 mod produce;
+mod replay;
 mod security;
 mod settings;
 mod sql;

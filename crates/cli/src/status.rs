@@ -44,6 +44,12 @@ fn describe(status: &Value) -> String {
     if items(&status["tables"]).any(|table| table["rejected"] != 0) {
         text += "To see why events were rejected: baton sql \"SELECT * FROM sys.rejected\"\n";
     }
+    for table in items(&status["tables"]).filter(|table| table["replayable"].as_u64() > Some(0)) {
+        let (name, kept) = (terminal::cell(&table["name"]), terminal::cell(&table["replayable"]));
+        text += &format!(
+            "Once its table file is mended, `baton table replay {name}` reads its {kept} kept events again.\n"
+        );
+    }
     if items(&status["tables"]).any(|table| table["too_old"] != 0) {
         text += "Events that are too_old were older than their table's retention, as times in epoch seconds are.\n";
     }

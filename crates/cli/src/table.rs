@@ -63,6 +63,13 @@ enum Command {
         #[arg(long, requires = "forget")]
         drop_summaries: bool,
     },
+    /// Reads the rejected events again, by the table's present definition. None is stored twice
+    Replay {
+        table: String,
+        /// Deletes them instead
+        #[arg(long)]
+        discard: bool,
+    },
     /// Undoes the replacement that was committed at a version
     Rollback { table: String, version: u64 },
     /// Lets a stopped partition go on: past what the log has lost, or from where the log diverged
@@ -125,6 +132,17 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             let says =
                 |it: &Value| format!("This deletes {} from {table}, for good.{}", rows(it), in_rolled_up_days(it));
             ("deleted".into(), destroy(client, request, yes, says).await?)
+        }
+        Command::Replay { table, discard: false } => {
+            terminal::print(&crate::replay::run(client, &table).await?);
+            return Ok(());
+        }
+        Command::Replay { table, discard: true } => {
+            let events = |it: &Value| terminal::count(it["events"].as_u64().unwrap_or(0), "rejected event");
+            let says = |it: &Value| format!("This deletes {} of {table}, for good.", events(it));
+            let reply =
+                destroy(client, client.request(Method::DELETE, &["tables", &table, "rejected"]), yes, says).await?;
+            (format!("discarded {}", events(&reply)), reply)
         }
         Command::Rollback { table, version } => {
             let says = |it: &Value| {

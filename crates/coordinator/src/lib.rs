@@ -9,6 +9,7 @@
 //!                                            ├─ repair       the moves that placement asks for
 //!                                            ├─ cold_scrub   damage to files that no server holds
 //!                                            ├─ retention    expiry, tidying, snapshots
+//!                                            ├─ rejects      merging files of rejected records
 //!                                            └─ garbage      rule 7
 //!                                  all of them ─► commit ─► the sequence
 //! ```
@@ -35,6 +36,7 @@ mod partitions;
 pub mod placement;
 mod problems;
 mod propose;
+mod rejects;
 mod repair;
 mod retention;
 mod status;

@@ -50,9 +50,10 @@ pub(crate) async fn run(
         | Op::Table(_, TableOp::Tick(_)) => {
             return Err(Refusal::Invalid("only a coordinator does that".into()).into());
         }
-        Op::Table(table, TableOp::FinishLoad { load, files }) => {
-            term.during(loads::finish(&term, ops, table, load, files)).await?
-        }
+        Op::Table(
+            table,
+            TableOp::FinishLoad { load, files } | TableOp::FinishReplay(baton_catalog::Replay { load, files, .. }),
+        ) => term.during(loads::finish(&term, ops, table, load, files)).await?,
         Op::CreateTable(_) | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             // Our own clock alone is not believed. A node that sends a request sends heartbeats too, so this is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.

@@ -124,7 +124,7 @@ pub(crate) async fn expire(term: Arc<Term>) {
                 ops.push(TableOp::Tidy);
             }
             let outlived = term.env.now() - KeptRejects::LIFETIME;
-            if table.rejects.front().is_some_and(|oldest| oldest.at < outlived) {
+            if table.has_rejects_before(outlived) {
                 ops.push(TableOp::ForgetRejects(outlived));
             }
             if !ops.is_empty() {

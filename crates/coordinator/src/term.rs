@@ -111,6 +111,7 @@ impl Term {
         term.spawn(cold_scrub::go_round(term.clone()));
         term.spawn(cold_scrub::revisit(term.clone()));
         term.spawn(retention::expire(term.clone()));
+        term.spawn(crate::rejects::merge_small_files(term.clone()));
         term.spawn(retention::snapshot(term.clone()));
         term.spawn(garbage::sweep(term.clone()));
         term.spawn(garbage::free_packs(term.clone()));

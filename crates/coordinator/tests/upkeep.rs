@@ -123,6 +123,7 @@ impl World {
             columns: 2,
             rejected: 0,
             rejects,
+            records: None,
             filtered: 0,
             too_old: 0,
             accepted_from: 0,

@@ -62,12 +62,12 @@ impl PackReader {
 
     /// As much of the file as its pack has, unchecked.
     pub async fn read(self: &Arc<Self>, file: FileRef) -> Result<Bytes, StoreError> {
-        let (pack, start) = (file.object(), file.packed.map_or(0, |slot| slot.start as usize));
+        let pack = file.object();
         let (reply, bytes) = oneshot::channel();
         let is_first = {
             let mut waiting = self.waiting.lock();
             let reads = waiting.entry(pack).or_default();
-            reads.push(Read { range: start..start + file.bytes as usize, reply });
+            reads.push(Read { range: file.range(), reply });
             reads.len() == 1
         };
         if is_first {

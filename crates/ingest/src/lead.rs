@@ -13,8 +13,9 @@ use crate::{
 };
 use baton_catalog::{Checkpoint, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{Epoch, Millis, Offset, Reject};
+use baton_types::{Epoch, FileId, Format, Millis, Offset};
 use metrics::counter;
+use serde::Serialize;
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep, timeout},
@@ -88,9 +89,13 @@ impl Ingester {
         let Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge: _until_saved } =
             unsaved;
         let (partition, rows) = (slot.partition, file.as_ref().map_or(0, |(file, _)| file.rows()));
-        let Unstored { rejected, samples, filtered, too_old } = unstored;
+        let Unstored { rejected, samples, mut records, filtered, too_old } = unstored;
+        if self.leader.format() < Format::V0_3 {
+            records.clear();
+        }
         let segments = self.store_segments(slot, Kind::Checkpoint, Packing::Prompt, Vec::from_iter(file));
-        let (files, rejects) = tokio::join!(biased; segments, self.store_rejects(slot, samples));
+        let (files, rejects, records) =
+            tokio::join!(biased; segments, self.store_rejects(slot, samples), self.store_rejects(slot, records));
         self.save(slot, Kind::Checkpoint, &offsets, files, |mut files| {
             let (offsets, file) = (offsets.clone(), files.pop());
             TableOp::Checkpoint(Checkpoint {
@@ -103,6 +108,7 @@ impl Ingester {
                 columns,
                 rejected,
                 rejects,
+                records,
                 filtered,
                 too_old,
                 accepted_from,
@@ -118,14 +124,14 @@ impl Ingester {
         Ok(())
     }
 
-    async fn store_rejects(&self, slot: &Slot, rejects: Vec<Reject>) -> Option<RejectFile> {
+    async fn store_rejects(&self, slot: &Slot, rejects: Vec<impl Serialize>) -> Option<RejectFile> {
         if rejects.is_empty() {
             return None;
         }
-        let bytes = baton_catalog::encode(&rejects);
-        let file = Unwritten { checksum: RejectFile::checksum(&bytes), bytes };
+        let (RejectFile { file, events }, bytes) = RejectFile::encode(&rejects, FileId::default());
+        let file = Unwritten { checksum: file.checksum, bytes };
         let file = self.store(slot, Kind::Checkpoint, Packing::WithRejects, file).await;
-        Some(RejectFile { file, events: rejects.len() as u32 })
+        Some(RejectFile { file, events })
     }
 
     /// Tells the log what it may forget, well behind `cut`.

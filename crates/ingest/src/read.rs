@@ -240,7 +240,7 @@ impl Ingester {
         *fetches = left;
         charge.set(left_bytes);
         let mut charge = self.charge();
-        charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize));
+        charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + unstored.memory());
         Ok(Unsaved { offsets, log, bookmarks, columns, accepted_from, file, digest, unstored, charge })
     }
 }

@@ -1,7 +1,7 @@
 //! The heavy, pure work: records into rows, rows into a segment, and batches into one. The same input gives the same bytes.
 
 use crate::held::Kind;
-use baton_catalog::{Checkpoint, Cutoff, LogPartition};
+use baton_catalog::{Checkpoint, Cutoff, LogPartition, RejectedRecord};
 use baton_decode::{Outcome, Record, Schemas, Shaper};
 use baton_holder::tail::{Batch, known_section};
 use baton_log::Fetched;
@@ -16,16 +16,27 @@ pub struct Unstored {
     pub rejected: u64,
     /// The first of the `rejected`.
     pub samples: Vec<Reject>,
+    /// All of the `rejected`.
+    pub records: Vec<RejectedRecord>,
     /// Those that had nothing to explode, or did not meet the table's `where`.
     pub filtered: u64,
     /// The rows that were valid, but before their cutoff.
     pub too_old: u64,
 }
 
+impl Unstored {
+    /// What its records take in memory, and again while their file is being written.
+    pub fn memory(&self) -> usize {
+        let heap = |it: &RejectedRecord| it.payload.len() + it.envelope.as_ref().map_or(0, |it| it.heap_bytes());
+        self.records.iter().map(|record| size_of_val(record) + 2 * heap(record)).sum()
+    }
+}
+
 /// Turns one partition's records into rows, by one definition.
 pub struct Parser {
     shaper: Shaper,
     partition: Partition,
+    is_from_kafka: bool,
     /// In the order of their offsets.
     cutoffs: Vec<Cutoff>,
     pub unstored: Unstored,
@@ -45,12 +56,18 @@ impl Parser {
             LogPartition::Kafka { .. } => Shaper::new(spec, rows, schemas),
         };
         let shaper = shaper.map_err(|error| Error::Input(error.0))?;
-        Ok(Self { shaper, partition, cutoffs, unstored: Unstored::default() })
+        Ok(Self {
+            shaper,
+            partition,
+            is_from_kafka: *log != LogPartition::Builtin,
+            cutoffs,
+            unstored: Unstored::default(),
+        })
     }
 
     /// Adds the rows of those of the fetched records that lie in `offsets`.
     pub fn parse<'a>(&mut self, rows: &mut Rows, fetched: &'a Fetched, offsets: &Offsets) {
-        let Self { shaper, partition, cutoffs, unstored } = self;
+        let Self { shaper, partition, is_from_kafka, cutoffs, unstored } = self;
         let record = |(position, (offset, payload)): (usize, &'a (Offset, Bytes))| {
             let cutoff = cutoffs.get(cutoffs.partition_point(|it| it.offsets.end <= *offset));
             let accepted_from =
@@ -64,8 +81,14 @@ impl Parser {
             Outcome::Filtered => unstored.filtered += 1,
             Outcome::Rejected(reason) => {
                 unstored.rejected += 1;
+                let Record { offset, payload, envelope, .. } = records[position];
+                unstored.records.push(RejectedRecord {
+                    // A copy, or it would keep all that was fetched with it in memory.
+                    payload: Bytes::copy_from_slice(payload),
+                    envelope: envelope.cloned(),
+                    is_from_kafka: *is_from_kafka,
+                });
                 if unstored.samples.len() < Checkpoint::MAX_REJECTS {
-                    let Record { offset, payload, .. } = records[position];
                     let sample =
                         String::from_utf8_lossy(&payload[..payload.len().min(Reject::SAMPLE_BYTES)]).into_owned();
                     unstored.samples.push(Reject { partition: *partition, offset, reason: reason.to_string(), sample });

@@ -58,7 +58,7 @@ pub fn is_intact(volume: &Volume, file: &FileRef) -> bool {
     });
     let mut copies = in_pack.into_iter().chain(object(file.id));
     copies.any(|bytes| {
-        RejectFile::decode(&bytes, file).is_some() || Segment::open(bytes, file).and_then(|it| it.verify()).is_ok()
+        RejectFile::is_intact(&bytes, file) || Segment::open(bytes, file).and_then(|it| it.verify()).is_ok()
     })
 }
 

@@ -36,6 +36,12 @@ impl FileRef {
         self.pack().unwrap_or(self.id)
     }
 
+    /// Where the file is in [`Self::object`].
+    pub fn range(&self) -> std::ops::Range<usize> {
+        let start = self.packed.map_or(0, |slot| slot.start as usize);
+        start..start + self.bytes as usize
+    }
+
     /// The objects that may hold the file. None of them may be deleted while it is in use.
     pub fn objects(self) -> impl Iterator<Item = FileId> {
         self.pack().into_iter().chain([self.id])

@@ -97,6 +97,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "cold_before": horizon(table.expiry.local_from),
         "lag": lag,
         "rejected": table.rejected,
+        "replayable": table.replayable(),
         "last_rejected": table.last_rejected_at().map(time::format),
         "rejecting": table.last_rejected_at().is_some_and(|at| SystemEnv.now() - at < REJECTING_WINDOW),
         "filtered": table.filtered,

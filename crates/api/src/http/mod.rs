@@ -13,6 +13,7 @@ mod listen;
 mod loads;
 mod long_queries;
 mod message;
+mod replay;
 mod sample;
 mod sql;
 mod table_file;
@@ -91,6 +92,8 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/tables/{table}/skip", post(changes::skip)),
         ("/v1/tables/{table}/set-clock", post(changes::set_clock)),
         ("/v1/tables/{table}/give-up", post(changes::give_up)),
+        ("/v1/tables/{table}/replay", post(replay::replay)),
+        ("/v1/tables/{table}/rejected", delete(replay::discard)),
         ("/v1/users", get(users::list).post(users::create)),
         ("/v1/users/{user}", delete(users::drop)),
         ("/v1/users/{user}/token", post(users::new_token)),

@@ -205,7 +205,8 @@ impl SegmentMetadata {
             Some(Include::List { columns }) => columns.contains(name),
             other => !matches!(other, Some(Include::None {})),
         };
-        let columns: Vec<_> = scope.table.0.columns.queryable().filter(|it| included(&it.name)).map(|it| it.column()).collect();
+        let columns: Vec<_> =
+            scope.table.0.columns.queryable().filter(|it| included(&it.name)).map(|it| it.column()).collect();
         let analyses = [
             ("cardinality", "APPROX_COUNT_DISTINCT", cardinality),
             ("minValue", "MIN", extremes),

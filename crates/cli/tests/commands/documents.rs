@@ -153,6 +153,11 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/tables/{table}/skip", "", json!({"partition": 0}), 409);
     call("post /v1/tables/{table}/set-clock", "", json!({"now": "2020-01-01T00:00:00Z"}), 200);
     call("post /v1/tables/{table}/give-up", "", json!({"partition": 0}), 409);
+    call("post /v1/tables/{table}/events", "?partition=0", "no JSON".into(), 200);
+    wait_for("a replay", || {
+        (call("post /v1/tables/{table}/replay", "", json!({}), 200)["rejected"] == 1).then_some(())
+    });
+    call("delete /v1/tables/{table}/rejected", "", none(), 200);
     call("post /v1/upgrade/finish", "", none(), 200);
     call("post /v1/nodes/{node}/drain", "", none(), 200);
     call("delete /v1/nodes/{node}/drain", "", none(), 200);

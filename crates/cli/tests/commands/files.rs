@@ -125,7 +125,7 @@ fn destroying_data_says_how_much_and_takes_a_yes() {
     let mut spec: Value = serde_json::from_str(&baton(&cluster, &["table", "show", "t"])).unwrap();
     spec["retention"] = "30d".into();
     asks(&["update", &file(&cluster, "t.json", spec.to_string())], "2,900 rows");
-    spec["columns"][2]["type"] = "string".into();
+    spec["columns"][2]["type"] = "boolean".into();
     refused(cluster.command(), &["table", "update", &file(&cluster, "t.json", spec.to_string())], &["reinterpret"]);
     refused(
         cluster.command(),

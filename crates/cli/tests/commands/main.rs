@@ -1,5 +1,6 @@
 //! The commands and the routes of real clusters: what they do, and what they say to bad input and to strangers.
 
+mod changes;
 mod console;
 mod documents;
 mod files;

@@ -293,7 +293,7 @@ fn a_table_changes_while_it_runs() {
         spec["columns"] = json!(columns);
         site.refuse(&["table", "update", &site.file("next.json", &spec.to_string())], why);
     };
-    refuse(&site, &[&columns[..5], &columns[6..]].concat(), "lose");
+    refuse(&site, &[&columns[..5], &columns[6..]].concat(), "cannot be undone");
     refuse(&site, &[&columns[..5], &[json!({"name": "rare", "type": "long"})], &columns[6..]].concat(), "reinterpret");
 
     site.trickle(200);

@@ -330,6 +330,7 @@ impl Rig {
             columns: 1,
             rejected: 0,
             rejects: None,
+            records: None,
             filtered: 0,
             too_old: 0,
             accepted_from: 0,

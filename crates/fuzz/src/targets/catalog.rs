@@ -34,6 +34,7 @@ fn ops() -> Result<Vec<Op>> {
             columns,
             rejected: 1,
             rejects: None,
+            records: None,
             filtered: 0,
             too_old: 1,
             accepted_from: Interval::ALL.from,

@@ -60,7 +60,17 @@ impl DeclaredColumn {
 
 impl From<Column> for DeclaredColumn {
     fn from(Column { name, kind }: Column) -> Self {
-        Self { name, kind, from: None, format: None, sql: None, stored: true, was: None, stored_as: Vec::new(), dropped: false }
+        Self {
+            name,
+            kind,
+            from: None,
+            format: None,
+            sql: None,
+            stored: true,
+            was: None,
+            stored_as: Vec::new(),
+            dropped: false,
+        }
     }
 }
 

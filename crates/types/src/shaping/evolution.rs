@@ -21,7 +21,9 @@ use std::collections::BTreeSet;
 /// The changes to columns that cannot be undone, by their declared names.
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct LastingChanges {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub dropped_columns: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub widened_columns: Vec<String>,
 }
 
@@ -191,7 +193,7 @@ fn storage(
     if let Some(had) = had.filter(|had| had != kind) {
         require!(
             had.widens_to(*kind),
-            "{name:?} is a {had}, and not all of those are a {kind}; add a column of another name, or drop this one first"
+            "changing {name:?} from {had} to {kind} would reinterpret its data; add a new column, or drop this one first"
         );
     }
     if had != Some(*kind) {
@@ -216,7 +218,8 @@ impl Columns {
     pub fn are_current(&self, read: &[&Column]) -> bool {
         let is_read = |name: &str| read.iter().any(|it| it.name == name);
         let is_dropped = |column: &&Column| self.dropped().contains(column);
-        let is_outgrown = |it: &DeclaredColumn| it.stored_as.iter().any(|old| is_read(&old.name)) && !is_read(it.stored_name());
+        let is_outgrown =
+            |it: &DeclaredColumn| it.stored_as.iter().any(|old| is_read(&old.name)) && !is_read(it.stored_name());
         !read.iter().any(is_dropped) && !self.declared().iter().any(is_outgrown)
     }
 

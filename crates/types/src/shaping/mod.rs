@@ -22,7 +22,7 @@ pub const MAX_NESTING: usize = 64;
 const MAX_SQL_BYTES: usize = 16 << 10;
 
 /// What Kafka keeps of a record beside its value.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
     pub topic: String,
     pub timestamp: Option<Millis>,

@@ -1,0 +1,164 @@
+//! Rejected records, kept whole so that they can be replayed once the table's definition is mended.
+//!
+//! A record is in exactly one of the table's [`RecordFile`]s, or in none. The commit that adds a replay's rows also removes
+//! the files that it read, so no record is replayed twice.
+
+use crate::{
+    Refusal, RejectFile, Table,
+    commit::{Step, require},
+};
+use baton_types::{FileId, LoadId, Millis, Version, shaping::Envelope, time::DAY};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// A table keeps the newest of its rejected records, up to this many bytes.
+const MAX_BYTES: u64 = 1 << 30;
+/// It also keeps at most this many files. Merging holds them far below that unless thousands of partitions are rejecting.
+const MAX_FILES: usize = 10_000;
+/// Files under this size are merged, which keeps the catalog small while a table rejects a few records each second.
+const SMALL_FILE_BYTES: u64 = 1 << 20;
+/// A merge waits for this many small files of one day, since it writes the earlier merge's output again.
+const LEAST_FILES_MERGED: usize = 32;
+/// A merge or a replay takes files until they have this many bytes, or are this many. That bounds its memory and its time.
+const BATCH_BYTES: u64 = 4 << 20;
+const BATCH_FILES: usize = 1_000;
+
+/// A record as its log had it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RejectedRecord {
+    pub payload: Bytes,
+    /// `None` unless the table had a column that read it.
+    pub envelope: Option<Envelope>,
+    /// The built-in log has JSON, whatever format the table's source has by now.
+    pub is_from_kafka: bool,
+}
+
+/// A file that holds a `Vec<RejectedRecord>`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordFile {
+    pub records: RejectFile,
+    /// When its newest record was first rejected.
+    pub at: Millis,
+    /// The earliest version at which one of its records was last tried. It lets a replay pass over its own leftovers.
+    pub tried_at: Version,
+}
+
+/// Finishes a load of the rows that some files of rejected records gave, and removes those files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replay {
+    pub load: LoadId,
+    /// How many files the load has staged.
+    pub files: u64,
+    /// The revision of the definition that read the records.
+    pub declared_at: Version,
+    pub inputs: Vec<FileId>,
+    /// The files that deep storage did not have whole. They stay, since it may yet get them back.
+    pub unreadable: Vec<FileId>,
+    /// The records that were rejected again.
+    pub rest: Option<RejectFile>,
+    /// How many records count as rejected no more. Of those, `filtered` gave no row.
+    pub accepted: u64,
+    pub filtered: u64,
+    /// The rows that were left out as older than the retention.
+    pub too_old: u64,
+}
+
+impl Table {
+    /// How many of its rejected records are kept.
+    pub fn replayable(&self) -> u64 {
+        self.record_files.iter().map(|file| u64::from(file.records.events)).sum()
+    }
+
+    /// The next files for a replay that began at the version `up_to`. None are left once it is done.
+    pub fn next_to_replay(&self, up_to: Version) -> Vec<&RecordFile> {
+        batch(self.record_files.iter().filter(|file| file.tried_at <= up_to))
+    }
+
+    /// Small files of one day, if there are enough of them to merge.
+    pub fn record_files_to_merge(&self) -> Option<Vec<&RecordFile>> {
+        let small: Vec<_> = self.record_files.iter().filter(|it| it.records.file.bytes < SMALL_FILE_BYTES).collect();
+        let mut days = small.chunk_by(|one, next| one.at.div_euclid(DAY) == next.at.div_euclid(DAY));
+        Some(batch(days.find(|day| day.len() >= LEAST_FILES_MERGED)?.iter().copied()))
+    }
+
+    pub(crate) fn keep_records(&mut self, records: RejectFile, step: &mut Step) -> Result<(), Refusal> {
+        step.admit_ref(&records.file)?;
+        self.record_files.push_back(RecordFile { records, at: step.at, tried_at: step.version });
+        let mut bytes = 0u64;
+        let kept = self.record_files.iter().rev().take(MAX_FILES).take_while(|it| {
+            bytes = bytes.saturating_add(it.records.file.bytes);
+            bytes <= MAX_BYTES
+        });
+        self.forget_oldest_records(self.record_files.len() - kept.count(), step);
+        Ok(())
+    }
+
+    pub(crate) fn forget_records(&mut self, before: Millis, step: &mut Step) {
+        self.forget_oldest_records(self.record_files.iter().take_while(|it| it.at < before).count(), step);
+    }
+
+    fn forget_oldest_records(&mut self, files: usize, step: &mut Step) {
+        let forgotten = std::iter::from_fn(|| self.record_files.pop_front()).take(files);
+        step.retired.extend(forgotten.map(|it| it.records.file));
+    }
+
+    pub(crate) fn merge_record_files(
+        &mut self,
+        inputs: &[FileId],
+        output: RejectFile,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let merged = self.record_files.iter().filter(|it| inputs.contains(&it.records.file.id));
+        let tried_at = merged.map(|it| it.tried_at).min().unwrap_or(step.version);
+        self.swap_record_files(inputs, Some(output), tried_at, step)
+    }
+
+    pub(crate) fn finish_replay(&mut self, replay: Replay, step: &mut Step) -> Result<(), Refusal> {
+        let Replay { load, files, declared_at, inputs, unreadable, rest, accepted, filtered, too_old } = replay;
+        self.finish_load(load, files, step)?;
+        require!(declared_at == self.declared_at, Stale, "the table has been changed during the replay; run it again");
+        if !inputs.is_empty() {
+            self.swap_record_files(&inputs, rest, step.version, step)?;
+        }
+        for file in self.record_files.iter_mut().filter(|it| unreadable.contains(&it.records.file.id)) {
+            file.tried_at = step.version;
+        }
+        self.rejected = self.rejected.saturating_sub(accepted);
+        self.filtered = self.filtered.saturating_add(filtered);
+        self.too_old = self.too_old.saturating_add(too_old);
+        Ok(())
+    }
+
+    /// Removes `inputs`, all of which must be there, and puts `output` in the place of the newest.
+    fn swap_record_files(
+        &mut self,
+        inputs: &[FileId],
+        output: Option<RejectFile>,
+        tried_at: Version,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let files = self.record_files.iter().enumerate();
+        let places: Vec<_> = files.filter(|(_, it)| inputs.contains(&it.records.file.id)).map(|(i, _)| i).collect();
+        let newest = places.last().filter(|_| places.len() == inputs.len()).copied().ok_or_else(|| {
+            Refusal::Stale(
+                "those rejected events have been replayed, merged or forgotten meanwhile; run it again".into(),
+            )
+        })?;
+        if let Some(records) = output {
+            step.admit_ref(&records.file)?;
+            self.record_files.insert(newest + 1, RecordFile { records, at: self.record_files[newest].at, tried_at });
+        }
+        step.retired.extend(places.into_iter().rev().map(|place| self.record_files.remove(place).records.file));
+        Ok(())
+    }
+}
+
+fn batch<'a>(files: impl Iterator<Item = &'a RecordFile>) -> Vec<&'a RecordFile> {
+    let mut bytes = 0;
+    let has_room = |file: &&RecordFile| {
+        let before = bytes;
+        bytes += file.records.file.bytes;
+        before < BATCH_BYTES
+    };
+    files.take(BATCH_FILES).take_while(has_room).collect()
+}

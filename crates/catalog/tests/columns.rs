@@ -1,0 +1,97 @@
+//! Changes to columns, as far as other things in the catalog depend on them.
+
+use baton_catalog::{Catalog, Draft, Grant, Op, Refusal, Right, Table, TableOp, UserOp};
+use baton_types::{DeclaredSummary, Interval, TableSpec, scan::Filter};
+use serde_json::{Value, json};
+
+fn file(columns: Value, mut options: Value) -> TableSpec {
+    let time = json!({"name": "__time", "type": "timestamp"});
+    options["name"] = "t".into();
+    options["columns"] = [&[time], &columns.as_array().unwrap()[..]].concat().into();
+    TableSpec::from_json(&options.to_string()).unwrap()
+}
+
+struct Rig(Catalog);
+
+impl Rig {
+    fn new(options: Value) -> Self {
+        let mut rig = Self(Catalog::default());
+        let spec = file(json!([{"name": "tenant", "type": "long"}, {"name": "cost", "type": "long"}]), options);
+        rig.commit(Op::CreateTable(spec.into())).unwrap();
+        rig
+    }
+
+    fn commit(&mut self, op: Op) -> Result<(), Refusal> {
+        let mut draft = Draft::new(&self.0, 0, 0);
+        draft.add([op])?;
+        self.0 = draft.catalog().clone();
+        Ok(())
+    }
+
+    fn table(&self) -> &Table {
+        self.0.table("t").unwrap()
+    }
+
+    fn update(&mut self, columns: Value, options: Value) -> Result<(), Refusal> {
+        let spec = file(columns, options).succeeding(Some(&self.table().spec)).unwrap();
+        self.commit(Op::Table(self.table().id, TableOp::Update(spec.into())))
+    }
+
+    fn is_null(&self, column: &str) -> Filter {
+        Filter::IsNull(self.table().spec.columns.find(column).unwrap().value())
+    }
+
+    fn grant(&mut self, filter: Filter) -> Result<(), Refusal> {
+        let grant = Grant { rights: vec![Right::Read], rows: Some(("tenant IS NULL".into(), filter)) };
+        self.commit(Op::User("u".into(), UserOp::Grant(Some(self.table().id), Some(grant))))
+    }
+
+    fn purgeable(&self) -> Vec<&str> {
+        self.table().purgeable_columns().into_iter().map(|it| it.name.as_str()).collect()
+    }
+}
+
+#[test]
+fn no_row_filter_is_left_reading_a_column_that_new_rows_lack() {
+    let mut rig = Rig::new(json!({}));
+    rig.commit(Op::User("u".into(), UserOp::Create([0; 32]))).unwrap();
+    let (stale, widened) = (rig.is_null("tenant"), json!([{"name": "tenant", "type": "double"}]));
+    rig.update(widened, json!({})).unwrap();
+    assert!(matches!(rig.grant(stale.clone()), Err(Refusal::Stale(_))));
+    let deletion = TableOp::Delete { interval: Interval::ALL, filter: stale, probe: None };
+    assert!(matches!(rig.commit(Op::Table(rig.table().id, deletion)), Err(Refusal::Stale(_))));
+
+    rig.grant(rig.is_null("tenant")).unwrap();
+    for columns in [json!([]), json!([{"name": "tenant", "type": "string"}])] {
+        assert!(rig.update(columns, json!({})).unwrap_err().to_string().contains("user u may read only"));
+    }
+    rig.update(json!([{"name": "owner", "type": "double", "was": "tenant"}]), json!({})).unwrap();
+}
+
+#[test]
+fn a_dropped_column_is_purged_once_no_deletion_needs_it() {
+    let mut rig = Rig::new(json!({}));
+    let deletion = TableOp::Delete { interval: Interval::ALL, filter: rig.is_null("tenant"), probe: None };
+    rig.commit(Op::Table(rig.table().id, deletion)).unwrap();
+    rig.update(json!([]), json!({})).unwrap();
+    assert_eq!(rig.purgeable(), ["cost"]);
+    rig.commit(Op::Table(rig.table().id, TableOp::Tidy)).unwrap();
+    assert_eq!(rig.purgeable(), ["tenant", "cost"]);
+}
+
+#[test]
+fn a_rename_keeps_the_files_layout_and_summaries() {
+    let design = |name: &str| json!({"sort_by": [name], "samples": {"distinct": [name]}, "summaries": [{"by": [name], "aggregates": ["SUM(cost)"]}]});
+    let mut rig = Rig::new(design("tenant"));
+    let before = rig.table().physical.clone();
+    let renamed = json!([{"name": "owner", "type": "long", "was": "tenant"}, {"name": "cost", "type": "long"}]);
+    rig.update(renamed, design("owner")).unwrap();
+    let (after, spec) = (&rig.table().physical, &rig.table().spec);
+    assert_eq!(
+        (&after.summaries, &after.samples, &after.layouts),
+        (&before.summaries, &before.samples, &before.layouts)
+    );
+    assert_eq!(spec.as_file().sort_by, ["owner"]);
+    let declared = spec.columns.declared_summary(&after.summaries[0].definition).unwrap();
+    assert_eq!(DeclaredSummary::of(&declared).by, ["owner"]);
+}
