@@ -59,6 +59,8 @@ pub struct Query<'a> {
     /// See [`baton_sql::Options`] for these two.
     pub estimate: bool,
     pub estimate_rows: Option<NonZeroU64>,
+    /// See [`baton_sql::Options::row_limit`].
+    pub row_limit: Option<u32>,
     pub options: QueryOptions,
     /// Set for an asynchronous query or an export.
     pub lease: Option<Arc<Lease>>,
@@ -73,6 +75,7 @@ impl<'a> Query<'a> {
             time_zone: None,
             estimate: false,
             estimate_rows: None,
+            row_limit: None,
             lease: None,
             options: QueryOptions::new(QueryId(SystemEnv.random())),
         }
@@ -80,7 +83,14 @@ impl<'a> Query<'a> {
 
     pub(crate) fn sql_options(&self) -> baton_sql::Options {
         let (estimate, estimate_rows) = (self.estimate, self.estimate_rows.map(NonZeroU64::get));
-        baton_sql::Options { time_zone: self.time_zone, plan_cache: self.options.cache, estimate, estimate_rows }
+        let row_limit = self.row_limit.map(|rows| rows as usize);
+        baton_sql::Options {
+            time_zone: self.time_zone,
+            plan_cache: self.options.cache,
+            estimate,
+            estimate_rows,
+            row_limit,
+        }
     }
 
     /// Adds to an error what else its client could try.

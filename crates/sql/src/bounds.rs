@@ -32,7 +32,7 @@ pub const MAX_DEPTH: usize = 200;
 /// Once every use of a `WITH` query is written out.
 const MAX_OPERATORS: usize = 2_000;
 pub const MAX_TABLES: usize = 128;
-const MAX_GROUPING_SETS: usize = 1_024;
+pub const MAX_GROUPING_SETS: usize = 1_024;
 /// Of an expression's terms, once all that it refers to or repeats is written out.
 pub const MAX_TERMS: usize = 500_000;
 /// Once the columns that an expression refers to are written out. A scan can take about three levels for each.

@@ -101,8 +101,8 @@ impl PlanCache {
     /// Plans the client's own text, with every value in view.
     pub fn afresh(&self, statement: &Statement, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Bound> {
         let parameters = statement.parameters.iter().cloned().map(Argument::Known).collect();
-        let (zone, allows_estimate) = (statement.options.time_zone, statement.options.estimate);
-        let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate };
+        let crate::Options { time_zone: zone, estimate: allows_estimate, row_limit, .. } = statement.options;
+        let query = Shape { text: statement.sql.to_string(), parameters, zone, allows_estimate, row_limit };
         let before = work_budget::left();
         let bound = Bound::new(Arc::new(self.planner.plan(&query, may_regroup, snapshot)?), &[])?;
         Ok(Bound { steps: before - work_budget::left(), ..bound })

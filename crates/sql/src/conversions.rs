@@ -26,6 +26,16 @@ use datafusion::{
 };
 use std::mem;
 
+/// The functions that read a string as a double.
+const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degrees exp floor ln log log10 log2 power radians \
+    round signum sin sqrt tan trunc";
+
+fn read_texts_as_doubles(arguments: &mut [Expr], schema: &DFSchema) {
+    for text in arguments.iter_mut().filter(|it| kind(it, schema) == Some(Text) && !is_spelled_out(it)) {
+        *text = try_cast(mem::take(text), Double.arrow());
+    }
+}
+
 fn kind(expr: &Expr, schema: &DFSchema) -> Option<ColumnType> {
     values::kind(&expr.get_type(schema).ok()?)
 }
@@ -106,6 +116,9 @@ impl ExprPlanner for Operands {
             }
             _ => false,
         };
+        if NUMERIC_SCALARS.split(' ').any(|name| name == raw.func.name()) {
+            read_texts_as_doubles(&mut raw.args, schema);
+        }
         if takes_text {
             raw.args.iter_mut().filter(|it| matches!(kind(it, schema), Some(Long | Double))).for_each(to_text);
         }

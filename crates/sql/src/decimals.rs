@@ -9,7 +9,33 @@ use datafusion::{
     arrow::datatypes::DataType,
     common::{DFSchema, ScalarValue},
     logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, cast, expr::InList, lit},
+    sql::sqlparser::ast::BinaryOperator,
 };
+
+/// The exact sum, difference or product of two literals, of which one at least has a decimal point. In doubles
+/// `0.06 + 0.01` is less than `0.07`, so a range that is written like that would miss the values at its end.
+pub fn fold(left: &str, operator: &BinaryOperator, right: &str) -> Option<String> {
+    /// The digits as a whole number, and how many of them follow the point.
+    fn read(text: &str) -> Option<(i128, u32)> {
+        let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+        Some(([whole, fraction].concat().parse().ok()?, fraction.len().try_into().ok()?))
+    }
+    if !left.contains('.') && !right.contains('.') {
+        return None;
+    }
+    let ((left, left_places), (right, right_places)) = (read(left)?, read(right)?);
+    let places = left_places.max(right_places);
+    let aligned = |digits: i128, own_places| digits.checked_mul(10_i128.checked_pow(places - own_places)?);
+    let (digits, places) = match operator {
+        BinaryOperator::Plus => (aligned(left, left_places)?.checked_add(aligned(right, right_places)?)?, places),
+        BinaryOperator::Minus => (aligned(left, left_places)?.checked_sub(aligned(right, right_places)?)?, places),
+        BinaryOperator::Multiply => (left.checked_mul(right)?, left_places + right_places),
+        _ => return None,
+    };
+    let (unit, sign) = (10_u128.checked_pow(places)?, if digits < 0 { "-" } else { "" });
+    let (whole, fraction) = (digits.unsigned_abs() / unit, digits.unsigned_abs() % unit);
+    Some(format!("{sign}{whole}.{fraction:0width$}", width = places as usize))
+}
 
 /// From here on, one double stands for several longs.
 const FIRST_AMBIGUOUS: f64 = (1_u64 << 53) as f64;

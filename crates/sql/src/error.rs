@@ -83,6 +83,9 @@ pub fn classify(error: DataFusionError) -> QueryError {
             ArrowError::CastError(message) if message.ends_with("is out of range Int64") => {
                 "a sum overflows a 64-bit integer; sum CAST(... AS DOUBLE) instead".into()
             }
+            ArrowError::CastError(message) if message.starts_with("Cannot cast string") => {
+                format!("{message}; TRY_CAST gives null instead")
+            }
             other => other.to_string(),
         }),
         DataFusionError::ResourcesExhausted(_) => out_of_memory(),

@@ -121,6 +121,13 @@ impl Rewriter<'_> {
                 let whole = call.args.swap_remove(0);
                 if call.name() == "floor" { self.epoch_bucket(&whole).unwrap_or(whole) } else { whole }
             }
+            // As in Druid, distinct values are joined in their order.
+            Expr::AggregateFunction(mut it)
+                if it.func.name() == STRING_AGG && it.params.distinct && it.params.order_by.is_empty() =>
+            {
+                it.params.order_by.push(it.params.args[0].clone().sort(true, true));
+                Expr::AggregateFunction(it)
+            }
             Expr::Cast(it) => self.cast(*it.expr, it.field.data_type(), false)?,
             Expr::TryCast(it) => self.cast(*it.expr, it.field.data_type(), true)?,
             Expr::Negative(value) if self.is_long(&value)? => self.call("subtract", vec![lit(0_i64), *value]),

@@ -21,10 +21,10 @@ use datafusion::{
     },
     logical_expr::{Expr, FetchType, LogicalPlan, SkipType, execution_props::ExecutionProps},
     physical_expr::{PhysicalExpr, create_physical_expr},
-    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream},
+    physical_plan::{ExecutionPlan, coop::CooperativeExec, execute_stream_partitioned},
     physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner},
 };
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use std::sync::Arc;
 use tokio::sync::mpsc::Receiver;
 
@@ -152,7 +152,9 @@ pub async fn operators(planner: &Planner, plan: &Plan, inputs: Vec<Input>, memor
     let batch_rows = (memory / 4 / widest.max(1)).clamp(1, planner.state.config().batch_size());
     let config = planner.state.config().clone().with_batch_size(batch_rows);
     let context = TaskContext::from(&planner.state).with_session_config(config).with_runtime(runtime);
-    let (mut stream, mut batches) = (execute_stream(physical, Arc::new(context))?, Vec::new());
+    // The parts of a `UNION ALL` follow each other in the query's order, as in Druid, where they cannot be sorted.
+    let mut stream = futures::stream::iter(execute_stream_partitioned(physical, Arc::new(context))?).flatten();
+    let mut batches = Vec::new();
     while let Some(rows) = stream.try_next().await? {
         held.try_grow(bytes(&rows))?;
         batches.push(batch(&plan.schema, rows.columns().to_vec(), rows.num_rows())?);

@@ -84,11 +84,13 @@ pub struct Options {
     pub estimate: bool,
     /// About the most rows that a query may read if it allows an estimate. `None` leaves that to the cluster.
     pub estimate_rows: Option<u64>,
+    /// The result ends after so many rows, whatever `LIMIT` the query has.
+    pub row_limit: Option<usize>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { time_zone: None, plan_cache: true, estimate: false, estimate_rows: None }
+        Self { time_zone: None, plan_cache: true, estimate: false, estimate_rows: None, row_limit: None }
     }
 }
 

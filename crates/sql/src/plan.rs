@@ -147,7 +147,7 @@ impl Planner {
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
-        let mut query = Shape { text, parameters, zone: None, allows_estimate: false };
+        let mut query = Shape { text, parameters, zone: None, allows_estimate: false, row_limit: None };
         let inferred = self.resolve(&query, Some(0), snapshot)?.logical.get_parameter_types()?;
         let kind =
             |number| inferred.get(&format!("${number}"))?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
@@ -246,6 +246,10 @@ impl Planner {
         let mut context = PlannerContext::new().with_prepare_param_data_types(slots);
         let logical =
             SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(parsed.query), &mut context)?;
+        let logical = match query.row_limit {
+            Some(rows) => LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?,
+            None => logical,
+        };
         Ok(Resolved { mode: parsed.mode, is_plain, logical, tables: names.used.take() })
     }
 
@@ -253,7 +257,7 @@ impl Planner {
     fn analyze(&self, plan: LogicalPlan, zone: Option<Tz>) -> Result<(LogicalPlan, SchemaRef)> {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
-        let plan = conversions::apply(nested::unnest::plan(plan)?)?;
+        let plan = subqueries::move_below_aggregates(conversions::apply(nested::unnest::plan(plan)?)?)?;
         let plan = self.analyzer.execute_and_check(plan, self.state.config_options(), |_, _| {})?;
         let (plan, kinds) = nested::lower::lower(plan, zone)?;
         let schema = result_schema(plan.schema(), kinds);

@@ -3,11 +3,13 @@
 mod clauses;
 mod intervals;
 mod sketches;
+mod tuples;
 
 use crate::{
     Parameter, bounds,
     decimals::{self, Neighbours},
     error::{flow, invalid, unsupported},
+    functions::EMPTY_TO_NULL,
     grammar, nested, parse,
     shape::Argument,
 };
@@ -32,6 +34,10 @@ const MACROS: &[(&[&str], &[usize], &str)] = &[
     (&["div"], &[2], "CAST($1 / $2 AS BIGINT)"),
     (&["between_symmetric"], &[3], "$1 BETWEEN $2 AND $3 OR $1 BETWEEN $3 AND $2"),
     (&["greatest", "least"], &[0], "NULL"),
+    (&["regexp_like"], &[2], "regexp_like($1, java_pattern($2))"),
+    (&["regexp_extract"], &[2], "regexp_extract($1, java_pattern($2))"),
+    (&["regexp_extract"], &[3], "regexp_extract($1, java_pattern($2), $3)"),
+    (&["regexp_replace"], &[3], "regexp_replace($1, java_pattern($2), $3)"),
     (&["truncate"], &[1], "trunc($1)"),
     (&["truncate"], &[2], "trunc($1, $2)"),
     (&["earliest"], &[1, 2], "first_value($1 ORDER BY __time ASC NULLS LAST)"),
@@ -123,11 +129,17 @@ impl VisitorMut for Rewriter<'_> {
             }
         }
         flow(clauses::flatten_groups(select))?;
+        flow(self.spell_out_grouping_sets(select))?;
         flow(if select.into.is_some() { Err(parse::only_queries()) } else { self.resolve_ordinals(select) })
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        flow(self.resolve_aliases_in_having(select))
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.depth += 1;
+        flow(self.rewrite_tuples(expr))?;
         balance(expr);
         flow(self.rewrite_intervals(expr))?;
         flow(self.rewrite_sketches(expr))?;
@@ -174,11 +186,24 @@ impl Rewriter<'_> {
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(field) } if field != DateTimeField::NoDateTime => {
                 self.expand("date_ceil($1, $2)", [unit(&field), *expr])
             }
+            // As calls, so that their argument is converted like any other function's.
+            Expr::Floor { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("floor", [*expr])),
+            Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("ceil", [*expr])),
+            Expr::Substring { .. } => Ok(grammar::call(EMPTY_TO_NULL, [expr])),
+            Expr::Trim { expr: text, trim_where, trim_what, trim_characters } => {
+                let expr = Box::new(self.cast(CastKind::Cast, *text, DataType::Text)?);
+                Ok(Expr::Trim { expr, trim_where, trim_what, trim_characters })
+            }
             Expr::AtTimeZone { .. } => Err(unsupported(
                 "AT TIME ZONE is not supported; give the zone to DATE_TRUNC, TIME_FLOOR or TIME_FORMAT",
             )),
             Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => {
                 self.expand("concat($1, $2)", [*left, *right])
+            }
+            Expr::BinaryOp { ref left, ref op, ref right }
+                if let Some(digits) = digits(left).zip(digits(right)).and_then(|(a, b)| decimals::fold(a, op, b)) =>
+            {
+                Ok(number(digits))
             }
             // Backslash is the only escape that DataFusion knows.
             Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
@@ -294,6 +319,10 @@ impl Rewriter<'_> {
         match (name.as_str(), &mut arguments[..]) {
             ("now", []) | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
             (name, _) if sketches::OPAQUE.split(' ').any(|opaque| opaque == name) => return Err(sketches::refusal()),
+            // The SQL that is written for a scan has this call already.
+            (EMPTY_TO_NULL, [Expr::Function(inner)]) if inner.name.to_string() == EMPTY_TO_NULL => {
+                return Ok(Expr::Function(inner.clone()));
+            }
             ("lookup", _) => {
                 return Err(unsupported("there are no lookups; load the pairs as a table, and join it"));
             }
@@ -372,6 +401,14 @@ fn take(expr: &mut Expr) -> Expr {
 
 fn number(digits: String) -> Expr {
     Expr::value(ast::Value::Number(digits, false))
+}
+
+fn digits(expr: &Expr) -> Option<&str> {
+    if let Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) = expr {
+        Some(digits)
+    } else {
+        None
+    }
 }
 
 fn string(text: String) -> Expr {
@@ -464,7 +501,11 @@ fn column(item: &SelectItem) -> Option<&Expr> {
 /// Names a computed column by its place, as Druid does. So no name depends on a literal.
 fn name_columns(items: &mut [SelectItem]) {
     let mut taken = HashSet::new();
+    let is_star = |item: &SelectItem| matches!(item, SelectItem::Wildcard(it) if it.opt_exclude.is_none());
+    let has_star = items.iter().any(is_star);
     for (place, item) in items.iter_mut().enumerate() {
+        // A `*` has that column too.
+        let repeats_star = has_star && matches!(item, SelectItem::UnnamedExpr(Expr::Identifier(_)));
         let (expr, mut name, keep) = match item {
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias.value.clone(), true),
             SelectItem::UnnamedExpr(expr) => {
@@ -478,7 +519,7 @@ fn name_columns(items: &mut [SelectItem]) {
             }
             _ => continue,
         };
-        if !taken.insert(name.clone()) {
+        if repeats_star || !taken.insert(name.clone()) {
             name = format!("{name}{REPEATED}{place}");
         } else if keep {
             continue;

@@ -31,6 +31,8 @@ pub struct Shape {
     pub zone: Option<Tz>,
     /// See [`crate::Options::estimate`].
     pub allows_estimate: bool,
+    /// See [`crate::Options::row_limit`].
+    pub row_limit: Option<usize>,
 }
 
 /// What planning is told about a parameter.
@@ -56,7 +58,7 @@ pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
 
 /// Appends the lifted literals to `slots`.
 pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
-    let (zone, allows_estimate) = (options.time_zone, options.estimate);
+    let Options { time_zone: zone, estimate: allows_estimate, row_limit, .. } = options;
     if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
         return None;
     }
@@ -68,7 +70,13 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         _ => Argument::Known(parameter.clone()),
     };
     let lexer = Lexer { sql, zone, lift, slots, text: String::with_capacity(sql.len()), copied: 0 };
-    Some(Shape { text: lexer.run()?, parameters: parameters.iter().map(argument).collect(), zone, allows_estimate })
+    Some(Shape {
+        text: lexer.run()?,
+        parameters: parameters.iter().map(argument).collect(),
+        zone,
+        allows_estimate,
+        row_limit,
+    })
 }
 
 /// The token before this one, as far as it matters.

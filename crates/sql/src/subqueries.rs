@@ -16,6 +16,7 @@ use datafusion::{
         Aggregate, BinaryExpr, Expr, Join, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, Projection,
         binary_expr,
         expr::{InSubquery, SetComparison},
+        expr_rewriter::NamePreserver,
         utils::{conjunction, split_conjunction_owned},
     },
 };
@@ -28,6 +29,39 @@ pub fn group(plan: LogicalPlan) -> Result<LogicalPlan> {
             Ok(Transformed::yes(LogicalPlan::Join(group_subquery(join)?)))
         }
         other => Ok(Transformed::no(other)),
+    };
+    plan.transform_up_with_subqueries(node).data()
+}
+
+/// Computes the tests of subqueries that a `GROUP BY` holds, as in `COUNT(*) FILTER (WHERE x IN (SELECT ...))`, in a
+/// projection below it. DataFusion makes joins of them there, and nowhere else.
+pub fn move_below_aggregates(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_test = |term: &Expr| matches!(term, Expr::InSubquery(_) | Expr::Exists(_) | Expr::SetComparison(_));
+    let node = |node: LogicalPlan| {
+        let has_test = |expr: &Expr| expr.exists(|term| Ok(is_test(term))).unwrap_or(false);
+        if !matches!(&node, LogicalPlan::Aggregate(it) if it.group_expr.iter().chain(&it.aggr_expr).any(has_test)) {
+            return Ok(Transformed::no(node));
+        }
+        let (names, mut tests) = (NamePreserver::new(&node), Vec::new());
+        let mut refer = |term: Expr| {
+            if !is_test(&term) {
+                return Ok(Transformed::no(term));
+            }
+            Ok(Transformed::yes(Expr::Column(Column::from_name(test_name(place_in(&mut tests, term))))))
+        };
+        let mut rewrite = |expr: Expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_down(&mut refer)?.update_data(|expr| name.restore(expr)))
+        };
+        let node = node.map_expressions(|expr| match expr {
+            Expr::GroupingSet(_) => expr.map_children(&mut rewrite),
+            _ => rewrite(expr),
+        })?;
+        node.data.map_children(|input| {
+            let tests = tests.drain(..).enumerate().map(|(place, test)| test.alias(test_name(place)));
+            let columns = input.schema().columns().into_iter().map(Expr::Column).chain(tests).collect();
+            Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(input))?)))
+        })
     };
     plan.transform_up_with_subqueries(node).data()
 }
@@ -199,6 +233,10 @@ impl Groups {
         let groups = Aggregate::try_new(Arc::new(rows.build()?), keys.collect(), calls.collect())?;
         LogicalPlanBuilder::from(LogicalPlan::Aggregate(groups)).alias(self.name)?.build()
     }
+}
+
+fn test_name(place: usize) -> String {
+    format!("__test{place}")
 }
 
 fn key_name(place: usize) -> String {

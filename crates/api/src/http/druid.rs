@@ -69,12 +69,19 @@ pub struct Context {
     estimate_rows: Option<Json>,
     sql_stringify_arrays: Option<Json>,
     sql_time_zone: Option<String>,
+    sql_outer_limit: Option<Json>,
+    sql_current_timestamp: Option<Json>,
     #[serde(alias = "queryId")]
     sql_query_id: Option<String>,
 }
 
 impl Context {
     pub fn apply<'a>(&'a self, query: &mut Query<'a>) -> Result<(), ApiError> {
+        if self.sql_current_timestamp.is_some() {
+            return Err(
+                Code::Unsupported.because("context.sqlCurrentTimestamp is not supported; write the time in the query")
+            );
+        }
         query.options.cache = setting("useCache", &self.use_cache)?.unwrap_or(true);
         query.options.summaries = setting("useSummaries", &self.use_summaries)?.unwrap_or(true);
         query.options.timeout = match setting("timeout", &self.timeout)? {
@@ -223,6 +230,7 @@ async fn answer(asker: Result<Asker, ApiError>, body: Body) -> Result<Response, 
     let (format, mut query) = (Format::of(&request)?, Query::new(&credential, &request.query));
     if let Some(context) = &request.context {
         context.apply(&mut query)?;
+        query.row_limit = setting("sqlOuterLimit", &context.sql_outer_limit)?;
     }
     let parameters = request.parameters.iter().flatten().enumerate();
     let parameters =

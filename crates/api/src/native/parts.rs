@@ -292,7 +292,7 @@ impl Extraction {
             Self::Lower {} => format!("LOWER({it})"),
             Self::Strlen {} => format!("CAST(LENGTH({it}) AS VARCHAR)"),
             Self::Substring { index, length } => {
-                format!("NULLIF(SUBSTRING({it}, {index} + 1, {}), '')", length.unwrap_or(i32::MAX as u32))
+                format!("SUBSTRING({it}, {index} + 1, {})", length.unwrap_or(i32::MAX as u32))
             }
             Self::Regex { expr, index } => {
                 format!("COALESCE(REGEXP_EXTRACT({it}, {}, {}), {it})", text(expr), index.unwrap_or(1))

@@ -112,6 +112,7 @@ impl Target for Queries {
             plan_cache: input.len().is_multiple_of(3),
             estimate: input.len().is_multiple_of(5),
             estimate_rows: None,
+            row_limit: None,
         };
         let run = |sql| self.engine.run(sql, &[], options, self.snapshot.clone());
         self.runtime.block_on(async {

@@ -31,7 +31,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
-    text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean";
+    text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null";
 
 /// A place in a string up to this cannot overflow.
 const MAX_PLACE: i64 = 1 << 30;
@@ -50,13 +50,15 @@ const CHARACTER_BYTES: usize = 4;
 pub const CASE_GROWTH: usize = 3;
 /// How much longer the result of `TIME_FORMAT` can be than its pattern.
 const FORMAT_GROWTH: usize = 32;
+/// How much longer a regular expression can be once it is translated from Java's syntax.
+const PATTERN_GROWTH: usize = 16;
 
 /// How much longer an array or JSON value can be than what it is made from, as when `1,` gets a sort key of 17 bytes.
 const NESTED_GROWTH: usize = 9;
 /// What a function of arrays or JSON takes at most for each byte that it reads, as when it hashes one-digit elements.
 const NESTED_BYTE_NANOS: usize = 30;
 
-static LIBRARY: LazyLock<Library> = LazyLock::new(Library::new);
+pub(super) static LIBRARY: LazyLock<Library> = LazyLock::new(Library::new);
 static OPTIONS: LazyLock<Arc<ConfigOptions>> = LazyLock::new(Arc::default);
 
 /// Lets the scans of this process call functions. Every node must do this before it scans.
@@ -96,7 +98,9 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>
     let is_total = is_total(name, &arguments, kind);
     // The bound on a string that is made from a computed one grows with each level, until a scan refuses it as too costly.
     let is_computed = |argument: &Expr| !matches!(argument, Expr::Column(_) | Expr::Literal(..));
-    let may_grow = kind == ColumnType::String && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
+    let may_grow = kind == ColumnType::String
+        && name != super::EMPTY_TO_NULL
+        && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
     Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
 }
 
@@ -201,6 +205,7 @@ impl BoundCall {
             "replace" => capped(text.saturating_mul(bytes_of(2).max(1))),
             // Each of the matches, which may be empty, gets a replacement that may repeat the match.
             "regexp_replace" => capped((2 * text + 1).saturating_mul(bytes_of(2) + 1)),
+            "java_pattern" => capped(text.saturating_mul(PATTERN_GROWTH)),
             "like_escape" => capped(2 * text),
             "string_format" => {
                 let pattern = self.literals[0].as_ref().and_then(|literal| literal.try_as_str().flatten());

@@ -5,6 +5,7 @@ mod array;
 pub mod calendar;
 pub mod canonical;
 pub mod conversion;
+mod java_pattern;
 mod json;
 pub mod kernel;
 pub mod moving;
@@ -20,7 +21,7 @@ pub use array::array as array_text;
 pub use json::unless_null;
 pub use numeric::CHECKED;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
-pub use text::GROWING;
+pub use text::{EMPTY_TO_NULL, GROWING};
 
 use crate::{conversions, error::unsupported, estimate::marks::MARKS, relations};
 use chrono_tz::Tz;
@@ -106,6 +107,7 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
         time::FUNCTIONS,
         text::FUNCTIONS,
         regexp::FUNCTIONS,
+        java_pattern::FUNCTIONS,
         numeric::FUNCTIONS,
         conversion::FUNCTIONS,
         address::FUNCTIONS,
@@ -115,6 +117,10 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
     ]
     .into_iter()
     .flatten()
+}
+
+pub fn is_aggregate(name: &str) -> bool {
+    kernel::LIBRARY.aggregates.contains_key(name)
 }
 
 pub fn scalar_names() -> impl Iterator<Item = &'static str> {

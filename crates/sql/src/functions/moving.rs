@@ -1,6 +1,8 @@
-//! Aggregates of doubles over a moving frame. DataFusion subtracts the rows that leave it, so its result keeps the rounding
+//! Aggregates over a moving frame. DataFusion subtracts the doubles that leave it, so its result keeps the rounding
 //! error of the largest value that ever passed, and is NaN for good after an infinity. Here rows are only ever added.
 
+use crate::values;
+use baton_types::Value;
 use datafusion::{
     arrow::{
         array::{Array, ArrayRef, AsArray},
@@ -14,7 +16,7 @@ use datafusion::{
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 /// Of some pairs, or of some values each paired with itself.
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +71,31 @@ fn finish(function: &str) -> Option<Finish> {
     })
 }
 
+/// Puts a value into a total. The text is the separator of `STRING_AGG`.
+type Combine = fn(&mut Value, &Value, &str);
+
+fn combine(function: &str) -> Option<Combine> {
+    use Value::{Boolean, Long, String};
+    Some(match function {
+        "string_agg" => |total, value, separator| {
+            if let (String(total), String(value)) = (total, value) {
+                total.extend([separator, value]);
+            }
+        },
+        "bit_and" | "bool_and" => |total, value, _| match (total, value) {
+            (Long(total), Long(value)) => *total &= value,
+            (Boolean(total), Boolean(value)) => *total &= value,
+            _ => {}
+        },
+        "bit_or" | "bool_or" => |total, value, _| match (total, value) {
+            (Long(total), Long(value)) => *total |= value,
+            (Boolean(total), Boolean(value)) => *total |= value,
+            _ => {}
+        },
+        _ => return None,
+    })
+}
+
 /// What to use in a window instead of `function`. Ours is also never run backwards to save a sort, which would turn a
 /// list round, or need rows taken out of a total that cannot give them back.
 pub fn instead_of(function: &Arc<AggregateUDF>, of_doubles: bool) -> Option<Arc<AggregateUDF>> {
@@ -101,6 +128,10 @@ impl AggregateUDFImpl for Moving {
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if let Some(combine) = combine(self.name()).filter(|_| !arguments.is_distinct) {
+            let kind = arguments.return_type().clone();
+            return Ok(Box::new(Refolded { combine, kind, separator: String::new(), rows: VecDeque::new() }));
+        }
         let Some(finish) = finish(self.name()) else { return self.0.create_sliding_accumulator(arguments) };
         Ok(Box::new(Frame { finish, newer: Vec::new(), newer_total: Moments::default(), older: Vec::new() }))
     }
@@ -157,6 +188,62 @@ impl Accumulator for Frame {
 
     fn size(&self) -> usize {
         (self.older.capacity() + self.newer.capacity()) * size_of::<Moments>()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        internal_err!("a moving frame has no state to hand on")
+    }
+
+    fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
+        internal_err!("a moving frame takes rows, not states")
+    }
+}
+
+/// Keeps the rows of the frame, and combines them all again for each result.
+#[derive(Debug)]
+struct Refolded {
+    combine: Combine,
+    kind: DataType,
+    separator: String,
+    rows: VecDeque<Value>,
+}
+
+impl Accumulator for Refolded {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        let value = |column: &ArrayRef, row| -> Result<Value> {
+            let scalar = ScalarValue::try_from_array(column, row)?;
+            let text = scalar.try_as_str().flatten().map(|text| Value::String(text.into()));
+            Ok(text.or_else(|| values::value(&scalar)).unwrap_or(Value::Null))
+        };
+        if let Some(separators) = columns.get(1).filter(|it| !it.is_empty())
+            && let Value::String(separator) = value(separators, 0)?
+        {
+            self.separator = separator;
+        }
+        for row in 0..columns[0].len() {
+            self.rows.push_back(value(&columns[0], row)?);
+        }
+        Ok(())
+    }
+
+    fn retract_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        self.rows.drain(..columns[0].len().min(self.rows.len()));
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut present = self.rows.iter().filter(|value| **value != Value::Null);
+        let mut total = present.next().cloned().unwrap_or(Value::Null);
+        present.for_each(|value| (self.combine)(&mut total, value, &self.separator));
+        values::scalar(total, values::nearest_kind(&self.kind)).cast_to(&self.kind)
+    }
+
+    fn size(&self) -> usize {
+        self.rows.capacity() * size_of::<Value>() + self.rows.iter().map(Value::text_bytes).sum::<usize>()
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

@@ -11,13 +11,16 @@ use baton_types::{
     Value,
 };
 use datafusion::{
-    arrow::array::{Array, ArrayRef, AsArray, Int64Array},
+    arrow::{
+        array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array},
+        compute::nullif,
+    },
     error::Result,
 };
 use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
-pub const GROWING: [&str; 11] = [
+pub const GROWING: [&str; 12] = [
     "concat",
     "string_format",
     "lpad",
@@ -26,10 +29,15 @@ pub const GROWING: [&str; 11] = [
     "replace",
     "regexp_replace",
     "like_escape",
+    "java_pattern",
     "array_slice",
     "array_to_string",
     "json_paths",
 ];
+
+/// Druid's `SUBSTRING` gives null where DataFusion's gives the empty string. Stored summaries and deletions rely on the
+/// latter, so the difference is made by a function of its own.
+pub const EMPTY_TO_NULL: &str = "empty_to_null";
 
 pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),
@@ -69,7 +77,16 @@ pub const FUNCTIONS: &[Definition] = &[
         Ok(i64::from_str_radix(digits, radix as u32).map_or(Value::Null, Value::Long))
     }),
     define("like_escape", &[Text, Text], 2..=2, Text, like_escape),
+    define(EMPTY_TO_NULL, &[Text], 1..=1, Text, |c| {
+        Ok(if c.text(0).is_empty() { Value::Null } else { Value::String(c.text(0).into()) })
+    })
+    .with_array_form(empty_to_null),
 ];
+
+fn empty_to_null(texts: &ArrayRef) -> ArrayRef {
+    let is_empty = BooleanArray::from_unary(texts.as_string::<i32>(), str::is_empty);
+    nullif(texts, &is_empty).expect("there is a boolean for each string")
+}
 
 fn lengths(texts: &ArrayRef) -> ArrayRef {
     let texts = texts.as_string::<i32>();

@@ -1,12 +1,15 @@
-//! Forms of `GROUP BY`, `CASE` and window frames that DataFusion refuses, as the forms that it takes.
+//! Forms of `GROUP BY`, `HAVING`, `CASE` and window frames that DataFusion refuses, as the forms that it takes.
 
 use super::{Rewriter, number};
-use crate::parse;
+use crate::{bounds, error::flow, functions, parse};
 use datafusion::{
-    error::Result,
-    sql::sqlparser::ast::{self, CaseWhen, Expr, GroupByExpr, Select, WindowFrameBound, WindowFrameUnits, WindowSpec},
+    error::{DataFusionError, Result},
+    sql::sqlparser::ast::{
+        self, CaseWhen, Expr, GroupByExpr, Query, Select, SelectItem, VisitMut, VisitorMut, WindowFrameBound,
+        WindowFrameUnits, WindowSpec,
+    },
 };
-use std::mem;
+use std::{collections::HashMap, mem, ops::ControlFlow};
 
 /// More rows than any window is given, so a frame this far back is empty.
 const BEYOND_ANY_WINDOW_ROWS: u64 = 1 << 40;
@@ -24,6 +27,95 @@ impl Rewriter<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Writes a `ROLLUP` or a `CUBE` that takes several keys as one, such as `ROLLUP (a, (b, c))`, as its grouping sets.
+    pub(super) fn spell_out_grouping_sets(&mut self, select: &mut Select) -> Result<()> {
+        let GroupByExpr::Expressions(groups, _) = &mut select.group_by else { return Ok(()) };
+        for group in groups {
+            let is_cube = matches!(group, Expr::Cube(_));
+            let (Expr::Rollup(units) | Expr::Cube(units)) = group else { continue };
+            if units.iter().all(|unit| unit.len() == 1) {
+                continue;
+            }
+            let mut sets = vec![Vec::new()];
+            for unit in units.iter() {
+                // A cube adds the unit to every set so far, and a roll-up only to the longest.
+                for extended in if is_cube { 0 } else { sets.len() - 1 }..sets.len() {
+                    let keys = sets[extended].iter().chain(unit).map(|key| self.copy(key)).collect::<Result<_>>()?;
+                    sets.push(keys);
+                }
+                bounds::check(sets.len() <= bounds::MAX_GROUPING_SETS, "has too many grouping sets")?;
+            }
+            *group = Expr::GroupingSets(sets);
+        }
+        Ok(())
+    }
+
+    /// As in Druid, a name in `HAVING` means the result's column before the table's, unless an aggregate reads it. So
+    /// `SELECT SUM(cost) AS cost ... HAVING cost > 5` tests the sum. Functions must have DataFusion's names by now.
+    pub(super) fn resolve_aliases_in_having(&mut self, select: &mut Select) -> Result<()> {
+        let Some(having) = &mut select.having else { return Ok(()) };
+        let aliased = select.projection.iter().filter_map(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } => Some((alias.value.as_str(), expr)),
+            _ => None,
+        });
+        let mut resolver = AliasResolver { rewriter: self, aliases: aliased.collect(), depth: 0, skipped_from: None };
+        having.visit(&mut resolver).break_value().map_or(Ok(()), Err)
+    }
+}
+
+struct AliasResolver<'a, 'b> {
+    rewriter: &'a mut Rewriter<'b>,
+    aliases: HashMap<&'a str, &'a Expr>,
+    /// How many expressions and subqueries enclose the place that is being visited.
+    depth: usize,
+    /// The depth of the outermost of those in which names are left as they are.
+    skipped_from: Option<usize>,
+}
+
+impl AliasResolver<'_, '_> {
+    fn enter(&mut self, is_skipped: bool) -> ControlFlow<DataFusionError> {
+        self.depth += 1;
+        self.skipped_from = self.skipped_from.or(is_skipped.then_some(self.depth));
+        ControlFlow::Continue(())
+    }
+
+    fn leave(&mut self) -> ControlFlow<DataFusionError> {
+        self.skipped_from.take_if(|depth| *depth == self.depth);
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+}
+
+impl VisitorMut for AliasResolver<'_, '_> {
+    type Break = DataFusionError;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.enter(true)
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Self::Break> {
+        self.leave()
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        let is_skipped = match &*expr {
+            Expr::Identifier(_) => false,
+            Expr::Function(call) if functions::is_aggregate(&call.name.to_string().to_ascii_lowercase()) => true,
+            // A result column that is spelled out again means what it does there.
+            other => self.aliases.values().any(|aliased| *aliased == other),
+        };
+        self.enter(is_skipped)
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
+        if let (Expr::Identifier(name), None) = (&*expr, self.skipped_from)
+            && let Some(aliased) = self.aliases.get(name.value.as_str())
+        {
+            flow(self.rewriter.copy(aliased).map(|copy| *expr = copy))?;
+        }
+        self.leave()
     }
 }
 

@@ -1,0 +1,81 @@
+//! Comparisons of tuples, such as `(a, b) = (1, 2)`, as comparisons of their members.
+//!
+//! DataFusion compares tuples as structs, in which a null equals a null and differs from any value. In SQL such a
+//! comparison is unknown, so `(a, b) <> (1, 2)` must not hold for the row `(1, NULL)`.
+
+use super::{Rewriter, balance, take};
+use crate::error::invalid;
+use datafusion::{
+    error::Result,
+    sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator},
+};
+use std::mem;
+
+fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
+}
+
+/// Joins the conditions by `AND` or by `OR`, as a shallow tree.
+fn join(conditions: impl IntoIterator<Item = Expr>, op: BinaryOperator) -> Result<Expr> {
+    let joined = conditions.into_iter().reduce(|left, right| binary(left, op.clone(), right));
+    let mut joined = joined.ok_or_else(|| invalid("a tuple or a list of tuples cannot be empty"))?;
+    balance(&mut joined);
+    Ok(joined)
+}
+
+fn pairs(left: Expr, right: Expr) -> Result<impl Iterator<Item = (Expr, Expr)>> {
+    match (left, right) {
+        (Expr::Tuple(left), Expr::Tuple(right)) if left.len() == right.len() => Ok(left.into_iter().zip(right)),
+        _ => Err(invalid("a tuple can only be compared with a tuple of the same length")),
+    }
+}
+
+fn equal(left: Expr, right: Expr) -> Result<Expr> {
+    join(pairs(left, right)?.map(|(left, right)| binary(left, BinaryOperator::Eq, right)), BinaryOperator::And)
+}
+
+fn not(condition: Expr) -> Expr {
+    Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(condition) }
+}
+
+impl Rewriter<'_> {
+    pub(super) fn rewrite_tuples(&mut self, expr: &mut Expr) -> Result<()> {
+        use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let is_tuple = |expr: &Expr| matches!(expr, Expr::Tuple(_));
+        *expr = match expr {
+            Expr::BinaryOp { left, op, right } if is_tuple(left) && is_tuple(right) => match op {
+                Eq => equal(take(left), take(right))?,
+                NotEq => not(equal(take(left), take(right))?),
+                Lt | LtEq => self.ordered(take(left), Lt, op.clone(), take(right))?,
+                Gt | GtEq => self.ordered(take(left), Gt, op.clone(), take(right))?,
+                _ => return Ok(()),
+            },
+            Expr::InList { expr: tuple, list, negated } if is_tuple(tuple) => {
+                let matches = mem::take(list).into_iter().map(|item| equal(self.copy(tuple)?, item));
+                let is_listed = join(matches.collect::<Result<Vec<_>>>()?, BinaryOperator::Or)?;
+                if *negated { not(is_listed) } else { is_listed }
+            }
+            _ => return Ok(()),
+        };
+        Ok(())
+    }
+
+    /// The first members that differ decide, by `strict`. The last ones are compared by `last`, which may allow equality.
+    fn ordered(&mut self, left: Expr, strict: BinaryOperator, last: BinaryOperator, right: Expr) -> Result<Expr> {
+        let pairs: Vec<_> = pairs(left, right)?.collect();
+        let mut alternatives = Vec::new();
+        for deciding in 0..pairs.len() {
+            let mut conditions = Vec::new();
+            for (place, (left, right)) in pairs[..=deciding].iter().enumerate() {
+                let op = match place {
+                    _ if place < deciding => BinaryOperator::Eq,
+                    _ if place + 1 < pairs.len() => strict.clone(),
+                    _ => last.clone(),
+                };
+                conditions.push(binary(self.copy(left)?, op, self.copy(right)?));
+            }
+            alternatives.push(join(conditions, BinaryOperator::And)?);
+        }
+        join(alternatives, BinaryOperator::Or)
+    }
+}
