@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |
 | [clients](clients.md) | Druid's native queries and PostgreSQL's protocol, and what a real Druid answered |
 | [pg-catalog](pg-catalog.md) | Answering PostgreSQL's tools: a crate for DataFusion against a translation for SQLite |
+| [druid-sql](druid-sql.md) | Druid's SQL reference function by function: what was followed, and what was not |
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |

@@ -23,7 +23,10 @@ fn start() -> (Cluster, String) {
 
 #[test]
 fn answers_are_those_that_druid_gave() {
-    run(Command::new("python3").args(["druid/compare.py", "check", start().0.url()]));
+    let (cluster, _) = start();
+    run(cluster.command().args(["table", "create", "druid/edges.json"]));
+    run(cluster.command().args(["load", "edges", "druid/edges.ndjson"]));
+    run(Command::new("python3").args(["druid/compare.py", "check", cluster.url()]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
-"""Asks questions.txt of Druid or of Baton. Needs only Python.
+"""Asks questions.txt and reference.txt of Druid or of Baton. Needs only Python.
 
-    compare.py record URL OVERLORD_URL   loads ../visits.ndjson into a Druid, and writes its answers to answers.jsonl
+    compare.py record URL OVERLORD_URL   loads the tables `visits` and `edges` into a Druid, and writes down its answers
     compare.py check URL                 fails unless the Baton at URL, with the same rows, gives those answers,
                                          but for the questions that are marked as differing
 """
@@ -8,12 +8,17 @@
 import json
 import math
 import pathlib
+import re
 import sys
 import time
 import urllib.error
 import urllib.request
 
 HERE = pathlib.Path(__file__).parent
+# Each table's definition and rows.
+TABLES = {"../table.json": "../visits.ndjson", "edges.json": "edges.ndjson"}
+# Each file of questions, and the file of Druid's answers to them.
+ANSWERS = {"questions.txt": "answers.jsonl", "reference.txt": "reference.jsonl"}
 NATIVE = {"dataSource": "visits", "intervals": ["2024-03-01/2024-04-01"], "granularity": "all"}
 DIFFERS = "  # Differs: "
 EXACT = {"useApproximateCountDistinct": False, "useApproximateTopN": False}
@@ -26,15 +31,19 @@ def post(url, body):
             return json.load(response)
     except urllib.error.HTTPError as error:
         return {"status": error.code, "message": json.load(error).get("errorMessage")}
+    except json.JSONDecodeError:
+        return {"status": 500, "message": "the reply broke off"}
 
 
-def questions():
-    """A line is SQL, or a request with SQL in it, or a native query less the usual fields."""
-    return [line for line in (HERE / "questions.txt").read_text().splitlines() if line and not line.startswith("#")]
+def questions(file):
+    """A line is SQL, a request with SQL in it, a native query less the usual fields, or an expression over `edges`."""
+    return [line for line in (HERE / file).read_text().splitlines() if line and not line.startswith("#")]
 
 
 def ask(url, question):
     question = question.split(DIFFERS)[0]
+    if not re.match(r"\{|(SELECT|WITH|VALUES|SET) ", question):
+        question = f"SELECT {question} FROM edges ORDER BY __time"
     body = json.loads(question) if question.startswith("{") else {"query": question}
     if "queryType" not in body:
         body = {"resultFormat": "array", **body, "context": {**EXACT, **body.get("context", {})}}
@@ -73,36 +82,42 @@ def same(ours, theirs):
     return ours == theirs
 
 
-def load(url, overlord):
-    columns = json.loads((HERE.parent / "table.json").read_text())["columns"][1:]
-    rows = (HERE.parent / "visits.ndjson").read_text()
+def load(url, overlord, table_file, rows_file):
+    table, rows = json.loads((HERE / table_file).read_text()), (HERE / rows_file).read_text()
     schema = {
-        "dataSource": "visits",
+        "dataSource": table["name"],
         "timestampSpec": {"column": "__time"},
-        "dimensionsSpec": {"dimensions": columns},
+        "dimensionsSpec": {"dimensions": table["columns"][1:]},
         "granularitySpec": {"segmentGranularity": "year", "rollup": False},
     }
     source = {"type": "index", "inputSource": {"type": "inline", "data": rows}, "inputFormat": {"type": "json"}}
     post(f"{overlord}/druid/indexer/v1/task", {"type": "index", "spec": {"dataSchema": schema, "ioConfig": source}})
-    while ask(url, "SELECT COUNT(*) FROM visits") != [[len(rows.splitlines())]]:
+    while ask(url, f"SELECT COUNT(*) FROM {table['name']}") != [[len(rows.splitlines())]]:
         time.sleep(1)
 
 
-def main(command, url, overlord=None):
-    answers = HERE / "answers.jsonl"
-    if command == "record":
-        if overlord:
-            load(url, overlord)
-        answers.write_text("".join(json.dumps(ask(url, it), ensure_ascii=False) + "\n" for it in questions()))
-        return
-    cases = list(zip(questions(), map(json.loads, answers.read_text().splitlines()), strict=True))
-    results = [(question, ours := ask(url, question), theirs, same(ours, theirs)) for question, theirs in cases]
-    surprises = [it for it in results if it[3] == (DIFFERS in it[0])]
-    for question, ours, theirs, _ in surprises:
-        print(f"{question}\n  Baton: {json.dumps(ours)}\n  Druid: {json.dumps(theirs)}")
-    print(f"{sum(it[3] for it in results)} of {len(results)} answers are Druid's")
-    sys.exit(bool(surprises))
+def record(url, overlord=None):
+    for files in TABLES.items() if overlord else []:
+        load(url, overlord, *files)
+    for file, answers in ANSWERS.items():
+        lines = [json.dumps(ask(url, question), ensure_ascii=False) + "\n" for question in questions(file)]
+        (HERE / answers).write_text("".join(lines))
+
+
+def check(url):
+    surprises = 0
+    for file, answers in ANSWERS.items():
+        counts = {"the same": 0, "refused": 0, "different": 0}
+        for question, line in zip(questions(file), (HERE / answers).read_text().splitlines(), strict=True):
+            ours, theirs = ask(url, question), json.loads(line)
+            is_same = same(ours, theirs)
+            counts["the same" if is_same else "refused" if isinstance(ours, dict) else "different"] += 1
+            if is_same == (DIFFERS in question):
+                surprises += 1
+                print(f"{question}\n  Baton: {json.dumps(ours)}\n  Druid: {json.dumps(theirs)}")
+        print(f"{file}: {counts}")
+    sys.exit(surprises > 0)
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    {"record": record, "check": check}[sys.argv[1]](*sys.argv[2:])

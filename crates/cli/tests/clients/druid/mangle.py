@@ -19,7 +19,8 @@ def places(node):
 
 
 url, end = sys.argv[1], time.monotonic() + float(sys.argv[2])
-queries = [json.dumps({**NATIVE, **json.loads(it.split(DIFFERS)[0])}) for it in questions() if "queryType" in it]
+native = [it.split(DIFFERS)[0] for it in questions("questions.txt") if "queryType" in it]
+queries = [json.dumps({**NATIVE, **json.loads(it)}) for it in native]
 parts = [json.dumps(node[key]) for query in queries for node, key in places(json.loads(query))]
 count = 0
 while time.monotonic() < end:
