@@ -15,7 +15,7 @@ for each row of the subquery. `NOT IN` and `EXISTS` did the same. `ANY` and `ALL
    down like any other, so it can be answered from summaries. One further comparison, as in `i.cost > o.cost` or `> ALL`, is made with the
    group's `MIN` or `MAX`.
 
-**The numbers** are wall times of one run each, on a machine that was busy with compilers, from `scripts/check-subqueries BINARY --time ROWS`.
+**The numbers** are wall times of one run each, on a machine that was busy with compilers, from `scripts/check-queries BINARY --families subqueries --time ROWS`.
 `s` has three values, `id` is unique, and a fifth of `s` and `a` is null.
 
 | Condition | Before, 20,000 rows | After, 200,000 | After, 800,000 |

@@ -1,0 +1,216 @@
+"""What all families of queries share: a cluster, its tables, and the comparison with DuckDB."""
+
+import collections
+import contextlib
+import dataclasses
+import datetime
+import itertools
+import json
+import math
+import pathlib
+import subprocess
+import tempfile
+import time
+import urllib.error
+import urllib.request
+
+import duckdb
+
+WAIT_TIMEOUT_S = 300
+QUERY_TIMEOUT_MS = 120_000
+DUCKDB_TYPES = {"long": "BIGINT", "string": "VARCHAR", "double": "DOUBLE", "boolean": "BOOLEAN"}
+# One query in so many is run again with EXPLAIN ANALYZE, to learn what it read.
+EXPLAIN_EVERY = 10
+# The start of a line of EXPLAIN ANALYZE, and what it shows that the query used.
+MECHANISMS = {"summary": "a summary", "copy": "a second copy", "sample": "a sample", "cache": "the cache"}
+MECHANISMS |= {"sieve": "a sieve", "partitioned": "partitioned groups", "corrected": "a corrected summary"}
+
+
+def wait_until(what, is_done):
+    deadline = time.monotonic() + WAIT_TIMEOUT_S
+    while not is_done():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def start_cluster(baton, settings):
+    with tempfile.TemporaryDirectory() as name:
+        folder = pathlib.Path(name)
+        command = [baton, "up", "--dir", folder / "cluster", "--port", "0", *settings]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as up:
+            try:
+                description = folder / "cluster/cluster.json"
+                wait_until("the cluster starts", lambda: description.exists() or up.poll() is not None)
+                yield Cluster(baton, folder, json.loads(description.read_text())["nodes"])
+            finally:
+                up.terminate()
+
+
+class Cluster:
+    def __init__(self, baton, folder, nodes):
+        self.baton, self.folder, self.nodes = baton, folder, nodes
+        self.url = next(node["url"] for node in nodes if node["role"] == "broker")
+        self.table_numbers = itertools.count()
+
+    def request(self, path, body=None):
+        try:
+            return json.load(urllib.request.urlopen(self.url + path, body and body.encode()))
+        except urllib.error.HTTPError as error:
+            return json.load(error)
+
+    def ask(self, sql, **options):
+        return self.request("/v1/sql", json.dumps({"query": sql, "timeout_ms": QUERY_TIMEOUT_MS, **options}))
+
+    def run(self, *words):
+        done = subprocess.run([self.baton, *words, "--url", self.url], capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr
+
+    def file(self, name, text):
+        (self.folder / name).write_text(text)
+        return self.folder / name
+
+    def server_metric(self, name):
+        """The sum of a counter over all servers."""
+        pages = [urllib.request.urlopen(f"{node['url']}/metrics") for node in self.nodes if node["role"] == "server"]
+        lines = (line.decode().split() for page in pages for line in page)
+        return sum(float(words[-1]) for words in lines if words and words[0].startswith(name))
+
+
+class Table:
+    """A table in the cluster. If it is given DuckDB as its `oracle`, that gets the same rows under the same name."""
+
+    def __init__(self, cluster, oracle, columns, **settings):
+        self.cluster, self.oracle, self.name = cluster, oracle, f"t{next(cluster.table_numbers)}"
+        columns = {"__time": "timestamp", **columns}
+        self.spec = {"name": self.name, "columns": [{"name": name, "type": kind} for name, kind in columns.items()]}
+        self.spec |= settings
+        cluster.run("table", "create", cluster.file("table.json", json.dumps(self.spec)))
+        scalars = {name: kind.removesuffix("[]") for name, kind in columns.items()}
+        self.types = {name: columns[name].replace(it, DUCKDB_TYPES.get(it, it)) for name, it in scalars.items()}
+        if oracle:
+            oracle.execute(f"CREATE TABLE {self.name} ({', '.join(map(' '.join, self.types.items()))})")
+
+    def write(self, events):
+        """Gives the events, whose times are milliseconds, to the oracle, and returns them as a file."""
+        file = self.cluster.file("rows.ndjson", "".join(json.dumps(event) + "\n" for event in events))
+        if self.oracle:
+            rows = f"read_json('{file}', columns = {self.types | {'__time': 'BIGINT'}})"
+            self.oracle.execute(f"INSERT INTO {self.name} SELECT * REPLACE (epoch_ms(__time) AS __time) FROM {rows}")
+        return file
+
+    def load(self, events):
+        self.cluster.run("load", self.name, self.write(events))
+
+    def replace(self, start, end, events):
+        self.oracle.execute(f"DELETE FROM {self.name} WHERE __time >= ? AND __time < ?", [start, end])
+        self.cluster.run("load", self.name, self.write(events), "--replace", f"{start:%FT%TZ}/{end:%FT%TZ}")
+
+    def stream(self, events, partition=0):
+        """Returns once every query counts the events."""
+        path = f"/v1/tables/{self.name}"
+        end = self.cluster.request(f"{path}/events?partition={partition}", self.write(events).read_text())["to"]
+        wait_until("events are saved", lambda: self.cluster.request(f"{path}/offsets")[str(partition)]["saved"] >= end)
+
+    def delete(self, condition):
+        ours, theirs = condition
+        self.cluster.run("table", "delete", self.name, "--where", ours, "--yes")
+        self.oracle.execute(f"DELETE FROM {self.name} WHERE {theirs}")
+
+    def update(self, **settings):
+        self.spec |= settings
+        self.cluster.run("table", "update", "--yes", self.cluster.file("table.json", json.dumps(self.spec)))
+
+    def settle(self):
+        wait_until("the cluster settles", lambda: self.cluster.request("/v1/status")["settled"])
+
+
+def both(form, *parts, duckdb_form=None):
+    """A piece of SQL, in Baton's words and in DuckDB's. The parts are such pieces too."""
+    return tuple((text or form).format(*(part[side] for part in parts)) for side, text in enumerate([form, duckdb_form]))
+
+
+def plain(text):
+    return (str(text), str(text))
+
+
+@dataclasses.dataclass
+class Query:
+    ours: str
+    # DuckDB's SQL, or a function that makes it from Baton's reply.
+    theirs: object
+    # More fields of the request to Baton.
+    options: dict = dataclasses.field(default_factory=dict)
+    # Whether ORDER BY settles the order of all rows.
+    is_ordered: bool = False
+    # Whether Baton may say that it does not support the query.
+    may_be_refused: bool = False
+
+
+def comparable(value):
+    """The same for a value from either side, and ordered among the others of its column."""
+    if isinstance(value, (list, tuple)):
+        return (1, [comparable(element) for element in value])
+    if isinstance(value, datetime.datetime):
+        return (1, value.isoformat(timespec="milliseconds") + "Z")
+    if isinstance(value, datetime.date):
+        return (1, value.isoformat())
+    return (0, 0) if value is None else (1, value)
+
+
+def is_close(ours, theirs):
+    """Doubles may differ by the order in which they were added. All else must be equal."""
+    if isinstance(ours, (list, tuple)) and isinstance(theirs, (list, tuple)):
+        return len(ours) == len(theirs) and all(map(is_close, ours, theirs))
+    if isinstance(ours, float) and isinstance(theirs, (int, float)):
+        return math.isclose(ours, theirs, rel_tol=1e-11)
+    return ours == theirs
+
+
+class Checker:
+    def __init__(self, cluster):
+        self.cluster, self.outcomes, self.used = cluster, collections.Counter(), collections.Counter()
+        self.cold_reads_before = cluster.server_metric("baton_deep_range_requests_total")
+        self.oracle = duckdb.connect(config={"threads": 1, "default_null_order": "nulls_first_on_asc_last_on_desc"})
+        self.oracle.execute("SET integer_division = true")
+
+    def table(self, columns, **settings):
+        return Table(self.cluster, self.oracle, columns, **settings)
+
+    def compare(self, phase, queries):
+        for query in queries:
+            if self.outcomes.total() % EXPLAIN_EVERY == 0:
+                self.note_mechanisms(query)
+            outcome, detail = self.judge(query)
+            self.outcomes[outcome] += 1
+            if outcome != "right":
+                print(f"{outcome}, {phase}: {query.ours}\n  {query.options} {detail}"[:5000], flush=True)
+
+    def judge(self, query):
+        reply = self.cluster.ask(query.ours, **query.options)
+        if "rows" not in reply:
+            is_unsupported = query.may_be_refused and reply["code"] in ("unsupported", "invalid_query")
+            # A query has very little memory here, so that its groups are partitioned.
+            is_allowed = is_unsupported or reply["code"] == "too_large"
+            return "refused" if is_allowed else "failed", reply["message"][:300]
+        theirs = query.theirs(reply) if callable(query.theirs) else query.theirs
+        arrange = list if query.is_ordered else sorted
+        given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], self.oracle.execute(theirs).fetchall()))
+        if given == expected or is_close(given, expected):
+            return "right", None
+        first = next(pair for pair in itertools.zip_longest(given, expected) if not is_close(*pair))
+        return "wrong", f"{len(given)} rows against DuckDB's {len(expected)}, first {first}\n  DuckDB was asked: {theirs}"
+
+    def note_mechanisms(self, query):
+        reply = self.cluster.ask(f"EXPLAIN ANALYZE {query.ours}", **query.options)
+        lines = [line.strip() for row in reply.get("rows", []) for line in row[0].splitlines()]
+        self.used["explained"] += 1
+        self.used.update(name for start, name in MECHANISMS.items() if any(it.startswith(start) for it in lines))
+
+    def coverage(self):
+        used = ", ".join(f"{self.used[name]} {name}" for name in MECHANISMS.values())
+        cold_reads = self.cluster.server_metric("baton_deep_range_requests_total") - self.cold_reads_before
+        return f"of {self.used['explained']} that were explained, these used: {used}; {cold_reads:.0f} reads of cold rows"
+
+    def has_failed(self):
+        return self.outcomes["wrong"] + self.outcomes["failed"] > 0

@@ -1,0 +1,88 @@
+"""IN, EXISTS, ANY, ALL, INTERSECT and EXCEPT, on small tables full of nulls and duplicates."""
+
+import time
+
+from .harness import Query, Table
+
+COLUMNS = {"id": "long", "a": "long", "b": "long", "s": "string", "x": "double"}
+OPERATORS = ["=", "<>", "<", "<=", ">", ">="]
+# Terms that can be compared with each other. `@` is the table. Some cannot be computed by a scan.
+TERMS = [["@.a", "@.b", "@.a + 1", "ABS(@.b)", "@.x"], ["@.s", "UPPER(@.s)"]]
+TIMED = [
+    "s IN (SELECT s FROM T)",
+    "s NOT IN (SELECT s FROM T WHERE s <> 'a')",
+    "a = 0 OR s IN (SELECT UPPER(s) FROM T)",
+    "EXISTS (SELECT 1 FROM T i WHERE i.s = o.s)",
+    "NOT EXISTS (SELECT 1 FROM T i WHERE i.s = o.s AND i.id > o.id)",
+    "a NOT IN (SELECT id FROM T i WHERE i.s = o.s)",
+    "id = ANY (SELECT id + 1 FROM T)",
+    "id >= ALL (SELECT id FROM T i WHERE i.s = o.s)",
+    "id IN (SELECT id FROM T EXCEPT SELECT a FROM T)",
+]
+
+
+def make_table(cluster, oracle, draw, rows, null_share):
+    def maybe(*values):
+        return None if draw.random() < null_share else draw.choice(values)
+
+    events = [
+        dict(__time=1_700_000_000_000 + row, id=row, a=maybe(0, 1, 2, 3), b=maybe(-1, 1, 2, 7), s=maybe("a", "A", ""))
+        | dict(x=maybe(0.0, 1.0, 2.5))
+        for row in range(rows)
+    ]
+    table = Table(cluster, oracle, COLUMNS)
+    table.load(events)
+    return table.name
+
+
+def subquery_test(draw, tables, outer, depth):
+    inner, terms = f"i{depth}", draw.choice(TERMS)
+
+    def term(table, among=terms):
+        return draw.choice(among).replace("@", table)
+
+    def correlation(operator):
+        among = draw.choice(TERMS)
+        return f"{term(inner, among)} {operator} {term(outer, among)}"
+
+    conditions = [correlation("=") for _ in range(draw.choice([0, 0, 1, 1, 2]))]
+    conditions += [correlation(draw.choice(OPERATORS)) for _ in range(draw.choice([0, 0, 0, 1, 2]))]
+    conditions += draw.sample([f"{inner}.id < 0", f"{inner}.id < 4", f"{inner}.a IS NOT NULL", *["TRUE"] * 4], 1)
+    if depth == 0 and draw.random() < 0.15:
+        conditions.append(subquery_test(draw, tables, inner, 1))
+    rows = f"(SELECT {draw.choice(['', '', 'DISTINCT'])} {term(inner)} FROM {draw.choice(tables)} {inner}"
+    rows += f" WHERE {' AND '.join(conditions)})"
+    value = term(outer) if draw.random() < 0.9 else "1" if terms is TERMS[0] else "'a'"
+    quantified = [f"{value} {draw.choice(OPERATORS)} {quantifier} {rows}" for quantifier in ("ANY", "ALL")]
+    return draw.choice([f"{value} IN {rows}", f"{value} NOT IN {rows}", f"EXISTS {rows}", f"NOT EXISTS {rows}", *quantified])
+
+
+def query(draw, tables):
+    table, test = draw.choice(tables), subquery_test(draw, tables, "o", 0)
+    keys = ", ".join(draw.sample(["a", "b", "s", "x"], draw.randint(1, 3)))
+    return draw.choice(
+        [
+            f"SELECT id FROM {table} o WHERE {test}",
+            f"SELECT id FROM {table} o WHERE NOT ({test})",
+            f"SELECT id FROM {table} o WHERE a = 1 OR {test}",
+            f"SELECT s, COUNT(*) FROM {table} o WHERE {test} AND {subquery_test(draw, tables, 'o', 0)} GROUP BY s",
+            f"SELECT id, {test} FROM {table} o",
+            f"SELECT s, COUNT(*) FILTER (WHERE {test}), SUM(id) FROM {table} o GROUP BY s",
+            f"SELECT {keys} FROM {table} {draw.choice(['INTERSECT', 'EXCEPT'])} SELECT {keys} FROM {draw.choice(tables)}",
+        ]
+    )
+
+
+def check(checker, draw, count):
+    shapes = [(40, 0.25), (30, 0), (6, 0.3), (3, 0.9)]
+    tables = [make_table(checker.cluster, checker.oracle, draw, *shape) for shape in shapes]
+    texts = (query(draw, tables) for _ in range(count))
+    checker.compare("subqueries", (Query(sql, sql, may_be_refused=True) for sql in texts))
+
+
+def measure(cluster, draw, rows):
+    table = make_table(cluster, None, draw, rows, 0.2)
+    for test in TIMED:
+        start = time.monotonic()
+        reply = cluster.ask(f"SELECT COUNT(*) FROM T o WHERE {test}".replace("FROM T", f"FROM {table}"))
+        print(f"{time.monotonic() - start:6.2f} s  {test}: {reply.get('rows') or reply['message']}", flush=True)
