@@ -3,12 +3,11 @@
 import json
 import os
 import time
-import urllib.parse
 
 import requests
 
 SUPERSET = f"http://127.0.0.1:{os.environ['PORT']}"
-BATON = urllib.parse.urlparse(os.environ.get("BATON_URL", "http://127.0.0.1:8888")).netloc
+DATABASE = os.environ.get("DATABASE", "druid://127.0.0.1:8888/druid/v2/sql/")
 session = requests.Session()
 
 
@@ -33,7 +32,7 @@ def log_in():
 
 
 log_in()
-database = call("POST", "database/", database_name="Baton", sqlalchemy_uri=f"druid://{BATON}/druid/v2/sql/")["id"]
+database = call("POST", "database/", database_name="Baton", sqlalchemy_uri=DATABASE)["id"]
 dataset = call("POST", "dataset/", database=database, schema="druid", table_name="events")["id"]
 dashboard = call("POST", "dashboard/", dashboard_title="Baton", published=True)["id"]
 

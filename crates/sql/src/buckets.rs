@@ -1,12 +1,14 @@
 //! Recognises buckets of time that are written as arithmetic, as in `TIMESTAMP_TO_MILLIS(__time) / 60000 * 60000`.
 //!
 //! Such a key stays as it is written, but reads the start of the row's bucket in place of its time. Summaries then
-//! serve it, as they serve `TIME_FLOOR`. Dividing longs rounds towards zero, so this holds only from 1970 on.
+//! serve it, as they serve `TIME_FLOOR`. This holds only from 1970 on: dividing longs rounds towards zero, and most
+//! zones once had offsets that were not whole minutes.
 
+use crate::functions::calendar::Length;
 use baton_types::{
-    Grain, Interval, Millis, TIME, Value,
-    scan::{Expr, Operator, Output, Scan},
-    time::{Period, SECOND},
+    Grain, Interval, Level, Millis, TIME, Value,
+    scan::{Call, Expr, Operator, Output, Scan},
+    time::{HOUR, MINUTE, Period, SECOND},
 };
 
 /// The same scan for rows from 1970 on, if that needs less of their times.
@@ -65,20 +67,42 @@ fn bucket_length(value: &Expr) -> Option<Millis> {
             },
             _ => None,
         },
+        Expr::Call(call) if call.name == "date_trunc" => shifted_bucket_length(call),
         _ => unit(value),
     }
+}
+
+/// For `DATE_TRUNC('week', __time + INTERVAL '1 day')` in a zone, which is how Metabase starts weeks on Sunday.
+/// Its buckets are not those of any [`Grain`], because the shift ignores summer time, but they consist of whole hours or minutes.
+fn shifted_bucket_length(truncation: &Call) -> Option<Millis> {
+    let [Expr::Literal(Value::String(unit), _), Expr::Call(shift)] = &truncation.arguments[..] else { return None };
+    let [time, Expr::Literal(Value::Long(0), _), Expr::Literal(Value::Long(by), _)] = &shift.arguments[..] else {
+        return None;
+    };
+    if shift.name != "add_interval" || !is_time(time) {
+        return None;
+    }
+    let grain = Length::unit(unit).ok()?.grain(None, truncation.zone).ok()?;
+    let shifted_times = Interval::new(*by, Interval::ALL.to);
+    let mut levels = [(Level::Hour, HOUR), (Level::Minute, MINUTE)].into_iter();
+    levels.find(|(level, length)| by % length == 0 && grain.is_made_of(*level, shifted_times)).map(|(_, length)| length)
 }
 
 /// If `value` counts the whole units from 1970 to the row's time, the length of one.
 fn unit(value: &Expr) -> Option<Millis> {
     match value {
         Expr::Call(call) if call.name == "timestamp_to_millis" && is_time(&call.arguments[0]) => Some(1),
-        Expr::Arithmetic(count, Operator::Divide, divisor) => longer(unit(count)?, divisor),
-        _ => {
-            let seconds = Period::Fixed { length: SECOND, origin: 0 };
-            floor_in_seconds(value).filter(|grain| grain.period == seconds).map(|_| SECOND)
-        }
+        Expr::Arithmetic(count, Operator::Divide, divisor) => match floor_since_1970(count) {
+            // As in `seconds * 1000 / 60000`. The product moves in steps of a second, so the divisor must too.
+            Some((grain, 1)) if is_by_second(grain) => longer(1, divisor).filter(|length| length % SECOND == 0),
+            _ => longer(unit(count)?, divisor),
+        },
+        _ => floor_in_seconds(value).filter(|grain| is_by_second(grain)).map(|_| SECOND),
     }
+}
+
+fn is_by_second(grain: &Grain) -> bool {
+    grain.period == Period::Fixed { length: SECOND, origin: 0 }
 }
 
 /// `unit` times a literal that is a positive whole number.
@@ -91,8 +115,21 @@ fn longer(unit: Millis, times: &Expr) -> Option<Millis> {
     unit.checked_mul(times).filter(|length| (1..=Interval::ALL.length()).contains(length))
 }
 
+/// If `value` is the start of the row's bucket in seconds or milliseconds since 1970: those buckets, and the length of that unit.
+pub fn floor_since_1970(value: &Expr) -> Option<(&Grain, Millis)> {
+    match value {
+        Expr::Arithmetic(left, Operator::Multiply, right) => match (&**left, &**right) {
+            (seconds, Expr::Literal(Value::Long(SECOND), _)) | (Expr::Literal(Value::Long(SECOND), _), seconds) => {
+                Some((floor_in_seconds(seconds)?, 1))
+            }
+            _ => None,
+        },
+        _ => Some((floor_in_seconds(value)?, SECOND)),
+    }
+}
+
 /// If `value` is the start of the row's bucket in seconds since 1970, and that is a whole number, those buckets.
-pub fn floor_in_seconds(value: &Expr) -> Option<&Grain> {
+fn floor_in_seconds(value: &Expr) -> Option<&Grain> {
     let Expr::Call(call) = value else { return None };
     let [Expr::TimeFloor(grain), Expr::Literal(Value::String(field), _)] = &call.arguments[..] else { return None };
     let is_whole = match grain.period {

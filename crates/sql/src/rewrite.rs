@@ -3,6 +3,7 @@
 mod clauses;
 mod intervals;
 mod sketches;
+mod templates;
 mod tuples;
 
 use crate::{
@@ -286,6 +287,9 @@ impl Rewriter<'_> {
             "FLOAT" | "FLOAT4" | "FLOAT8" | "REAL" | "DOUBLE" | "DECIMAL" | "NUMERIC" => "DOUBLE",
             "CHAR" | "CHARACTER" | "VARCHAR" | "TEXT" | "STRING" => "VARCHAR",
             "BOOLEAN" | "BOOL" => "BOOLEAN",
+            "TIMESTAMP" | "TIMESTAMPTZ" if value == string("epoch".into()) => {
+                return self.literal(&Parameter::Timestamp(0));
+            }
             "TIMESTAMP" | "TIMESTAMPTZ" | "DATE" => "TIMESTAMP(3)",
             "INTERVAL" if is_string(&value) => return self.expand("INTERVAL $1", [value]),
             _ => {
@@ -339,6 +343,12 @@ impl Rewriter<'_> {
             ("to_timestamp", [seconds]) if !is_string(seconds) => {
                 return self.expand("millis_to_timestamp(CAST($1 * 1000 AS BIGINT))", [take(seconds)]);
             }
+            ("to_timestamp", [text, template]) => return self.read_by_template(take(text), template),
+            ("to_date", [text, template]) => {
+                let time = self.read_by_template(take(text), template)?;
+                return self.cast(CastKind::Cast, time, DataType::Date);
+            }
+            ("date", [time]) => return self.cast(CastKind::Cast, take(time), DataType::Date),
             ("timestampadd" | "timestampdiff", [first, ..]) => {
                 if let Expr::Identifier(unit) = first {
                     **first = string(unit.value.to_uppercase().replace("SQL_TSI_", ""));

@@ -87,6 +87,8 @@ enum After {
     In,
     /// A function whose first argument is a time to be read.
     Reader,
+    /// A function whose first argument is a time to be read if it is a string and a template follows.
+    TemplateReader,
     InInterval,
     /// The word `TIMESTAMP` or `DATE`, which started here.
     Timestamp(usize),
@@ -223,6 +225,7 @@ impl Lexer<'_> {
                 return;
             }
             (After::Open, After::Reader) | (After::Comma, After::InInterval) => {}
+            (After::Open, After::TemplateReader) if quoted.is_some() && self.sql[end..].starts_with(',') => {}
             (After::Comparison, _) | (After::Open | After::Comma, After::In)
                 if about_time || self.lift == Lift::Values => {}
             _ => return,
@@ -260,6 +263,7 @@ fn keyword(word: &str, start: usize, after: After, in_where: &mut bool) -> After
         b"AND" | b"BETWEEN" => return After::Comparison,
         b"IN" => return After::In,
         b"TIME_PARSE" | b"MILLIS_TO_TIMESTAMP" | b"CAST" => return After::Reader,
+        b"TO_TIMESTAMP" | b"TO_DATE" => return After::TemplateReader,
         b"TIME_IN_INTERVAL" => return After::InInterval,
         b"TIMESTAMP" => return After::Timestamp(start),
         b"DATE" => return After::Date(start),

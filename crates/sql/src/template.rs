@@ -11,7 +11,6 @@ use crate::{
 use baton_types::{
     ColumnType, Grain, Interval, Intervals, Millis, TIME, TableScan, Value,
     scan::{Expr, Filter, Scan},
-    time::SECOND,
 };
 use datafusion::error::Result;
 use std::{
@@ -253,7 +252,7 @@ fn grain(value: &Expr) -> Option<(Grain, Millis)> {
     match value {
         Expr::Column(column) if column.name == TIME => Some((Grain::every(1), 1)),
         Expr::TimeFloor(grain) => Some((grain.clone(), 1)),
-        _ => buckets::floor_in_seconds(value).map(|grain| (grain.clone(), SECOND)),
+        _ => buckets::floor_since_1970(value).map(|(grain, unit)| (grain.clone(), unit)),
     }
 }
 

@@ -56,10 +56,19 @@ fn pydruid_psycopg_and_psql_work() {
 }
 
 #[test]
-fn postgres_drivers_data_frames_and_dashboards_work() {
+fn postgres_drivers_and_data_frames_work() {
     let python = install::python("postgres-clients", include_str!("postgres/requirements.txt"));
     let (_cluster, port) = start();
     run(Command::new(python).arg("postgres/tools.py").env("PG", format!("postgresql://anyone@127.0.0.1:{port}/druid")));
+}
+
+#[test]
+fn the_buckets_and_windows_of_dashboards_use_summaries_and_the_cache() {
+    let python = install::python("postgres-clients", include_str!("postgres/requirements.txt"));
+    let port = free_port().to_string();
+    let cluster = Cluster::start(BATON, &["--pg-port", &port, "--threads", "2", "--summary-rows", "100"]);
+    let variables = [("PG", &*format!("host=127.0.0.1 port={port}")), ("BATON", BATON), ("BATON_URL", cluster.url())];
+    run(Command::new(python).arg("postgres/dashboards.py").envs(variables));
 }
 
 #[test]

@@ -40,6 +40,7 @@ async fn no_literal_of_an_earlier_query_survives() {
         ("cost > 100 / @ OR cost = @ / 0", numbers),
         ("__time >= TIMESTAMP @ AND __time < TIMESTAMP @", times),
         ("__time >= DATE @ AND \"__time\" < @", times),
+        ("__time >= TO_DATE(@, 'YYYY-MM-DD') AND __time < TO_TIMESTAMP(@, 'YYYY-MM-DD HH24:MI:SS.US')", times),
         ("__time = TIME_PARSE(@) OR UPPER(domain) = 'A.COM' AND __time < CAST(@ AS TIMESTAMP)", times),
     ] {
         ask(&fixture, &count(condition), fillings).await;

@@ -68,7 +68,8 @@ const GRAMMAR: &[(&str, &str)] = &[
         "__time {op} {t}\n{time} {op} {t}\n{t} {op} {time}\n{time} {not} BETWEEN {t} AND {t}\n{time} {not} IN ({t}, {t})
         ({when} OR {when})\nNOT ({when})\n(__time >= {t} AND __time < {t} AND {test} OR __time > {t})
         TIME_IN_INTERVAL({time}, '2026-11-01T0{digit}/PT{digit}H')\nTIMESTAMP_TO_MILLIS(__time) {op} {ms}
-        EXTRACT(HOUR FROM __time) {op} {n}\nEXTRACT(EPOCH FROM {time}) {op} {seconds}\n{bucket} {op} {seconds}",
+        EXTRACT(HOUR FROM __time) {op} {n}\nEXTRACT(EPOCH FROM {time}) {op} {seconds}\n{bucket} {op} {seconds}
+        EXTRACT(EPOCH FROM {time}) * 1000 {op} {seconds} * 1000 + {n}",
     ),
     (
         "t",
@@ -85,7 +86,8 @@ const GRAMMAR: &[(&str, &str)] = &[
         "bucket",
         "FLOOR(EXTRACT(EPOCH FROM __time) / 3600) * 3600\nTIMESTAMP_TO_MILLIS(__time) / 1000 / 900 * 900
         FLOOR(EXTRACT(EPOCH FROM __time) / 86400.0) * 86400\nEXTRACT(EPOCH FROM {floor})
-        (EXTRACT(EPOCH FROM __time) - EXTRACT(EPOCH FROM __time) % 7200)\nEXTRACT(EPOCH FROM {floor}) / 7 * 7",
+        (EXTRACT(EPOCH FROM __time) - EXTRACT(EPOCH FROM __time) % 7200)\nEXTRACT(EPOCH FROM {floor}) / 7 * 7
+        EXTRACT(EPOCH FROM __time) * 1000 / 3600000 * 3600\n1000 * EXTRACT(EPOCH FROM __time) / 90500",
     ),
     ("value", "won\n{string}\n{long}\n{double}\n{time}"),
     (
@@ -147,7 +149,8 @@ const GRAMMAR: &[(&str, &str)] = &[
         TIME_FLOOR(CAST(__time AS TIMESTAMP), 'PT15M')\nTIME_FLOOR(__time, 'PT90M', NULL, 'America/New_York')
         TIME_FLOOR(__time, 'PT6H', TIMESTAMP '2026-01-01 01:00:00')\nCAST(__time AS DATE)\nTIME_FLOOR(__time, 'P1W')
         TIME_SHIFT(TIME_FLOOR(TIME_SHIFT(__time, 'P1D', 1), 'P1W'), 'P1D', -1)
-        DATE_BIN(INTERVAL '90 minutes', __time, TIMESTAMP '2001-01-01')\nTIME_BUCKET('3600.000s', __time)",
+        DATE_BIN(INTERVAL '90 minutes', __time, TIMESTAMP '2001-01-01')\nTIME_BUCKET('3600.000s', __time)
+        DATE_TRUNC('week', __time + INTERVAL '1 day')\nDATE_TRUNC('day', __time - INTERVAL '90 minutes')",
     ),
     (
         "exact",
