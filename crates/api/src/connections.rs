@@ -7,9 +7,9 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-pub const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(10);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that takes nothing of a reply for this long is cut off.
-const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Accepts until `stop`, and returns when every conversation has ended. Beyond `most`, clients wait in the kernel's backlog.
 pub async fn accept<F: Future<Output = ()> + Send + 'static>(
@@ -25,7 +25,7 @@ pub async fn accept<F: Future<Output = ()> + Send + 'static>(
             Ok((stream, _)) => {
                 _ = stream.set_nodelay(true);
                 #[cfg(target_os = "linux")]
-                drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_PATIENCE)));
+                drop(socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(WRITE_TIMEOUT)));
                 let conversation = converse(stream, stop.child_token());
                 tokio::spawn(async move { (conversation.await, drop(place)) });
             }

@@ -4,7 +4,7 @@ use crate::{
     gather::{Reader, Replies},
     way::Way,
 };
-use baton_catalog::{Plan, PlannedPart, Table};
+use baton_catalog::{PlannedSegment, ScanPlan, Table};
 use baton_scan::{Input, Limits, Partial, run_here};
 use baton_segment::{Compression, Rows, Segment, Split};
 use baton_types::{FileId, Intervals, QueryError, SummaryId, TableId, TableSpec, Version, scan::Scan};
@@ -18,17 +18,17 @@ const CACHE_BYTES: u64 = 32 << 20;
 /// Joining or scanning a byte of erased rows takes about as long as merging this many bytes of partials.
 const EFFORT_PER_BYTE: usize = 4;
 
-/// The masks of so many versions are joined in one segment, for the cached partials that are behind all of them.
+/// The tombstones of so many versions are joined in one segment, for the cached partials that are behind all of them.
 const BLOCK_VERSIONS: u64 = 64;
 
 /// Names a segment in which erased rows are joined, so that a query opens few however many deletions there have been.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Key {
-    /// Those that one summary of a file counts, of all its masks up to this one. A mask may know only some of a file's
+    /// Those that one summary of a file counts, of all its tombstones up to this one. A tombstone may know only some of a file's
     /// summaries, so each has a list of its own.
     InSummary(FileId, SummaryId, Version),
-    /// All those of the masks from `first` to `last`. Masks can go, so their number is part of the name.
-    OfMasks { table: TableId, first: Version, last: Version, masks: usize },
+    /// All those of the tombstones from `first` to `last`. Tombstones can go, so their number is part of the name.
+    OfTombstones { table: TableId, first: Version, last: Version, tombstones: usize },
 }
 
 #[derive(Clone)]
@@ -54,12 +54,13 @@ impl ErasedRowsCache {
     }
 
     /// `None` if the piece needs no correction.
-    fn in_summary(&self, table: &Table, planned: &PlannedPart) -> Option<Batch> {
-        let (file, summary, mut masks) = (planned.part.id(), planned.summary()?.summary, table.erased_in(planned));
-        let (key, intervals) = (Key::InSummary(file, summary, masks.last()?.0), planned.piece.intervals.clone());
+    fn in_summary(&self, table: &Table, planned: &PlannedSegment) -> Option<Batch> {
+        let (file, summary, mut tombstones) =
+            (planned.segment.id(), planned.summary()?.summary, table.erased_in(planned));
+        let (key, intervals) = (Key::InSummary(file, summary, tombstones.last()?.0), planned.piece.intervals.clone());
         let (mut joined, mut files) = (None, Vec::new());
         while joined.is_none()
-            && let Some((version, its_files)) = masks.pop()
+            && let Some((version, its_files)) = tombstones.pop()
         {
             joined = self.0.get(&Key::InSummary(file, summary, version));
             files.extend(its_files.filter(|_| joined.is_none()).cloned());
@@ -67,22 +68,26 @@ impl ErasedRowsCache {
         Some(Batch { key, intervals, joined, files })
     }
 
-    /// Those of all masks after `since`: a batch for each whole block of versions, and for each of the other masks.
+    /// Those of all tombstones after `since`: a batch for each whole block of versions, and for each of the other tombstones.
     fn since(&self, table: &Table, since: Version, now: Version, intervals: &Intervals) -> Vec<Batch> {
-        let newer = table.masks.iter().filter(|mask| mask.version > since);
-        let with_rows = newer.filter_map(|mask| Some((mask.version, &mask.corrections.as_ref()?.files)));
-        let masks: Vec<_> = with_rows.filter(|(_, files)| !files.is_empty()).collect();
+        let newer = table.tombstones.iter().filter(|tombstone| tombstone.version > since);
+        let with_rows = newer.filter_map(|tombstone| Some((tombstone.version, &tombstone.corrections.as_ref()?.files)));
+        let tombstones: Vec<_> = with_rows.filter(|(_, files)| !files.is_empty()).collect();
         let block = |version: Version| version.0 / BLOCK_VERSIONS;
         let is_whole = |version| block(since) < block(version) && block(version) < block(now);
-        let batch = |masks: &[(Version, &Vec<Bytes>)]| {
-            let key =
-                Key::OfMasks { table: table.id, first: masks[0].0, last: masks[masks.len() - 1].0, masks: masks.len() };
+        let batch = |tombstones: &[(Version, &Vec<Bytes>)]| {
+            let key = Key::OfTombstones {
+                table: table.id,
+                first: tombstones[0].0,
+                last: tombstones[tombstones.len() - 1].0,
+                tombstones: tombstones.len(),
+            };
             let joined = self.0.get(&key);
             let files =
-                masks.iter().filter(|_| joined.is_none()).flat_map(|(_, files)| files.iter().cloned()).collect();
+                tombstones.iter().filter(|_| joined.is_none()).flat_map(|(_, files)| files.iter().cloned()).collect();
             Batch { key, intervals: intervals.clone(), joined, files }
         };
-        masks.chunk_by(|(a, _), (b, _)| block(*a) == block(*b) && is_whole(*a)).map(batch).collect()
+        tombstones.chunk_by(|(a, _), (b, _)| block(*a) == block(*b) && is_whole(*a)).map(batch).collect()
     }
 
     fn join(&self, Batch { key, intervals, joined, files }: Batch, spec: &TableSpec) -> baton_segment::Result<Input> {
@@ -156,8 +161,9 @@ impl<'a> Reader<'a> {
 
     /// Reads a plan that needs correction, and subtracts its erased rows. `None` if that cannot be done exactly, so that
     /// it must be planned again without.
-    pub(crate) async fn read_corrected(&self, plan: Plan<'a>) -> Result<Option<Replies>, QueryError> {
-        let batches = plan.parts.iter().filter_map(|planned| self.broker.erased_rows.in_summary(self.table, planned));
+    pub(crate) async fn read_corrected(&self, plan: ScanPlan<'a>) -> Result<Option<Replies>, QueryError> {
+        let batches =
+            plan.segments.iter().filter_map(|planned| self.broker.erased_rows.in_summary(self.table, planned));
         let erased = self.erased_rows(batches.collect());
         // Nodes must make every group, since the subtraction can change which are the first.
         let scan = Arc::new(Scan { top: None, ..Scan::clone(self.scan) });
@@ -184,7 +190,7 @@ mod tests {
     use super::*;
     use baton_catalog::{Catalog, Draft, Op, Probe, TableOp};
     use baton_types::{
-        Content, FileRef, Interval, Level, LoadId, Millis, Offset, PartFile, Summary, SummarySection, Value,
+        Content, FileRef, Interval, Level, LoadId, Millis, Offset, SegmentMeta, Summary, SummarySection, Value,
         scan::Expr, scan::Filter, time::DAY,
     };
 
@@ -202,9 +208,9 @@ mod tests {
         TableSpec::from_json(&spec.to_string()).unwrap().into()
     }
 
-    fn file(nonce: u64, content: Content) -> PartFile {
+    fn file(nonce: u64, content: Content) -> SegmentMeta {
         let file = FileRef { id: FileId { nonce, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
-        PartFile { file, decoded_bytes: 1, spans: TWO_DAYS.into(), ranges: Default::default(), content }
+        SegmentMeta { file, decoded_bytes: 1, spans: TWO_DAYS.into(), ranges: Default::default(), content }
     }
 
     fn commit(catalog: &mut Catalog, op: Op) {
@@ -246,7 +252,7 @@ mod tests {
         change(&mut catalog, TableOp::Stage { load, files: vec![raw] });
         change(&mut catalog, TableOp::FinishLoad { load, files: 1 });
 
-        // The summary by shop is declared and built during the first probe, so only the second mask knows it.
+        // The summary by shop is declared and built during the first probe, so only the second tombstone knows it.
         let first = deletion(&catalog, raw_id, 7, 0);
         change(&mut catalog, TableOp::Update(spec(&["user", "shop"])));
         let [by_user, by_shop] = [0, 1].map(|position| catalog.tables[&TABLE].physical.summaries[position].id);
@@ -258,7 +264,7 @@ mod tests {
             TableOp::Summarise { read_at, tried: Vec::new(), covers: vec![raw_id], absorbs: Vec::new(), file },
         );
         change(&mut catalog, first);
-        // On another day, since the first mask has put its own day of the summary by shop out of date.
+        // On another day, since the first tombstone has put its own day of the summary by shop out of date.
         let second = deletion(&catalog, raw_id, 8, DAY);
         change(&mut catalog, second);
 
@@ -266,7 +272,7 @@ mod tests {
         let rows_to_subtract = |summary: SummaryId| {
             let answers = |it: &Summary| it.id() == summary;
             let plan = table.plan_for_reader(&Scan::count(Filter::TRUE), &Intervals::all(), answers, true);
-            let batches = plan.parts.iter().filter_map(|planned| cache.in_summary(table, planned));
+            let batches = plan.segments.iter().filter_map(|planned| cache.in_summary(table, planned));
             batches.map(|batch| cache.join(batch, &table.spec).unwrap().segment.sections()[0].rows()).sum::<usize>()
         };
         assert_eq!([by_shop, by_user, by_shop].map(rows_to_subtract), [1, 2, 1]);

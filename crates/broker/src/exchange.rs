@@ -11,10 +11,10 @@ use crate::{
 };
 use arrow_array::RecordBatch;
 use baton_catalog::Role;
-use baton_scan::partitioned::{PARTITIONS, Plan};
+use baton_scan::partitioned::{ExchangePlan, PARTITIONS};
 use baton_types::{
     EnvExt, Intervals, NodeId, QueryError,
-    scan::{Grouping, Scan, Standing},
+    scan::{Grouping, Priority, Scan},
 };
 use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId, Span};
 use futures::future::{select_all, try_join_all};
@@ -26,7 +26,7 @@ use tokio::{
 
 /// A group-by is started at most this often. Each time but the last, a node that it needed has failed.
 const MAX_ATTEMPTS: usize = 3;
-/// A node that is silent for this long while it has a part in a group-by is given up. Starting again is dear, so this
+/// A node that is silent for this long while it has a segment in a group-by is given up. Starting again is dear, so this
 /// is longer than a hedge waits.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A node merges no partitions if another has this many times its runs, since fetching those would cost more than it helps.
@@ -108,7 +108,7 @@ fn assign(bytes: &BTreeMap<NodeId, u64>, partitions: Range<usize>) -> Vec<(NodeI
 pub(crate) struct GroupBy<'a> {
     pub reader: &'a Reader<'a>,
     pub intervals: &'a Intervals,
-    pub plan: Plan,
+    pub plan: ExchangePlan,
 }
 
 impl GroupBy<'_> {
@@ -238,7 +238,7 @@ impl GroupBy<'_> {
                 next: reader.scan.clone(),
                 grouping,
                 memory_bytes: broker.node_bytes as u64,
-                standing: Standing::Continued,
+                priority: Priority::Continued,
             };
             let peer = &involved[&node];
             async move {

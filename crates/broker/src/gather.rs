@@ -18,7 +18,7 @@ use crate::{
     way::Way,
 };
 use arrow_array::RecordBatch;
-use baton_catalog::{Catalog, Plan, Role, Table};
+use baton_catalog::{Catalog, Role, ScanPlan, Table};
 use baton_scan::{
     Limits, Partial,
     sieve::{self, Verdict},
@@ -26,7 +26,7 @@ use baton_scan::{
 };
 use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
-    scan::{Expr, Grouping, Scan, Standing, Trial},
+    scan::{Expr, Grouping, Priority, Scan, Trial},
 };
 use baton_wire::{Call, CallError, Piece, Ping, RunScan, Scanned, Span};
 use bytes::Bytes;
@@ -49,9 +49,9 @@ use tokio::time::{Instant, sleep};
 const HEDGE_AFTER: Duration = Duration::from_millis(60);
 const SLOWEST_ROWS_PER_MS: u64 = 100_000;
 /// Where the second try would read files through from deep storage, the first gets this many times as long.
-const LAST_HOLDER_PATIENCE: u32 = 3;
+const LAST_HOLDER_TIMEOUT: u32 = 3;
 /// A read-through that is slower than this, plus the time for its rows and bytes, may be from a server that is cut off.
-const READ_THROUGH_PATIENCE: Duration = Duration::from_millis(400);
+const READ_THROUGH_TIMEOUT: Duration = Duration::from_millis(400);
 const SLOWEST_BYTES_PER_MS: u64 = 20_000;
 /// A read-through is not hedged before its files could have been fetched at this pace. The hedge would fetch them again.
 const USUAL_BYTES_PER_MS: u64 = 50_000;
@@ -83,7 +83,7 @@ pub(crate) struct Reader<'a> {
     pub options: QueryOptions,
     pub affinity: u64,
     /// That of its next read.
-    pub standing: Mutex<Standing>,
+    pub priority: Mutex<Priority>,
     pub shape: ShapeKind,
     pub trace: Mutex<Trace>,
     reserved: OwnedReservation,
@@ -117,14 +117,14 @@ impl<'a> Reader<'a> {
         options: QueryOptions,
     ) -> Self {
         let reserved = OwnedReservation::new(&broker.merging);
-        let (standing, shape, trace, busy) = Default::default();
-        Self { broker, catalog, table, scan, options, affinity: mix(scan), standing, shape, trace, reserved, busy }
+        let (priority, shape, trace, busy) = Default::default();
+        Self { broker, catalog, table, scan, options, affinity: mix(scan), priority, shape, trace, reserved, busy }
     }
 
     /// For one of the steps of this scan, once it is partitioned.
     pub fn for_step(&self, scan: &'a Arc<Scan>) -> Self {
-        let standing = Standing::Continued.into();
-        Self { standing, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+        let priority = Priority::Continued.into();
+        Self { priority, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
     }
 
     pub fn query(&self) -> QueryId {
@@ -168,7 +168,7 @@ impl<'a> Reader<'a> {
         self.table.physical.summaries.iter().any(|it| !it.definition.is_copy() && self.answers(&it.definition))
     }
 
-    pub fn plan(&self, intervals: &Intervals) -> Plan<'a> {
+    pub fn plan(&self, intervals: &Intervals) -> ScanPlan<'a> {
         let can_subtract = self.scan.is_subtractable();
         let answers = |summary: &_| self.answers(summary);
         if self.options.is_of_stored_rows {
@@ -200,7 +200,7 @@ impl<'a> Reader<'a> {
         self.broker.work(bytes, work).await
     }
 
-    pub async fn read(&self, mut plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
+    pub async fn read(&self, mut plan: ScanPlan<'a>, way: &Way) -> Result<Replies, QueryError> {
         if plan.needs_correction {
             if way.can_be_whole()
                 && let Some(replies) = Box::pin(self.read_corrected(plan.clone())).await?
@@ -215,7 +215,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the pieces as they are, erased rows included.
-    pub async fn read_pieces(&self, mut plan: Plan<'a>, way: &Way) -> Result<Replies, QueryError> {
+    pub async fn read_pieces(&self, mut plan: ScanPlan<'a>, way: &Way) -> Result<Replies, QueryError> {
         if !plan.gone.is_empty() {
             return Err(rows_gone::error(self.table, self.scan, &plan.gone));
         }
@@ -235,25 +235,25 @@ impl<'a> Reader<'a> {
         let errands = self.errands(plan);
         let rows = rows(&errands) + mirrored.rows;
         self.trace.lock().read_as(way);
-        let standing = match *self.standing.lock() {
-            Standing::New if self.options.is_long => Standing::New,
-            Standing::New if self.shape == ShapeKind::Dashboard => Standing::Dashboard,
-            Standing::New if self.is_foreseen() => Standing::Foreseen,
-            standing => standing,
+        let priority = match *self.priority.lock() {
+            Priority::New if self.options.is_long => Priority::New,
+            Priority::New if self.shape == ShapeKind::Dashboard => Priority::Dashboard,
+            Priority::New if self.is_foreseen() => Priority::Foreseen,
+            priority => priority,
         };
-        if standing.is_protected() {
+        if priority.is_protected() {
             self.reserved.0.protect();
         }
-        let round = Round { reader: self, way, standing, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
+        let round = Round { reader: self, way, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
         let both = async { futures::try_join!(round.gather(errands), round.scan_mirrored(mirrored)) };
-        let (asked, mirrored) = self.broker.gate.admit(standing, rows, both).await?;
+        let (asked, mirrored) = self.broker.gate.admit(priority, rows, both).await?;
         let Gathered { replies, lost } = asked.with(mirrored);
-        *self.standing.lock() = standing.continued();
+        *self.priority.lock() = priority.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
     }
 
     /// Long queries and probes are neither frequent nor in a hurry, so they take none.
-    fn shortcuts(&self, plan: &Plan, way: &Way) -> Shortcuts {
+    fn shortcuts(&self, plan: &ScanPlan, way: &Way) -> Shortcuts {
         if self.options.is_long || self.options.verify {
             return Shortcuts::default();
         }
@@ -267,10 +267,10 @@ impl<'a> Reader<'a> {
         Shortcuts { mirror: mirror.filter(|_| is_plain()), stripes }
     }
 
-    fn errands(&self, plan: Plan<'a>) -> Vec<Errand<'a>> {
+    fn errands(&self, plan: ScanPlan<'a>) -> Vec<Errand<'a>> {
         self.trace.lock().planned(&plan);
-        let parts = plan.parts.into_iter().map(|part| Errand::of_part(part, self.table, self.scan));
-        parts.chain(plan.tails.into_iter().map(|tail| Errand::of_tail(tail, self.table))).collect()
+        let segments = plan.segments.into_iter().map(|segment| Errand::of_segment(segment, self.table, self.scan));
+        segments.chain(plan.tails.into_iter().map(|tail| Errand::of_tail(tail, self.table))).collect()
     }
 
     /// The whole chunks in which the lost pieces have rows.
@@ -303,7 +303,7 @@ impl<'a> Reader<'a> {
 struct Round<'r, 'a> {
     reader: &'r Reader<'a>,
     way: &'r Way,
-    standing: Standing,
+    priority: Priority,
     /// Of all its errands.
     rows: u64,
     /// Not if erased rows will be subtracted from the result: what is below a summary lacks them already.
@@ -342,8 +342,8 @@ impl<'a> Round<'_, 'a> {
         if pieces.is_empty() {
             return Ok(Gathered::default());
         }
-        let (trial, standing, grouping) = (self.trial(rows), self.standing, self.grouping());
-        let limits = Limits { memory_bytes: broker.node_bytes, trial, standing, grouping };
+        let (trial, priority, grouping) = (self.trial(rows), self.priority, self.grouping());
+        let limits = Limits { memory_bytes: broker.node_bytes, trial, priority, grouping };
         let Ok((partial, stats)) = broker.pool.run(self.way.scan.clone(), inputs, limits).await else {
             trace.lock().second_tries += 1;
             return self.gather(pieces.into_iter().map(|piece| Errand::of_tail(piece, table)).collect()).await;
@@ -374,15 +374,15 @@ impl<'a> Round<'_, 'a> {
     async fn fall_back(&self, stranded: Vec<Errand<'a>>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for errand in stranded {
-            match (&errand.piece, errand.part) {
+            match (&errand.piece, errand.segment) {
                 (Piece::Tail(tail), _) => {
                     let files = self.reader.table.tail_files(tail);
                     others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
                 }
-                (Piece::File(piece), Some(part)) if part.is_derived() && self.may_read_below => {
+                (Piece::File(piece), Some(segment)) if segment.is_derived() && self.may_read_below => {
                     let Reader { table, scan, .. } = *self.reader;
-                    let parts = table.plan_below(part, scan, &piece.intervals, |it| self.reader.answers(it));
-                    others.extend(self.reader.errands(Plan { parts, ..Plan::default() }));
+                    let segments = table.plan_below(segment, scan, &piece.intervals, |it| self.reader.answers(it));
+                    others.extend(self.reader.errands(ScanPlan { segments, ..ScanPlan::default() }));
                 }
                 _ => lost.push(errand),
             }
@@ -500,7 +500,7 @@ impl<'a> Round<'_, 'a> {
             memory_bytes: self.reader.broker.node_bytes as u64,
             grouping: self.grouping(),
             trial: self.trial(rows(errands)),
-            standing: self.standing,
+            priority: self.priority,
             verify: self.reader.options.verify,
         };
         peers.earn_hedge(rows(errands));
@@ -532,12 +532,12 @@ impl<'a> Round<'_, 'a> {
     /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded.
     async fn doubt(&self, peer: &Arc<Peer>, target: Target, errands: &[Errand<'a>]) {
         let (peers, rows) = (&self.reader.broker.peers, rows(errands));
-        let patience = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_PATIENCE };
+        let time_limit = if errands.iter().all(Errand::has_other_holder) { 1 } else { LAST_HOLDER_TIMEOUT };
         let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
         let bytes: u64 = if target.read_through { errands.iter().map(Errand::file_bytes).sum() } else { 0 };
         let slow = async {
             let fetching = Duration::from_millis(bytes / USUAL_BYTES_PER_MS);
-            sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * patience + fetching).await;
+            sleep((HEDGE_AFTER + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS)) * time_limit + fetching).await;
             while !(is_due() && peers.spend_hedge(rows)) {
                 sleep(HEDGE_AFTER).await;
             }
@@ -545,11 +545,11 @@ impl<'a> Round<'_, 'a> {
         // It needs no budget. If deep storage is slow for all, there is soon no better reader left, and that ends it.
         let cut_off = async {
             let work = Duration::from_millis(bytes / SLOWEST_BYTES_PER_MS + rows / SLOWEST_ROWS_PER_MS);
-            sleep(READ_THROUGH_PATIENCE + work).await;
+            sleep(READ_THROUGH_TIMEOUT + work).await;
             peer.read_poorly();
             let is_better = |(node, poor): (NodeId, bool)| !poor && errands.iter().any(|it| it.may_read_through(node));
             while !self.servers().any(is_better) {
-                sleep(READ_THROUGH_PATIENCE).await;
+                sleep(READ_THROUGH_TIMEOUT).await;
             }
         };
         tokio::select! {

@@ -34,14 +34,14 @@ mod way;
 use arrow_array::{cast::AsArray, types::Int64Type};
 pub use replay::StagedReplay;
 
-use baton_catalog::{Catalog, Node, Op, Plan, Receipt, Refusal, Replica, RequestKey, Role, Table, TableOp};
+use baton_catalog::{Catalog, Node, Op, Receipt, Refusal, Replica, RequestKey, Role, ScanPlan, Table, TableOp};
 use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
-    Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, PartFile, QueryError, QueryId, Snapshot, TableId, TableSpec,
-    Version, cpu_usage,
-    sample::Drawer,
+    Budget, Env, EnvExt, FileId, LoadId, Millis, Missing, QueryError, QueryId, SegmentMeta, Snapshot, TableId,
+    TableSpec, Version, cpu_usage,
+    sample::DrawGenerator,
     scan::{Filter, Scan},
 };
 use baton_wire::{
@@ -192,14 +192,14 @@ pub struct AsOf {
 }
 
 /// How long a query waits for the catalog, for example during an election.
-const HEAD_PATIENCE: Duration = Duration::from_secs(5);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A partial answer is planned again for as long as more goes missing, but not for ever.
 const PARTIAL_ROUNDS: usize = 8;
 /// How long one broker waits for another to list or cancel queries.
 const OTHER_BROKER_TIMEOUT: Duration = Duration::from_secs(2);
-const ADMIN_PATIENCE: Duration = Duration::from_secs(30);
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// The files of a load are copied to servers before its commit.
-const LOAD_PATIENCE: Duration = Duration::from_secs(600);
+const LOAD_TIMEOUT: Duration = Duration::from_secs(600);
 /// Checked in place. Such files come by the hundred, and a thread for each would keep megabytes of heap.
 const SMALL_UPLOAD: usize = 64 << 10;
 /// An upload takes up to this many times its size in memory while it is read and checked.
@@ -318,7 +318,7 @@ impl Broker {
 
     /// Rule 2: a version no older than the head was when this was called, or an error. Never an older one.
     pub async fn head(&self) -> Result<Arc<Catalog>, QueryError> {
-        let give_up = Instant::now() + HEAD_PATIENCE;
+        let give_up = Instant::now() + HEAD_TIMEOUT;
         loop {
             match self.replica.head().await {
                 Ok(catalog) => return Ok(catalog),
@@ -432,21 +432,23 @@ impl Broker {
     pub async fn propose_as(&self, id: u64, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
         let request = Propose { stamp: self.head().await?.version, id, op, receipt, clock: self.env.now() };
-        self.leader.call(request, if loads { LOAD_PATIENCE } else { ADMIN_PATIENCE }).await
+        self.leader.call(request, if loads { LOAD_TIMEOUT } else { ADMIN_TIMEOUT }).await
     }
 
-    /// How many rows of these raw parts a query of `catalog` would count: those that no mask or expiry hides.
+    /// How many rows of these raw segments a query of `catalog` would count: those that no tombstone or expiry hides.
     pub async fn count_visible(
         &self,
         catalog: &Catalog,
         table: &Arc<Table>,
-        parts: &[FileId],
+        segments: &[FileId],
     ) -> Result<i64, QueryError> {
         let scan = Arc::new(Scan::count(Filter::TRUE));
         let reader = Reader::new(self, catalog, table, &scan, QueryOptions::new(QueryId(self.env.random())));
-        let parts = parts.iter().filter_map(|id| table.timeline.get(*id));
-        let plan =
-            Plan { parts: table.plan_parts(parts, &scan, &table.retained().into(), |_| false), ..Plan::default() };
+        let segments = segments.iter().filter_map(|id| table.timeline.get(*id));
+        let plan = ScanPlan {
+            segments: table.plan_segments(segments, &scan, &table.retained().into(), |_| false),
+            ..ScanPlan::default()
+        };
         let way = Way::first(&scan);
         let replies =
             timeout(QueryOptions::LONGEST, reader.read(plan, &way)).await.map_err(|_| QueryError::Deadline)??;
@@ -455,7 +457,7 @@ impl Broker {
     }
 
     pub async fn status(&self) -> Result<Status, CallError> {
-        self.leader.call(GetStatus, HEAD_PATIENCE).await
+        self.leader.call(GetStatus, HEAD_TIMEOUT).await
     }
 
     /// The most decoded bytes that one file of a load may have: what this broker and every server can work with.
@@ -497,7 +499,7 @@ impl Broker {
         let (key, checked) = if is_small { check() } else { self.env.compute(check).await };
         let (file, bytes) =
             checked.map_err(|error| Refusal::Invalid(format!("the uploaded file will not do: {error}")))?;
-        let stored = timeout(LOAD_PATIENCE, self.deep.create(&id.path(), bytes)).await;
+        let stored = timeout(LOAD_TIMEOUT, self.deep.create(&id.path(), bytes)).await;
         let stored = stored.map_err(|_| CallError::Failed("deep storage does not answer".into()))?;
         stored.map_err(|error| CallError::Failed(format!("deep storage: {error}")))?;
         let rows = file.rows();
@@ -522,8 +524,8 @@ fn upload_key(key: RequestKey, file: &[u8]) -> RequestKey {
 
 /// The draws of a loaded file are the broker's, since a client's could bias every estimate. An upload that is sent again
 /// with its key gets the same draws, and equal files that are not one upload get independent ones.
-fn upload_drawer(load: LoadId, key: Option<RequestKey>, file: FileId) -> Drawer {
-    Drawer::of_upload(load, key.map_or(file.nonce.into(), |key| u128::from_le_bytes(key.0)))
+fn upload_drawer(load: LoadId, key: Option<RequestKey>, file: FileId) -> DrawGenerator {
+    DrawGenerator::of_upload(load, key.map_or(file.nonce.into(), |key| u128::from_le_bytes(key.0)))
 }
 
 /// Adds draws to a file from a client and describes it, if it is whole and has only the table's columns, with their types.
@@ -532,8 +534,8 @@ fn check_upload(
     spec: &TableSpec,
     id: FileId,
     max_bytes: u64,
-    drawer: Drawer,
-) -> baton_segment::Result<(PartFile, Bytes)> {
+    drawer: DrawGenerator,
+) -> baton_segment::Result<(SegmentMeta, Bytes)> {
     let segment = Segment::from_bytes(bytes)?;
     // A single event can be larger than a small limit, and cannot be cut.
     if segment.decoded_bytes() > max_bytes && segment.sections().iter().any(|section| section.rows() > 1) {

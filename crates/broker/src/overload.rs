@@ -5,7 +5,7 @@
 //! nor a read that waits for something else, so the broker counts the reads that have been under way for too long. Both
 //! end as soon as their cause does. See journal/overload.md.
 
-use baton_types::{QueryError, scan::Standing};
+use baton_types::{QueryError, scan::Priority};
 use parking_lot::Mutex;
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -64,12 +64,12 @@ impl Pause {
 }
 
 /// A read is never refused because of those of a later rank.
-fn rank(standing: Standing) -> usize {
-    match standing {
-        Standing::Refresh => 0,
-        Standing::Dashboard => 1,
-        Standing::Foreseen => 2,
-        Standing::New | Standing::Continued => 3,
+fn rank(priority: Priority) -> usize {
+    match priority {
+        Priority::Refresh => 0,
+        Priority::Dashboard => 1,
+        Priority::Foreseen => 2,
+        Priority::New | Priority::Continued => 3,
     }
 }
 
@@ -85,14 +85,14 @@ impl Gate {
     /// Runs `read`, or refuses it at once.
     pub async fn admit<T>(
         &self,
-        standing: Standing,
+        priority: Priority,
         rows: u64,
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
-        let (rank, heavy) = (rank(standing), rows > LIGHT_ROWS);
+        let (rank, heavy) = (rank(priority), rows > LIGHT_ROWS);
         let pause = &self.pauses[rows.max(1).ilog2() as usize / 3];
-        let is_paused = standing == Standing::New && pause.lock().turns_away();
-        if is_paused || standing != Standing::Continued && self.is_behind(rank, heavy) {
+        let is_paused = priority == Priority::New && pause.lock().turns_away();
+        if is_paused || priority != Priority::Continued && self.is_behind(rank, heavy) {
             return Err(QueryError::Overloaded("the cluster is behind with the queries that it has; try again".into()));
         }
         let mut read = std::pin::pin!(read);
@@ -106,7 +106,7 @@ impl Gate {
                 read.await
             }
         };
-        if standing == Standing::New && matches!(outcome, Err(QueryError::Overloaded(_))) {
+        if priority == Priority::New && matches!(outcome, Err(QueryError::Overloaded(_))) {
             pause.lock().extend();
         }
         outcome
@@ -125,7 +125,7 @@ impl Gate {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use Standing::*;
+    use Priority::*;
     use futures::future::{join_all, pending};
     use tokio::time::timeout;
 
@@ -136,14 +136,14 @@ mod tests {
     async fn admitted(gate: &Gate) -> String {
         let reads =
             [(Refresh, LIGHT), (Refresh, HEAVY), (Foreseen, LIGHT), (New, LIGHT), (New, HEAVY), (Continued, HEAVY)];
-        let outcomes = join_all(reads.map(|(standing, rows)| gate.admit(standing, rows, async { Ok(()) }))).await;
+        let outcomes = join_all(reads.map(|(priority, rows)| gate.admit(priority, rows, async { Ok(()) }))).await;
         outcomes.iter().map(|it| if it.is_ok() { '+' } else { '-' }).collect()
     }
 
     #[tokio::test(start_paused = true)]
     async fn heavy_reads_go_first_refreshes_last_and_all_is_admitted_again_at_once() {
         let gate = Gate::default();
-        for (standing, rows, count, expected) in [
+        for (priority, rows, count, expected) in [
             (New, HEAVY, 500, "++++-+"),
             (New, LIGHT, 40, "++++-+"),
             (New, LIGHT, 500, "+++--+"),
@@ -151,7 +151,7 @@ mod tests {
             (Refresh, HEAVY, 500, "+-++-+"),
             (Refresh, LIGHT, 200, "-----+"),
         ] {
-            let stuck = join_all((0..count).map(|_| gate.admit::<()>(standing, rows, pending())));
+            let stuck = join_all((0..count).map(|_| gate.admit::<()>(priority, rows, pending())));
             let probe = async {
                 sleep(2 * OVERDUE).await;
                 admitted(&gate).await
@@ -164,13 +164,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_dashboard_is_refused_only_because_of_dashboards() {
         let gate = Gate::default();
-        for (standing, is_admitted) in [(New, true), (Foreseen, true), (Dashboard, false)] {
-            let stuck = join_all((0..500).map(|_| gate.admit::<()>(standing, LIGHT, pending())));
+        for (priority, is_admitted) in [(New, true), (Foreseen, true), (Dashboard, false)] {
+            let stuck = join_all((0..500).map(|_| gate.admit::<()>(priority, LIGHT, pending())));
             let probe = async {
                 sleep(2 * OVERDUE).await;
                 gate.admit(Dashboard, HEAVY, async { Ok(()) }).await.is_ok()
             };
-            assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, is_admitted, "{standing:?}");
+            assert_eq!(tokio::join!(timeout(3 * OVERDUE, stuck), probe).1, is_admitted, "{priority:?}");
         }
     }
 

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 /// A node that leaves a ping unanswered for this long is asked last. It is far above a round trip, and far enough below
 /// the dashboards' limit during faults to ask another.
 pub(crate) const SILENCE: Duration = Duration::from_millis(60);
-const PING_PATIENCE: Duration = Duration::from_millis(500);
+const PING_TIMEOUT: Duration = Duration::from_millis(500);
 const PING_PAUSE: Duration = Duration::from_millis(100);
 /// A node that was overtaken by a hedge is asked last for this long, doubling up to the limit while it stays slow.
 const SHUN: Duration = Duration::from_millis(250);
@@ -124,11 +124,11 @@ impl Peers {
         if health.next_ping.is_some_and(|next| now < next) {
             return;
         }
-        health.next_ping = Some(now + PING_PATIENCE);
+        health.next_ping = Some(now + PING_TIMEOUT);
         health.unanswered_since.get_or_insert(now);
         let (peer, transport) = (peer.clone(), self.transport.clone());
         self.env.start(async move {
-            let pause = match transport.call(&peer.address, Ping, PING_PATIENCE).await {
+            let pause = match transport.call(&peer.address, Ping, PING_TIMEOUT).await {
                 Ok(()) => {
                     peer.heard();
                     Duration::ZERO

@@ -13,7 +13,7 @@ use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Role, Sampler, Table};
-use baton_scan::{partitioned::Plan, run_stage, summary};
+use baton_scan::{partitioned::ExchangePlan, run_stage, summary};
 use baton_types::{
     EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, TableId, TableScan, TableSpec, in_flight,
     sample::{Need, Sampling},
@@ -160,7 +160,7 @@ impl Pinned {
         let (rows, trace) = match rows {
             Err(error @ QueryError::TooLarge(_)) => {
                 drop(reader);
-                let (reader, plan) = (self.reader(scan)?.0, Plan::new(&scan.scan, &scan.stages).ok_or(error)?);
+                let (reader, plan) = (self.reader(scan)?.0, ExchangePlan::new(&scan.scan, &scan.stages).ok_or(error)?);
                 let group_by = GroupBy { reader: &reader, intervals: &intervals, plan };
                 (with_retries(|| group_by.answer()).await?, reader.trace.into_inner())
             }
@@ -234,7 +234,7 @@ impl Snapshot for Pinned {
             failed => failed,
         };
         let is_too_large = matches!(rows, Err(QueryError::TooLarge(_)));
-        let rows = match is_too_large.then(|| Plan::new(&scan.scan, &scan.stages)).flatten() {
+        let rows = match is_too_large.then(|| ExchangePlan::new(&scan.scan, &scan.stages)).flatten() {
             Some(plan) => {
                 // A new reader holds none of the memory that this one reserved.
                 reader = self.reader(scan)?.0;
@@ -261,7 +261,7 @@ impl Snapshot for Pinned {
             self.finished.lock().push((scan.clone(), rounds.trace.into_inner()));
             return Ok(());
         }
-        let plan = Plan::new(&scan.scan, &scan.stages).filter(|_| scan.is_divisible());
+        let plan = ExchangePlan::new(&scan.scan, &scan.stages).filter(|_| scan.is_divisible());
         let plan = plan.ok_or_else(|| QueryError::Internal("the scan cannot be read in shares".into()))?;
         let has_later_groups = scan.stages.iter().any(|stage| matches!(stage.output, Output::Groups { .. }));
         GroupBy { reader: &reader, intervals: &intervals, plan }.stream(&to, has_later_groups).await?;
@@ -299,8 +299,8 @@ impl Snapshot for Pinned {
             None => {
                 let mut trace = Trace::default();
                 trace.planned(&plan);
-                let raw = plan.parts.iter().filter(|planned| planned.summary().is_none());
-                (trace.describe(reader.table, false), raw.map(|planned| planned.part.rows()).sum())
+                let raw = plan.segments.iter().filter(|planned| planned.summary().is_none());
+                (trace.describe(reader.table, false), raw.map(|planned| planned.segment.rows()).sum())
             }
         };
         if raw_rows >= self.broker.tuning.min_rows {

@@ -9,11 +9,13 @@ use arrow_array::{
     types::{Int64Type, TimestampMillisecondType},
 };
 use arrow_schema::{Field, Schema};
-use baton_catalog::{Catalog, Corrections, FilePiece, Op, Part, Plan, PlannedPart, Probe, Table, TableOp, TailPiece};
+use baton_catalog::{
+    Catalog, Corrections, Op, PlannedSegment, Probe, ScanPlan, SegmentEntry, SegmentPiece, Table, TableOp, TailPiece,
+};
 use baton_segment::Rows;
 use baton_types::{
     Column, Interval, Intervals, Level, Millis, QueryError, QueryId, TableId, Version,
-    scan::{Expr, Filter, Output, Scan, Standing, Top},
+    scan::{Expr, Filter, Output, Priority, Scan, Top},
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -24,7 +26,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A search that was refused as overload is sent again after this, since rewriting the table would add far more load.
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
-/// At most this many files are asked whether they hold a match, which bounds the size of the deletion's mask.
+/// At most this many files are asked whether they hold a match, which bounds the size of the deletion's tombstone.
 const MOST_FILES_ASKED: usize = 4_096;
 const FILES_ASKED_AT_ONCE: usize = 8;
 /// A deletion with more matches than this carries no corrections. So many rows would hardly fit [`Corrections::MAX_BYTES`].
@@ -60,7 +62,8 @@ impl Broker {
         };
         let times = table.times_to_erase(interval, &matches);
         let counted = search.count_in_files(filter, &times).await;
-        let spared = counted.iter().filter(|(_, matches)| *matches == Some(0)).map(|(part, _)| part.id()).collect();
+        let spared =
+            counted.iter().filter(|(_, matches)| *matches == Some(0)).map(|(segment, _)| segment.id()).collect();
         let corrections = search.corrections(filter, &times, &counted).await;
         let no_new_match_until = search.catch_up(filter).await.unwrap_or(catalog.version);
         Some(Probe { read_at: catalog.version, times, spared, no_new_match_until, corrections })
@@ -103,25 +106,25 @@ impl<'a> Search<'a> {
 
     async fn require_no_match(&self, filter: &Filter, tails: Vec<TailPiece>) -> Option<()> {
         let counted =
-            self.read(&Arc::new(Scan::count(filter.clone())), Plan { tails, ..Plan::default() }).await.ok()?;
+            self.read(&Arc::new(Scan::count(filter.clone())), ScanPlan { tails, ..ScanPlan::default() }).await.ok()?;
         (count_of(&counted) == 0).then_some(())
     }
 
     /// The number of matches in each raw file that touches `times`. `None` for a file that was not asked, or did not answer.
-    async fn count_in_files(&self, filter: &Filter, times: &Intervals) -> Vec<(&'a Part, Option<u64>)> {
+    async fn count_in_files(&self, filter: &Filter, times: &Intervals) -> Vec<(&'a SegmentEntry, Option<u64>)> {
         let scan = Arc::new(Scan::count(filter.clone()));
         let near = self.table.timeline.descendants(None, times.hull()).into_iter().map(Arc::as_ref);
-        let files: Vec<_> = near.filter(|part| !part.is_summary() && part.file.spans.meets(times)).collect();
-        let asks: Vec<_> = files.iter().take(MOST_FILES_ASKED).map(|part| self.count_in(&scan, part)).collect();
+        let files: Vec<_> = near.filter(|segment| !segment.is_summary() && segment.file.spans.meets(times)).collect();
+        let asks: Vec<_> = files.iter().take(MOST_FILES_ASKED).map(|segment| self.count_in(&scan, segment)).collect();
         let answers: Vec<_> = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE).collect().await;
         files.into_iter().zip(answers.into_iter().chain(std::iter::repeat(None))).collect()
     }
 
     /// It looks at the file's hidden rows too, since some of those can come back.
-    async fn count_in(&self, count: &Arc<Scan>, part: &'a Part) -> Option<u64> {
+    async fn count_in(&self, count: &Arc<Scan>, segment: &'a SegmentEntry) -> Option<u64> {
         let intervals = self.interval.into();
-        let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
-        let plan = Plan { parts: vec![PlannedPart { part, piece }], ..Plan::default() };
+        let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
+        let plan = ScanPlan { segments: vec![PlannedSegment { segment, piece }], ..ScanPlan::default() };
         self.read(count, plan).await.as_ref().ok().map(count_of)
     }
 
@@ -130,7 +133,7 @@ impl<'a> Search<'a> {
         &self,
         filter: &Filter,
         times: &Intervals,
-        counted: &[(&'a Part, Option<u64>)],
+        counted: &[(&'a SegmentEntry, Option<u64>)],
     ) -> Option<Corrections> {
         let matches = counted.iter().map(|(_, matches)| *matches).sum::<Option<u64>>()?;
         let columns = self.table.columns_to_correct().filter(|_| matches <= MOST_CORRECTED_ROWS)?;
@@ -140,38 +143,38 @@ impl<'a> Search<'a> {
         let scan = Arc::new(Scan { filter: filter.clone(), output, top, sieve: None });
 
         let wanted = times.intersect(&self.table.kept().into());
-        let of_file = |&(part, _): &(&'a Part, _)| {
-            let piece = self.table.rows_of(part, &wanted)?;
-            Some((Some(part), Plan { parts: vec![PlannedPart { part, piece }], ..Plan::default() }))
+        let of_file = |&(segment, _): &(&'a SegmentEntry, _)| {
+            let piece = self.table.rows_of(segment, &wanted)?;
+            Some((Some(segment), ScanPlan { segments: vec![PlannedSegment { segment, piece }], ..ScanPlan::default() }))
         };
-        let of_tails = (None, Plan { tails: self.table.plan_tails(&wanted), ..Plan::default() });
+        let of_tails = (None, ScanPlan { tails: self.table.plan_tails(&wanted), ..ScanPlan::default() });
         let plans = counted.iter().filter(|(_, matches)| *matches != Some(0)).filter_map(of_file).chain([of_tails]);
         let scan = &scan;
         let asks: Vec<_> =
-            plans.map(|(part, plan)| async move { Some((part, self.read(scan, plan).await.ok()?)) }).collect();
+            plans.map(|(segment, plan)| async move { Some((segment, self.read(scan, plan).await.ok()?)) }).collect();
         let mut answers = stream::iter(asks).buffered(FILES_ASKED_AT_ONCE);
         let (mut found, mut moments, mut bytes) = (Vec::new(), Vec::<Millis>::new(), 0);
         while let Some(answer) = answers.next().await {
-            let (part, rows) = answer.filter(|(_, rows)| rows.num_rows() as u64 <= MOST_CORRECTED_ROWS)?;
+            let (segment, rows) = answer.filter(|(_, rows)| rows.num_rows() as u64 <= MOST_CORRECTED_ROWS)?;
             if rows.num_rows() > 0 {
                 moments.extend(rows.column(0).as_primitive::<TimestampMillisecondType>().values());
                 let columns = columns.clone();
                 let file = self.broker.work(rows.get_array_memory_size(), move || as_file(&columns, &rows)).await?;
                 bytes += file.len();
-                found.push((part, Some(file).filter(|_| bytes <= Corrections::MAX_BYTES)?));
+                found.push((segment, Some(file).filter(|_| bytes <= Corrections::MAX_BYTES)?));
             }
         }
         let moments = moments.into_iter().map(|time| Interval::new(time, time + 1)).collect();
         self.table.corrections(times, columns, found, moments)
     }
 
-    async fn read(&self, scan: &Arc<Scan>, plan: Plan<'a>) -> Result<RecordBatch, QueryError> {
+    async fn read(&self, scan: &Arc<Scan>, plan: ScanPlan<'a>) -> Result<RecordBatch, QueryError> {
         while Instant::now() < self.deadline {
             let id = QueryId(self.broker.env.random());
             let options =
                 QueryOptions { timeout: PROBE_TIMEOUT, summaries: false, verify: true, ..QueryOptions::new(id) };
             let (reader, way) = (Reader::new(self.broker, self.catalog, self.table, scan, options), Way::first(scan));
-            *reader.standing.lock() = Standing::Foreseen;
+            *reader.priority.lock() = Priority::Foreseen;
             match timeout_at(self.deadline, reader.read(plan.clone(), &way)).await {
                 Err(_) => break,
                 Ok(Err(QueryError::Overloaded(_))) => sleep(OVERLOAD_PAUSE).await,

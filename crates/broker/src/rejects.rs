@@ -2,7 +2,7 @@
 
 use crate::Broker;
 use baton_catalog::{Catalog, KeptRejects, RejectFile};
-use baton_holder::{Deep, FetchError};
+use baton_holder::{DeepStore, FetchError};
 use baton_types::{FileRef, QueryError, Reject, TableId, in_flight::Reservation};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -27,7 +27,7 @@ pub(crate) async fn read(broker: &Broker, catalog: &Catalog, memory: &mut Reserv
     memory.grow(files.iter().map(|(_, kept)| COPIES * kept.rejects.file.bytes as usize).sum())?;
     // Oldest first, and with the files of one pack together, so that they share a request.
     files.sort_by_key(|(_, kept)| (kept.rejects.file.object(), kept.offsets.start));
-    let (deep, mut rejects) = (Deep::new(broker.env.clone(), broker.deep.clone()), Rejects::new());
+    let (deep, mut rejects) = (DeepStore::new(broker.env.clone(), broker.deep.clone()), Rejects::new());
     for some in files.chunks(FILES_AT_ONCE) {
         let reads: Vec<_> = some.iter().map(|(_, kept)| read_file(&deep, kept)).collect();
         for ((table, _), events) in some.iter().zip(join_all(reads).await) {
@@ -38,7 +38,7 @@ pub(crate) async fn read(broker: &Broker, catalog: &Catalog, memory: &mut Reserv
 }
 
 /// The events of a [`RejectFile`]. `None` if it is lost or damaged.
-pub(crate) async fn fetch<T: DeserializeOwned>(deep: &Deep, file: FileRef) -> Result<Option<Vec<T>>, QueryError> {
+pub(crate) async fn fetch<T: DeserializeOwned>(deep: &DeepStore, file: FileRef) -> Result<Option<Vec<T>>, QueryError> {
     match deep.fetch_unchecked(file).await {
         Ok(bytes) => Ok(RejectFile::decode(&bytes, &file)),
         Err(FetchError::Damaged(_)) => Ok(None),
@@ -47,7 +47,7 @@ pub(crate) async fn fetch<T: DeserializeOwned>(deep: &Deep, file: FileRef) -> Re
 }
 
 /// A file that is damaged gives one entry that says so.
-async fn read_file(deep: &Deep, kept: &KeptRejects) -> Result<Vec<Reject>, QueryError> {
+async fn read_file(deep: &DeepStore, kept: &KeptRejects) -> Result<Vec<Reject>, QueryError> {
     let KeptRejects { rejects: RejectFile { file, events }, partition, offsets, .. } = kept;
     Ok(fetch(deep, *file).await?.unwrap_or_else(|| {
         let reason =

@@ -3,7 +3,7 @@
 use crate::{Broker, UPLOAD_COPIES, rejects::fetch};
 use baton_catalog::{Op, RecordFile, Refusal, RejectFile, RejectedRecord, Replay, Table, TableOp};
 use baton_decode::{Outcome, Record, Registry, Schemas, Shaper};
-use baton_holder::Deep;
+use baton_holder::DeepStore;
 use baton_segment::{Rows, Split};
 use baton_types::{EnvExt, LoadId, Millis, TableSpec, Version};
 use baton_wire::CallError;
@@ -58,7 +58,7 @@ impl Broker {
         let input_bytes: u64 = inputs.iter().map(|it| it.records.file.bytes).sum();
         let _memory = self.uploads.reserve(RECORD_COPIES * input_bytes + UPLOAD_COPIES * file_bytes).await;
 
-        let deep = Deep::new(self.env.clone(), self.deep.clone());
+        let deep = DeepStore::new(self.env.clone(), self.deep.clone());
         let reads: Vec<_> = inputs.iter().map(|input| fetch(&deep, input.records.file)).collect();
         let files: Vec<Option<Vec<RejectedRecord>>> = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
         let (mut waiting, mut read, mut unreadable, mut lost) = (VecDeque::new(), Vec::new(), Vec::new(), 0);

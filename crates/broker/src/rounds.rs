@@ -12,7 +12,7 @@ use crate::{
     way::Way,
 };
 use arrow_array::RecordBatch;
-use baton_catalog::{Plan, PlannedPart, Role, Table, TailPiece};
+use baton_catalog::{PlannedSegment, Role, ScanPlan, Table, TailPiece};
 use baton_scan::Partial;
 use baton_types::{Interval, Intervals, QueryError, scan::Scan};
 use parking_lot::Mutex;
@@ -52,7 +52,7 @@ where
 
 #[derive(Clone)]
 enum Source<'a> {
-    Part(PlannedPart<'a>),
+    SegmentEntry(PlannedSegment<'a>),
     Tail(TailPiece),
 }
 
@@ -67,9 +67,9 @@ struct Slice<'a> {
 }
 
 impl<'a> Slice<'a> {
-    fn of_part(planned: PlannedPart<'a>) -> Self {
-        let rows = planned.summary().map_or(planned.part.rows(), |section| section.rows).max(1);
-        Self { spans: planned.part.file.spans.clone(), rows, source: Source::Part(planned) }
+    fn of_segment(planned: PlannedSegment<'a>) -> Self {
+        let rows = planned.summary().map_or(planned.segment.rows(), |section| section.rows).max(1);
+        Self { spans: planned.segment.file.spans.clone(), rows, source: Source::SegmentEntry(planned) }
     }
 
     fn of_tail(tail: TailPiece, table: &Table) -> Self {
@@ -80,7 +80,7 @@ impl<'a> Slice<'a> {
 
     fn intervals(&mut self) -> &mut Intervals {
         match &mut self.source {
-            Source::Part(planned) => &mut planned.piece.intervals,
+            Source::SegmentEntry(planned) => &mut planned.piece.intervals,
             Source::Tail(tail) => &mut tail.intervals,
         }
     }
@@ -133,7 +133,7 @@ pub(crate) struct Rounds<'a> {
     options: QueryOptions,
     lease: &'a Lease,
     /// The plan without its pieces.
-    blank: Plan<'a>,
+    blank: ScanPlan<'a>,
     /// The next is the last.
     pending: Vec<Slice<'a>>,
     pub trace: Mutex<Trace>,
@@ -143,7 +143,7 @@ impl<'a> Rounds<'a> {
     pub fn new(reader: &Reader<'a>, intervals: &Intervals, options: QueryOptions, lease: &'a Lease) -> Self {
         let Reader { broker, table, scan, .. } = *reader;
         let mut blank = reader.plan(intervals);
-        let mut pending: Vec<_> = std::mem::take(&mut blank.parts).into_iter().map(Slice::of_part).collect();
+        let mut pending: Vec<_> = std::mem::take(&mut blank.segments).into_iter().map(Slice::of_segment).collect();
         pending.extend(std::mem::take(&mut blank.tails).into_iter().map(|tail| Slice::of_tail(tail, table)));
         pending.reverse();
         lease.note_planned(rows(&pending));
@@ -221,7 +221,7 @@ impl<'a> Rounds<'a> {
         let mut plan = self.blank.clone();
         for slice in round {
             match slice.source.clone() {
-                Source::Part(planned) => plan.parts.push(planned),
+                Source::SegmentEntry(planned) => plan.segments.push(planned),
                 Source::Tail(tail) => plan.tails.push(tail),
             }
         }

@@ -1,7 +1,7 @@
 //! Who is asked for a piece, and who next: its holders, then a read-through from deep storage.
 
 use crate::busy::Stripes;
-use baton_catalog::{FilePiece, Part, PlannedPart, Table, TailPiece};
+use baton_catalog::{PlannedSegment, SegmentEntry, SegmentPiece, Table, TailPiece};
 use baton_types::{Content, Intervals, NodeId, scan::Scan};
 use baton_wire::Piece;
 use smallvec::SmallVec;
@@ -25,8 +25,8 @@ const STRIPE_CHOICES: usize = 3;
 #[derive(Clone)]
 pub(crate) struct Errand<'a> {
     pub piece: Piece,
-    /// The part, unless it is a piece of the tail.
-    pub part: Option<&'a Part>,
+    /// The segment, unless it is a piece of the tail.
+    pub segment: Option<&'a SegmentEntry>,
     /// The time that its file has rows in. `None` for a tail, which falls back on its files.
     pub spans: Option<&'a Intervals>,
     /// An upper bound on the rows that it reads.
@@ -58,7 +58,7 @@ impl<'a> Errand<'a> {
         let (hopeless, last_failure) = (SmallVec::new(), None);
         Self {
             piece,
-            part: None,
+            segment: None,
             spans,
             rows,
             holders,
@@ -70,9 +70,9 @@ impl<'a> Errand<'a> {
         }
     }
 
-    pub fn of_part(planned: PlannedPart<'a>, table: &Table, scan: &Scan) -> Self {
-        let PlannedPart { part, .. } = planned;
-        let (rows, seeks) = match (&part.file.content, planned.summary()) {
+    pub fn of_segment(planned: PlannedSegment<'a>, table: &Table, scan: &Scan) -> Self {
+        let PlannedSegment { segment, .. } = planned;
+        let (rows, seeks) = match (&segment.file.content, planned.summary()) {
             (Content::Rows { rows, key, .. }, _) => {
                 (*rows, key.as_ref().is_some_and(|key| scan.filter.values_of(&key.column).is_some()))
             }
@@ -81,9 +81,9 @@ impl<'a> Errand<'a> {
                 (section.rows, kept.is_some_and(|it| it.definition.values_picked_by(&scan.filter).is_some()))
             }),
         };
-        let rows = share(rows, &part.file.spans, &planned.piece.intervals) / if seeks { 8 } else { 1 };
-        let errand = Self::new(Piece::File(planned.piece), Some(&part.file.spans), rows, part.holders.clone());
-        Self { part: Some(part), ..errand }
+        let rows = share(rows, &segment.file.spans, &planned.piece.intervals) / if seeks { 8 } else { 1 };
+        let errand = Self::new(Piece::File(planned.piece), Some(&segment.file.spans), rows, segment.holders.clone());
+        Self { segment: Some(segment), ..errand }
     }
 
     pub fn of_tail(piece: TailPiece, table: &Table) -> Self {
@@ -95,7 +95,7 @@ impl<'a> Errand<'a> {
         Self { first_is_fresher, ..Self::new(Piece::Tail(piece), None, rows, holders) }
     }
 
-    pub fn of_tail_file(piece: FilePiece, spans: &'a Intervals, tail: &Self) -> Self {
+    pub fn of_tail_file(piece: SegmentPiece, spans: &'a Intervals, tail: &Self) -> Self {
         Self {
             last_failure: tail.last_failure.clone(),
             outlived_a_node: tail.outlived_a_node,
@@ -183,7 +183,7 @@ pub(crate) fn route_by_stripe<'a>(
     let mut current = BTreeMap::<usize, (Target, u64)>::new();
     for errand in errands {
         let Some((stripe, servers)) =
-            errand.part.filter(|_| errand.last_failure.is_none()).and_then(|it| stripes.of(it))
+            errand.segment.filter(|_| errand.last_failure.is_none()).and_then(|it| stripes.of(it))
         else {
             rest.push(errand);
             continue;

@@ -9,7 +9,7 @@ use arrow_array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray,
 };
 use arrow_schema::SchemaRef;
-use baton_catalog::{Catalog, Part, Table};
+use baton_catalog::{Catalog, SegmentEntry, Table};
 use baton_tuning::log::LoggedScan;
 use baton_types::{Content, EnvExt, Interval, Level, Millis, NodeId, QueryError, TableId, in_flight::Reservation};
 use baton_wire::{Ingestion, Status};
@@ -51,7 +51,7 @@ const LOG_COPIES: usize = 2;
 
 const TABLES: [(&str, Maker); 10] = [
     ("segments", Maker::Catalog(segments)),
-    ("masks", Maker::Catalog(masks)),
+    ("masks", Maker::Catalog(tombstones)),
     ("rejected", Maker::Rejects(rejected)),
     ("ingestion", Maker::Catalog(ingestion)),
     ("skips", Maker::Catalog(skips)),
@@ -81,10 +81,10 @@ pub(crate) async fn read(
     let unknown = || QueryError::Invalid(format!("there is no table sys.{name}"));
     let &(_, maker) = TABLES.iter().find(|table| table.0 == name).ok_or_else(unknown)?;
     // The other tables have a bounded number of rows for each table, partition or node.
-    let parts: usize = catalog.tables.values().map(|table| table.timeline.len()).sum();
+    let segments: usize = catalog.tables.values().map(|table| table.timeline.len()).sum();
     let mut memory = Reservation::new(match maker {
         Maker::LogTotals(_) | Maker::LogEntries(_) => LOG_COPIES * broker.tuning.log_bytes,
-        _ if name == "segments" => parts * SEGMENT_ROW_BYTES,
+        _ if name == "segments" => segments * SEGMENT_ROW_BYTES,
         _ => 0,
     })?;
     let (mut status, mut log, mut rejects) = (Status::default(), Vec::new(), Rejects::new());
@@ -192,8 +192,8 @@ fn joined(items: impl Iterator<Item = String>) -> Option<String> {
 }
 
 fn segments(catalog: &Catalog) -> RecordBatch {
-    let sections = |table: &Table, part: &Part| {
-        let Content::Summaries(sections) = &part.file.content else { return None };
+    let sections = |table: &Table, segment: &SegmentEntry| {
+        let Content::Summaries(sections) = &segment.file.content else { return None };
         joined(sections.iter().filter_map(|section| {
             if let Some(sample) = table.definition_of(section.summary).filter(|it| it.is_sample()) {
                 return Some(format!("{sample}: {}", section.rows));
@@ -203,31 +203,37 @@ fn segments(catalog: &Catalog) -> RecordBatch {
         }))
     };
     per_table(catalog, |table| table.timeline.iter())
-        .text("segment", |(_, part)| part.id().to_string())
-        .text("origin", |(_, part)| part.origin.name().to_owned())
-        .interval(|(_, part)| part.file.spans.hull())
-        .long("version", |(_, part)| part.as_of.0)
-        .long("num_rows", |(_, part)| part.file.rows())
-        .long("size", |(_, part)| part.file.file.bytes)
-        .long("rewrites", |(_, part)| u64::from(part.rewrites()))
-        .text("servers", |(_, part)| joined(part.holders.iter().filter_map(|id| node_name(catalog, *id))))
-        .text("overshadowed_by", |(table, part)| {
-            joined(table.masks.iter().filter(|mask| mask.over(part).is_some()).map(|mask| mask.version.to_string()))
+        .text("segment", |(_, segment)| segment.id().to_string())
+        .text("origin", |(_, segment)| segment.origin.name().to_owned())
+        .interval(|(_, segment)| segment.file.spans.hull())
+        .long("version", |(_, segment)| segment.as_of.0)
+        .long("num_rows", |(_, segment)| segment.file.rows())
+        .long("size", |(_, segment)| segment.file.file.bytes)
+        .long("rewrites", |(_, segment)| u64::from(segment.rewrites()))
+        .text("servers", |(_, segment)| joined(segment.holders.iter().filter_map(|id| node_name(catalog, *id))))
+        .text("overshadowed_by", |(table, segment)| {
+            joined(
+                table
+                    .tombstones
+                    .iter()
+                    .filter(|tombstone| tombstone.over(segment).is_some())
+                    .map(|tombstone| tombstone.version.to_string()),
+            )
         })
-        .text("summarised_in", |(_, part)| part.parent.map(|parent| parent.to_string()))
-        .text("summary_rows", |(table, part)| sections(table, part))
+        .text("summarised_in", |(_, segment)| segment.parent.map(|parent| parent.to_string()))
+        .text("summary_rows", |(table, segment)| sections(table, segment))
         .done()
 }
 
-fn masks(catalog: &Catalog) -> RecordBatch {
-    per_table(catalog, |table| &table.masks)
-        .long("version", |(_, mask)| mask.version.0)
-        .time("committed", |(_, mask)| mask.at)
-        .text("cause", |(_, mask)| mask.cause.name().to_owned())
-        .interval(|(_, mask)| mask.interval)
-        .flag("has_filter", |(_, mask)| !mask.filter.is_true())
-        .flag("restorable", |(_, mask)| mask.is_restorable())
-        .text("fence", |(_, mask)| joined(mask.fence.iter().map(|offset| offset.to_string())))
+fn tombstones(catalog: &Catalog) -> RecordBatch {
+    per_table(catalog, |table| &table.tombstones)
+        .long("version", |(_, tombstone)| tombstone.version.0)
+        .time("committed", |(_, tombstone)| tombstone.at)
+        .text("cause", |(_, tombstone)| tombstone.cause.name().to_owned())
+        .interval(|(_, tombstone)| tombstone.interval)
+        .flag("has_filter", |(_, tombstone)| !tombstone.filter.is_true())
+        .flag("restorable", |(_, tombstone)| tombstone.is_restorable())
+        .text("fence", |(_, tombstone)| joined(tombstone.fence.iter().map(|offset| offset.to_string())))
         .done()
 }
 
@@ -289,7 +295,7 @@ fn nodes(_: &Catalog, status: &Status) -> RecordBatch {
         .text("address", |it| it.node.address.clone())
         .text("zone", |it| it.node.zone.clone())
         .text("state", |it| serde_json::to_value(it.state).ok()?.as_str().map(str::to_owned))
-        .long("segments", |it| it.parts)
+        .long("segments", |it| it.segments)
         .long("size", |it| it.bytes)
         .text("problem", |it| it.problem.clone())
         .done()

@@ -1,7 +1,7 @@
 //! How a scan was answered, for `stats` and `EXPLAIN`.
 
 use crate::way::Way;
-use baton_catalog::{Plan, Table};
+use baton_catalog::{ScanPlan, Table};
 use baton_types::{ChoiceId, Interval, Intervals, Level, NodeId, SummaryId};
 use baton_wire::RowsRead;
 use smallvec::SmallVec;
@@ -65,11 +65,11 @@ pub(crate) struct Trace {
 }
 
 impl Trace {
-    pub fn planned(&mut self, plan: &Plan) {
+    pub fn planned(&mut self, plan: &ScanPlan) {
         self.gone = self.gone.union(&plan.gone);
         self.tails += plan.tails.len() as u64;
-        for part in &plan.parts {
-            match part.summary() {
+        for segment in &plan.segments {
+            match segment.summary() {
                 Some(section) => *self.summaries.entry((section.summary, section.level)).or_default() += 1,
                 None => self.raw_files += 1,
             }
@@ -125,16 +125,17 @@ impl Trace {
         self.spilled_bytes += on_disk;
     }
 
-    pub fn add_step(&mut self, part: &Self) {
+    pub fn add_step(&mut self, segment: &Self) {
         self.steps += 1;
-        self.kept(part.run_bytes, part.spilled_bytes);
-        self.second_tries += part.second_tries;
-        self.received_bytes += part.received_bytes;
-        if !part.nodes.is_empty() {
-            (self.raw_files, self.tails, self.summaries) = (part.raw_files, part.tails, part.summaries.clone());
+        self.kept(segment.run_bytes, segment.spilled_bytes);
+        self.second_tries += segment.second_tries;
+        self.received_bytes += segment.received_bytes;
+        if !segment.nodes.is_empty() {
+            (self.raw_files, self.tails, self.summaries) =
+                (segment.raw_files, segment.tails, segment.summaries.clone());
         }
-        let reads = std::iter::once(part.read).chain(std::iter::repeat(RowsRead::default()));
-        part.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
+        let reads = std::iter::once(segment.read).chain(std::iter::repeat(RowsRead::default()));
+        segment.nodes.iter().zip(reads).for_each(|(&node, read)| self.answered(node, read));
     }
 
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {

@@ -2,7 +2,7 @@
 //!
 //! All choices give the same answer. They are compared by an estimate of the rows that they read.
 
-use crate::{Cause, FilePiece, Mask, Part, PlannedPart, Table};
+use crate::{Cause, PlannedSegment, SegmentEntry, SegmentPiece, Table, Tombstone};
 use baton_types::{
     Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
     sample::Sampling,
@@ -12,7 +12,7 @@ use std::{cell::OnceCell, sync::Arc};
 
 /// Opening a piece takes about as long as reading this many rows.
 pub(crate) const PIECE_ROWS: f64 = 2_000.0;
-/// What a comparison is charged for each part that it looks at, so that it ends even if all of them are pruned.
+/// What a comparison is charged for each segment that it looks at, so that it ends even if all of them are pruned.
 const VISIT_ROWS: f64 = 20.0;
 /// A summary that costs less than this is taken without a comparison, which would cost more than it could save.
 const CHEAP_ROWS: f64 = 4.0 * PIECE_ROWS;
@@ -30,7 +30,7 @@ pub(crate) struct Chooser<'a, 's, F> {
     answers: F,
     /// The scan's filter keeps to a sample, so stored samples may answer it.
     is_sampled: bool,
-    /// Whether the reader subtracts the erased rows that masks know a summary to count.
+    /// Whether the reader subtracts the erased rows that tombstones know a summary to count.
     can_subtract: bool,
     usable: OnceCell<Usable>,
 }
@@ -53,12 +53,12 @@ struct Candidate {
     has_rival: bool,
 }
 
-/// What the files of one part and of its attachments can supply.
+/// What the files of one segment and of its attachments can supply.
 #[derive(Default)]
 struct Offer<'a> {
-    pieces: Vec<PlannedPart<'a>>,
+    pieces: Vec<PlannedSegment<'a>>,
     cost: f64,
-    /// The time that is left for the part's raw rows or its children.
+    /// The time that is left for the segment's raw rows or its children.
     rest: Intervals,
     /// What is below might supply the same time for less.
     has_rival: bool,
@@ -78,18 +78,18 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     /// `None` as soon as one of them is not `accepted`.
     pub fn plan_while(
         &self,
-        tops: impl Iterator<Item = &'a Arc<Part>>,
+        tops: impl Iterator<Item = &'a Arc<SegmentEntry>>,
         wanted: &Intervals,
-        mut accepted: impl FnMut(&PlannedPart) -> bool,
-    ) -> Option<Vec<PlannedPart<'a>>> {
+        mut accepted: impl FnMut(&PlannedSegment) -> bool,
+    ) -> Option<Vec<PlannedSegment<'a>>> {
         let (mut planned, mut open) = (Vec::new(), Vec::new());
-        let mut visit = |part: &'a Part, wanted: &Intervals, open: &mut Vec<_>| {
+        let mut visit = |segment: &'a SegmentEntry, wanted: &Intervals, open: &mut Vec<_>| {
             let before = planned.len();
-            open.extend(self.visit(part, wanted, &mut planned));
+            open.extend(self.visit(segment, wanted, &mut planned));
             planned[before..].iter().all(&mut accepted).then_some(())
         };
-        for part in tops {
-            visit(part, wanted, &mut open)?;
+        for segment in tops {
+            visit(segment, wanted, &mut open)?;
         }
         while let Some((parent, rest)) = open.pop() {
             for child in self.table.timeline.children(Some(parent.id()), rest.hull()) {
@@ -99,50 +99,50 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         Some(planned)
     }
 
-    /// Plans what the part itself supplies. Returns the time that its children must, if it has any.
+    /// Plans what the segment itself supplies. Returns the time that its children must, if it has any.
     fn visit(
         &self,
-        part: &'a Part,
+        segment: &'a SegmentEntry,
         wanted: &Intervals,
-        planned: &mut Vec<PlannedPart<'a>>,
-    ) -> Option<(&'a Part, Intervals)> {
-        assert!(!part.is_rolled_up(), "a leaf has nothing below it to supply what it cannot");
-        if self.is_pruned(part, wanted) {
+        planned: &mut Vec<PlannedSegment<'a>>,
+    ) -> Option<(&'a SegmentEntry, Intervals)> {
+        assert!(!segment.is_rolled_up(), "a leaf has nothing below it to supply what it cannot");
+        if self.is_pruned(segment, wanted) {
             return None;
         }
-        let offer = self.offer(part, wanted);
-        let rest = if offer.pieces.is_empty() || self.cheaper_cost(part, wanted, &offer, f64::MAX, 0).is_some() {
+        let offer = self.offer(segment, wanted);
+        let rest = if offer.pieces.is_empty() || self.cheaper_cost(segment, wanted, &offer, f64::MAX, 0).is_some() {
             wanted.clone()
         } else {
             planned.extend(offer.pieces);
             offer.rest
         };
-        if part.is_summary() {
-            return Some((part, part.file.spans.intersect(&rest)));
+        if segment.is_summary() {
+            return Some((segment, segment.file.spans.intersect(&rest)));
         }
-        planned.extend(self.table.rows_of(part, &rest).map(|piece| PlannedPart { part, piece }));
+        planned.extend(self.table.rows_of(segment, &rest).map(|piece| PlannedSegment { segment, piece }));
         None
     }
 
-    fn is_pruned(&self, part: &Part, wanted: &Intervals) -> bool {
+    fn is_pruned(&self, segment: &SegmentEntry, wanted: &Intervals) -> bool {
         let lacks_values = || {
-            let Content::Rows { key: Some(key), .. } = &part.file.content else { return false };
+            let Content::Rows { key: Some(key), .. } = &segment.file.content else { return false };
             let values = self.scan.filter.values_of(&key.column);
             values.is_some_and(|values| !values.iter().any(|it| (&key.min..=&key.max).contains(&it)))
         };
-        !part.file.spans.meets(wanted) || lacks_values()
+        !segment.file.spans.meets(wanted) || lacks_values()
     }
 
     /// Takes whole buckets, coarsest first, each level from the section that costs least.
-    fn offer(&self, part: &'a Part, wanted: &Intervals) -> Offer<'a> {
-        let (table, spans) = (self.table, &part.file.spans);
+    fn offer(&self, segment: &'a SegmentEntry, wanted: &Intervals) -> Offer<'a> {
+        let (table, spans) = (self.table, &segment.file.spans);
         let has_copies = || table.physical.summaries.iter().any(|it| it.definition.is_copy());
-        if !part.is_summary() && !self.is_sampled && !has_copies() {
+        if !segment.is_summary() && !self.is_sampled && !has_copies() {
             return Offer::default();
         }
         let usable = self.usable.get_or_init(|| self.usable());
         let mut sections = Vec::new();
-        for file in table.timeline.with_attachments(part).take_while(|_| !usable.summaries.is_empty()) {
+        for file in table.timeline.with_attachments(segment).take_while(|_| !usable.summaries.is_empty()) {
             for (position, section) in (0..).zip(file.sections()) {
                 let candidate = usable.summaries.iter().find(|it| it.id == section.summary);
                 sections.extend(candidate.map(|candidate| (file, position, section, candidate)));
@@ -163,17 +163,21 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             let cheapest = at_level.min_by_key(|(_, _, section, it)| section_cost(section, it.picked, share) as u64);
             let Some(&(file, position, section, candidate)) = cheapest else { continue };
             // A sample has all columns, so it can leave deleted rows out. It lacks the offsets that a replacement's fence needs.
-            let is_applied = |mask: &Mask| candidate.is_sample && mask.cause == Cause::Deleted;
-            let is_corrected = |mask: &Mask| self.can_subtract && mask.corrections_of(part, section.summary).is_some();
+            let is_applied = |tombstone: &Tombstone| candidate.is_sample && tombstone.cause == Cause::Deleted;
+            let is_corrected = |tombstone: &Tombstone| {
+                self.can_subtract && tombstone.corrections_of(segment, section.summary).is_some()
+            };
             let source = (file.id(), section.summary);
             if stale_source.replace(source) != Some(source) {
-                let masks =
-                    table.masks.iter().filter(|it| !is_applied(it) && !is_corrected(it) && it.over(file).is_some());
-                stale = masks.flat_map(|mask| mask.reach.times.iter()).collect();
+                let tombstones = table
+                    .tombstones
+                    .iter()
+                    .filter(|it| !is_applied(it) && !is_corrected(it) && it.over(file).is_some());
+                stale = tombstones.flat_map(|tombstone| tombstone.reach.times.iter()).collect();
             }
             let fresh = offer.rest.subtract(&stale);
             let intervals = match level.map(Level::grain) {
-                // A bucket will do if all that the part has in it is still wanted, and up to date.
+                // A bucket will do if all that the segment has in it is still wanted, and up to date.
                 Some(grain) => offer.rest.widen(&grain).subtract(&spans.subtract(&fresh).widen(&grain)),
                 None => fresh,
             };
@@ -182,12 +186,14 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
                 offer.cost += section_cost(section, candidate.picked, time_share(spans, &intervals));
                 offer.has_rival |= candidate.has_rival;
                 let (intervals, hidden) = if candidate.is_sample {
-                    table.unmasked(&intervals, |mask| mask.over_during(file, &intervals).filter(|_| is_applied(mask)))
+                    table.unmasked(&intervals, |tombstone| {
+                        tombstone.over_during(file, &intervals).filter(|_| is_applied(tombstone))
+                    })
                 } else {
                     (intervals, Vec::new())
                 };
-                let piece = FilePiece { file: file.file.file, section: position, intervals, offsets: None, hidden };
-                offer.pieces.push(PlannedPart { part: file, piece });
+                let piece = SegmentPiece { file: file.file.file, section: position, intervals, offsets: None, hidden };
+                offer.pieces.push(PlannedSegment { segment: file, piece });
             }
             if offer.rest.is_empty() {
                 break;
@@ -197,27 +203,34 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     }
 
     /// What the time that an offer supplies would cost without it, if that is no more, and is below `limit`.
-    fn cheaper_cost(&self, part: &'a Part, wanted: &Intervals, offer: &Offer, limit: f64, depth: u8) -> Option<f64> {
-        if part.is_summary() && (!offer.has_rival || offer.cost <= CHEAP_ROWS) {
+    fn cheaper_cost(
+        &self,
+        segment: &'a SegmentEntry,
+        wanted: &Intervals,
+        offer: &Offer,
+        limit: f64,
+        depth: u8,
+    ) -> Option<f64> {
+        if segment.is_summary() && (!offer.has_rival || offer.cost <= CHEAP_ROWS) {
             return None;
         }
-        let (supplied, limit) = (part.file.spans.intersect(wanted).subtract(&offer.rest), limit.min(offer.cost));
-        Some(self.cost_below(part, &supplied, limit, depth)).filter(|cost| *cost <= limit)
+        let (supplied, limit) = (segment.file.spans.intersect(wanted).subtract(&offer.rest), limit.min(offer.cost));
+        Some(self.cost_below(segment, &supplied, limit, depth)).filter(|cost| *cost <= limit)
     }
 
-    /// Of a part's own raw rows, or of the best plan for its children. It stops counting once it has passed `limit`.
-    fn cost_below(&self, part: &'a Part, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
+    /// Of a segment's own raw rows, or of the best plan for its children. It stops counting once it has passed `limit`.
+    fn cost_below(&self, segment: &'a SegmentEntry, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
         if wanted.is_empty() {
             return 0.0;
         }
-        if !part.is_summary() {
-            return self.raw_cost(part, time_share(&part.file.spans, wanted));
+        if !segment.is_summary() {
+            return self.raw_cost(segment, time_share(&segment.file.spans, wanted));
         }
         if depth == COMPARISON_DEPTH {
             return f64::INFINITY;
         }
         let mut total = 0.0;
-        for child in self.table.timeline.children(Some(part.id()), wanted.hull()) {
+        for child in self.table.timeline.children(Some(segment.id()), wanted.hull()) {
             total += VISIT_ROWS + self.best_cost(child, wanted, limit - total, depth + 1);
             if total > limit {
                 break;
@@ -226,20 +239,24 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         total
     }
 
-    fn best_cost(&self, part: &'a Part, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
-        if self.is_pruned(part, wanted) {
+    fn best_cost(&self, segment: &'a SegmentEntry, wanted: &Intervals, limit: f64, depth: u8) -> f64 {
+        if self.is_pruned(segment, wanted) {
             return 0.0;
         }
-        let offer = self.offer(part, wanted);
+        let offer = self.offer(segment, wanted);
         if offer.pieces.is_empty() {
-            return self.cost_below(part, wanted, limit, depth);
+            return self.cost_below(segment, wanted, limit, depth);
         }
-        let supplied = self.cheaper_cost(part, wanted, &offer, limit, depth).unwrap_or(offer.cost);
-        if supplied > limit { supplied } else { supplied + self.cost_below(part, &offer.rest, limit - supplied, depth) }
+        let supplied = self.cheaper_cost(segment, wanted, &offer, limit, depth).unwrap_or(offer.cost);
+        if supplied > limit {
+            supplied
+        } else {
+            supplied + self.cost_below(segment, &offer.rest, limit - supplied, depth)
+        }
     }
 
-    fn raw_cost(&self, part: &Part, time_share: f64) -> f64 {
-        let Content::Rows { rows, layout: file, .. } = &part.file.content else { return f64::INFINITY };
+    fn raw_cost(&self, segment: &SegmentEntry, time_share: f64) -> f64 {
+        let Content::Rows { rows, layout: file, .. } = &segment.file.content else { return f64::INFINITY };
         let Some(layout) = self.table.physical.layout(file.id) else { return PIECE_ROWS + *rows as f64 * time_share };
         let mut cheapest = *rows as f64 * time_share;
         for (position, (name, &per_value)) in layout.seekable_columns().zip(&file.rows_per_value).enumerate() {
@@ -287,8 +304,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
 
     /// An interval around all summary buckets, up to a day long, that the window touches.
     fn summarised_window(&self) -> Interval {
-        let roots = self.table.timeline.children(None, self.window).filter(|part| part.is_derived());
-        let spans: Intervals = roots.map(|part| part.file.spans.hull().intersect(self.window)).collect();
+        let roots = self.table.timeline.children(None, self.window).filter(|segment| segment.is_derived());
+        let spans: Intervals = roots.map(|segment| segment.file.spans.hull().intersect(self.window)).collect();
         spans.widen(&Level::Day.grain()).hull()
     }
 }

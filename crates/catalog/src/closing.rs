@@ -190,12 +190,12 @@ impl Table {
     }
 
     /// Refuses a deletion or a replacement unless every summary that a closed day keeps can apply it, by losing whole
-    /// cells. Closed days without parts are no obstacle: a leaf that is made there later will have applied it.
+    /// cells. Closed days without segments are no obstacle: a leaf that is made there later will have applied it.
     pub fn require_applicable(&self, interval: Interval, filter: &Filter) -> Result<(), Refusal> {
         let touched = Intervals::from(interval).widen(&Level::Day.grain());
         for ClosedDays { days, summaries } in &self.closing.closed {
-            let has_parts = |days: Interval| self.timeline.children(None, days).next().is_some();
-            if !days.intersect(&touched).iter().any(has_parts) {
+            let has_segments = |days: Interval| self.timeline.children(None, days).next().is_some();
+            if !days.intersect(&touched).iter().any(has_segments) {
                 continue;
             }
             let open_from = time::format(self.closing.end());

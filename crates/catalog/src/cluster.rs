@@ -34,7 +34,7 @@ pub struct Catalog {
     /// Asynchronous queries and exports, while they run and while their results are kept.
     #[serde(deserialize_with = "crate::codec::map")]
     pub long_queries: OrdMap<QueryId, Arc<LongQuery>>,
-    /// The part that the scrub of cold files checked last, as of some minutes ago.
+    /// The segment that the scrub of cold files checked last, as of some minutes ago.
     pub cold_scrubbed: (TableId, FileId),
     /// The requests at or above the floor by stamp and id, and the version that carried each out: 0 if it was refused.
     #[serde(deserialize_with = "crate::codec::map")]
@@ -71,7 +71,7 @@ impl Catalog {
     pub fn files_among(&self, ids: &BTreeSet<FileId>) -> Vec<FileRef> {
         let mut found = Vec::new();
         for table in self.tables.values() {
-            found.extend(ids.iter().filter_map(|id| table.timeline.get(*id)).map(|part| part.file.file));
+            found.extend(ids.iter().filter_map(|id| table.timeline.get(*id)).map(|segment| segment.file.file));
             found.extend(table.files_outside_timeline().filter(|file| ids.contains(&file.id)));
         }
         found

@@ -56,7 +56,7 @@ impl Table {
             let mut kept = self.physical.summaries_and_samples().chain(self.closing.summaries());
             self.physical.current_layout().1.has(&column.name)
                 || kept.any(|it| it.definition.depends_on(&column.name))
-                || self.masks.iter().any(|mask| mask.filter.columns().contains(&column))
+                || self.tombstones.iter().any(|tombstone| tombstone.filter.columns().contains(&column))
         };
         self.spec.columns.dropped().iter().filter(|it| !is_needed(it)).collect()
     }

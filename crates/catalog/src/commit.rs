@@ -7,8 +7,8 @@ use crate::{
     RequestKey, Rewrite, SampledLoad, Stop, Table, Tick, UserOp,
 };
 use baton_types::{
-    Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, PartFile, Partition,
-    QueryId, SummaryId, TableId, TableSpec, Version, scan::Filter,
+    Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, Partition, QueryId,
+    SegmentMeta, SummaryId, TableId, TableSpec, Version, scan::Filter,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -64,7 +64,7 @@ pub enum Op {
     /// every op that declares a table, so no version has a retention that is not yet in force.
     StartClocks(Millis),
     Query(QueryId, QueryOp),
-    /// The scrub of cold files has come as far as this part.
+    /// The scrub of cold files has come as far as this segment.
     ColdScrubbed(TableId, FileId),
     /// Allows this format to be written, and so ends the time in which nodes can go back to the release before.
     FinishUpgrade(Format),
@@ -86,7 +86,7 @@ pub enum TableOp {
         partition: Partition,
         epoch: Epoch,
         offsets: Offsets,
-        files: Vec<PartFile>,
+        files: Vec<SegmentMeta>,
     },
     /// Moves `cut` to the end of a seal.
     Handoff {
@@ -100,9 +100,9 @@ pub enum TableOp {
         resume: Offset,
         log: LogIdentity,
     },
-    /// Names the servers that have loaded a part. This changes where rows are read, never which.
+    /// Names the servers that have loaded a segment. This changes where rows are read, never which.
     Place {
-        part: FileId,
+        segment: FileId,
         holders: Holders,
     },
     /// A replacement takes its fence here.
@@ -112,7 +112,7 @@ pub enum TableOp {
     },
     Stage {
         load: LoadId,
-        files: Vec<PartFile>,
+        files: Vec<SegmentMeta>,
     },
     /// Refused unless exactly `files` files were staged.
     FinishLoad {
@@ -133,23 +133,23 @@ pub enum TableOp {
     Finalise(Version),
     /// Moves the table's clock on, and with it the horizons of expiry.
     Tick(Tick),
-    /// Removes the parts that are wholly hidden and the masks that hide nothing.
+    /// Removes the segments that are wholly hidden and the tombstones that hide nothing.
     Tidy,
-    /// Swaps raw parts for files with the rows that were visible in them at version `read_at`.
+    /// Swaps raw segments for files with the rows that were visible in them at version `read_at`.
     Compact {
         read_at: Version,
         inputs: Vec<FileId>,
-        outputs: Vec<PartFile>,
+        outputs: Vec<SegmentMeta>,
         shards: bool,
     },
-    /// Puts a summary of sibling parts, as of `read_at`, above them. It takes the place of those in `absorbs`.
+    /// Puts a summary of sibling segments, as of `read_at`, above them. It takes the place of those in `absorbs`.
     Summarise {
         read_at: Version,
         /// Those of these that have no section in `file` did not pay.
         tried: Vec<SummaryId>,
         covers: Vec<FileId>,
         absorbs: Vec<FileId>,
-        file: PartFile,
+        file: SegmentMeta,
     },
     /// Removes a summary or an attachment. What it covered stays.
     Dissolve(FileId),
@@ -162,7 +162,7 @@ pub enum TableOp {
     StageOnce {
         load: LoadId,
         key: RequestKey,
-        file: PartFile,
+        file: SegmentMeta,
     },
     /// Stops a partition at `saved` until a skip, or revises where that skip will read on.
     Stop {
@@ -181,32 +181,32 @@ pub enum TableOp {
         read_at: Version,
         host: FileId,
         tried: Vec<SummaryId>,
-        file: Option<PartFile>,
+        file: Option<SegmentMeta>,
     },
-    /// Swaps one summary, or some attachments of one part, for a file with some of their sections, unchanged.
+    /// Swaps one summary, or some attachments of one segment, for a file with some of their sections, unchanged.
     Repack {
         inputs: Vec<FileId>,
-        file: PartFile,
+        file: SegmentMeta,
     },
     /// An update, if the table's definition is still the one that was committed at `declared_at`.
     UpdateIfUnchanged {
         declared_at: Version,
         spec: Arc<TableSpec>,
     },
-    /// Swaps raw parts and leaves for at most one leaf, and raw files with the rows that are not rolled up.
+    /// Swaps raw segments and leaves for at most one leaf, and raw files with the rows that are not rolled up.
     RollUp {
         read_at: Version,
         inputs: Vec<FileId>,
-        outputs: Vec<PartFile>,
+        outputs: Vec<SegmentMeta>,
     },
     MergeCheckpoints(Merge),
     /// Lets go of the rejected events that were committed before this time. Their count stays.
     ForgetRejects(Millis),
     /// Puts the table's clock forward to a time that an operator has stated.
     SetClock(Millis),
-    /// Notes why deep storage's copy of a part cannot be read, or that it can again. Only the status depends on it.
+    /// Notes why deep storage's copy of a segment cannot be read, or that it can again. Only the status depends on it.
     SetUnreadable {
-        part: FileId,
+        segment: FileId,
         reason: Option<String>,
     },
     /// Says that no event which was saved between the probe and the commit of the deletion at this version matches it.
@@ -280,14 +280,14 @@ pub(crate) struct Step<'a> {
 
 impl Step<'_> {
     /// For files that may last. One of them in a pack would keep the erased rows of its neighbours for as long.
-    pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a PartFile>) -> Result<(), Refusal> {
+    pub fn admit<'a>(&self, files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<(), Refusal> {
         files.into_iter().try_for_each(|whole| {
             require!(whole.file.packed.is_none(), Invalid, "{} is packed, and is no checkpoint", whole.file.id);
             self.admit_checkpoint(Some(whole))
         })
     }
 
-    pub fn admit_checkpoint(&self, file: Option<&PartFile>) -> Result<(), Refusal> {
+    pub fn admit_checkpoint(&self, file: Option<&SegmentMeta>) -> Result<(), Refusal> {
         file.map_or(Ok(()), |whole| self.admit_ref(&whole.file).and_then(|()| crate::sound::file(whole)))
     }
 
@@ -388,7 +388,7 @@ impl Catalog {
                 }
             }
             Op::Query(id, op) => self.change_long_query(id, op)?,
-            Op::ColdScrubbed(table, part) => self.cold_scrubbed = (table, part),
+            Op::ColdScrubbed(table, segment) => self.cold_scrubbed = (table, segment),
             Op::FinishUpgrade(format) => self.format = self.format.max(format),
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {

@@ -1,12 +1,12 @@
 //! How far a deletion by a condition reaches, so that it costs only what it touches.
 //!
 //! Before such a deletion is proposed, a broker *probes* one version of the table for the rows that match. The commit
-//! adds whatever has arrived since that version, and the mask keeps the result as its [`Reach`]. A file outside the reach
+//! adds whatever has arrived since that version, and the tombstone keeps the result as its [`Reach`]. A file outside the reach
 //! is not rewritten, and summaries and cached partials stay in use outside it. A deletion without a probe reaches all of
 //! its interval. Either way it hides the same rows.
 
-use crate::{Cause, Corrections, Part, Refusal, Table, TailPiece, mask::fence_of, table::Change};
-use baton_types::{FileId, Hidden, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
+use crate::{Cause, Corrections, Refusal, SegmentEntry, Table, TailPiece, table::Change, tombstone::fence_of};
+use baton_types::{FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -27,36 +27,36 @@ pub struct Probe {
     pub corrections: Option<Corrections>,
 }
 
-/// Where the rows that a mask hides can be.
+/// Where the rows that a tombstone hides can be.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reach {
     /// Holds the time of every hidden row, but for streamed rows at or above `probed`.
     pub times: Intervals,
     /// Sorted. These raw files have no hidden row.
     spared: Vec<FileId>,
-    /// For each partition, the first offset that `times` does not speak for. Rows from there up to the mask's fence
-    /// were in the tail at its commit, so they keep their offsets until a job has applied the mask to them.
+    /// For each partition, the first offset that `times` does not speak for. Rows from there up to the tombstone's fence
+    /// were in the tail at its commit, so they keep their offsets until a job has applied the tombstone to them.
     probed: Vec<Offset>,
 }
 
 impl Reach {
-    /// That of a mask which may hide rows anywhere in its interval.
+    /// That of a tombstone which may hide rows anywhere in its interval.
     pub(crate) fn whole(interval: Interval) -> Self {
         Self { times: interval.into(), spared: Vec::new(), probed: Vec::new() }
     }
 
-    /// Whether the part is a raw file without a hidden row, or a second copy of one.
-    pub(crate) fn spares(&self, part: &Part) -> bool {
-        let host = part.parent.filter(|_| part.is_attachment()).unwrap_or(part.id());
+    /// Whether the segment is a raw file without a hidden row, or a second copy of one.
+    pub(crate) fn spares(&self, segment: &SegmentEntry) -> bool {
+        let host = segment.parent.filter(|_| segment.is_attachment()).unwrap_or(segment.id());
         self.spared.binary_search(&host).is_ok()
     }
 
-    /// Whether some of these offsets lie below the mask's fence and were not seen by its probe.
+    /// Whether some of these offsets lie below the tombstone's fence and were not seen by its probe.
     pub(crate) fn has_unprobed(&self, fence: &[Offset], partition: Partition, offsets: &Offsets) -> bool {
         offsets.start.max(fence_of(&self.probed, partition)) < offsets.end.min(fence_of(fence, partition))
     }
 
-    /// Whether `times` speaks for all rows below the mask's fence.
+    /// Whether `times` speaks for all rows below the tombstone's fence.
     pub(crate) fn is_all_probed(&self, fence: &[Offset]) -> bool {
         self.probed == fence
     }
@@ -67,7 +67,8 @@ impl Table {
     /// It includes the time of rows that no query sees but that files still hold: replaced rows, which a rollback
     /// brings back, and expired ones, which a longer retention may.
     pub fn times_to_erase(&self, interval: Interval, matches: &Intervals) -> Intervals {
-        let replaced = self.masks.iter().filter(|mask| mask.is_restorable()).map(|mask| mask.interval);
+        let replaced =
+            self.tombstones.iter().filter(|tombstone| tombstone.is_restorable()).map(|tombstone| tombstone.interval);
         let expired = Interval::new(Interval::ALL.from, self.expiry.visible_from);
         let times: Intervals = matches.iter().chain(replaced).chain([expired]).collect();
         times.intersect(&interval.into()).coarsen(MOST_INTERVALS)
@@ -101,9 +102,12 @@ impl Table {
     /// The condition of the deletion at `version`, and the events that were saved between its probe and its commit.
     /// `None` if there are none, or if some have left the tail.
     pub fn unprobed_events(&self, version: Version) -> Option<(&Filter, Vec<TailPiece>)> {
-        let mask = self.masks.iter().find(|mask| mask.version == version && mask.cause == Cause::Deleted)?;
-        let pieces = self.events_between(&mask.reach.probed, &mask.fence, mask.interval)?;
-        (!pieces.is_empty() && !mask.filter.is_true()).then_some((&mask.filter, pieces))
+        let tombstone = self
+            .tombstones
+            .iter()
+            .find(|tombstone| tombstone.version == version && tombstone.cause == Cause::Deleted)?;
+        let pieces = self.events_between(&tombstone.reach.probed, &tombstone.fence, tombstone.interval)?;
+        (!pieces.is_empty() && !tombstone.filter.is_true()).then_some((&tombstone.filter, pieces))
     }
 
     /// The events in `interval` that this version has saved and an `older` one had not. `None` if some have left the tail.
@@ -125,20 +129,21 @@ impl Table {
         Some(pieces)
     }
 
-    /// Notes that none of the [`Self::unprobed_events`] matches. Until then the mask is tested on them, with a fence of its
+    /// Notes that none of the [`Self::unprobed_events`] matches. Until then the tombstone is tested on them, with a fence of its
     /// own, and a run of deletions would add a test for each to every query of the tail.
     pub(crate) fn finish_probe(&mut self, version: Version) -> Result<(), Refusal> {
-        let mask = self.masks.iter_mut().find(|mask| mask.version == version);
-        let mask = Arc::make_mut(mask.ok_or_else(|| Refusal::NotFound(format!("version {version} has no mask")))?);
-        mask.reach.probed = mask.fence.clone();
-        self.changes.narrow(version, mask.reach.times.clone());
+        let tombstone = self.tombstones.iter_mut().find(|tombstone| tombstone.version == version);
+        let tombstone =
+            Arc::make_mut(tombstone.ok_or_else(|| Refusal::NotFound(format!("version {version} has no mask")))?);
+        tombstone.reach.probed = tombstone.fence.clone();
+        self.changes.narrow(version, tombstone.reach.times.clone());
         Ok(())
     }
 }
 
 /// Joins the conditions that list values of the same expression, so that a thousand erasures are one test of a row.
 /// Those that blank columns stay in the order of their commits, since one may blank a column that an earlier one tests.
-pub(crate) fn join_lists(hidden: Vec<Hidden>) -> Vec<Hidden> {
+pub(crate) fn join_lists(hidden: Vec<HiddenRows>) -> Vec<HiddenRows> {
     let (mut lists, mut others, mut blanking) = (Vec::new(), Vec::new(), Vec::new());
     for next in hidden {
         if !next.blank.is_empty() {
@@ -147,7 +152,7 @@ pub(crate) fn join_lists(hidden: Vec<Hidden>) -> Vec<Hidden> {
             }
         } else if !matches!(next.filter, Filter::In(..)) {
             others.push(next);
-        // Masks come in the order of their commits, so a list with the same fence is most likely the last.
+        // Tombstones come in the order of their commits, so a list with the same fence is most likely the last.
         } else if !lists.iter_mut().rev().any(|list| join_list(list, &next)) {
             lists.push(next);
         }
@@ -162,7 +167,7 @@ pub(crate) fn join_lists(hidden: Vec<Hidden>) -> Vec<Hidden> {
 }
 
 /// Adds the values of `next` to `list`, if the two differ in nothing else. Returns whether it did.
-fn join_list(list: &mut Hidden, next: &Hidden) -> bool {
+fn join_list(list: &mut HiddenRows, next: &HiddenRows) -> bool {
     let is_alike = (list.interval, list.below, &list.blank) == (next.interval, next.below, &next.blank);
     match (&mut list.filter, &next.filter) {
         (Filter::In(listed, values), Filter::In(expr, more)) if is_alike && listed == expr => {
@@ -183,8 +188,13 @@ mod tests {
         Filter::In(column, values.iter().copied().map(Value::Long).collect())
     }
 
-    fn blanks(filter: Filter, columns: &[&str]) -> Hidden {
-        Hidden { interval: Interval::ALL, below: None, filter, blank: columns.iter().map(|&it| it.into()).collect() }
+    fn blanks(filter: Filter, columns: &[&str]) -> HiddenRows {
+        HiddenRows {
+            interval: Interval::ALL,
+            below: None,
+            filter,
+            blank: columns.iter().map(|&it| it.into()).collect(),
+        }
     }
 
     #[test]

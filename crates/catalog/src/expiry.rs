@@ -9,11 +9,11 @@
 //! come back. All three follow a [`PacedClock`], and move back when it does or when the retention is lengthened.
 
 use crate::{
-    Cause, Mask, PacedClock, Reach, Refusal, Table,
+    Cause, PacedClock, Reach, Refusal, Table, Tombstone,
     closing::midnight_before,
     commit::{Step, require},
 };
-use baton_types::{Interval, Millis, PartFile, Span, TableSpec, Version, scan::Filter, time};
+use baton_types::{Interval, Millis, SegmentMeta, Span, TableSpec, Version, scan::Filter, time};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -147,7 +147,7 @@ impl Expiry {
     }
 
     /// Whether the file has rows that were let in under a longer retention than the table has now.
-    pub(crate) fn was_outdated_by_retention(&self, file: &PartFile) -> bool {
+    pub(crate) fn was_outdated_by_retention(&self, file: &SegmentMeta) -> bool {
         file.spans.hull().from < self.accepted_when_declared
     }
 }
@@ -243,11 +243,11 @@ impl Table {
     fn set_expiry(&mut self, next: Expiry, step: &mut Step) -> Result<(), Refusal> {
         let before = std::mem::replace(&mut self.expiry, next);
         if self.expiry.kept_from < before.kept_from {
-            // Some of the deleted time's rows are gone and others are still in files. None may come back, so a mask
+            // Some of the deleted time's rows are gone and others are still in files. None may come back, so a tombstone
             // takes over from the horizon. It spares the rows that arrive from now on.
             self.require_own_version(step)?;
             let interval = Interval::new(Interval::ALL.from, before.kept_from);
-            self.add_mask(Mask {
+            self.add_tombstone(Tombstone {
                 version: step.version,
                 at: step.at,
                 interval,
@@ -268,7 +268,7 @@ impl Table {
     }
 
     /// The refusal of a load's file whose oldest rows have expired.
-    pub(crate) fn too_old_to_load(&self, file: &PartFile) -> Refusal {
+    pub(crate) fn too_old_to_load(&self, file: &SegmentMeta) -> Refusal {
         let (oldest, horizon) = (time::format(file.spans.hull().from), time::format(self.expiry.visible_from));
         Refusal::Invalid(format!(
             "the load has rows from {oldest}, and the table's retention keeps none before {horizon}; leave those out or \

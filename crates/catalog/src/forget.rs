@@ -4,7 +4,7 @@
 //! columns become null in the cells that match. Queries read them so from the commit on, and a job then rewrites the leaves.
 
 use crate::{
-    ClosedDays, Closing, KeptSummary, Mask, Part, Probe, Refusal, Table,
+    ClosedDays, Closing, KeptSummary, Probe, Refusal, SegmentEntry, Table, Tombstone,
     commit::{Step, require},
 };
 use baton_types::{
@@ -22,7 +22,7 @@ pub struct Forget {
     pub may_drop_summaries: bool,
 }
 
-/// What a mask does to rolled-up leaves, instead of hiding their cells.
+/// What a tombstone does to rolled-up leaves, instead of hiding their cells.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Forgetting {
     pub columns: Vec<String>,
@@ -32,7 +32,7 @@ pub struct Forgetting {
 }
 
 impl Forgetting {
-    pub(crate) fn changes(&self, leaf: &Part) -> bool {
+    pub(crate) fn changes(&self, leaf: &SegmentEntry) -> bool {
         leaf.sections().iter().any(|section| !self.unaffected.contains(&section.summary))
     }
 }
@@ -138,9 +138,10 @@ impl Table {
             );
         }
         self.require_applicable(interval, &Filter::TRUE)?;
-        let is_like_pending = |mask: &Mask| {
-            let has_same_columns = mask.forgetting.as_ref().is_some_and(|it| it.columns == *columns);
-            has_same_columns && listed_column(filter).is_some_and(|listed| Some(listed) == listed_column(&mask.filter))
+        let is_like_pending = |tombstone: &Tombstone| {
+            let has_same_columns = tombstone.forgetting.as_ref().is_some_and(|it| it.columns == *columns);
+            has_same_columns
+                && listed_column(filter).is_some_and(|listed| Some(listed) == listed_column(&tombstone.filter))
         };
         self.require_unaffected_by_forgetting(interval, filter, is_like_pending)?;
 
@@ -161,21 +162,21 @@ impl Table {
         Ok(dropped)
     }
 
-    /// Masks test the values that a leaf has stored. So a condition must not read a column that is still to be blanked
-    /// there, or what it matches would change with the rewrite. `commutes` excuses the masks with which that cannot happen.
+    /// Tombstones test the values that a leaf has stored. So a condition must not read a column that is still to be blanked
+    /// there, or what it matches would change with the rewrite. `commutes` excuses the tombstones with which that cannot happen.
     pub(crate) fn require_unaffected_by_forgetting(
         &self,
         interval: Interval,
         filter: &Filter,
-        commutes: impl Fn(&Mask) -> bool,
+        commutes: impl Fn(&Tombstone) -> bool,
     ) -> Result<(), Refusal> {
-        let is_in_the_way = |mask: &Mask| {
-            mask.forgetting.as_ref().is_some_and(|it| reads_any(filter, &it.columns))
-                && !commutes(mask)
-                && self.leaves(interval.intersect(mask.interval)).any(|leaf| mask.over(leaf).is_some())
+        let is_in_the_way = |tombstone: &Tombstone| {
+            tombstone.forgetting.as_ref().is_some_and(|it| reads_any(filter, &it.columns))
+                && !commutes(tombstone)
+                && self.leaves(interval.intersect(tombstone.interval)).any(|leaf| tombstone.over(leaf).is_some())
         };
         require!(
-            !self.masks.iter().any(|mask| is_in_the_way(mask)),
+            !self.tombstones.iter().any(|tombstone| is_in_the_way(tombstone)),
             Stale,
             "a column of this condition is being forgotten in rolled-up days; try again once they have been rewritten"
         );

@@ -1,12 +1,13 @@
 //! Changes to the timeline other than handoff: loads, replacements, deletion and compaction.
 
 use crate::{
-    Cause, Forgetting, Load, Mask, Origin, Part, Probe, Reach, Refusal, RequestKey, SampledLoad, Table, Tail,
+    Cause, Forgetting, Load, Origin, Probe, Reach, Refusal, RequestKey, SampledLoad, SegmentEntry, Table, Tail,
+    Tombstone,
     commit::{Step, require},
-    mask::fence_of,
     receipt::LoadEnd,
+    tombstone::fence_of,
 };
-use baton_types::{Content, FileId, Interval, Intervals, LoadId, Offset, PartFile, Version, scan::Filter};
+use baton_types::{Content, FileId, Interval, Intervals, LoadId, Offset, SegmentMeta, Version, scan::Filter};
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Table {
@@ -16,19 +17,19 @@ impl Table {
 
     /// Removes a part with its attachments, unless it was itself an attachment that has gone with its host.
     pub(crate) fn retire(&mut self, id: FileId, step: &mut Step) -> Result<(), Refusal> {
-        let parts = self.timeline.attachments(id).chain(self.timeline.get(id));
-        for id in parts.map(|part| part.id()).collect::<Vec<_>>() {
+        let segments = self.timeline.attachments(id).chain(self.timeline.get(id));
+        for id in segments.map(|segment| segment.id()).collect::<Vec<_>>() {
             step.retired.push(self.timeline.remove(id)?.file.file);
         }
         Ok(())
     }
 
-    pub(crate) fn add_mask(&mut self, mask: Mask) {
-        self.changes.rewritten(mask.version, mask.interval.into());
-        self.masks.push(Arc::new(mask));
+    pub(crate) fn add_tombstone(&mut self, tombstone: Tombstone) {
+        self.changes.rewritten(tombstone.version, tombstone.interval.into());
+        self.tombstones.push(Arc::new(tombstone));
     }
 
-    /// Parts compare their `as_of` with a mask's version, which is ambiguous if one commit both loads and masks.
+    /// Segments compare their `as_of` with a tombstone's version, which is ambiguous if one commit both loads and tombstones.
     pub(crate) fn require_own_version(&self, step: &Step) -> Result<(), Refusal> {
         let earlier = self.changes.after(Version(step.version.0 - 1));
         let alone = earlier.is_some_and(|mut changes| changes.all(|change| change.appended.is_some()));
@@ -90,7 +91,7 @@ impl Table {
         Ok(())
     }
 
-    pub(crate) fn stage(&mut self, id: LoadId, mut files: Vec<PartFile>, step: &Step) -> Result<(), Refusal> {
+    pub(crate) fn stage(&mut self, id: LoadId, mut files: Vec<SegmentMeta>, step: &Step) -> Result<(), Refusal> {
         step.admit(&files)?;
         // Promise 7: a load is not told that rows were taken which no query would show.
         if let Some(file) = files.iter().find(|file| file.spans.hull().from < self.expiry.visible_from) {
@@ -114,7 +115,7 @@ impl Table {
         &mut self,
         id: LoadId,
         key: RequestKey,
-        file: PartFile,
+        file: SegmentMeta,
         step: &Step,
     ) -> Result<(), Refusal> {
         match self.open_load(id)?.uploads.insert(key, step.version) {
@@ -146,7 +147,7 @@ impl Table {
                 let rivals: Vec<_> = self.loads.iter().filter(|(_, load)| overlaps(load)).map(|(id, _)| *id).collect();
                 rivals.into_iter().try_for_each(|rival| self.abort_load(rival, step))?;
                 let cause = Cause::Restorable { added: files.keys().copied().collect() };
-                self.add_mask(Mask {
+                self.add_tombstone(Tombstone {
                     version: step.version,
                     at: step.at,
                     interval,
@@ -162,7 +163,9 @@ impl Table {
         if let Some(sampled) = sampled {
             self.add_sampled_time(sampled, step.version);
         }
-        files.into_iter().try_for_each(|(_, file)| self.timeline.insert(Part::new(file, Origin::Load, step.version)))
+        files
+            .into_iter()
+            .try_for_each(|(_, file)| self.timeline.insert(SegmentEntry::new(file, Origin::Load, step.version)))
     }
 
     pub(crate) fn abort_load(&mut self, id: LoadId, step: &mut Step) -> Result<(), Refusal> {
@@ -209,7 +212,7 @@ impl Table {
         let probed = probe.and_then(|probe| self.reach_of(interval, probe));
         let (reach, changed) = probed.unwrap_or_else(|| (Reach::whole(interval), interval.into()));
         self.changes.removed(version, changed);
-        self.masks.push(Arc::new(Mask {
+        self.tombstones.push(Arc::new(Tombstone {
             version,
             at,
             interval,
@@ -223,100 +226,119 @@ impl Table {
     }
 
     fn restorable(&self, version: Version) -> Result<usize, Refusal> {
-        let found = self.masks.iter().position(|mask| mask.version == version && mask.is_restorable());
+        let found =
+            self.tombstones.iter().position(|tombstone| tombstone.version == version && tombstone.is_restorable());
         found.ok_or_else(|| Refusal::NotFound(format!("version {version} is no replacement that can still be undone")))
     }
 
     pub(crate) fn finalise(&mut self, version: Version) -> Result<(), Refusal> {
         let index = self.restorable(version)?;
-        Arc::make_mut(&mut self.masks[index]).cause = Cause::Replaced;
+        Arc::make_mut(&mut self.tombstones[index]).cause = Cause::Replaced;
         Ok(())
     }
 
     pub(crate) fn rollback(&mut self, version: Version, step: &mut Step) -> Result<(), Refusal> {
-        let mask = self.masks.remove(self.restorable(version)?);
-        let Cause::Restorable { added } = &mask.cause else { unreachable!("it is restorable") };
+        let tombstone = self.tombstones.remove(self.restorable(version)?);
+        let Cause::Restorable { added } = &tombstone.cause else { unreachable!("it is restorable") };
         // Summaries made since then have the replacement in them. Older ones are right again.
-        let tainted = self.timeline.descendants(None, mask.interval).into_iter();
-        let tainted = tainted.filter(|part| part.is_derived() && part.as_of >= version).map(|part| part.id());
+        let tainted = self.timeline.descendants(None, tombstone.interval).into_iter();
+        let tainted =
+            tainted.filter(|segment| segment.is_derived() && segment.as_of >= version).map(|segment| segment.id());
         let unexpired = added.iter().copied().filter(|id| self.timeline.get(*id).is_some());
         let gone: Vec<_> = tainted.chain(unexpired).collect();
         gone.into_iter().try_for_each(|id| self.retire(id, step))?;
         self.roll_back_sampled_time(version);
         self.rolled_back_at = step.version;
-        self.changes.rewritten(step.version, mask.interval.into());
+        self.changes.rewritten(step.version, tombstone.interval.into());
         Ok(())
     }
 
     /// Whether [`crate::TableOp::Tidy`] would change anything.
     pub fn is_untidy(&self) -> bool {
-        !self.dead_parts().is_empty() || self.masks.iter().any(|mask| self.is_spent(mask))
+        !self.dead_segments().is_empty() || self.tombstones.iter().any(|tombstone| self.is_spent(tombstone))
     }
 
     pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
-        self.dead_parts().into_iter().try_for_each(|id| self.retire(id, step))?;
+        self.dead_segments().into_iter().try_for_each(|id| self.retire(id, step))?;
         self.tidy_sampled_time();
-        self.masks = self.masks.iter().filter(|mask| !self.is_spent(mask)).cloned().collect();
+        self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_spent(tombstone)).cloned().collect();
         Ok(())
     }
 
     /// The parts with no row that any later version can see.
-    fn dead_parts(&self) -> BTreeSet<FileId> {
+    fn dead_segments(&self) -> BTreeSet<FileId> {
         let expired = Interval::new(Interval::ALL.from, self.expiry.kept_from);
-        let total: Vec<_> = self.masks.iter().filter(|mask| !mask.is_restorable() && mask.filter.is_true()).collect();
-        let is_dead = |part: &Part| {
+        let total: Vec<_> = self
+            .tombstones
+            .iter()
+            .filter(|tombstone| !tombstone.is_restorable() && tombstone.filter.is_true())
+            .collect();
+        let is_dead = |segment: &SegmentEntry| {
             // A hidden summary lives on until its children have gone.
-            let masks = total.iter().filter(|_| !part.is_derived()).filter_map(|mask| mask.over(part));
-            let hidden = masks.filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval);
-            let childless = part.is_derived()
-                && !part.is_attachment()
-                && self.timeline.children(Some(part.id()), Interval::ALL).next().is_none();
-            childless || part.file.spans.subtract(&hidden.chain([expired]).collect()).is_empty()
+            let tombstones =
+                total.iter().filter(|_| !segment.is_derived()).filter_map(|tombstone| tombstone.over(segment));
+            let hidden = tombstones.filter(|hidden| hidden.below.is_none()).map(|hidden| hidden.interval);
+            let childless = segment.is_derived()
+                && !segment.is_attachment()
+                && self.timeline.children(Some(segment.id()), Interval::ALL).next().is_none();
+            childless || segment.file.spans.subtract(&hidden.chain([expired]).collect()).is_empty()
         };
-        let windows: Intervals = total.iter().map(|mask| mask.interval).chain([expired]).collect();
+        let windows: Intervals = total.iter().map(|tombstone| tombstone.interval).chain([expired]).collect();
         let near = windows.iter().flat_map(|window| self.timeline.descendants(None, window));
-        near.filter(|part| is_dead(part)).map(|part| part.id()).collect()
+        near.filter(|segment| is_dead(segment)).map(|segment| segment.id()).collect()
     }
 
-    fn is_spent(&self, mask: &Mask) -> bool {
-        let window = if mask.reach.is_all_probed(&mask.fence) { mask.reach.times.hull() } else { mask.interval };
-        let spares_tail = |(partition, tail): (_, &Arc<Tail>)| {
-            let fenced = tail.cut..fence_of(&mask.fence, partition);
-            fenced.is_empty() || mask.over_stream(partition, &fenced, &tail.spans_in(&fenced)).is_none()
+    fn is_spent(&self, tombstone: &Tombstone) -> bool {
+        let window = if tombstone.reach.is_all_probed(&tombstone.fence) {
+            tombstone.reach.times.hull()
+        } else {
+            tombstone.interval
         };
-        !mask.is_restorable()
+        let spares_tail = |(partition, tail): (_, &Arc<Tail>)| {
+            let fenced = tail.cut..fence_of(&tombstone.fence, partition);
+            fenced.is_empty() || tombstone.over_stream(partition, &fenced, &tail.spans_in(&fenced)).is_none()
+        };
+        !tombstone.is_restorable()
             && self.partitions().all(spares_tail)
-            && self.timeline.descendants(None, window).iter().all(|part| mask.over(part).is_none())
+            && self.timeline.descendants(None, window).iter().all(|segment| tombstone.over(segment).is_none())
     }
 
-    /// Whether a raw part or a leaf must keep its rows apart from those of others, if it was read at `read_at`.
-    pub fn is_frozen(&self, part: &Part, read_at: Version) -> bool {
+    /// Whether a raw segment or a leaf must keep its rows apart from those of others, if it was read at `read_at`.
+    pub fn is_frozen(&self, segment: &SegmentEntry, read_at: Version) -> bool {
         // Compaction forgets offsets, so it must not take in rows above a fence that it has not applied.
-        let crosses = |interval: Interval, fence: &[Offset]| match &part.origin {
+        let crosses = |interval: Interval, fence: &[Offset]| match &segment.origin {
             Origin::Stream { partition, offsets } => {
-                part.file.spans.overlaps(interval) && offsets.end > fence_of(fence, *partition)
+                segment.file.spans.overlaps(interval) && offsets.end > fence_of(fence, *partition)
             }
             _ => false,
         };
-        let by_mask = |mask: &Arc<Mask>| match &mask.cause {
-            _ if mask.version > read_at => crosses(mask.interval, &mask.fence),
-            Cause::Restorable { added } => mask.over(part).is_some() || added.binary_search(&part.id()).is_ok(),
+        let by_tombstone = |tombstone: &Arc<Tombstone>| match &tombstone.cause {
+            _ if tombstone.version > read_at => crosses(tombstone.interval, &tombstone.fence),
+            Cause::Restorable { added } => {
+                tombstone.over(segment).is_some() || added.binary_search(&segment.id()).is_ok()
+            }
             Cause::Replaced | Cause::Deleted | Cause::Expired => false,
         };
-        self.masks.iter().any(by_mask)
+        self.tombstones.iter().any(by_tombstone)
             || self.loads.values().any(|load| load.replace.is_some_and(|interval| crosses(interval, &load.fence)))
     }
 
-    /// The parts that a job read, if they are distinct, current, and were in the table as the job saw it.
-    pub(crate) fn job_inputs(&self, read_at: Version, ids: &[FileId], step: &Step) -> Result<Vec<Arc<Part>>, Refusal> {
+    /// The segments that a job read, if they are distinct, current, and were in the table as the job saw it.
+    pub(crate) fn job_inputs(
+        &self,
+        read_at: Version,
+        ids: &[FileId],
+        step: &Step,
+    ) -> Result<Vec<Arc<SegmentEntry>>, Refusal> {
         require!(self.rolled_back_at <= read_at && read_at < step.version, Stale, "a rollback came in between");
         require!(!ids.is_empty() && BTreeSet::from_iter(ids).len() == ids.len(), Invalid, "inputs must be distinct");
         ids.iter().map(|id| self.timeline.current(*id)).collect()
     }
 
-    /// Whether a job must carry over every one of the part's rows.
-    pub(crate) fn is_wholly_visible(&self, part: &Part) -> bool {
-        self.kept().covers(part.file.spans.hull()) && self.masks.iter().all(|mask| mask.over(part).is_none())
+    /// Whether a job must carry over every one of the segment's rows.
+    pub(crate) fn is_wholly_visible(&self, segment: &SegmentEntry) -> bool {
+        self.kept().covers(segment.file.spans.hull())
+            && self.tombstones.iter().all(|tombstone| tombstone.over(segment).is_none())
     }
 
     /// Rule 6: swaps exactly the inputs, and only if all are current. Whatever was appended meanwhile stays.
@@ -324,31 +346,33 @@ impl Table {
         &mut self,
         read_at: Version,
         inputs: &[FileId],
-        outputs: Vec<PartFile>,
+        outputs: Vec<SegmentMeta>,
         shard: bool,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let inputs = self.job_inputs(read_at, inputs, step)?;
         step.admit(&outputs)?;
-        require!(inputs.iter().all(|part| !self.is_frozen(part, read_at)), Stale, "a replacement is in the way");
-        let files = || inputs.iter().map(|part| &part.file).chain(&outputs);
+        require!(inputs.iter().all(|segment| !self.is_frozen(segment, read_at)), Stale, "a replacement is in the way");
+        let files = || inputs.iter().map(|segment| &segment.file).chain(&outputs);
         require!(files().all(|file| matches!(file.content, Content::Rows { .. })), Invalid, "only rows are compacted");
-        let had: u64 = inputs.iter().map(|part| part.file.rows()).sum();
-        let has: u64 = outputs.iter().map(PartFile::rows).sum();
-        let whole = |part: &Arc<Part>| self.is_wholly_visible(part);
+        let had: u64 = inputs.iter().map(|segment| segment.file.rows()).sum();
+        let has: u64 = outputs.iter().map(SegmentMeta::rows).sum();
+        let whole = |segment: &Arc<SegmentEntry>| self.is_wholly_visible(segment);
         require!(has == had || has < had && !inputs.iter().all(whole), Invalid, "{had} rows went in, {has} came out");
 
         // A summary above all inputs still stands for the same rows. One above only some of them cannot.
-        let above = |part: &Arc<Part>| self.timeline.ancestors(part).map(|it| it.id()).collect::<Vec<_>>();
+        let above =
+            |segment: &Arc<SegmentEntry>| self.timeline.ancestors(segment).map(|it| it.id()).collect::<Vec<_>>();
         let chains: Vec<_> = inputs.iter().map(above).collect();
         let is_common = |id: &FileId| chains.iter().all(|chain| chain.contains(id));
         let parent = chains[0].iter().copied().find(is_common);
         let split: BTreeSet<_> = chains.iter().flatten().copied().filter(|id| !is_common(id)).collect();
-        inputs.iter().map(|part| part.id()).chain(split).try_for_each(|id| self.retire(id, step))?;
+        inputs.iter().map(|segment| segment.id()).chain(split).try_for_each(|id| self.retire(id, step))?;
 
-        let rewrites = inputs.iter().map(|part| part.rewrites()).max().unwrap_or(0).saturating_add(1);
-        let part = |file| Part { parent, ..Part::new(file, Origin::Compacted { rewrites, shard }, read_at) };
-        outputs.into_iter().try_for_each(|file| self.timeline.insert(part(file)))?;
+        let rewrites = inputs.iter().map(|segment| segment.rewrites()).max().unwrap_or(0).saturating_add(1);
+        let segment =
+            |file| SegmentEntry { parent, ..SegmentEntry::new(file, Origin::Compacted { rewrites, shard }, read_at) };
+        outputs.into_iter().try_for_each(|file| self.timeline.insert(segment(file)))?;
         // Each summary's spans must go on holding its children's, or a search by time could miss a child.
         let mut below = parent;
         while let Some(id) = below {
@@ -357,7 +381,7 @@ impl Table {
             if spans.subtract(&node.file.spans).is_empty() {
                 break;
             }
-            let spans = spans.union(&node.file.spans).coarsen(PartFile::MAX_SPANS);
+            let spans = spans.union(&node.file.spans).coarsen(SegmentMeta::MAX_SPANS);
             self.timeline.change(id, |node| node.file.spans = spans)?;
             below = node.parent;
         }

@@ -5,25 +5,25 @@
 //! rows passed that summary's filter. The list's samples have leaves of their own: see `sample_leaves`.
 
 use crate::{
-    Closing, FilePiece, KeptSummary, Origin, Part, Plan, PlannedPart, Refusal, Table,
+    Closing, KeptSummary, Origin, PlannedSegment, Refusal, ScanPlan, SegmentEntry, SegmentPiece, Table,
     closing::{midnight_before, obstacle},
     commit::{Step, require},
     sample_leaves::{sample_in, sample_to_read},
 };
 use baton_types::{
-    Content, FileId, Interval, Intervals, Level, PartFile, Summary, SummaryId, Version,
+    Content, FileId, Interval, Intervals, Level, SegmentMeta, Summary, SummaryId, Version,
     scan::{Expr, Scan},
 };
 use std::{collections::BTreeSet, sync::Arc};
 
 impl Table {
-    pub fn leaves(&self, window: Interval) -> impl Iterator<Item = &Arc<Part>> {
+    pub fn leaves(&self, window: Interval) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         let closed = window.intersect(Interval::new(Interval::ALL.from, self.closing.end()));
-        self.timeline.children(None, closed).filter(|part| part.is_rolled_up())
+        self.timeline.children(None, closed).filter(|segment| segment.is_rolled_up())
     }
 
     /// The list of the days that a leaf is in.
-    pub fn kept_in(&self, leaf: &Part) -> &[KeptSummary] {
+    pub fn kept_in(&self, leaf: &SegmentEntry) -> &[KeptSummary] {
         self.closing.stretch_at(leaf.file.spans.hull().from).map_or(&[], |(_, summaries)| summaries)
     }
 
@@ -42,11 +42,11 @@ impl Table {
     /// Adds the pieces of a leaf to the plan, and the time that it cannot answer for to the plan's `gone`.
     pub(crate) fn plan_leaf<'a>(
         &self,
-        leaf: &'a Part,
+        leaf: &'a SegmentEntry,
         scan: &Scan,
         wanted: &Intervals,
         answers: impl Fn(&Summary) -> bool,
-        plan: &mut Plan<'a>,
+        plan: &mut ScanPlan<'a>,
     ) {
         // A sample that answers has all the wanted rows of these days in its own leaves.
         let sample = sample_to_read(self.kept_in(leaf), scan, &answers);
@@ -55,9 +55,9 @@ impl Table {
         }
         let Some(piece) = self.rows_of(leaf, wanted) else { return };
         if sample.is_some() {
-            return plan.parts.push(PlannedPart { part: leaf, piece });
+            return plan.segments.push(PlannedSegment { segment: leaf, piece });
         }
-        let FilePiece { file, intervals, hidden, .. } = piece;
+        let SegmentPiece { file, intervals, hidden, .. } = piece;
         let spans = &leaf.file.spans;
         let answering: Vec<_> = self
             .kept_in(leaf)
@@ -84,8 +84,8 @@ impl Table {
             rest = rest.subtract(&buckets);
             gap_level = level;
             if !buckets.is_empty() {
-                let piece = FilePiece { file, section, intervals: buckets, offsets: None, hidden: hidden.clone() };
-                plan.parts.push(PlannedPart { part: leaf, piece });
+                let piece = SegmentPiece { file, section, intervals: buckets, offsets: None, hidden: hidden.clone() };
+                plan.segments.push(PlannedSegment { segment: leaf, piece });
             }
         }
         // Whole buckets are named, so that a partial answer which leaves them out cuts no bucket of another leaf.
@@ -94,21 +94,21 @@ impl Table {
         }
     }
 
-    /// Swaps raw parts and leaves for a leaf with their rows in some closed days, and raw files with their other rows.
+    /// Swaps raw segments and leaves for a leaf with their rows in some closed days, and raw files with their other rows.
     /// Both are as they were visible at `read_at`. So no raw row goes before all that outlives it is in the catalog.
     pub(crate) fn roll_up(
         &mut self,
         read_at: Version,
         inputs: &[FileId],
-        outputs: Vec<PartFile>,
+        outputs: Vec<SegmentMeta>,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let inputs = self.job_inputs(read_at, inputs, step)?;
         step.admit(&outputs)?;
-        require!(inputs.iter().all(|part| !part.is_derived()), Invalid, "only originals are rolled up");
-        require!(inputs.iter().all(|part| !self.is_frozen(part, read_at)), Stale, "a replacement is in the way");
+        require!(inputs.iter().all(|segment| !segment.is_derived()), Invalid, "only originals are rolled up");
+        require!(inputs.iter().all(|segment| !self.is_frozen(segment, read_at)), Stale, "a replacement is in the way");
         require!(self.closing.reopened_at <= read_at, Stale, "closed days have been reopened meanwhile");
-        if inputs.iter().any(|part| part.rolled_up_sample().is_some()) {
+        if inputs.iter().any(|segment| segment.rolled_up_sample().is_some()) {
             return self.merge_sample_leaves(read_at, &inputs, outputs, step);
         }
         let (samples, outputs): (Vec<_>, Vec<_>) = outputs.into_iter().partition(|file| sample_in(file).is_some());
@@ -117,14 +117,14 @@ impl Table {
         let leaf = leaves.pop();
         require!(leaves.is_empty(), Invalid, "a roll-up makes one leaf");
 
-        let had = inputs.iter().map(|part| part.rows()).fold(0, u64::saturating_add);
-        let stay_raw: u64 = raw.iter().map(PartFile::rows).sum();
-        let is_whole = inputs.iter().all(|part| self.is_wholly_visible(part));
+        let had = inputs.iter().map(|segment| segment.rows()).fold(0, u64::saturating_add);
+        let stay_raw: u64 = raw.iter().map(SegmentMeta::rows).sum();
+        let is_whole = inputs.iter().all(|segment| self.is_wholly_visible(segment));
         require!(stay_raw <= had, Invalid, "{had} rows went in, {stay_raw} came out");
         require!(leaf.is_some() || stay_raw == had || !is_whole, Invalid, "rows would go without their summaries");
-        let deletes_raw_rows = inputs.iter().any(|part| !part.is_rolled_up());
+        let deletes_raw_rows = inputs.iter().any(|segment| !segment.is_rolled_up());
         let is_within_leaf =
-            |file: &PartFile| leaf.as_ref().is_some_and(|it| it.spans.hull().covers(file.spans.hull()));
+            |file: &SegmentMeta| leaf.as_ref().is_some_and(|it| it.spans.hull().covers(file.spans.hull()));
         let are_of_rolled_up_rows = samples.iter().all(|file| deletes_raw_rows && is_within_leaf(file));
         require!(are_of_rolled_up_rows, Invalid, "a sample has rows that are not being rolled up");
         if let Some(leaf) = &leaf {
@@ -135,11 +135,11 @@ impl Table {
 
         // A summary above an input would descend to it for whatever it cannot answer itself.
         let above: BTreeSet<_> =
-            inputs.iter().flat_map(|part| self.timeline.ancestors(part)).map(|it| it.id()).collect();
-        inputs.iter().map(|part| part.id()).chain(above).try_for_each(|id| self.retire(id, step))?;
-        let rewrites = inputs.iter().map(|part| part.rewrites()).max().unwrap_or(0).max(1);
+            inputs.iter().flat_map(|segment| self.timeline.ancestors(segment)).map(|it| it.id()).collect();
+        inputs.iter().map(|segment| segment.id()).chain(above).try_for_each(|id| self.retire(id, step))?;
+        let rewrites = inputs.iter().map(|segment| segment.rewrites()).max().unwrap_or(0).max(1);
         for file in raw {
-            self.timeline.insert(Part::new(file, Origin::Compacted { rewrites, shard: false }, read_at))?;
+            self.timeline.insert(SegmentEntry::new(file, Origin::Compacted { rewrites, shard: false }, read_at))?;
         }
         self.add_sample_leaves(samples, read_at)?;
         let Some(leaf) = leaf else { return Ok(()) };
@@ -147,11 +147,16 @@ impl Table {
             // What brokers have cached is still right, but whether a query is answered must not depend on a cache.
             self.changes.rewritten(step.version, leaf.spans.clone());
         }
-        self.timeline.insert(Part::new(leaf, Origin::RolledUp { rows: had - stay_raw }, read_at))
+        self.timeline.insert(SegmentEntry::new(leaf, Origin::RolledUp { rows: had - stay_raw }, read_at))
     }
 
-    /// The leaf must have exactly what its days keep, and be able to apply the masks that came after its job read.
-    fn require_sound_leaf(&self, leaf: &PartFile, read_at: Version, inputs: &[Arc<Part>]) -> Result<(), Refusal> {
+    /// The leaf must have exactly what its days keep, and be able to apply the tombstones that came after its job read.
+    fn require_sound_leaf(
+        &self,
+        leaf: &SegmentMeta,
+        read_at: Version,
+        inputs: &[Arc<SegmentEntry>],
+    ) -> Result<(), Refusal> {
         let hull = leaf.spans.hull();
         let stretch = self.closing.stretch_at(hull.from).filter(|(days, _)| days.covers(hull));
         let (_, summaries) = stretch.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
@@ -165,15 +170,19 @@ impl Table {
         }
         require!(listed_sections == sections.len(), Invalid, "the leaf has a summary that its days do not keep");
 
-        for mask in self.masks.iter().filter(|mask| mask.version > read_at && leaf.spans.overlaps(mask.interval)) {
+        for tombstone in self
+            .tombstones
+            .iter()
+            .filter(|tombstone| tombstone.version > read_at && leaf.spans.overlaps(tombstone.interval))
+        {
             let days = leaf.spans.widen(&Level::Day.grain());
             let cuts_a_day = |edge| edge != midnight_before(edge) && days.contains(edge);
-            let can_apply = match mask.forgetting {
+            let can_apply = match tombstone.forgetting {
                 // It has deleted raw rows, which would count again in a leaf.
-                Some(_) => inputs.iter().all(|input| input.is_rolled_up() || mask.over(input).is_none()),
-                None => obstacle(summaries, &mask.filter).is_none(),
+                Some(_) => inputs.iter().all(|input| input.is_rolled_up() || tombstone.over(input).is_none()),
+                None => obstacle(summaries, &tombstone.filter).is_none(),
             };
-            let is_applicable = can_apply && !cuts_a_day(mask.interval.from) && !cuts_a_day(mask.interval.to);
+            let is_applicable = can_apply && !cuts_a_day(tombstone.interval.from) && !cuts_a_day(tombstone.interval.to);
             require!(is_applicable, Stale, "rows have been deleted meanwhile that the leaf could not take out");
         }
         Ok(())

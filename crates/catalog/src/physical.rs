@@ -129,21 +129,24 @@ pub struct Coverage {
 }
 
 impl Table {
-    /// For each summary that has any section, also if it has been dropped since. It looks at every part.
+    /// For each summary that has any section, also if it has been dropped since. It looks at every segment.
     /// Rolled-up leaves do not count: they have no raw rows to be compared with, and no choice can drop them.
     pub fn coverage(&self) -> BTreeMap<SummaryId, Coverage> {
         let (mut all, mut spans) = (BTreeMap::<_, Coverage>::new(), BTreeMap::<_, Vec<_>>::new());
-        for part in self.timeline.iter().filter(|part| !part.is_rolled_up()) {
-            let Content::Summaries(sections) = &part.file.content else { continue };
+        for segment in self.timeline.iter().filter(|segment| !segment.is_rolled_up()) {
+            let Content::Summaries(sections) = &segment.file.content else { continue };
             for levels in sections.chunk_by(|a, b| a.summary == b.summary) {
                 let id = levels[0].summary;
                 let coverage = all.entry(id).or_default();
                 coverage.bytes += levels.iter().map(|it| it.bytes).sum::<u64>();
                 coverage.rows += levels.iter().map(|it| it.rows).sum::<u64>();
-                if !self.timeline.ancestors(self.timeline.host(part)).any(|above| self.timeline.has_section(above, id))
+                if !self
+                    .timeline
+                    .ancestors(self.timeline.host(segment))
+                    .any(|above| self.timeline.has_section(above, id))
                 {
-                    coverage.covered_rows += part.rows();
-                    spans.entry(id).or_default().extend(part.file.spans.iter());
+                    coverage.covered_rows += segment.rows();
+                    spans.entry(id).or_default().extend(segment.file.spans.iter());
                 }
             }
         }

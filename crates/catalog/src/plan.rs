@@ -1,20 +1,20 @@
 //! From one version of a table to the pieces that hold each of its rows exactly once (promises 1 and 2).
 
-use crate::{Part, Table, Tail, choose::Chooser, erasure::join_lists, mask::Mask, table::Change};
+use crate::{SegmentEntry, Table, Tail, choose::Chooser, erasure::join_lists, table::Change, tombstone::Tombstone};
 use baton_types::{
-    FileRef, Hidden, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
+    FileRef, HiddenRows, Intervals, Offsets, Partition, Summary, SummarySection, TableId, Version, scan::Scan,
 };
 use serde::{Deserialize, Serialize};
 use std::{cell::LazyCell, sync::Arc};
 
 /// The rows of one section of a file that lie in `intervals` and `offsets` and are not hidden.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FilePiece {
+pub struct SegmentPiece {
     pub file: FileRef,
     pub section: u16,
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
-    pub hidden: Vec<Hidden>,
+    pub hidden: Vec<HiddenRows>,
 }
 
 /// The rows of exactly these saved offsets (rule 3) that lie in `intervals` and are not hidden.
@@ -24,25 +24,25 @@ pub struct TailPiece {
     pub partition: Partition,
     pub offsets: Offsets,
     pub intervals: Intervals,
-    pub hidden: Vec<Hidden>,
+    pub hidden: Vec<HiddenRows>,
 }
 
 #[derive(Clone, Debug)]
-pub struct PlannedPart<'a> {
-    pub part: &'a Part,
-    pub piece: FilePiece,
+pub struct PlannedSegment<'a> {
+    pub segment: &'a SegmentEntry,
+    pub piece: SegmentPiece,
 }
 
-impl PlannedPart<'_> {
+impl PlannedSegment<'_> {
     /// The summary that it reads, if it reads one.
     pub fn summary(&self) -> Option<&SummarySection> {
-        self.part.sections().get(self.piece.section as usize)
+        self.segment.sections().get(self.piece.section as usize)
     }
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct Plan<'a> {
-    pub parts: Vec<PlannedPart<'a>>,
+pub struct ScanPlan<'a> {
+    pub segments: Vec<PlannedSegment<'a>>,
     pub tails: Vec<TailPiece>,
     /// The time whose raw rows are gone or were never all loaded, and for which nothing else can answer. If there is any,
     /// the pieces are no answer.
@@ -56,13 +56,13 @@ pub struct Plan<'a> {
 pub struct CatchUp {
     /// To be added.
     pub appended: Vec<TailPiece>,
-    /// Whether the rows in the [`crate::Corrections`] of all newer masks are then to be subtracted, within its intervals.
+    /// Whether the rows in the [`crate::Corrections`] of all newer tombstones are then to be subtracted, within its intervals.
     pub has_erasures: bool,
 }
 
-impl Plan<'_> {
+impl ScanPlan<'_> {
     pub fn len(&self) -> usize {
-        self.parts.len() + self.tails.len()
+        self.segments.len() + self.tails.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -93,7 +93,7 @@ impl Plan<'_> {
 
 impl Table {
     /// The pieces for a scan over `intervals`. It uses the summaries for which `answers` holds.
-    pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> Plan<'_> {
+    pub fn plan(&self, scan: &Scan, intervals: &Intervals, answers: impl Fn(&Summary) -> bool) -> ScanPlan<'_> {
         self.plan_for_reader(scan, intervals, answers, false)
     }
 
@@ -104,7 +104,7 @@ impl Table {
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
         can_subtract: bool,
-    ) -> Plan<'_> {
+    ) -> ScanPlan<'_> {
         let mut plan = self.plan_stored_rows(scan, intervals, answers, can_subtract);
         let lacking = self.time_lacking_rows(&scan.filter, intervals);
         if !lacking.is_empty() {
@@ -121,7 +121,7 @@ impl Table {
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
         can_subtract: bool,
-    ) -> Plan<'_> {
+    ) -> ScanPlan<'_> {
         self.plan_while(scan, intervals, answers, can_subtract, |_| true).expect("every piece is accepted")
     }
 
@@ -132,19 +132,19 @@ impl Table {
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
         can_subtract: bool,
-        mut accepted: impl FnMut(&PlannedPart) -> bool,
-    ) -> Option<Plan<'_>> {
+        mut accepted: impl FnMut(&PlannedSegment) -> bool,
+    ) -> Option<ScanPlan<'_>> {
         let wanted = intervals.intersect(&self.retained().into());
-        let roots = self.timeline.children(None, wanted.hull()).filter(|part| !part.is_rolled_up());
+        let roots = self.timeline.children(None, wanted.hull()).filter(|segment| !segment.is_rolled_up());
         let chooser = Chooser::new(self, scan, wanted.hull(), &answers).for_reader_that(can_subtract);
-        let parts = chooser.plan_while(roots, &wanted.intersect(&self.kept().into()), &mut accepted)?;
-        let needs_correction = can_subtract && parts.iter().any(|planned| !self.erased_in(planned).is_empty());
-        let (in_forest, mut plan) = (parts.len(), Plan { parts, needs_correction, ..Plan::default() });
+        let segments = chooser.plan_while(roots, &wanted.intersect(&self.kept().into()), &mut accepted)?;
+        let needs_correction = can_subtract && segments.iter().any(|planned| !self.erased_in(planned).is_empty());
+        let (in_forest, mut plan) = (segments.len(), ScanPlan { segments, needs_correction, ..ScanPlan::default() });
         for leaf in self.leaves(wanted.hull()) {
             self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
         }
         plan.tails = self.plan_tails(&wanted);
-        plan.parts[in_forest..].iter().all(accepted).then_some(plan)
+        plan.segments[in_forest..].iter().all(accepted).then_some(plan)
     }
 
     /// The pieces for the tails' rows within `wanted`, in order of partition.
@@ -156,13 +156,13 @@ impl Table {
 
     /// The pieces for the rows in and below `tops`, none of which may be below another or a rolled-up leaf. Jobs plan
     /// with this too, so it does not leave out the expired rows that can be brought back.
-    pub fn plan_parts<'a>(
+    pub fn plan_segments<'a>(
         &'a self,
-        tops: impl Iterator<Item = &'a Arc<Part>>,
+        tops: impl Iterator<Item = &'a Arc<SegmentEntry>>,
         scan: &Scan,
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
-    ) -> Vec<PlannedPart<'a>> {
+    ) -> Vec<PlannedSegment<'a>> {
         let chooser = Chooser::new(self, scan, intervals.hull(), answers);
         chooser.plan_while(tops, &intervals.intersect(&self.kept().into()), |_| true).expect("every piece is accepted")
     }
@@ -170,34 +170,39 @@ impl Table {
     /// The same rows as a piece of a summary, a second copy or a sample stands for, from what that was derived from.
     pub fn plan_below<'a>(
         &'a self,
-        part: &'a Part,
+        segment: &'a SegmentEntry,
         scan: &Scan,
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
-    ) -> Vec<PlannedPart<'a>> {
-        let host = self.timeline.host(part);
+    ) -> Vec<PlannedSegment<'a>> {
+        let host = self.timeline.host(segment);
         if host.is_summary() {
-            self.plan_parts(self.timeline.children(Some(host.id()), intervals.hull()), scan, intervals, answers)
+            self.plan_segments(self.timeline.children(Some(host.id()), intervals.hull()), scan, intervals, answers)
         } else {
-            Vec::from_iter(self.rows_of(host, intervals).map(|piece| PlannedPart { part: host, piece }))
+            Vec::from_iter(self.rows_of(host, intervals).map(|piece| PlannedSegment { segment: host, piece }))
         }
     }
 
-    /// The visible rows of a raw part or a leaf within `wanted`, unless there are surely none.
-    pub fn rows_of(&self, part: &Part, wanted: &Intervals) -> Option<FilePiece> {
-        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_during(part, wanted));
-        let piece = FilePiece { file: part.file.file, section: 0, intervals, offsets: None, hidden };
-        part.file.spans.meets(&piece.intervals).then_some(piece)
+    /// The visible rows of a raw segment or a leaf within `wanted`, unless there are surely none.
+    pub fn rows_of(&self, segment: &SegmentEntry, wanted: &Intervals) -> Option<SegmentPiece> {
+        let (intervals, hidden) = self.unmasked(wanted, |tombstone| tombstone.over_during(segment, wanted));
+        let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden };
+        segment.file.spans.meets(&piece.intervals).then_some(piece)
     }
 
-    /// Masks that hide all of an interval shorten `wanted`. The others must be applied row by row.
+    /// Tombstones that hide all of an interval shorten `wanted`. The others must be applied row by row.
     pub(crate) fn unmasked(
         &self,
         wanted: &Intervals,
-        over: impl Fn(&Mask) -> Option<Hidden>,
-    ) -> (Intervals, Vec<Hidden>) {
+        over: impl Fn(&Tombstone) -> Option<HiddenRows>,
+    ) -> (Intervals, Vec<HiddenRows>) {
         let (mut intervals, mut by_row) = (wanted.clone(), Vec::new());
-        for hidden in self.masks.iter().filter(|mask| wanted.overlaps(mask.interval)).filter_map(|mask| over(mask)) {
+        for hidden in self
+            .tombstones
+            .iter()
+            .filter(|tombstone| wanted.overlaps(tombstone.interval))
+            .filter_map(|tombstone| over(tombstone))
+        {
             if hidden.below.is_none() && hidden.filter.is_true() {
                 intervals = intervals.subtract(&hidden.interval.into());
             } else {
@@ -209,17 +214,17 @@ impl Table {
 
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
         let spans = LazyCell::new(|| self.tails[partition.0 as usize].spans_in(&offsets));
-        let (intervals, hidden) = self.unmasked(wanted, |mask| mask.over_stream(partition, &offsets, &spans));
+        let (intervals, hidden) = self.unmasked(wanted, |tombstone| tombstone.over_stream(partition, &offsets, &spans));
         TailPiece { table: self.id, partition, offsets, intervals, hidden }
     }
 
     /// The same rows as a piece of the tail has, from its files in deep storage, each with the time that it holds.
-    pub fn tail_files<'a>(&'a self, piece: &TailPiece) -> impl Iterator<Item = (FilePiece, &'a Intervals)> {
-        let stretches = self.tails[piece.partition.0 as usize].stretches_in(&piece.offsets);
-        let files = stretches.iter().flat_map(|stretch| &stretch.files);
+    pub fn tail_files<'a>(&'a self, piece: &TailPiece) -> impl Iterator<Item = (SegmentPiece, &'a Intervals)> {
+        let entries = self.tails[piece.partition.0 as usize].entries_in(&piece.offsets);
+        let files = entries.iter().flat_map(|entry| &entry.files);
         files.filter(|file| file.spans.meets(&piece.intervals)).map(|file| {
             let TailPiece { intervals, offsets, hidden, .. } = piece.clone();
-            (FilePiece { file: file.file, section: 0, intervals, offsets: Some(offsets), hidden }, &file.spans)
+            (SegmentPiece { file: file.file, section: 0, intervals, offsets: Some(offsets), hidden }, &file.spans)
         })
     }
 
@@ -248,7 +253,7 @@ impl Table {
                 None => appended.push((partition, offsets)),
             }
         }
-        // No mask is applied to them. If one hides any of them in `intervals`, those are among the rows that are subtracted.
+        // No tombstone is applied to them. If one hides any of them in `intervals`, those are among the rows that are subtracted.
         let piece = |(partition, offsets)| TailPiece {
             table: self.id,
             partition,

@@ -14,7 +14,7 @@ use tokio::{
 /// The sequence is trimmed only up to the oldest of these, so a damaged snapshot can be rebuilt from the one before.
 const SNAPSHOTS_KEPT: usize = 2;
 /// A call to the sequence that takes longer is given up and made again.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// How often an idle replica reads, so that it is never far behind.
 const IDLE_READ: Duration = Duration::from_millis(250);
@@ -116,7 +116,8 @@ impl Replica {
             catalog = self.snapshots.newest_after(catalog.version).await?.unwrap_or(catalog);
         }
         loop {
-            let Read::Commits { commits, head } = patiently(self.sequence.read(catalog.version.next())).await? else {
+            let Read::Commits { commits, head } = with_timeout(self.sequence.read(catalog.version.next())).await?
+            else {
                 let lost = || CatalogError::Damaged(format!("no snapshot after version {} is intact", catalog.version));
                 catalog = self.snapshots.newest_after(catalog.version).await?.ok_or_else(lost)?;
                 continue;
@@ -162,9 +163,9 @@ impl Replica {
 
     async fn append(&self, position: Version, bytes: Bytes) -> Result<(), CatalogError> {
         loop {
-            let found = match patiently(self.sequence.append(position, bytes.clone())).await {
+            let found = match with_timeout(self.sequence.append(position, bytes.clone())).await {
                 Ok(Appended::Yes) => return Ok(()),
-                Ok(Appended::Taken) => patiently(self.sequence.read(position)).await,
+                Ok(Appended::Taken) => with_timeout(self.sequence.read(position)).await,
                 Err(error) => Err(error),
             };
             match found {
@@ -201,6 +202,6 @@ impl Replica {
     }
 }
 
-pub(crate) async fn patiently<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {
-    Ok(timeout(PATIENCE, call).await.map_err(|_| CatalogError::Unreachable("it does not answer".into()))??)
+pub(crate) async fn with_timeout<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {
+    Ok(timeout(TIMEOUT, call).await.map_err(|_| CatalogError::Unreachable("it does not answer".into()))??)
 }

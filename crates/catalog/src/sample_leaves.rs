@@ -5,24 +5,24 @@
 //! Invariant: together, the leaves of one listed sample hold exactly the rolled-up rows that it keeps, each once.
 
 use crate::{
-    KeptSummary, Origin, Part, Refusal, Table,
+    KeptSummary, Origin, Refusal, SegmentEntry, Table,
     commit::{Step, require},
 };
-use baton_types::{Content, PartFile, Summary, SummaryId, Version, sample::Sampling, scan::Scan};
+use baton_types::{Content, SegmentMeta, Summary, SummaryId, Version, sample::Sampling, scan::Scan};
 use std::sync::Arc;
 
 /// Of the files that a roll-up writes or reads, only those of samples have a section without time buckets.
-pub(crate) fn sample_in(file: &PartFile) -> Option<SummaryId> {
+pub(crate) fn sample_in(file: &SegmentMeta) -> Option<SummaryId> {
     let Content::Summaries(sections) = &file.content else { return None };
     sections.first().filter(|section| section.level.is_none()).map(|section| section.summary)
 }
 
-fn sampled_rows(file: &PartFile) -> u64 {
+fn sampled_rows(file: &SegmentMeta) -> u64 {
     let Content::Summaries(sections) = &file.content else { return 0 };
     sections.iter().map(|section| section.rows).fold(0, u64::saturating_add)
 }
 
-impl Part {
+impl SegmentEntry {
     /// The sample that it holds, if it is a rolled-up leaf of one.
     pub fn rolled_up_sample(&self) -> Option<SummaryId> {
         sample_in(&self.file).filter(|_| self.is_rolled_up())
@@ -54,14 +54,14 @@ impl Table {
             .filter(move |it| first_level.is_some() && it.definition.sample_level() >= first_level)
     }
 
-    pub(crate) fn add_sample_leaves(&mut self, files: Vec<PartFile>, read_at: Version) -> Result<(), Refusal> {
+    pub(crate) fn add_sample_leaves(&mut self, files: Vec<SegmentMeta>, read_at: Version) -> Result<(), Refusal> {
         for file in files {
             let (hull, sample) = (file.spans.hull(), sample_in(&file));
             let stretch = self.closing.stretch_at(hull.from).filter(|(days, _)| days.covers(hull));
             let is_it = |kept: &KeptSummary| Some(kept.id) == sample && kept.definition.is_sample();
             require!(stretch.is_some_and(|(_, list)| list.iter().any(is_it)), Stale, "{hull} keeps no such sample");
             let origin = Origin::RolledUp { rows: sampled_rows(&file) };
-            self.timeline.insert(Part::new(file, origin, read_at))?;
+            self.timeline.insert(SegmentEntry::new(file, origin, read_at))?;
         }
         Ok(())
     }
@@ -70,18 +70,18 @@ impl Table {
     pub(crate) fn merge_sample_leaves(
         &mut self,
         read_at: Version,
-        inputs: &[Arc<Part>],
-        outputs: Vec<PartFile>,
+        inputs: &[Arc<SegmentEntry>],
+        outputs: Vec<SegmentMeta>,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let sample = inputs[0].rolled_up_sample();
-        let mut samples = inputs.iter().map(|part| part.rolled_up_sample()).chain(outputs.iter().map(sample_in));
+        let mut samples = inputs.iter().map(|segment| segment.rolled_up_sample()).chain(outputs.iter().map(sample_in));
         require!(samples.all(|it| it == sample), Invalid, "the leaves of a sample are merged only with each other");
-        let had = inputs.iter().map(|part| part.rows()).fold(0, u64::saturating_add);
+        let had = inputs.iter().map(|segment| segment.rows()).fold(0, u64::saturating_add);
         let has = outputs.iter().map(sampled_rows).fold(0, u64::saturating_add);
-        let is_whole = inputs.iter().all(|part| self.is_wholly_visible(part));
+        let is_whole = inputs.iter().all(|segment| self.is_wholly_visible(segment));
         require!(has == had || has < had && !is_whole, Invalid, "{had} sampled rows went in, {has} came out");
-        inputs.iter().try_for_each(|part| self.retire(part.id(), step))?;
+        inputs.iter().try_for_each(|segment| self.retire(segment.id(), step))?;
         self.add_sample_leaves(outputs, read_at)
     }
 }

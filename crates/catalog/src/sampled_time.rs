@@ -4,7 +4,7 @@
 //! compaction, deletion, replacement and expiry treat them like any others. The table only remembers their time, and a
 //! scan that could match a row which was never loaded finds that time `gone`. See docs/sampled-loads.md.
 
-use crate::{Mask, Part, Refusal, Table, commit::require};
+use crate::{Refusal, SegmentEntry, Table, Tombstone, commit::require};
 use baton_types::{
     Interval, Intervals, Version,
     sample::{FIRST_LEVEL, LAST_LEVEL, Method, Sampling},
@@ -25,7 +25,7 @@ pub struct SampledLoad {
 pub struct SampledTime {
     time: Intervals,
     pub one_in: u32,
-    /// That of its last load. A later mask that hides all of an interval takes that interval out of `time`.
+    /// That of its last load. A later tombstone that hides all of an interval takes that interval out of `time`.
     version: Version,
 }
 
@@ -48,34 +48,35 @@ impl SampledTime {
         Sampling { method: Method::UNWEIGHTED, level }
     }
 
-    fn time_outside<'a>(&self, masks: impl Iterator<Item = &'a Arc<Mask>>) -> Intervals {
-        let hiding_all = masks.filter(|mask| mask.version > self.version && mask.filter.is_true());
-        self.time.subtract(&hiding_all.map(|mask| mask.interval).collect())
+    fn time_outside<'a>(&self, tombstones: impl Iterator<Item = &'a Arc<Tombstone>>) -> Intervals {
+        let hiding_all = tombstones.filter(|tombstone| tombstone.version > self.version && tombstone.filter.is_true());
+        self.time.subtract(&hiding_all.map(|tombstone| tombstone.interval).collect())
     }
 }
 
 impl Table {
     /// Each rate that rows were loaded at, with the time in which those rows have been neither replaced nor dropped.
     pub fn sampled_times(&self) -> impl Iterator<Item = (&SampledTime, Intervals)> {
-        self.sampled.iter().map(|sampled| (sampled, sampled.time_outside(self.masks.iter())))
+        self.sampled.iter().map(|sampled| (sampled, sampled.time_outside(self.tombstones.iter())))
     }
 
     /// The time within `wanted` in which a row that was never loaded could pass the filter.
     pub(crate) fn time_lacking_rows(&self, filter: &Filter, wanted: &Intervals) -> Intervals {
         let lacks_rows = |it: &&SampledTime| it.time.meets(wanted) && !filter.implies(&it.whole_sample().filter());
-        let lacking = self.sampled.iter().filter(lacks_rows).map(|it| it.time_outside(self.masks.iter()));
+        let lacking = self.sampled.iter().filter(lacks_rows).map(|it| it.time_outside(self.tombstones.iter()));
         lacking
             .reduce(|all, time| all.union(&time))
             .map_or_else(Intervals::default, |all| all.intersect(wanted).intersect(&self.retained().into()))
     }
 
-    /// About how many rows each of the part's raw rows stands for. It is 1 unless all of the part is in sampled time.
+    /// About how many rows each of the segment's raw rows stands for. It is 1 unless all of the segment is in sampled time.
     /// It decides what is built and read, and never which rows count.
-    pub fn sampled_one_in(&self, part: &Part) -> u32 {
-        let spans = &part.file.spans;
-        let has_part =
-            |it: &&SampledTime| it.time.meets(spans) && spans.subtract(&it.time_outside(self.masks.iter())).is_empty();
-        self.sampled.iter().filter(has_part).map(|it| it.one_in).max().unwrap_or(1)
+    pub fn sampled_one_in(&self, segment: &SegmentEntry) -> u32 {
+        let spans = &segment.file.spans;
+        let has_segment = |it: &&SampledTime| {
+            it.time.meets(spans) && spans.subtract(&it.time_outside(self.tombstones.iter())).is_empty()
+        };
+        self.sampled.iter().filter(has_segment).map(|it| it.one_in).max().unwrap_or(1)
     }
 
     pub(crate) fn add_sampled_time(&mut self, SampledLoad { interval, one_in }: SampledLoad, version: Version) {
@@ -88,17 +89,20 @@ impl Table {
         Arc::make_mut(&mut self.sampled).retain(|it| it.version != replacement);
     }
 
-    /// Takes out the time that is hidden for good, which must happen before its masks go, and joins loads of one rate.
+    /// Takes out the time that is hidden for good, which must happen before its tombstones go, and joins loads of one rate.
     pub(crate) fn tidy_sampled_time(&mut self) {
         let mut tidied = Vec::<SampledTime>::new();
         for sampled in self.sampled.iter() {
-            let final_masks = self.masks.iter().filter(|mask| !mask.is_restorable());
-            let time = sampled.time_outside(final_masks).intersect(&self.kept().into());
+            let final_tombstones = self.tombstones.iter().filter(|tombstone| !tombstone.is_restorable());
+            let time = sampled.time_outside(final_tombstones).intersect(&self.kept().into());
             // A rollback must be able to tell its own load, and the loads that it hid, from the others.
             let can_join = |earlier: &&mut SampledTime| {
                 let between = earlier.version..=sampled.version;
                 earlier.one_in == sampled.one_in
-                    && !self.masks.iter().any(|mask| mask.is_restorable() && between.contains(&mask.version))
+                    && !self
+                        .tombstones
+                        .iter()
+                        .any(|tombstone| tombstone.is_restorable() && between.contains(&tombstone.version))
             };
             match tidied.iter_mut().find(can_join) {
                 _ if time.is_empty() => {}

@@ -1,6 +1,6 @@
 //! Chooses the sample that an estimate reads, from the scan and one version of the table alone. See docs/samples.md.
 
-use crate::{KeptSummary, PlannedPart, Table, TailPiece, choose};
+use crate::{KeptSummary, PlannedSegment, Table, TailPiece, choose};
 use baton_types::{
     Content, Interval, Intervals, Layout, Millis, Summary, SummaryShape,
     sample::{self, FIRST_LEVEL, LEVEL_STEP, Ladder, Method, Need, Sampling},
@@ -125,11 +125,11 @@ impl<'a> Sampler<'a> {
             return Intervals::default();
         }
         let plan = self.table.plan(self.scan, self.intervals, answers);
-        let time = |PlannedPart { part, piece }: &PlannedPart| {
+        let time = |PlannedSegment { segment, piece }: &PlannedSegment| {
             let wanted = piece.intervals.hull();
-            Interval::new(wanted.from, wanted.to.min(part.file.spans.hull().to))
+            Interval::new(wanted.from, wanted.to.min(segment.file.spans.hull().to))
         };
-        let from_summaries = plan.parts.iter().filter(|planned| self.definition(planned).is_some_and(is_grouped));
+        let from_summaries = plan.segments.iter().filter(|planned| self.definition(planned).is_some_and(is_grouped));
         let reached = from_summaries.map(time).collect::<Intervals>().hull();
         // The last summary may be ahead of other partitions' rows, so earlier ends are tried too.
         let ends = SUMMARISED_ENDS.into_iter().map(|step| (reached.to - step / 2).div_euclid(step) * step);
@@ -180,7 +180,7 @@ impl<'a> Sampler<'a> {
             return Verdict::Gone;
         }
         let (mut rows, mut filtered_rows, mut pieces) = (0.0, 0.0, 0);
-        let is_affordable = |planned: &PlannedPart| {
+        let is_affordable = |planned: &PlannedSegment| {
             let (kept, read) = (self.share_kept(planned, level), self.rows_read(planned));
             filtered_rows += read;
             pieces += 1;
@@ -206,29 +206,29 @@ impl<'a> Sampler<'a> {
 
     /// The share of a piece's rows that pass the filter of a sample at `level`. Only those count towards a budget, since
     /// that filter is cheap. Rows that this level has aged out for all count, since they may be in deep storage alone.
-    fn share_kept(&self, planned: &PlannedPart, level: Option<u8>) -> f64 {
+    fn share_kept(&self, planned: &PlannedSegment, level: Option<u8>) -> f64 {
         let Some(level) = level else { return 1.0 };
         let stored_level = self.definition(planned).and_then(Summary::sample_level);
-        if stored_level.is_none() && planned.part.file.spans.hull().to <= self.table.sample_kept_from(level) {
+        if stored_level.is_none() && planned.segment.file.spans.hull().to <= self.table.sample_kept_from(level) {
             return 1.0;
         }
-        let loaded_one_in = f64::from(self.table.sampled_one_in(planned.part));
+        let loaded_one_in = f64::from(self.table.sampled_one_in(planned.segment));
         let stored_one_in = sample::inverse_probability(stored_level.unwrap_or(0), 0).max(loaded_one_in);
         stored_one_in / sample::inverse_probability(level, 0)
     }
 
-    fn definition(&self, planned: &PlannedPart) -> Option<&'a Summary> {
+    fn definition(&self, planned: &PlannedSegment) -> Option<&'a Summary> {
         self.table.definition_of(planned.summary()?.summary)
     }
 
     /// About how many rows of a piece are left after pruning by time, by its order and by its indexes.
-    fn rows_read(&self, planned: &PlannedPart) -> f64 {
-        let PlannedPart { part, piece } = planned;
-        let time_share = choose::time_share(&part.file.spans, &piece.intervals);
+    fn rows_read(&self, planned: &PlannedSegment) -> f64 {
+        let PlannedSegment { segment, piece } = planned;
+        let time_share = choose::time_share(&segment.file.spans, &piece.intervals);
         let Some((section, definition)) = planned.summary().zip(self.definition(planned)) else {
-            let Content::Rows { rows, layout, .. } = &part.file.content else { return 0.0 };
+            let Content::Rows { rows, layout, .. } = &segment.file.content else { return 0.0 };
             let share = self.table.physical.layout(layout.id).map_or(1.0, |layout| self.share_sought(layout));
-            let concentration = if part.is_shard() { SHARD_CONCENTRATION } else { 1.0 };
+            let concentration = if segment.is_shard() { SHARD_CONCENTRATION } else { 1.0 };
             return *rows as f64 * time_share * (share * concentration).min(1.0);
         };
         let share = match &definition.shape {
@@ -243,8 +243,8 @@ impl<'a> Sampler<'a> {
     }
 
     fn rows_read_in_tail(&self, piece: &TailPiece) -> f64 {
-        let stretches = self.table.tails[piece.partition.0 as usize].stretches_in(&piece.offsets);
-        let files = stretches.iter().flat_map(|stretch| &stretch.files);
+        let entries = self.table.tails[piece.partition.0 as usize].entries_in(&piece.offsets);
+        let files = entries.iter().flat_map(|stretch| &stretch.files);
         let rows: f64 = files.map(|file| file.rows() as f64 * choose::time_share(&file.spans, &piece.intervals)).sum();
         rows * self.share_sought(&self.table.physical.current_layout().1)
     }

@@ -1,6 +1,6 @@
 //! Whole versions of the catalog in deep storage, from which a replica starts instead of replaying every commit.
 
-use crate::{Catalog, CatalogError, Damaged, codec, replica::patiently};
+use crate::{Catalog, CatalogError, Damaged, codec, replica::with_timeout};
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, Version, format::FormatError};
 use std::{sync::Arc, time::Duration};
@@ -46,7 +46,7 @@ impl Snapshots {
 
     /// The versions that have a snapshot, oldest first.
     pub(crate) async fn versions(&self) -> Result<Vec<Version>, CatalogError> {
-        let paths = patiently(self.store.list(&self.folder)).await?;
+        let paths = with_timeout(self.store.list(&self.folder)).await?;
         let versions = paths.iter().filter_map(|path| path.rsplit('/').next()?.parse().ok().map(Version));
         Ok(versions.filter(|version| *version <= self.newest_allowed).collect())
     }

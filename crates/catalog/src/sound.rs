@@ -1,7 +1,7 @@
 //! What the rest of this crate relies on. A checksum says only that a file is as it was written, so it is checked too.
 
-use crate::{Refusal, Stretch, Table, Tail, commit::require};
-use baton_types::{Content, FileRef, Interval, Offset, PartFile, TIME, TableId, TableSpec};
+use crate::{Refusal, Table, Tail, TailEntry, commit::require};
+use baton_types::{Content, FileRef, Interval, Offset, SegmentMeta, TIME, TableId, TableSpec};
 use imbl::OrdMap;
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ pub(crate) fn size(file: &FileRef) -> Result<(), Refusal> {
     Ok(())
 }
 
-pub(crate) fn file(PartFile { file, decoded_bytes, spans, content, .. }: &PartFile) -> Result<(), Refusal> {
+pub(crate) fn file(SegmentMeta { file, decoded_bytes, spans, content, .. }: &SegmentMeta) -> Result<(), Refusal> {
     require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
     let rows = match content {
         Content::Rows { rows, .. } => *rows,
@@ -37,10 +37,9 @@ pub(crate) fn spec(spec: &TableSpec) -> Result<(), Refusal> {
 }
 
 fn is_tiled(tail: &Tail) -> bool {
-    let edges = || [tail.cut].into_iter().chain(tail.stretches.iter().map(|stretch| stretch.offsets.end));
-    let follows =
-        |(edge, stretch): (Offset, &Arc<Stretch>)| stretch.offsets.start == edge && edge < stretch.offsets.end;
-    edges().zip(&tail.stretches).all(follows)
+    let edges = || [tail.cut].into_iter().chain(tail.entries.iter().map(|entry| entry.offsets.end));
+    let follows = |(edge, entry): (Offset, &Arc<TailEntry>)| entry.offsets.start == edge && edge < entry.offsets.end;
+    edges().zip(&tail.entries).all(follows)
         && edges().any(|edge| edge == tail.sealed)
         && edges().next_back() == Some(tail.saved)
 }
@@ -49,16 +48,16 @@ fn table(table: &Table) -> Result<(), Refusal> {
     spec(&table.spec)?;
     require!(!table.physical.layouts.is_empty(), Invalid, "the table has no layout");
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
-    let in_tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
+    let in_tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
     in_tails.chain(table.loads.values().flat_map(|load| load.files.values())).try_for_each(file)?;
     table.reject_files().try_for_each(|file| size(&file))?;
     let mut appended = table.changes.partitions();
     require!(appended.all(|it| (it.0 as usize) < table.tails.len()), Invalid, "a change names no partition");
-    // A part that no root leads to would be left out of every answer, or be its own ancestor.
+    // A segment that no root leads to would be left out of every answer, or be its own ancestor.
     let reached = table.timeline.descendants(None, Interval::ALL).len();
     require!(reached == table.timeline.len(), Invalid, "the parts are not a forest");
     // Plans look for leaves only among the roots in closed days.
-    let leaves = table.timeline.iter().filter(|part| part.is_rolled_up()).count();
+    let leaves = table.timeline.iter().filter(|segment| segment.is_rolled_up()).count();
     require!(table.leaves(Interval::ALL).count() == leaves, Invalid, "a rolled-up leaf is out of place");
     Ok(())
 }

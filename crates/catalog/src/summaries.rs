@@ -1,12 +1,12 @@
-//! Changes to the parts that are derived from raw rows: summaries above them, and attachments beside either.
+//! Changes to the segments that are derived from raw rows: summaries above them, and attachments beside either.
 
 use crate::{
-    Origin, Part, Refusal, Table,
+    Origin, Refusal, SegmentEntry, Table,
     commit::{Step, require},
 };
-use baton_types::{Content, FileId, Interval, Intervals, PartFile, SummaryId, SummarySection, Version};
+use baton_types::{Content, FileId, Interval, Intervals, SegmentMeta, SummaryId, SummarySection, Version};
 
-fn require_summaries(file: &PartFile) -> Result<&[SummarySection], Refusal> {
+fn require_summaries(file: &SegmentMeta) -> Result<&[SummarySection], Refusal> {
     match &file.content {
         Content::Summaries(sections) => Ok(sections),
         Content::Rows { .. } => Err(Refusal::Invalid(format!("{} holds no summaries", file.file.id))),
@@ -14,9 +14,9 @@ fn require_summaries(file: &PartFile) -> Result<&[SummarySection], Refusal> {
 }
 
 impl Table {
-    /// Whether a job has built the summary for this part, or has found that it does not pay there.
-    pub fn has_tried(&self, part: &Part, summary: SummaryId) -> bool {
-        part.unprofitable.contains(&summary) || self.timeline.has_section(part, summary)
+    /// Whether a job has built the summary for this segment, or has found that it does not pay there.
+    pub fn has_tried(&self, segment: &SegmentEntry, summary: SummaryId) -> bool {
+        segment.unprofitable.contains(&summary) || self.timeline.has_section(segment, summary)
     }
 
     /// Those of `tried` that have no section. Summaries that the table has dropped are forgotten.
@@ -31,7 +31,7 @@ impl Table {
         tried: &[SummaryId],
         covers: &[FileId],
         absorbs: &[FileId],
-        mut file: PartFile,
+        mut file: SegmentMeta,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let children = self.job_inputs(read_at, covers, step)?;
@@ -42,11 +42,15 @@ impl Table {
         require!(absorbs.iter().all(|id| covers.contains(id)), Invalid, "a summary absorbs only what it covers");
         let unprofitable = self.unprofitable(tried, require_summaries(&file)?);
         let spans: Intervals = children.iter().flat_map(|child| child.file.spans.iter()).collect();
-        file.spans = spans.coarsen(PartFile::MAX_SPANS);
+        file.spans = spans.coarsen(SegmentMeta::MAX_SPANS);
         step.admit([&file])?;
         let id = file.file.id;
         let rows = children.iter().map(|child| child.rows()).fold(0, u64::saturating_add);
-        self.timeline.insert(Part { parent, unprofitable, ..Part::new(file, Origin::Summarised { rows }, read_at) })?;
+        self.timeline.insert(SegmentEntry {
+            parent,
+            unprofitable,
+            ..SegmentEntry::new(file, Origin::Summarised { rows }, read_at)
+        })?;
         self.inherit_corrections(id, read_at, &children);
         covers.iter().try_for_each(|child| self.timeline.change(*child, |child| child.parent = Some(id)))?;
         absorbs.iter().try_for_each(|absorbed| self.dissolve(*absorbed, step))
@@ -57,14 +61,14 @@ impl Table {
         read_at: Version,
         host: FileId,
         tried: &[SummaryId],
-        file: Option<PartFile>,
+        file: Option<SegmentMeta>,
         step: &Step,
     ) -> Result<(), Refusal> {
         let host = self.job_inputs(read_at, &[host], step)?.remove(0);
         require!(!host.is_attachment(), Invalid, "an attachment cannot have attachments");
         require!(!host.is_rolled_up(), Invalid, "a rolled-up leaf cannot have attachments");
         let built = file.as_ref().map_or(Ok(&[][..]), require_summaries)?;
-        // The planner checks time zones only for the time that summary parts cover.
+        // The planner checks time zones only for the time that summary segments cover.
         let has_buckets = built.iter().any(|section| section.level.is_some());
         require!(host.is_summary() || !has_buckets, Invalid, "only copies and samples can be attached to raw rows");
         let unprofitable = self.unprofitable(&[tried, &host.unprofitable].concat(), built);
@@ -73,38 +77,44 @@ impl Table {
         file.spans = host.file.spans.clone();
         step.admit([&file])?;
         let origin = Origin::Attached { rows: host.rows() };
-        self.timeline.insert(Part { parent: Some(host.id()), ..Part::new(file, origin, read_at) })
+        self.timeline.insert(SegmentEntry { parent: Some(host.id()), ..SegmentEntry::new(file, origin, read_at) })
     }
 
-    pub(crate) fn repack(&mut self, inputs: &[FileId], mut file: PartFile, step: &mut Step) -> Result<(), Refusal> {
-        let parts = inputs.iter().map(|id| self.timeline.current(*id)).collect::<Result<Vec<_>, _>>()?;
-        let Some(first) = parts.first() else { return Err(Refusal::Invalid("there is nothing to repack".into())) };
-        let is_beside_first = |part: &Part| part.is_attachment() && part.parent == first.parent;
+    pub(crate) fn repack(&mut self, inputs: &[FileId], mut file: SegmentMeta, step: &mut Step) -> Result<(), Refusal> {
+        let segments = inputs.iter().map(|id| self.timeline.current(*id)).collect::<Result<Vec<_>, _>>()?;
+        let Some(first) = segments.first() else { return Err(Refusal::Invalid("there is nothing to repack".into())) };
+        let is_beside_first = |segment: &SegmentEntry| segment.is_attachment() && segment.parent == first.parent;
         require!(
-            first.is_derived() && (parts.len() == 1 || parts.iter().all(|part| is_beside_first(part))),
+            first.is_derived() && (segments.len() == 1 || segments.iter().all(|segment| is_beside_first(segment))),
             Invalid,
             "only one summary, or attachments of one part, can be repacked"
         );
-        let is_known = |section| parts.iter().any(|part| part.sections().contains(section));
+        let is_known = |section| segments.iter().any(|segment| segment.sections().contains(section));
         require!(require_summaries(&file)?.iter().all(is_known), Invalid, "repacking cannot change a section");
-        // The sections will share one `as_of`, so a mask must have been applied to all of them or to none.
-        for mask in &self.masks {
-            let is_alike = parts.iter().all(|part| mask.over(part).is_some() == mask.over(first).is_some());
+        // The sections will share one `as_of`, so a tombstone must have been applied to all of them or to none.
+        for tombstone in &self.tombstones {
+            let is_alike =
+                segments.iter().all(|segment| tombstone.over(segment).is_some() == tombstone.over(first).is_some());
             require!(is_alike, Stale, "some of the files are out of date");
         }
-        let as_of = parts.iter().map(|part| part.as_of).max().unwrap_or(first.as_of);
-        let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
-        file.spans = spans.coarsen(PartFile::MAX_SPANS);
+        let as_of = segments.iter().map(|segment| segment.as_of).max().unwrap_or(first.as_of);
+        let spans: Intervals = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect();
+        file.spans = spans.coarsen(SegmentMeta::MAX_SPANS);
         step.admit([&file])?;
 
         let (id, old) = (file.file.id, first.id());
-        self.timeline.insert(Part { file, as_of, holders: Default::default(), ..Part::clone(first) })?;
+        self.timeline.insert(SegmentEntry {
+            file,
+            as_of,
+            holders: Default::default(),
+            ..SegmentEntry::clone(first)
+        })?;
         if !first.is_attachment() {
-            self.inherit_corrections(id, as_of, &parts);
+            self.inherit_corrections(id, as_of, &segments);
         }
         let dependants = self.timeline.children(Some(old), Interval::ALL).chain(self.timeline.attachments(old));
-        for dependant in dependants.map(|part| part.id()).collect::<Vec<_>>() {
-            self.timeline.change(dependant, |part| part.parent = Some(id))?;
+        for dependant in dependants.map(|segment| segment.id()).collect::<Vec<_>>() {
+            self.timeline.change(dependant, |segment| segment.parent = Some(id))?;
         }
         inputs.iter().try_for_each(|input| self.retire(*input, step))
     }

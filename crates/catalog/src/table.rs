@@ -1,20 +1,20 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Mask, Part, Physical, RecordFile, Refusal, RequestKey,
-    SampledLoad, SampledTime, TableOp, Tail, Timeline,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Physical, RecordFile, Refusal, RequestKey, SampledLoad,
+    SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, PartFile, Partition, TableId,
+    Content, FileId, FileRef, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta, TableId,
     TableSpec, Version, format::Since0_3, sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Further unreadable parts are only logged. An operator who has so many will restore everything.
+/// Further unreadable segments are only logged. An operator who has so many will restore everything.
 const MAX_UNREADABLE: usize = 1_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,12 +32,12 @@ pub struct Table {
     pub tails: Vec<Arc<Tail>>,
     pub timeline: Timeline,
     /// Oldest first.
-    pub masks: Vec<Arc<Mask>>,
+    pub tombstones: Vec<Arc<Tombstone>>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub loads: OrdMap<LoadId, Load>,
     pub expiry: Expiry,
     pub closing: Arc<Closing>,
-    /// The time that has only a sample of its rows, oldest load first. Masks may hide some: see [`Table::sampled_times`].
+    /// The time that has only a sample of its rows, oldest load first. Tombstones may hide some: see [`Table::sampled_times`].
     pub(crate) sampled: Arc<Vec<SampledTime>>,
     /// Hold every value that was ever saved or staged. They never shrink, so they hold after a rollback too.
     pub ranges: ValueRanges,
@@ -52,7 +52,7 @@ pub struct Table {
     /// The files with the `rejected` records that can still be replayed, oldest first.
     #[serde(with = "Since0_3")]
     pub record_files: Vector<RecordFile>,
-    /// The cold parts that the scrub could not read, with the reasons. Some may have left the timeline since.
+    /// The cold segments that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
     pub(crate) rolled_back_at: Version,
@@ -68,7 +68,7 @@ pub struct Load {
     pub sampled: Option<SampledLoad>,
     pub fence: Vec<Offset>,
     #[serde(deserialize_with = "crate::codec::map")]
-    pub files: OrdMap<FileId, PartFile>,
+    pub files: OrdMap<FileId, SegmentMeta>,
     /// The uploads that came with a key, and the version that staged each.
     #[serde(deserialize_with = "crate::codec::map")]
     pub uploads: OrdMap<RequestKey, Version>,
@@ -95,7 +95,7 @@ impl Table {
             physical: Arc::new(Physical::of(&spec)?),
             tails: Vec::new(),
             timeline: Timeline::default(),
-            masks: Vec::new(),
+            tombstones: Vec::new(),
             loads: OrdMap::new(),
             expiry: Expiry::default(),
             closing: Arc::default(),
@@ -126,13 +126,13 @@ impl Table {
 
     /// The rows in the timeline and in the tails, with those that are hidden but not yet purged.
     pub fn stored_rows(&self) -> u64 {
-        let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
-        self.timeline.rows() + tails.map(PartFile::rows).sum::<u64>()
+        let tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
+        self.timeline.rows() + tails.map(SegmentMeta::rows).sum::<u64>()
     }
 
     /// Whether the file belongs in deep storage alone: it has raw rows or a second copy of them, and all are older than
     /// `keep.local`. Summaries and samples stay on servers.
-    pub fn is_cold(&self, file: &PartFile) -> bool {
+    pub fn is_cold(&self, file: &SegmentMeta) -> bool {
         let is_sample = |id| self.definition_of(id).is_some_and(|it| it.is_sample());
         let has_rows = || match &file.content {
             Content::Rows { .. } => true,
@@ -142,7 +142,7 @@ impl Table {
     }
 
     /// How many servers should hold the file.
-    pub fn copies_wanted(&self, file: &PartFile) -> usize {
+    pub fn copies_wanted(&self, file: &SegmentMeta) -> usize {
         if self.is_cold(file) { 0 } else { self.spec.replicas.into() }
     }
 
@@ -152,12 +152,12 @@ impl Table {
     }
 
     pub fn files(&self) -> impl Iterator<Item = FileRef> + '_ {
-        self.timeline.iter().map(|part| part.file.file).chain(self.files_outside_timeline())
+        self.timeline.iter().map(|segment| segment.file.file).chain(self.files_outside_timeline())
     }
 
     /// Those of tails, of loads under way and of rejected events.
     pub fn files_outside_timeline(&self) -> impl Iterator<Item = FileRef> + '_ {
-        let tails = self.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
+        let tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
         let staged = self.loads.values().flat_map(|load| load.files.values());
         tails.chain(staged).map(|file| file.file).chain(self.reject_files())
     }
@@ -166,15 +166,15 @@ impl Table {
         self.rejects.iter().map(|it| it.rejects.file).chain(self.record_files.iter().map(|it| it.records.file))
     }
 
-    pub fn unreadable_parts(&self) -> impl Iterator<Item = (&Arc<Part>, &str)> {
+    pub fn unreadable_segments(&self) -> impl Iterator<Item = (&Arc<SegmentEntry>, &str)> {
         self.unreadable.iter().filter_map(|(id, reason)| Some((self.timeline.get(*id)?, reason.as_str())))
     }
 
-    fn set_unreadable(&mut self, part: FileId, reason: Option<String>) -> Result<(), Refusal> {
-        self.timeline.current(part)?;
+    fn set_unreadable(&mut self, segment: FileId, reason: Option<String>) -> Result<(), Refusal> {
+        self.timeline.current(segment)?;
         let unreadable = Arc::make_mut(&mut self.unreadable);
-        unreadable.retain(|id, _| *id != part && self.timeline.get(*id).is_some());
-        unreadable.extend(reason.map(|reason| (part, reason)));
+        unreadable.retain(|id, _| *id != segment && self.timeline.get(*id).is_some());
+        unreadable.extend(reason.map(|reason| (segment, reason)));
         require!(unreadable.len() <= MAX_UNREADABLE, Invalid, "too many parts are unreadable");
         Ok(())
     }
@@ -210,7 +210,7 @@ impl Table {
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
-            TableOp::Rewrite(rewrite) => self.rewrite_stretch(rewrite, step),
+            TableOp::Rewrite(rewrite) => self.rewrite_entry(rewrite, step),
             TableOp::ForgetRejects(before) => {
                 self.forget_rejects(before, step);
                 Ok(())
@@ -220,7 +220,7 @@ impl Table {
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
             TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),
-            TableOp::Place { part, holders } => self.timeline.change(part, |part| part.holders = holders),
+            TableOp::Place { segment, holders } => self.timeline.change(segment, |segment| segment.holders = holders),
             TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, None, step),
             TableOp::BeginSampledLoad { load, replace, sampled } => self.begin_load(load, replace, Some(sampled), step),
             TableOp::Stage { load, files } => self.stage(load, files, step),
@@ -236,7 +236,7 @@ impl Table {
             TableOp::Finalise(version) => self.finalise(version),
             TableOp::Tick(tick) => self.tick(tick, step),
             TableOp::SetClock(now) => self.set_clock(now, step),
-            TableOp::SetUnreadable { part, reason } => self.set_unreadable(part, reason),
+            TableOp::SetUnreadable { segment, reason } => self.set_unreadable(segment, reason),
             TableOp::Tidy => self.tidy(step),
             TableOp::Compact { read_at, inputs, outputs, shards } => {
                 self.compact(read_at, &inputs, outputs, shards, step)

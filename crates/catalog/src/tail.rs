@@ -1,20 +1,21 @@
 //! One partition's progress from the log to the servers (rule 1).
 //!
 //! ```text
-//! 0 ── parts on servers ── cut ── seals ── sealed ── checkpoints ── saved ── only in the log
+//! 0 ── segments on servers ── cut ── seals ── sealed ── checkpoints ── saved ── only in the log
 //! ```
 
 use crate::{
-    Bookmarks, KeptRejects, LogPartition, Origin, Part, Refusal, RejectFile, Table,
+    Bookmarks, KeptRejects, LogPartition, Origin, Refusal, RejectFile, SegmentEntry, Table,
     commit::{Step, require},
 };
 use baton_types::{
-    Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, PartFile, Partition, format::Since0_3,
+    Content, Epoch, FileId, Interval, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta,
+    format::Since0_3,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
 
-/// Invariant: `cut <= sealed <= saved`; `stretches` tile `[cut, saved)` in order, and `sealed` is one of their edges.
+/// Invariant: `cut <= sealed <= saved`; `entries` tile `[cut, saved)` in order, and `sealed` is one of their edges.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tail {
     pub epoch: Epoch,
@@ -23,8 +24,8 @@ pub struct Tail {
     pub cut: Offset,
     pub sealed: Offset,
     pub saved: Offset,
-    pub stretches: Vec<Arc<Stretch>>,
-    /// How many times checkpoints have been merged, or a stretch rewritten.
+    pub entries: Vec<Arc<TailEntry>>,
+    /// How many times checkpoints have been merged, or a tail entry rewritten.
     pub merges: u64,
     /// `None` as long as it follows from the table's source: see [`Self::log_partition`].
     #[serde(with = "Since0_3")]
@@ -46,7 +47,7 @@ pub struct Tail {
     outline: Outline,
 }
 
-/// What planning needs of each stretch, side by side: every query looks at every partition's. It is worked out when
+/// What planning needs of each tail entry, side by side: every query looks at every partition's. It is worked out when
 /// first asked for, and forgotten when the tail is opened for a change.
 #[derive(Clone, Debug, Default)]
 struct Outline(OnceLock<Box<[Outlined]>>);
@@ -70,9 +71,9 @@ pub struct LogIdentity(pub u64);
 
 /// A checkpoint or a seal: all the valid events of some offsets. Without files, there were none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stretch {
+pub struct TailEntry {
     pub offsets: Offsets,
-    pub files: Vec<PartFile>,
+    pub files: Vec<SegmentMeta>,
     /// When it was committed. For merged checkpoints, when the first of them was.
     pub at: Millis,
     /// Where events were left out as too old. With these, the log's events give the same files again.
@@ -97,10 +98,10 @@ pub struct Cutoff {
     pub accepted_from: Millis,
 }
 
-/// The cutoffs of consecutive stretches, with equal neighbours joined, since tails are sent whole.
-fn joined_cutoffs(stretches: &[Arc<Stretch>]) -> Vec<Cutoff> {
+/// The cutoffs of consecutive tail entries, with equal neighbours joined, since tails are sent whole.
+fn joined_cutoffs(entries: &[Arc<TailEntry>]) -> Vec<Cutoff> {
     let mut joined = Vec::<Cutoff>::new();
-    for cutoff in stretches.iter().flat_map(|stretch| &stretch.cutoffs) {
+    for cutoff in entries.iter().flat_map(|entry| &entry.cutoffs) {
         match joined.last_mut() {
             Some(last) if last.offsets.end == cutoff.offsets.start && last.accepted_from == cutoff.accepted_from => {
                 last.offsets.end = cutoff.offsets.end;
@@ -111,7 +112,7 @@ fn joined_cutoffs(stretches: &[Arc<Stretch>]) -> Vec<Cutoff> {
     joined
 }
 
-impl Stretch {
+impl TailEntry {
     pub fn touches(&self, intervals: &Intervals) -> bool {
         self.files.iter().any(|file| file.spans.meets(intervals))
     }
@@ -122,7 +123,7 @@ pub struct Checkpoint {
     pub partition: Partition,
     pub epoch: Epoch,
     pub offsets: Offsets,
-    pub file: Option<PartFile>,
+    pub file: Option<SegmentMeta>,
     pub log: LogIdentity,
     /// Of the records in `offsets`.
     pub bookmarks: Bookmarks,
@@ -155,17 +156,17 @@ pub struct Merge {
     /// What [`Tail::merges`] must be.
     pub merges: u64,
     pub offsets: Offsets,
-    pub file: Option<PartFile>,
+    pub file: Option<SegmentMeta>,
 }
 
-/// Swaps the files of a stretch, one of which is damaged, for others with the same rows. This is needed only if the damaged file
+/// Swaps the files of a tail entry, one of which is damaged, for others with the same rows. This is needed only if the damaged file
 /// cannot be written again byte for byte, as when another release wrote it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rewrite {
     pub partition: Partition,
     pub damaged: FileId,
     pub offsets: Offsets,
-    pub files: Vec<PartFile>,
+    pub files: Vec<SegmentMeta>,
 }
 
 /// The log does not go on from `saved`: it has lost what comes next, or no longer has what was read.
@@ -208,27 +209,27 @@ impl Tail {
         Offset(logs.0.saturating_add_signed(self.shift))
     }
 
-    /// The stretches that hold any of `offsets`.
-    pub fn stretches_in(&self, offsets: &Offsets) -> &[Arc<Stretch>] {
-        let rest = &self.stretches[self.stretches.partition_point(|it| it.offsets.end <= offsets.start)..];
+    /// The tail entries that hold any of `offsets`.
+    pub fn entries_in(&self, offsets: &Offsets) -> &[Arc<TailEntry>] {
+        let rest = &self.entries[self.entries.partition_point(|it| it.offsets.end <= offsets.start)..];
         &rest[..rest.partition_point(|it| it.offsets.start < offsets.end)]
     }
 
-    /// The time that the stretches which hold any of `offsets` have rows in.
+    /// The time that the tail entries which hold any of `offsets` have rows in.
     pub fn spans_in(&self, offsets: &Offsets) -> Intervals {
-        self.stretches_in(offsets).iter().flat_map(|it| &it.files).flat_map(|file| file.spans.iter()).collect()
+        self.entries_in(offsets).iter().flat_map(|it| &it.files).flat_map(|file| file.spans.iter()).collect()
     }
 
-    /// Where events were left out as too old, in the stretches that hold any of `offsets`.
+    /// Where events were left out as too old, in the tail entries that hold any of `offsets`.
     pub fn cutoffs_in(&self, offsets: &Offsets) -> Vec<Cutoff> {
-        joined_cutoffs(self.stretches_in(offsets))
+        joined_cutoffs(self.entries_in(offsets))
     }
 
-    /// The stretches that keep all others from being handed off, if these files are lost.
-    pub fn blocked_by(&self, lost: &[FileId]) -> &[Arc<Stretch>] {
-        let has_lost = |stretch: &Arc<Stretch>| stretch.files.iter().any(|it| lost.contains(&it.file.id));
-        let front = self.stretches.iter().take_while(|it| it.files.is_empty() || has_lost(it)).count();
-        &self.stretches[..self.stretches[..front].iter().rposition(has_lost).map_or(0, |last| last + 1)]
+    /// The tail entries that keep all others from being handed off, if these files are lost.
+    pub fn blocked_by(&self, lost: &[FileId]) -> &[Arc<TailEntry>] {
+        let has_lost = |entry: &Arc<TailEntry>| entry.files.iter().any(|it| lost.contains(&it.file.id));
+        let front = self.entries.iter().take_while(|it| it.files.is_empty() || has_lost(it)).count();
+        &self.entries[..self.entries[..front].iter().rposition(has_lost).map_or(0, |last| last + 1)]
     }
 
     fn record(&mut self, skip: Skip) {
@@ -237,56 +238,62 @@ impl Tail {
     }
 
     fn outline(&self) -> &[Outlined] {
-        let outlined = |stretch: &Arc<Stretch>| Outlined {
-            offsets: stretch.offsets.clone(),
-            hull: stretch.files.iter().map(|file| file.spans.hull()).collect::<Intervals>().hull(),
-            rows: stretch.files.iter().map(PartFile::rows).sum(),
+        let outlined = |entry: &Arc<TailEntry>| Outlined {
+            offsets: entry.offsets.clone(),
+            hull: entry.files.iter().map(|file| file.spans.hull()).collect::<Intervals>().hull(),
+            rows: entry.files.iter().map(SegmentMeta::rows).sum(),
         };
-        self.outline.0.get_or_init(|| self.stretches.iter().map(outlined).collect())
+        self.outline.0.get_or_init(|| self.entries.iter().map(outlined).collect())
     }
 
-    /// From the first stretch that may have rows in `intervals` to the last.
+    /// From the first tail entry that may have rows in `intervals` to the last.
     pub fn touching(&self, intervals: &Intervals) -> Option<Offsets> {
-        let (hull, both) = (intervals.hull(), self.outline().iter().zip(&self.stretches));
-        let mut touching = both.filter(|(it, stretch)| it.hull.overlaps(hull) && stretch.touches(intervals));
+        let (hull, both) = (intervals.hull(), self.outline().iter().zip(&self.entries));
+        let mut touching = both.filter(|(it, entry)| it.hull.overlaps(hull) && entry.touches(intervals));
         let first = touching.next()?;
         Some(first.0.offsets.start..touching.next_back().unwrap_or(first).0.offsets.end)
     }
 
-    /// The rows of the stretches that hold any of `offsets`.
+    /// The rows of the tail entries that hold any of `offsets`.
     pub fn rows_in(&self, offsets: &Offsets) -> u64 {
         let from_last = self.outline().iter().rev().take_while(|it| offsets.start < it.offsets.end);
         from_last.filter(|it| it.offsets.start < offsets.end).map(|it| it.rows).sum()
     }
 
     fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
-        let found = self.stretches.binary_search_by_key(&offset, |stretch| stretch.offsets.end);
+        let found = self.entries.binary_search_by_key(&offset, |entry| entry.offsets.end);
         found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
     }
 
-    /// Puts one stretch with `files` in the place of those that make up `offsets`, which must have as many rows.
-    fn replace(&mut self, offsets: Offsets, files: Vec<PartFile>, at: Millis, step: &mut Step) -> Result<(), Refusal> {
-        let first = self.stretches.partition_point(|stretch| stretch.offsets.end <= offsets.start);
+    /// Puts one tail entry with `files` in the place of those that make up `offsets`, which must have as many rows.
+    fn replace(
+        &mut self,
+        offsets: Offsets,
+        files: Vec<SegmentMeta>,
+        at: Millis,
+        step: &mut Step,
+    ) -> Result<(), Refusal> {
+        let first = self.entries.partition_point(|entry| entry.offsets.end <= offsets.start);
         let replaced = first..=self.ending_at(offsets.end)?;
-        let old: Vec<_> = self.stretches[replaced.clone()].iter().flat_map(|stretch| &stretch.files).collect();
+        let old: Vec<_> = self.entries[replaced.clone()].iter().flat_map(|entry| &entry.files).collect();
         let (had, has) = (raw_rows(old.iter().copied())?, raw_rows(&files)?);
         require!(had == has, Invalid, "the new files have {has} rows, but their checkpoints have {had}");
         step.retired.extend(old.iter().map(|old| old.file));
         let cutoffs = self.cutoffs_in(&offsets);
-        let digest = self.stretches[replaced.clone()].iter().map(|stretch| stretch.digest).sum();
-        self.stretches.splice(replaced, [Arc::new(Stretch { offsets, files, at, cutoffs, digest })]);
+        let digest = self.entries[replaced.clone()].iter().map(|entry| entry.digest).sum();
+        self.entries.splice(replaced, [Arc::new(TailEntry { offsets, files, at, cutoffs, digest })]);
         Ok(())
     }
 
-    fn extend(&mut self, to: Offset, file: Option<PartFile>, cutoffs: Vec<Cutoff>, digest: RowDigest, at: Millis) {
+    fn extend(&mut self, to: Offset, file: Option<SegmentMeta>, cutoffs: Vec<Cutoff>, digest: RowDigest, at: Millis) {
         let (offsets, files) = (self.saved..to, Vec::from_iter(file));
-        self.stretches.push(Arc::new(Stretch { offsets, files, at, cutoffs, digest }));
+        self.entries.push(Arc::new(TailEntry { offsets, files, at, cutoffs, digest }));
         self.saved = to;
     }
 }
 
-fn raw_rows<'a>(files: impl IntoIterator<Item = &'a PartFile>) -> Result<u64, Refusal> {
-    let rows = |file: &PartFile| match file.content {
+fn raw_rows<'a>(files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<u64, Refusal> {
+    let rows = |file: &SegmentMeta| match file.content {
         Content::Rows { rows, .. } => Ok(rows),
         Content::Summaries(_) => Err(Refusal::Invalid(format!("{} does not hold raw rows", file.file.id))),
     };
@@ -382,7 +389,7 @@ impl Table {
         partition: Partition,
         epoch: Epoch,
         offsets: Offsets,
-        files: Vec<PartFile>,
+        files: Vec<SegmentMeta>,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let tail = self.owned_tail(partition, epoch)?;
@@ -400,17 +407,17 @@ impl Table {
         require!(merges == tail.merges, Stale, "the partition has had {} merges", tail.merges);
         require!(offsets.start >= tail.sealed, Stale, "offsets up to {} are sealed", tail.sealed);
         require!(offsets.start < offsets.end, Invalid, "a merge must have offsets");
-        let first = tail.stretches_in(&offsets).first().filter(|first| first.offsets.start == offsets.start);
+        let first = tail.entries_in(&offsets).first().filter(|first| first.offsets.start == offsets.start);
         let at = first.ok_or_else(|| Refusal::Stale(format!("no checkpoint starts at offset {}", offsets.start)))?.at;
         step.admit_checkpoint(file.as_ref())?;
         tail.merges = merges.saturating_add(1);
         tail.replace(offsets, Vec::from_iter(file), at, step)
     }
 
-    pub(crate) fn rewrite_stretch(&mut self, rewrite: Rewrite, step: &mut Step) -> Result<(), Refusal> {
+    pub(crate) fn rewrite_entry(&mut self, rewrite: Rewrite, step: &mut Step) -> Result<(), Refusal> {
         let Rewrite { partition, damaged, offsets, files } = rewrite;
         let tail = self.tail_mut(partition)?;
-        let at = match tail.stretches_in(&offsets) {
+        let at = match tail.entries_in(&offsets) {
             [it] if it.offsets == offsets && it.files.iter().any(|file| file.file.id == damaged) => it.at,
             _ => return Err(Refusal::Stale(format!("{damaged} is not part of the tail any more"))),
         };
@@ -422,12 +429,12 @@ impl Table {
     pub(crate) fn handoff(&mut self, partition: Partition, to: Offset, step: &mut Step) -> Result<(), Refusal> {
         let tail = self.tail_mut(partition)?;
         require!(to <= tail.sealed, Stale, "only offsets up to {} are sealed", tail.sealed);
-        let handed: Vec<_> = tail.stretches.drain(..=tail.ending_at(to)?).collect();
+        let handed: Vec<_> = tail.entries.drain(..=tail.ending_at(to)?).collect();
         tail.cut = to;
-        for stretch in handed {
-            for file in &stretch.files {
-                let origin = Origin::Stream { partition, offsets: stretch.offsets.clone() };
-                self.timeline.insert(Part::new(file.clone(), origin, step.version))?;
+        for entry in handed {
+            for file in &entry.files {
+                let origin = Origin::Stream { partition, offsets: entry.offsets.clone() };
+                self.timeline.insert(SegmentEntry::new(file.clone(), origin, step.version))?;
             }
         }
         self.forget_definitions();
@@ -440,10 +447,10 @@ impl Table {
         let blocked = tail.blocked_by(lost).len();
         require!(blocked > 0, Stale, "none of those files is at the front of the tail");
         let mut gone = Vec::new();
-        for stretch in &mut tail.stretches[..blocked] {
-            gone.extend(Arc::make_mut(stretch).files.extract_if(.., |it| lost.contains(&it.file.id)));
+        for entry in &mut tail.entries[..blocked] {
+            gone.extend(Arc::make_mut(entry).files.extract_if(.., |it| lost.contains(&it.file.id)));
         }
-        let to = tail.stretches[blocked - 1].offsets.end;
+        let to = tail.entries[blocked - 1].offsets.end;
         tail.sealed = tail.sealed.max(to);
         tail.record(Skip { at: step.at, from: tail.log_offset(tail.cut), to: tail.log_offset(to) });
         step.retired.extend(gone.iter().map(|it| it.file));

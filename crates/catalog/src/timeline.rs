@@ -1,12 +1,12 @@
-//! A table's parts below `cut`, as a forest: raw files are the leaves, and each summary is the parent of what it covers.
+//! A table's segments below `cut`, as a forest: raw files are the leaves, and each summary is the parent of what it covers.
 //!
 //! A summary that has outlived its raw rows is a leaf and a root at once (see `leaves`).
 //!
-//! Any of the other parts can be the host of attachments: further files that stand for exactly the same rows as it does.
+//! Any of the other segments can be the host of attachments: further files that stand for exactly the same rows as it does.
 
 use crate::{Refusal, commit::require};
 use baton_types::{
-    Content, FileId, Interval, Millis, NodeId, Offsets, PartFile, Partition, SummaryId, SummarySection, Version,
+    Content, FileId, Interval, Millis, NodeId, Offsets, Partition, SegmentMeta, SummaryId, SummarySection, Version,
 };
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -16,10 +16,10 @@ use std::{ops::Bound, sync::Arc};
 pub type Holders = SmallVec<[NodeId; 4]>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Part {
-    pub file: PartFile,
+pub struct SegmentEntry {
+    pub file: SegmentMeta,
     pub origin: Origin,
-    /// The masks up to this version have been applied to the file's contents, unless it comes from the stream.
+    /// The tombstones up to this version have been applied to the file's contents, unless it comes from the stream.
     pub as_of: Version,
     /// The summary that covers it. Invariant: a summary stands for exactly the rows of its children, as of `as_of`.
     /// For an attachment this is its host, of which it is not a child.
@@ -70,8 +70,8 @@ impl Origin {
     }
 }
 
-impl Part {
-    pub(crate) fn new(file: PartFile, origin: Origin, as_of: Version) -> Self {
+impl SegmentEntry {
+    pub(crate) fn new(file: SegmentMeta, origin: Origin, as_of: Version) -> Self {
         Self { file, origin, as_of, parent: None, holders: Holders::new(), unprofitable: Box::default() }
     }
 
@@ -89,7 +89,7 @@ impl Part {
         matches!(self.origin, Origin::RolledUp { .. })
     }
 
-    /// Whether other parts have its rows too, so that it can be dropped and built again.
+    /// Whether other segments have its rows too, so that it can be dropped and built again.
     pub fn is_derived(&self) -> bool {
         self.is_summary() && !self.is_rolled_up()
     }
@@ -140,7 +140,7 @@ const ATTACHED: u8 = 0;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Place {
     parent: Option<FileId>,
-    /// The part is shorter than `4^size` milliseconds.
+    /// The segment is shorter than `4^size` milliseconds.
     size: u8,
     from: Millis,
     id: FileId,
@@ -148,8 +148,8 @@ struct Place {
 
 #[derive(Clone, Debug, Default)]
 pub struct Timeline {
-    by_id: OrdMap<FileId, Arc<Part>>,
-    by_place: OrdMap<Place, Arc<Part>>,
+    by_id: OrdMap<FileId, Arc<SegmentEntry>>,
+    by_place: OrdMap<Place, Arc<SegmentEntry>>,
     rows: u64,
     bytes: u64,
     local_bytes: u64,
@@ -169,31 +169,31 @@ impl Timeline {
         self.rows
     }
 
-    /// Of one copy of every part.
+    /// Of one copy of every segment.
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
 
-    /// Of one copy of every part that a server holds.
+    /// Of one copy of every segment that a server holds.
     pub fn local_bytes(&self) -> u64 {
         self.local_bytes
     }
 
-    pub fn get(&self, id: FileId) -> Option<&Arc<Part>> {
+    pub fn get(&self, id: FileId) -> Option<&Arc<SegmentEntry>> {
         self.by_id.get(&id)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<Part>> {
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         self.by_id.values()
     }
 
     /// The parts with a higher id than this, in the order of their ids.
-    pub fn after(&self, id: FileId) -> impl Iterator<Item = &Arc<Part>> {
-        self.by_id.range((Bound::Excluded(id), Bound::Unbounded)).map(|(_, part)| part)
+    pub fn after(&self, id: FileId) -> impl Iterator<Item = &Arc<SegmentEntry>> {
+        self.by_id.range((Bound::Excluded(id), Bound::Unbounded)).map(|(_, segment)| segment)
     }
 
     /// The children of `parent`, or the roots, that touch `window`.
-    pub fn children(&self, parent: Option<FileId>, window: Interval) -> impl Iterator<Item = &Arc<Part>> {
+    pub fn children(&self, parent: Option<FileId>, window: Interval) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         let place = move |size, from| Place { parent, size, from, id: FileId::default() };
         let size_from = move |size| {
             let next = self.by_place.get_next(&place(size, Millis::MIN));
@@ -204,54 +204,57 @@ impl Timeline {
                 let earliest = window.from.saturating_sub(1 << (2 * size));
                 self.by_place.range(place(size, earliest)..place(size, window.to))
             })
-            .map(|(_, part)| part)
-            .filter(move |part| part.file.spans.overlaps(window))
+            .map(|(_, segment)| segment)
+            .filter(move |segment| segment.file.spans.overlaps(window))
     }
 
-    pub fn attachments(&self, host: FileId) -> impl Iterator<Item = &Arc<Part>> {
+    pub fn attachments(&self, host: FileId) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         let place = |size| Place { parent: Some(host), size, from: Millis::MIN, id: FileId::default() };
-        self.by_place.range(place(ATTACHED)..place(ATTACHED + 1)).map(|(_, part)| part)
+        self.by_place.range(place(ATTACHED)..place(ATTACHED + 1)).map(|(_, segment)| segment)
     }
 
     /// All the files that stand for the same rows as `host`.
-    pub fn with_attachments<'a>(&'a self, host: &'a Part) -> impl Iterator<Item = &'a Part> {
+    pub fn with_attachments<'a>(&'a self, host: &'a SegmentEntry) -> impl Iterator<Item = &'a SegmentEntry> {
         std::iter::once(host).chain(self.attachments(host.id()).map(Arc::as_ref))
     }
 
-    /// The part itself, unless it is an attachment.
-    pub fn host<'a>(&'a self, part: &'a Part) -> &'a Part {
-        part.parent.filter(|_| part.is_attachment()).and_then(|id| self.get(id)).map_or(part, Arc::as_ref)
+    /// The segment itself, unless it is an attachment.
+    pub fn host<'a>(&'a self, segment: &'a SegmentEntry) -> &'a SegmentEntry {
+        segment.parent.filter(|_| segment.is_attachment()).and_then(|id| self.get(id)).map_or(segment, Arc::as_ref)
     }
 
-    /// The parts below `parent`, or all parts, that touch `window`, with their attachments; parents first.
-    pub fn descendants(&self, parent: Option<FileId>, window: Interval) -> Vec<&Arc<Part>> {
+    /// The segments below `parent`, or all segments, that touch `window`, with their attachments; parents first.
+    pub fn descendants(&self, parent: Option<FileId>, window: Interval) -> Vec<&Arc<SegmentEntry>> {
         let mut found: Vec<_> = self.children(parent, window).collect();
         let mut next = 0;
-        while let Some(&part) = found.get(next) {
-            if !part.is_attachment() {
-                found.extend(self.attachments(part.id()).filter(|it| it.file.spans.overlaps(window)));
+        while let Some(&segment) = found.get(next) {
+            if !segment.is_attachment() {
+                found.extend(self.attachments(segment.id()).filter(|it| it.file.spans.overlaps(window)));
             }
-            if part.is_summary() && !part.is_attachment() {
-                found.extend(self.children(Some(part.id()), window));
+            if segment.is_summary() && !segment.is_attachment() {
+                found.extend(self.children(Some(segment.id()), window));
             }
             next += 1;
         }
         found
     }
 
-    /// Whether the part, or one of its attachments, has some level of the summary.
-    pub fn has_section(&self, part: &Part, summary: SummaryId) -> bool {
-        self.with_attachments(part).flat_map(Part::sections).any(|section| section.summary == summary)
+    /// Whether the segment, or one of its attachments, has some level of the summary.
+    pub fn has_section(&self, segment: &SegmentEntry, summary: SummaryId) -> bool {
+        self.with_attachments(segment).flat_map(SegmentEntry::sections).any(|section| section.summary == summary)
     }
 
-    /// The summaries above `part`, nearest first.
-    pub fn ancestors(&self, part: &Part) -> impl Iterator<Item = &Arc<Part>> {
-        let parent = |part: &Part| part.parent.and_then(|id| self.get(id));
-        std::iter::successors(parent(part), move |part| parent(part))
+    /// The summaries above `segment`, nearest first.
+    pub fn ancestors(&self, segment: &SegmentEntry) -> impl Iterator<Item = &Arc<SegmentEntry>> {
+        let parent = |segment: &SegmentEntry| segment.parent.and_then(|id| self.get(id));
+        std::iter::successors(parent(segment), move |segment| parent(segment))
     }
 
-    /// Each part that differs in `newer`, before and after. The time it takes follows the size of the difference.
-    pub fn diff<'a>(&'a self, newer: &'a Self) -> impl Iterator<Item = (Option<&'a Arc<Part>>, Option<&'a Arc<Part>>)> {
+    /// Each segment that differs in `newer`, before and after. The time it takes follows the size of the difference.
+    pub fn diff<'a>(
+        &'a self,
+        newer: &'a Self,
+    ) -> impl Iterator<Item = (Option<&'a Arc<SegmentEntry>>, Option<&'a Arc<SegmentEntry>>)> {
         self.by_id.diff(&newer.by_id).map(|change| match change {
             DiffItem::Add(_, after) => (None, Some(after)),
             DiffItem::Update { old: (_, before), new: (_, after) } => (Some(before), Some(after)),
@@ -259,43 +262,43 @@ impl Timeline {
         })
     }
 
-    pub(crate) fn current(&self, id: FileId) -> Result<Arc<Part>, Refusal> {
+    pub(crate) fn current(&self, id: FileId) -> Result<Arc<SegmentEntry>, Refusal> {
         self.get(id).cloned().ok_or_else(|| Refusal::Stale(format!("{id} is no longer part of the table")))
     }
 
-    pub(crate) fn insert(&mut self, part: Part) -> Result<(), Refusal> {
-        require!(!self.by_id.contains_key(&part.id()), Invalid, "{} is part of the table already", part.id());
-        self.rows += part.file.rows();
-        self.bytes += part.file.file.bytes;
-        self.local_bytes += part.local_bytes();
-        let part = Arc::new(part);
-        self.by_place.insert(part.place(), part.clone());
-        self.by_id.insert(part.id(), part);
+    pub(crate) fn insert(&mut self, segment: SegmentEntry) -> Result<(), Refusal> {
+        require!(!self.by_id.contains_key(&segment.id()), Invalid, "{} is part of the table already", segment.id());
+        self.rows += segment.file.rows();
+        self.bytes += segment.file.file.bytes;
+        self.local_bytes += segment.local_bytes();
+        let segment = Arc::new(segment);
+        self.by_place.insert(segment.place(), segment.clone());
+        self.by_id.insert(segment.id(), segment);
         Ok(())
     }
 
-    fn take(&mut self, id: FileId) -> Result<Arc<Part>, Refusal> {
-        let part = self.current(id)?;
+    fn take(&mut self, id: FileId) -> Result<Arc<SegmentEntry>, Refusal> {
+        let segment = self.current(id)?;
         self.by_id.remove(&id);
-        self.by_place.remove(&part.place());
-        self.rows -= part.file.rows();
-        self.bytes -= part.file.file.bytes;
-        self.local_bytes -= part.local_bytes();
-        Ok(part)
+        self.by_place.remove(&segment.place());
+        self.rows -= segment.file.rows();
+        self.bytes -= segment.file.file.bytes;
+        self.local_bytes -= segment.local_bytes();
+        Ok(segment)
     }
 
-    pub(crate) fn change(&mut self, id: FileId, change: impl FnOnce(&mut Part)) -> Result<(), Refusal> {
-        let mut part = Arc::unwrap_or_clone(self.take(id)?);
-        change(&mut part);
-        self.insert(part)
+    pub(crate) fn change(&mut self, id: FileId, change: impl FnOnce(&mut SegmentEntry)) -> Result<(), Refusal> {
+        let mut segment = Arc::unwrap_or_clone(self.take(id)?);
+        change(&mut segment);
+        self.insert(segment)
     }
 
     /// A summary's children move up to its parent. Its attachments must have been removed.
-    pub(crate) fn remove(&mut self, id: FileId) -> Result<Arc<Part>, Refusal> {
-        let part = self.take(id)?;
+    pub(crate) fn remove(&mut self, id: FileId) -> Result<Arc<SegmentEntry>, Refusal> {
+        let segment = self.take(id)?;
         let orphans: Vec<_> = self.children(Some(id), Interval::ALL).map(|child| child.id()).collect();
-        orphans.into_iter().try_for_each(|child| self.change(child, |child| child.parent = part.parent))?;
-        Ok(part)
+        orphans.into_iter().try_for_each(|child| self.change(child, |child| child.parent = segment.parent))?;
+        Ok(segment)
     }
 }
 
@@ -308,8 +311,10 @@ impl Serialize for Timeline {
 impl<'de> Deserialize<'de> for Timeline {
     fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let mut timeline = Self::default();
-        for part in Vec::<Part>::deserialize(from)? {
-            crate::sound::file(&part.file).and_then(|()| timeline.insert(part)).map_err(serde::de::Error::custom)?;
+        for segment in Vec::<SegmentEntry>::deserialize(from)? {
+            crate::sound::file(&segment.file)
+                .and_then(|()| timeline.insert(segment))
+                .map_err(serde::de::Error::custom)?;
         }
         Ok(timeline)
     }

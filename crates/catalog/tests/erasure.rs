@@ -2,7 +2,7 @@
 
 use baton_catalog::{Catalog, Closing, Draft, Forget, Op, Probe, Refusal, Table, TableOp};
 use baton_types::{
-    Column, ColumnType, Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, PartFile, Span,
+    Column, ColumnType, Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, SegmentMeta, Span,
     SummarySection, TableId, TableSpec, Value, Version,
     scan::{Expr, Filter, Scan},
     time::{DAY, MINUTE},
@@ -21,8 +21,8 @@ fn id(nonce: u64) -> FileId {
     FileId { nonce, ..FileId::default() }
 }
 
-fn file(nonce: u64, content: Content) -> PartFile {
-    PartFile {
+fn file(nonce: u64, content: Content) -> SegmentMeta {
+    SegmentMeta {
         file: FileRef { id: id(nonce), bytes: 1, checksum: 0, packed: None },
         decoded_bytes: 1,
         spans: OLD_DAY.into(),
@@ -65,7 +65,8 @@ impl Fixture {
     fn load(&mut self, nonce: u64, day: Interval) {
         let (load, rows) = (LoadId(nonce), Content::Rows { rows: 1_000_000, key: None, layout: Default::default() });
         self.change(TableOp::BeginLoad { load, replace: None }).unwrap();
-        self.change(TableOp::Stage { load, files: vec![PartFile { spans: day.into(), ..file(nonce, rows) }] }).unwrap();
+        self.change(TableOp::Stage { load, files: vec![SegmentMeta { spans: day.into(), ..file(nonce, rows) }] })
+            .unwrap();
         self.change(TableOp::FinishLoad { load, files: 1 }).unwrap();
     }
 
@@ -91,7 +92,7 @@ impl Fixture {
     }
 
     /// A file with all the summaries that the table declares.
-    fn summaries(&self, nonce: u64, levels: &[Level]) -> PartFile {
+    fn summaries(&self, nonce: u64, levels: &[Level]) -> SegmentMeta {
         let section =
             |summary, level| SummarySection { summary, level: Some(level), rows: 9, bytes: 9, rows_per_value: 1 };
         let declared = self.table().physical.summaries.iter();
@@ -102,7 +103,7 @@ impl Fixture {
     /// The commit of a job that read the version `read_at`, and makes a leaf of a raw file or rewrites a leaf.
     fn roll_up(&self, source: u64, nonce: u64, read_at: Version) -> TableOp {
         let spans = self.table().timeline.get(id(source)).unwrap().file.spans.clone();
-        let leaf = PartFile { spans, ..self.summaries(nonce, &Closing::LEVELS) };
+        let leaf = SegmentMeta { spans, ..self.summaries(nonce, &Closing::LEVELS) };
         TableOp::RollUp { read_at, inputs: vec![id(source)], outputs: vec![leaf] }
     }
 
@@ -133,7 +134,7 @@ impl Fixture {
     /// How many deletions' rows a count subtracts from the summary. `None` if it reads the raw file instead.
     fn subtracted(&self) -> Option<usize> {
         let plan = self.table().plan_for_reader(&Scan::count(Filter::TRUE), &Intervals::all(), |_| true, true);
-        let [planned] = &plan.parts[..] else { panic!("{plan:?}") };
+        let [planned] = &plan.segments[..] else { panic!("{plan:?}") };
         planned.summary().map(|_| self.table().erased_in(planned).len())
     }
 }
@@ -192,10 +193,11 @@ fn a_forgetting_waits_for_the_rewrite_of_a_leaf_with_a_summary_that_no_day_lists
     fixture.change(forget_user(Interval::ALL, is("user", 7), false)).unwrap();
     fixture.change(TableOp::Tidy).unwrap();
     let table = fixture.table();
-    let out_of_date = table.leaves(Interval::ALL).filter(|leaf| table.masks.iter().any(|it| it.over(leaf).is_some()));
+    let out_of_date =
+        table.leaves(Interval::ALL).filter(|leaf| table.tombstones.iter().any(|it| it.over(leaf).is_some()));
     assert_eq!(out_of_date.map(|leaf| leaf.id()).collect::<Vec<_>>(), [id(3)]);
 
     fixture.change(fixture.roll_up(3, 6, fixture.0.version)).unwrap();
     fixture.change(TableOp::Tidy).unwrap();
-    assert!(fixture.table().masks.is_empty());
+    assert!(fixture.table().tombstones.is_empty());
 }

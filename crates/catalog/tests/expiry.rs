@@ -2,7 +2,8 @@
 
 use baton_catalog::{Catalog, Checkpoint, Cutoff, Draft, LogIdentity, Op, Refusal, Table, TableOp};
 use baton_types::{
-    Content, Epoch, FileId, FileRef, Interval, LoadId, Millis, Offset, PartFile, Partition, Span, TableId, TableSpec,
+    Content, Epoch, FileId, FileRef, Interval, LoadId, Millis, Offset, Partition, SegmentMeta, Span, TableId,
+    TableSpec,
     time::{DAY, HOUR},
 };
 
@@ -16,9 +17,9 @@ fn spec(days: Millis) -> TableSpec {
     TableSpec { retention: Some(Span(days * DAY)), ..TableSpec::from_json(spec).unwrap() }
 }
 
-fn file(time: Millis) -> PartFile {
+fn file(time: Millis) -> SegmentMeta {
     let file = FileRef { id: FileId { nonce: time as u64, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
-    PartFile {
+    SegmentMeta {
         file,
         decoded_bytes: 1,
         spans: Interval::new(time, time + 1).into(),

@@ -1,11 +1,11 @@
 //! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/fuzzing.md.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, Part, RejectFile, Right, Table, TableOp, UserOp,
-    decode, encode,
+    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, RejectFile, Right, SegmentEntry, Table, TableOp,
+    UserOp, decode, encode,
 };
 use baton_types::{
-    Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, Offset, PartFile, Partition, Span, TableId,
+    Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, Offset, Partition, SegmentMeta, Span, TableId,
     TableSpec, Value,
     scan::{Expr, Filter, MAX_DEPTH, Operator},
 };
@@ -16,7 +16,7 @@ const PARTITION: Partition = Partition(0);
 
 fn checkpoint(from: u64, rows: u64) -> TableOp {
     let file = FileRef { id: FileId { nonce: from, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
-    let file = PartFile {
+    let file = SegmentMeta {
         file,
         decoded_bytes: file.bytes,
         spans: Interval::new(0, 1).into(),
@@ -145,12 +145,12 @@ fn a_snapshot_must_keep_the_invariants() {
     };
     assert!(reads(|_| {}));
     assert!(!reads(|table| table.tails.clear()));
-    assert!(!reads(|table| Arc::make_mut(&mut table.tails[0]).stretches.reverse()));
+    assert!(!reads(|table| Arc::make_mut(&mut table.tails[0]).entries.reverse()));
     assert!(!reads(|table| Arc::make_mut(&mut table.spec).chunk = Span(0)));
     assert!(!reads(|table| {
-        let (file, origin) = (table.tails[0].stretches[0].files[0].clone(), baton_catalog::Origin::Load);
+        let (file, origin) = (table.tails[0].entries[0].files[0].clone(), baton_catalog::Origin::Load);
         let parent = Some(file.file.id);
-        let its_own_parent = Part {
+        let its_own_parent = SegmentEntry {
             file,
             origin,
             as_of: Default::default(),

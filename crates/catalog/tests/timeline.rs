@@ -1,10 +1,10 @@
 //! Throws random ops at a table, many of them late, and holds every plan against a plain list of the rows.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Draft, FilePiece, LogIdentity, Op, Table, TableOp, TailPiece, decode, encode,
+    Catalog, Checkpoint, Draft, LogIdentity, Op, SegmentPiece, Table, TableOp, TailPiece, decode, encode,
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, Offset, PartFile, Partition, Span,
+    Content, FileId, FileRef, Interval, Intervals, Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span,
     SummarySection, TableId, TableSpec, Version,
     scan::{Filter, Output, Scan},
     time::{DAY, HOUR},
@@ -90,7 +90,7 @@ impl World {
         (0..4).map(row).collect()
     }
 
-    fn write(&mut self, rows: Vec<Row>, sections: Option<Box<[SummarySection]>>) -> PartFile {
+    fn write(&mut self, rows: Vec<Row>, sections: Option<Box<[SummarySection]>>) -> SegmentMeta {
         let id = FileId { stamp: self.catalog.version, nonce: self.random.random() };
         let spans = rows.iter().map(|row| Interval::new(row.time, row.time + 1)).collect::<Intervals>().coarsen(2);
         let content = sections.map_or(
@@ -98,7 +98,7 @@ impl World {
             Content::Summaries,
         );
         self.files.insert(id, rows);
-        PartFile {
+        SegmentMeta {
             file: FileRef { id, bytes: 1, checksum: 0, packed: None },
             decoded_bytes: 1,
             spans,
@@ -108,11 +108,11 @@ impl World {
     }
 
     /// A summary's rows are kept one by one, and picked by the start of their bucket.
-    fn read(&self, piece: &FilePiece, level: Option<Level>) -> Vec<Row> {
+    fn read(&self, piece: &SegmentPiece, level: Option<Level>) -> Vec<Row> {
         let visible = |row: &&Row| {
             let offset = || row.offset.expect("only files from the stream are read by offset");
             let hides =
-                |it: &baton_types::Hidden| it.interval.contains(row.time) && it.below.is_none_or(|b| offset() < b);
+                |it: &baton_types::HiddenRows| it.interval.contains(row.time) && it.below.is_none_or(|b| offset() < b);
             piece.intervals.contains(level.map_or(row.time, |level| level.grain().floor(row.time)))
                 && piece.offsets.as_ref().is_none_or(|offsets| offsets.contains(&offset()))
                 && !piece.hidden.iter().any(hides)
@@ -134,10 +134,10 @@ impl World {
     fn stream(&mut self) {
         let partition = Partition(self.random.random_range(0..2));
         let tail = self.table().tails[partition.0 as usize].clone();
-        let (epoch, end) = (tail.epoch, tail.stretches.choose(&mut self.random).map(|it| it.offsets.end));
+        let (epoch, end) = (tail.epoch, tail.entries.choose(&mut self.random).map(|it| it.offsets.end));
         match (self.random.random_range(0..3), end) {
             (0, Some(end)) if end > tail.sealed => {
-                let files = tail.stretches_in(&(tail.sealed..end)).iter().flat_map(|stretch| &stretch.files);
+                let files = tail.entries_in(&(tail.sealed..end)).iter().flat_map(|entry| &entry.files);
                 let rows: Vec<_> = files.flat_map(|file| self.files[&file.file.id].clone()).collect();
                 let files = Vec::from_iter((!rows.is_empty()).then(|| self.write(rows, None)));
                 assert!(self.change(TableOp::Seal { partition, epoch, offsets: tail.sealed..end, files }));
@@ -177,17 +177,17 @@ impl World {
 
     fn start_job(&mut self) {
         let (table, read_at) = (self.table(), self.catalog.version);
-        let parts: Vec<_> = table.timeline.iter().collect();
-        let Some(first) = parts.choose(&mut self.random) else { return };
+        let segments: Vec<_> = table.timeline.iter().collect();
+        let Some(first) = segments.choose(&mut self.random) else { return };
         let compacts = self.random.random_bool(0.5);
-        let fits = |it: &&Arc<baton_catalog::Part>| {
+        let fits = |it: &&Arc<baton_catalog::SegmentEntry>| {
             if compacts { !it.is_summary() } else { it.parent == first.parent && !it.is_attachment() }
         };
-        let chosen: Vec<_> = parts.iter().copied().filter(fits).filter(|_| self.random.random_bool(0.4)).collect();
-        let planned = table.plan_parts(chosen.iter().copied(), &count(), &Intervals::all(), |_| true);
+        let chosen: Vec<_> = segments.iter().copied().filter(fits).filter(|_| self.random.random_bool(0.4)).collect();
+        let planned = table.plan_segments(chosen.iter().copied(), &count(), &Intervals::all(), |_| true);
         let rows = planned.iter().flat_map(|it| self.read(&it.piece, it.summary().and_then(|section| section.level)));
         let rows: Vec<_> = rows.map(|row| Row { offset: None, ..row }).collect();
-        let ids: Vec<_> = chosen.iter().map(|part| part.id()).collect();
+        let ids: Vec<_> = chosen.iter().map(|segment| segment.id()).collect();
         let op = if compacts {
             let outputs = rows.chunks(9).map(|rows| self.write(rows.to_vec(), None)).collect();
             TableOp::Compact { read_at, inputs: ids, outputs, shards: false }
@@ -202,17 +202,17 @@ impl World {
                     rows_per_value: 1,
                 })
                 .collect();
-            let absorbed = chosen.iter().filter(|part| part.is_summary() && self.random.random_bool(0.5));
-            let absorbs = absorbed.map(|part| part.id()).collect();
+            let absorbed = chosen.iter().filter(|segment| segment.is_summary() && self.random.random_bool(0.5));
+            let absorbs = absorbed.map(|segment| segment.id()).collect();
             TableOp::Summarise { read_at, tried: vec![], covers: ids, absorbs, file: self.write(rows, Some(sections)) }
         };
         self.pending.push(op);
     }
 
-    /// Attaches a summary to a summary or a copy to a raw part, or repacks some of a part's files.
+    /// Attaches a summary to a summary or a copy to a raw segment, or repacks some of a segment's files.
     fn start_attachment(&mut self) {
         let (table, read_at) = (self.table(), self.catalog.version);
-        let hosts: Vec<_> = table.timeline.iter().filter(|part| !part.is_attachment()).collect();
+        let hosts: Vec<_> = table.timeline.iter().filter(|segment| !segment.is_attachment()).collect();
         let Some(&host) = hosts.choose(&mut self.random) else { return };
         let attached: Vec<_> = table.timeline.attachments(host.id()).collect();
         let repacked = match self.random.random_range(0..4) {
@@ -222,9 +222,9 @@ impl World {
         };
         let op = if let Some(&source) = repacked.choose(&mut self.random) {
             let file = self.write(self.files[&source.id()].clone(), Some(source.sections().into()));
-            TableOp::Repack { inputs: repacked.iter().map(|part| part.id()).collect(), file }
+            TableOp::Repack { inputs: repacked.iter().map(|segment| segment.id()).collect(), file }
         } else {
-            let planned = table.plan_parts([host].into_iter(), &count(), &Intervals::all(), |_| false);
+            let planned = table.plan_segments([host].into_iter(), &count(), &Intervals::all(), |_| false);
             let rows = planned.iter().flat_map(|it| self.read(&it.piece, None));
             let rows = rows.map(|row| Row { offset: None, ..row }).collect();
             let level = Level::FINE_TO_COARSE.choose(&mut self.random).copied().filter(|_| host.is_summary());
@@ -264,8 +264,8 @@ impl World {
 
     fn step(&mut self) {
         let table = self.table();
-        let mask = table.masks.choose(&mut self.random).map(|mask| mask.version);
-        match (self.random.random_range(0..100), mask) {
+        let tombstone = table.tombstones.choose(&mut self.random).map(|tombstone| tombstone.version);
+        match (self.random.random_range(0..100), tombstone) {
             (0..20, _) => self.start_job(),
             (72..82, _) => self.start_attachment(),
             (82..90, _) if !self.pending.is_empty() => self.finish_something(),
@@ -312,9 +312,11 @@ impl World {
         let wanted = Intervals::from(Interval::new(from, from + self.random.random_range(0..4 * DAY)));
         for (wanted, summaries) in [(&wanted, true), (&wanted, false), (&Intervals::all(), true)] {
             let plan = table.plan(&count(), wanted, |_| summaries);
-            let parts =
-                plan.parts.iter().flat_map(|it| self.read(&it.piece, it.summary().and_then(|section| section.level)));
-            let rows = parts.chain(self.read_tails(&table, &plan.tails)).collect();
+            let segments = plan
+                .segments
+                .iter()
+                .flat_map(|it| self.read(&it.piece, it.summary().and_then(|section| section.level)));
+            let rows = segments.chain(self.read_tails(&table, &plan.tails)).collect();
             assert_eq!(names(rows), truth(wanted), "seed {seed}, version {}", self.catalog.version);
         }
         for (version, wanted, had) in self.cached.iter().rev().take(8) {
@@ -327,9 +329,9 @@ impl World {
                 let Interval { from, to } = wanted.hull();
                 let mut plan = table.plan(&count(), &Interval::new(to, to + DAY).into(), |_| false);
                 plan.add_appended(tails);
-                let parts = plan.parts.iter().flat_map(|it| self.read(&it.piece, None));
+                let segments = plan.segments.iter().flat_map(|it| self.read(&it.piece, None));
                 let mut all =
-                    [had.clone(), names(parts.chain(self.read_tails(&table, &plan.tails)).collect())].concat();
+                    [had.clone(), names(segments.chain(self.read_tails(&table, &plan.tails)).collect())].concat();
                 all.sort_unstable();
                 assert_eq!(all, truth(&Interval::new(from, to + DAY).into()), "seed {seed}: lengthened from {version}");
             }

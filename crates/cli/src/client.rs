@@ -43,7 +43,7 @@ pub enum Failure {
 pub const LOOK_FIRST: &str = "; the change may yet take effect, so look before you repeat it";
 
 /// Longer than any broker takes to give up by itself.
-const PATIENCE: Duration = Duration::from_secs(900);
+const TIMEOUT: Duration = Duration::from_secs(900);
 
 /// How long a change is sent again after its reply was lost. That is enough for a broker or a coordinator to restart.
 const CHANGE_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -74,7 +74,7 @@ impl Client {
     pub fn request(&self, method: Method, path: &[&str]) -> RequestBuilder {
         let mut url = self.url.clone();
         url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path);
-        self.token.iter().fold(self.http.request(method, url).timeout(PATIENCE), RequestBuilder::bearer_auth)
+        self.token.iter().fold(self.http.request(method, url).timeout(TIMEOUT), RequestBuilder::bearer_auth)
     }
 
     pub async fn get(&self, path: &[&str]) -> Result<Value, Failure> {
@@ -156,15 +156,15 @@ impl Client {
         }
     }
 
-    /// Sends a request that is safe to repeat, until it is answered or `patience` ends.
-    pub async fn insist(&self, patience: Duration, request: impl Fn() -> RequestBuilder) -> Result<Value, Failure> {
+    /// Sends a request that is safe to repeat, until it is answered or `time_limit` ends.
+    pub async fn insist(&self, time_limit: Duration, request: impl Fn() -> RequestBuilder) -> Result<Value, Failure> {
         let (started, mut pause) = (tokio::time::Instant::now(), Duration::from_millis(50));
         let mut uncertain = false;
         loop {
             match self.send(request()).await {
                 Err(failure @ (Failure::Busy(_) | Failure::Unknown(_))) => {
                     uncertain |= matches!(failure, Failure::Unknown(_));
-                    if started.elapsed() >= patience {
+                    if started.elapsed() >= time_limit {
                         return Err(if uncertain { Failure::Unknown(failure.to_string()) } else { failure });
                     }
                 }

@@ -38,18 +38,18 @@ pub struct Producer {
     id: String,
     partitions: Vec<u32>,
     batches: usize,
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl Producer {
-    pub async fn new(client: Client, table: &str, only: Option<u32>, patience: Duration) -> anyhow::Result<Self> {
+    pub async fn new(client: Client, table: &str, only: Option<u32>, time_limit: Duration) -> anyhow::Result<Self> {
         let spec: TableSpec = serde_json::from_value(client.get(&["tables", table]).await?)?;
         let Some(count) = spec.source.builtin_partitions() else {
             bail!("table {table} reads from Kafka; produce to its topic {} instead", spec.topic());
         };
         let partitions = only.map_or_else(|| (0..count).collect(), |only| vec![only]);
         let id = format!("baton-{:016x}", rand::random::<u64>());
-        Ok(Self { client, table: table.into(), id, partitions, batches: 0, patience })
+        Ok(Self { client, table: table.into(), id, partitions, batches: 0, time_limit })
     }
 
     /// Returns how many events were appended, once they are durable.
@@ -61,7 +61,7 @@ impl Producer {
             let request = self.client.request(reqwest::Method::POST, &["tables", &self.table, "events"]);
             request.query(&query).query(&[("sequence", sequence)]).body(lines.clone()).timeout(Duration::from_secs(30))
         };
-        let reply = self.client.insist(self.patience, request).await?;
+        let reply = self.client.insist(self.time_limit, request).await?;
         self.batches += 1;
         Ok(reply["to"].as_u64().unwrap_or(0) - reply["from"].as_u64().unwrap_or(0))
     }

@@ -230,7 +230,7 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "For a broker's sample of the scans that it was asked; reading the whole log takes up to four times this" query_log_memory: Size = tuning.log_bytes in 1,
     "How long a scan, with its literals, may stay in the query log" query_log_retention: Span = tuning.log_retention,
     "Between two saves of the query log, and two rounds of tuning" tuning_interval: Span = tuning.interval,
-    "How long queries must go on before tuning builds anything for them; 0s makes it act on every query, for tests" tuning_patience: Span = tuning.patience,
+    "How long queries must go on before tuning builds anything for them; 0s makes it act on every query, for tests" tuning_patience: Span = tuning.settling_time,
     "What summaries, copies and indexes may take, in percent of a table's raw bytes" tuning_bytes_percent: usize = tuning.bytes_percent,
     "What samples may take, in percent of a table's raw bytes" tuning_sample_bytes_percent: usize = tuning.sample_bytes_percent,
     "What tuning's measurements and the upkeep of summaries may take, in percent of the servers' cores" tuning_cpu_percent: Count = tuning.cpu_percent,

@@ -1,5 +1,5 @@
 //! What a large catalog costs, with commits and snapshots in real files:
-//! `cargo run --release -p baton-coordinator --example counts DIR [PARTS SERVERS]`.
+//! `cargo run --release -p baton-coordinator --example counts DIR [SEGMENTS SERVERS]`.
 //!
 //! The first run builds the catalog in `DIR`. The next, a fresh process, starts from it and measures.
 
@@ -16,7 +16,7 @@ use baton_types::{
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
-use world::{GRACE, PARTS_A_CHUNK, TABLE, World};
+use world::{GRACE, SEGMENTS_A_CHUNK, TABLE, World};
 
 /// Replayed at the start: as many as there can be between two snapshots.
 const COMMITS: usize = 4_000;
@@ -38,13 +38,13 @@ fn median<T>(mut work: impl FnMut() -> T) -> Duration {
     times[10]
 }
 
-/// Swaps the holders of five parts.
+/// Swaps the holders of five segments.
 fn small_commit(catalog: &Catalog, salt: usize) -> Draft {
     let (timeline, mut draft) = (&catalog.tables[&TABLE].timeline, Draft::new(catalog, 0, 0));
     for number in (5 * salt..).take(5) {
-        let part = world::file((number * 7_919 % timeline.len()) as u64).file.id;
-        let holders = timeline.get(part).unwrap().holders.iter().rev().copied().collect();
-        draft.add([Op::Table(TABLE, TableOp::Place { part, holders })]).unwrap();
+        let segment = world::file((number * 7_919 % timeline.len()) as u64).file.id;
+        let holders = timeline.get(segment).unwrap().holders.iter().rev().copied().collect();
+        draft.add([Op::Table(TABLE, TableOp::Place { segment, holders })]).unwrap();
     }
     draft
 }
@@ -72,7 +72,7 @@ async fn main() {
         top: None,
         sieve: None,
     };
-    let window = Interval::new(0, world::file(50_000 + PARTS_A_CHUNK as u64).spans.hull().from).into();
+    let window = Interval::new(0, world::file(50_000 + SEGMENTS_A_CHUNK as u64).spans.hull().from).into();
     let plan = || table.plan(&scan, &window, |_| false).len();
     println!("planning {} parts: {:.2?}", plan(), median(plan));
     println!("drafting a commit of five ops: {:.2?}", median(|| small_commit(&catalog, 0)));
@@ -87,9 +87,9 @@ async fn main() {
     println!("encoding a snapshot of {} MiB: {:.2?}: {}", bytes >> 20, snapshotting.elapsed(), memory());
 }
 
-async fn build(replica: &Replica, sequence: &dyn Sequence, parts: usize, servers: usize) {
+async fn build(replica: &Replica, sequence: &dyn Sequence, segments: usize, servers: usize) {
     let mut world = World::new(servers, 3, GRACE);
-    world.append(parts);
+    world.append(segments);
     let mut catalog = world.catalog;
     replica.snapshot(catalog.clone()).await.unwrap();
     // Stands for the last commit that the snapshot covers.

@@ -1,4 +1,4 @@
-//! Placement at full size: `cargo run --release -p baton-coordinator --example storms [PARTS SERVERS]`.
+//! Placement at full size: `cargo run --release -p baton-coordinator --example storms [SEGMENTS SERVERS]`.
 
 #[path = "../tests/storms/scenarios.rs"]
 mod scenarios;

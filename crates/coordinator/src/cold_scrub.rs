@@ -3,8 +3,8 @@
 //! Nothing can mend the only copy of a file. The point is to tell the operator while a backup still has it. A round takes
 //! months, so its position and its findings are kept in the catalog.
 
-use crate::{members::Standing, term::Term};
-use baton_catalog::{Catalog, Op, Part, Role, Table, TableOp};
+use crate::{members::Liveness, term::Term};
+use baton_catalog::{Catalog, Op, Role, SegmentEntry, Table, TableOp};
 use baton_types::{FileId, FileRef, TableId};
 use baton_wire::{CallError, CheckOriginal};
 use std::{sync::Arc, time::Duration};
@@ -28,13 +28,13 @@ enum Finding {
     Unavailable(String),
 }
 
-/// The first cold part after `position`, going round.
-fn next_cold(catalog: &Catalog, position: (TableId, FileId)) -> Option<(TableId, &Arc<Part>)> {
+/// The first cold segment after `position`, going round.
+fn next_cold(catalog: &Catalog, position: (TableId, FileId)) -> Option<(TableId, &Arc<SegmentEntry>)> {
     let first_after = |(after_table, after_file): (TableId, FileId)| {
         let mut tables = catalog.tables.range(after_table..).filter(|(_, table)| cold_bytes(table) > 0);
         tables.find_map(|(id, table)| {
             let after = if *id == after_table { after_file } else { FileId::default() };
-            Some((*id, table.timeline.after(after).find(|part| part.holders.is_empty())?))
+            Some((*id, table.timeline.after(after).find(|segment| segment.holders.is_empty())?))
         })
     };
     first_after(position).or_else(|| first_after(Default::default()))
@@ -55,19 +55,20 @@ pub(crate) async fn go_round(term: Arc<Term>) {
     let (mut position, mut next_recording) = (term.catalog().cold_scrubbed, Instant::now());
     loop {
         let (started, catalog) = (Instant::now(), term.catalog());
-        let Some((table, part)) = next_cold(&catalog, position).map(|(table, part)| (table, part.clone())) else {
+        let Some((table, segment)) = next_cold(&catalog, position).map(|(table, segment)| (table, segment.clone()))
+        else {
             sleep(LONGEST_PAUSE.min(period).max(RETRY_PAUSE)).await;
             continue;
         };
         let all_bytes = catalog.tables.values().map(|table| cold_bytes(table)).sum();
         drop(catalog);
-        check(&term, table, &part).await;
-        position = (table, part.id());
+        check(&term, table, &segment).await;
+        position = (table, segment.id());
         if started >= next_recording {
             next_recording = started + RECORD_POSITION_EVERY;
-            _ = term.committer.commit(vec![Op::ColdScrubbed(table, part.id())]).await;
+            _ = term.committer.commit(vec![Op::ColdScrubbed(table, segment.id())]).await;
         }
-        sleep_until(started + time_for(part.file.file.bytes, all_bytes, period)).await;
+        sleep_until(started + time_for(segment.file.file.bytes, all_bytes, period)).await;
     }
 }
 
@@ -76,26 +77,26 @@ pub(crate) async fn revisit(term: Arc<Term>) {
     loop {
         sleep(RETRY_PAUSE).await;
         let of_table =
-            |table: &Arc<Table>| table.unreadable_parts().map(|(part, _)| (table.id, part.clone())).collect();
+            |table: &Arc<Table>| table.unreadable_segments().map(|(segment, _)| (table.id, segment.clone())).collect();
         let unreadable: Vec<Vec<_>> = term.catalog().tables.values().map(of_table).collect();
-        for (table, part) in unreadable.into_iter().flatten() {
-            check(&term, table, &part).await;
-            sleep(time_for(part.file.file.bytes, 0, term.config.cold_scrub_period)).await;
+        for (table, segment) in unreadable.into_iter().flatten() {
+            check(&term, table, &segment).await;
+            sleep(time_for(segment.file.file.bytes, 0, term.config.cold_scrub_period)).await;
         }
     }
 }
 
-/// Commits what is new about the part. The commit is refused if the part has gone meanwhile.
-async fn check(term: &Term, table: TableId, part: &Part) {
-    let finding = read(term, part.file.file).await;
-    metrics::counter!("baton_cold_scrubbed_bytes_total").increment(part.file.file.bytes);
-    let was_unreadable = term.catalog().tables.get(&table).is_some_and(|it| it.unreadable.contains_key(&part.id()));
+/// Commits what is new about the segment. The commit is refused if the segment has gone meanwhile.
+async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
+    let finding = read(term, segment.file.file).await;
+    metrics::counter!("baton_cold_scrubbed_bytes_total").increment(segment.file.file.bytes);
+    let was_unreadable = term.catalog().tables.get(&table).is_some_and(|it| it.unreadable.contains_key(&segment.id()));
     let op = match (finding, was_unreadable) {
-        (Finding::Intact, true) => TableOp::SetUnreadable { part: part.id(), reason: None },
-        (Finding::Damaged(_), _) if part.is_derived() => TableOp::Dissolve(part.id()),
+        (Finding::Intact, true) => TableOp::SetUnreadable { segment: segment.id(), reason: None },
+        (Finding::Damaged(_), _) if segment.is_derived() => TableOp::Dissolve(segment.id()),
         (Finding::Damaged(reason) | Finding::Unavailable(reason), false) => {
-            tracing::error!(file = %part.id(), reason, "the only copy of a file cannot be read");
-            TableOp::SetUnreadable { part: part.id(), reason: Some(reason) }
+            tracing::error!(file = %segment.id(), reason, "the only copy of a file cannot be read");
+            TableOp::SetUnreadable { segment: segment.id(), reason: Some(reason) }
         }
         _ => return,
     };
@@ -107,7 +108,7 @@ async fn read(term: &Term, file: FileRef) -> Finding {
     let (mut turn, mut failures) = (term.env.random() as usize, 0);
     loop {
         let mut servers = term.members(Role::Server);
-        servers.retain(|server| server.standing == Standing::Up);
+        servers.retain(|server| server.liveness == Liveness::Up);
         turn = turn.wrapping_add(1);
         let failure = match servers.get(turn % servers.len().max(1)) {
             Some(server) => match term.call(server.id, CheckOriginal { file }, CHECK_TIMEOUT).await {
@@ -128,11 +129,11 @@ async fn read(term: &Term, file: FileRef) -> Finding {
 
 /// What operators are told about the table's unreadable files.
 pub(crate) fn problem(table: &Table) -> Option<String> {
-    let (first, reason) = table.unreadable_parts().next()?;
+    let (first, reason) = table.unreadable_segments().next()?;
     Some(format!(
         "{} cold files are damaged or unreadable in deep storage, such as {} with rows of {} ({reason}); queries that \
          need them fail. Restore them from a backup, or replace their time with `baton load`",
-        table.unreadable_parts().count(),
+        table.unreadable_segments().count(),
         first.id().path(),
         first.file.spans.hull(),
     ))

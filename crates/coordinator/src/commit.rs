@@ -88,12 +88,12 @@ fn fill(draft: &mut Draft, waiting: &mut VecDeque<Change>) -> Verdicts {
     verdicts
 }
 
-/// Roughly how many parts a replica touches when it replays this.
+/// Roughly how many segments a replica touches when it replays this.
 fn weight(op: &Op) -> u64 {
     match op {
         Op::Table(_, TableOp::Stage { files, .. }) => files.len() as u64,
-        Op::Table(_, TableOp::Summarise { covers: parts, .. } | TableOp::Compact { inputs: parts, .. }) => {
-            parts.len() as u64
+        Op::Table(_, TableOp::Summarise { covers: segments, .. } | TableOp::Compact { inputs: segments, .. }) => {
+            segments.len() as u64
         }
         _ => 1,
     }

@@ -13,10 +13,10 @@ pub struct Config {
     pub commit_interval: Duration,
     /// How long upkeep's changes may wait for a commit that somebody is waiting for. It is for a sequence that charges for each.
     pub commit_linger: Duration,
-    /// How long a server may be silent before its parts are copied elsewhere. It doubles each time the server flaps.
+    /// How long a server may be silent before its segments are copied elsewhere. It doubles each time the server flaps.
     pub repair_grace: Duration,
     pub pace: Pace,
-    /// How long a server keeps a part that a commit has taken off it, for the queries that pinned an earlier version.
+    /// How long a server keeps a segment that a commit has taken off it, for the queries that pinned an earlier version.
     pub release_delay: Duration,
     /// How long deep storage keeps a file that is no longer used, and how long a writer may take to commit a new one.
     /// Keep it above the longest query deadline.

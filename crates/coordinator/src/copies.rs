@@ -1,8 +1,8 @@
-//! Getting a new file onto servers before the commit that makes it a part. This is never paced.
+//! Getting a new file onto servers before the commit that makes it a segment. This is never paced.
 
 use crate::{placement::Key, term::Term};
 use baton_catalog::{Holders, TableOp};
-use baton_types::{FileRef, NodeId, PartFile, TableId};
+use baton_types::{FileRef, NodeId, SegmentMeta, TableId};
 use baton_wire::{CallError, Hold};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -27,14 +27,14 @@ pub(crate) struct Copies {
 
 impl Copies {
     /// Makes as many copies as the table asks for and the servers allow, and at least one.
-    pub async fn make(term: &Arc<Term>, table: TableId, file: &PartFile) -> Result<Self, CallError> {
+    pub async fn make(term: &Arc<Term>, table: TableId, file: &SegmentMeta) -> Result<Self, CallError> {
         let (key, started) = (Key::of(table, file), Instant::now());
         let (asked, holders) = Default::default();
         let mut copies = Self { term: Arc::downgrade(term), key, bytes: file.file.bytes, asked, holders };
         // A cold file is loaded too, and released after the commit: that checks what deep storage has of it.
         let wanted = term.catalog().tables.get(&table).map_or(1, |table| table.copies_wanted(file).max(1));
         let (mut loading, mut hopeful) = (FuturesUnordered::new(), Holders::new());
-        let mut deadline = started + patience(file.file.bytes);
+        let mut deadline = started + time_limit(file.file.bytes);
         let mut failure = CallError::Failed("no server is up, or all are full".into());
         loop {
             while hopeful.len() < wanted
@@ -74,7 +74,7 @@ impl Copies {
     }
 
     pub fn place(&self) -> TableOp {
-        TableOp::Place { part: self.key.id, holders: self.holders.clone() }
+        TableOp::Place { segment: self.key.id, holders: self.holders.clone() }
     }
 }
 
@@ -87,13 +87,13 @@ impl Drop for Copies {
 }
 
 /// Allows for a server that reads only a megabyte a second.
-pub(crate) fn patience(bytes: u64) -> Duration {
+pub(crate) fn time_limit(bytes: u64) -> Duration {
     Duration::from_secs(20 + (bytes >> 20))
 }
 
 pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(), CallError> {
     let held = term
-        .call(server, Hold { turn: term.next_turn(), epoch: term.epoch, files: vec![file] }, patience(file.bytes))
+        .call(server, Hold { turn: term.next_turn(), epoch: term.epoch, files: vec![file] }, time_limit(file.bytes))
         .await;
     if let Err(error) = &held {
         tracing::debug!(%server, file = %file.id, %error, "a server could not load a file");
@@ -107,7 +107,7 @@ pub(crate) async fn hold(term: &Term, server: NodeId, file: FileRef) -> Result<(
 pub(crate) async fn load_and_commit(
     term: &Arc<Term>,
     table: TableId,
-    files: &[PartFile],
+    files: &[SegmentMeta],
     ops: Vec<TableOp>,
 ) -> Result<(), CallError> {
     let copies = futures::future::try_join_all(files.iter().map(|file| Copies::make(term, table, file))).await?;

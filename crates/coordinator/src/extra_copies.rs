@@ -1,15 +1,15 @@
-//! The coordinator's two small parts in extra copies, which no catalog records. See [`baton_wire::Striping`].
+//! The coordinator's two small segments in extra copies, which no catalog records. See [`baton_wire::Striping`].
 
 use crate::{members::Member, term::Term};
 use baton_catalog::Role;
-use baton_types::{NodeId, PartFile, TableId};
+use baton_types::{NodeId, SegmentMeta, TableId};
 use baton_wire::{CopyAhead, Striping};
 use futures::future::join_all;
 use std::time::Duration;
 
 /// The commit of a new file waits this long for its extra copies, and a millisecond more for each so many of its bytes.
 /// Copies that are late are finished afterwards.
-const COPY_AHEAD_PATIENCE: Duration = Duration::from_secs(3);
+const COPY_AHEAD_TIMEOUT: Duration = Duration::from_secs(3);
 const SLOWEST_BYTES_PER_MS: u64 = 10_000;
 
 impl Term {
@@ -33,7 +33,7 @@ impl Term {
 
     /// If the table is striped, has the file's stripe copy it before it is committed. Otherwise all the queries that the
     /// whole stripe shares would fall on its few holders at once.
-    pub async fn copy_ahead(&self, table: TableId, file: &PartFile, holders: &[NodeId]) {
+    pub async fn copy_ahead(&self, table: TableId, file: &SegmentMeta, holders: &[NodeId]) {
         let mut servers = self.members(Role::Server);
         servers.retain(|server| {
             let is_in_stripe = |it: &Striping| {
@@ -44,8 +44,8 @@ impl Term {
                 members.beat(&server.node.name).is_some_and(|it| it.report.stripings.iter().any(is_in_stripe));
             wants_it && server.is_available() && !holders.contains(&server.id)
         });
-        let patience = COPY_AHEAD_PATIENCE + Duration::from_millis(file.file.bytes / SLOWEST_BYTES_PER_MS);
-        let copy = |server: &Member| self.call(server.id, CopyAhead { file: file.file }, patience);
+        let time_limit = COPY_AHEAD_TIMEOUT + Duration::from_millis(file.file.bytes / SLOWEST_BYTES_PER_MS);
+        let copy = |server: &Member| self.call(server.id, CopyAhead { file: file.file }, time_limit);
         join_all(servers.iter().map(copy)).await;
     }
 }

@@ -24,7 +24,7 @@ const DELETE_BATCH: usize = 1_000;
 const DELETE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often in a grace period garbage is deleted. Each time costs a few requests, however few files are due.
 const DELETIONS_PER_GRACE: u32 = 60;
-const LIST_PATIENCE: Duration = Duration::from_secs(600);
+const LIST_TIMEOUT: Duration = Duration::from_secs(600);
 /// Beyond this, files are left for a later sweep.
 const MOST_CONDEMNED: usize = 2_000_000;
 /// Each this many files in deep storage add half a grace period between sweeps.
@@ -168,7 +168,7 @@ pub(crate) async fn sweep(term: Arc<Term>) {
         let due = term.garbage.lock().next_sweep;
         sleep_until(due).await;
         let before_listing = term.catalog();
-        let paths = timeout(LIST_PATIENCE, term.deep.list(FileId::FOLDER)).await.ok().and_then(Result::ok);
+        let paths = timeout(LIST_TIMEOUT, term.deep.list(FileId::FOLDER)).await.ok().and_then(Result::ok);
         term.garbage.lock().note_sweep(paths.as_ref().map_or(0, Vec::len), Instant::now());
         let Some(paths) = paths else {
             tracing::warn!("cannot list deep storage");

@@ -32,7 +32,7 @@ pub(crate) async fn run(term: Arc<Term>) {
 
 async fn hand_off(term: &Arc<Term>, table: TableId, partition: Partition, tail: Arc<Tail>) -> (TableId, Partition) {
     let started = Instant::now();
-    let seals = tail.stretches_in(&(tail.cut..tail.sealed));
+    let seals = tail.entries_in(&(tail.cut..tail.sealed));
     let first = |count: usize| async move {
         let seals = &seals[..seals.len().min(count)];
         let to = seals.last().expect("a seal is waiting").offsets.end;

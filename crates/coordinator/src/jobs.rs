@@ -8,7 +8,7 @@ use crate::{
     term::{TICK, Term},
     upkeep::{self, Task},
 };
-use baton_catalog::{Part, Refusal, Role, Table};
+use baton_catalog::{Refusal, Role, SegmentEntry, Table};
 use baton_types::{EnvExt, FileId, Interval, Intervals, Level, NodeId, TableId, Version};
 use baton_wire::{CallError, JobStatus, RunJob};
 use std::{
@@ -20,24 +20,24 @@ use std::{
 use tokio::time::{Instant, sleep};
 
 /// A job on a server that goes on sending heartbeats is given up after this.
-const PATIENCE: Duration = Duration::from_secs(3_600);
-/// After a failure a job's parts are left alone for this long, doubling up to `MOST_DOUBLINGS` times.
+const TIMEOUT: Duration = Duration::from_secs(3_600);
+/// After a failure a job's segments are left alone for this long, doubling up to `MOST_DOUBLINGS` times.
 const BACK_OFF: Duration = Duration::from_millis(250);
 const MOST_DOUBLINGS: u32 = 9;
-/// Each time that a server dies under a job, the next job on those parts gets this many times less memory.
+/// Each time that a server dies under a job, the next job on those segments gets this many times less memory.
 const SHRINK_PER_DEATH: u64 = 4;
 /// Further deaths do not make a job smaller: memory is then not the cause.
 const MOST_SHRINKS: u32 = 3;
-/// After the second death the parts are set aside for the first of these times, after the third for the next, and so on.
+/// After the second death the segments are set aside for the first of these times, after the third for the next, and so on.
 const SET_ASIDE: [Duration; 4] =
     [Duration::from_secs(10), Duration::from_secs(60), Duration::from_secs(600), Duration::from_secs(3_600)];
 const THREADS_A_JOB: usize = 4;
 /// So that a long job does not hold up all others.
 const FEWEST_SLOTS: usize = 2;
 const ENDED_KEPT: usize = 100;
-/// Time alone makes work due, so all of a table is looked at this often: once more for each `SMALL_TABLE` parts.
+/// Time alone makes work due, so all of a table is looked at this often: once more for each `SMALL_TABLE` segments.
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
-/// Up to this many parts, every look is at the whole table.
+/// Up to this many segments, every look is at the whole table.
 const SMALL_TABLE: usize = 20_000;
 
 #[derive(Default)]
@@ -61,7 +61,7 @@ struct Backlog {
     busy: BTreeSet<FileId>,
     /// By the first lock of the job: how often it has failed, and where it last did.
     failures: BTreeMap<FileId, (u32, NodeId)>,
-    /// By part: how many servers have died or fallen silent during a job on it.
+    /// By segment: how many servers have died or fallen silent during a job on it.
     deaths: BTreeMap<FileId, u32>,
     /// By the first lock of a job that is set aside: what operators are told.
     set_aside: BTreeMap<FileId, String>,
@@ -75,10 +75,10 @@ struct Running {
     status: JobStatus,
 }
 
-/// Whether what is due differs for a reason other than the parts.
+/// Whether what is due differs for a reason other than the segments.
 fn rules_differ(before: &Table, after: &Table) -> bool {
     before.physical.revision != after.physical.revision
-        || before.masks != after.masks
+        || before.tombstones != after.tombstones
         || !before.loads.keys().eq(after.loads.keys())
         || before.kept() != after.kept()
         || before.closing != after.closing
@@ -89,12 +89,13 @@ fn changed(before: &Table, after: &Table) -> Intervals {
     if rules_differ(before, after) {
         return Intervals::all();
     }
-    let only_moved = |old: &Part, new: &Part| {
+    let only_moved = |old: &SegmentEntry, new: &SegmentEntry| {
         old.parent == new.parent && old.file == new.file && old.unprofitable == new.unprofitable
     };
     let changes = before.timeline.diff(&after.timeline);
-    let parts = changes.filter(|(old, new)| !old.zip(*new).is_some_and(|(old, new)| only_moved(old, new)));
-    let spans: Intervals = parts.flat_map(|(old, new)| new.or(old)).flat_map(|part| part.file.spans.iter()).collect();
+    let segments = changes.filter(|(old, new)| !old.zip(*new).is_some_and(|(old, new)| only_moved(old, new)));
+    let spans: Intervals =
+        segments.flat_map(|(old, new)| new.or(old)).flat_map(|segment| segment.file.spans.iter()).collect();
     spans.widen(&Level::Month.grain())
 }
 
@@ -106,18 +107,18 @@ impl Backlog {
     fn observe(&mut self, table: &Arc<Table>) {
         self.windows = self.windows.union(&changed(&self.seen, table));
         self.seen = table.clone();
-        self.failures.retain(|part, _| table.timeline.get(*part).is_some());
-        self.deaths.retain(|part, _| table.timeline.get(*part).is_some());
+        self.failures.retain(|segment, _| table.timeline.get(*segment).is_some());
+        self.deaths.retain(|segment, _| table.timeline.get(*segment).is_some());
     }
 
     fn deaths(&self, task: &Task) -> u32 {
-        task.locks.iter().filter_map(|part| self.deaths.get(part)).copied().max().unwrap_or(0)
+        task.locks.iter().filter_map(|segment| self.deaths.get(segment)).copied().max().unwrap_or(0)
     }
 
-    /// The job may be what killed its server. Returns how long its parts are to be left alone.
+    /// The job may be what killed its server. Returns how long its segments are to be left alone.
     fn note_death(&mut self, task: &Task, node: &str) -> Duration {
         let deaths = self.deaths(task) + 1;
-        self.deaths.extend(task.locks.iter().map(|part| (*part, deaths)));
+        self.deaths.extend(task.locks.iter().map(|segment| (*segment, deaths)));
         let Some(step) = (deaths as usize).checked_sub(2) else { return Duration::ZERO };
         let pause = SET_ASIDE[step.min(SET_ASIDE.len() - 1)];
         let why = format!(
@@ -308,8 +309,8 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
 /// How many of the job's input bytes each server has on its disk.
 fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64> {
     let mut held = BTreeMap::new();
-    for part in inputs.iter().filter_map(|id| table.timeline.get(*id)) {
-        part.holders.iter().for_each(|holder| *held.entry(*holder).or_default() += part.file.file.bytes);
+    for segment in inputs.iter().filter_map(|id| table.timeline.get(*id)) {
+        segment.holders.iter().for_each(|holder| *held.entry(*holder).or_default() += segment.file.file.bytes);
     }
     held
 }
@@ -322,7 +323,7 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
         let mut outputs = Vec::new();
         if let Some(job) = job {
             // Waiting out a silence may cost as much time as starting again elsewhere would.
-            let done = term.call_bearing(server, job, PATIENCE, |worked| worked).await;
+            let done = term.call_bearing(server, job, TIMEOUT, |worked| worked).await;
             server_died = matches!(done, Err(CallError::Unreachable(_)));
             // A job that failed does not say what it took, so it counts as one busy thread.
             let cpu = done.as_ref().map_or(started.elapsed(), |done| done.cpu);
@@ -373,7 +374,7 @@ async fn perform(term: Arc<Term>, table: TableId, server: NodeId, task: Task, jo
     }
     if let Some(backlog) = term.jobs.lock().tables.get_mut(&table) {
         backlog.set_aside.remove(&first);
-        task.locks.iter().for_each(|part| _ = backlog.busy.remove(part));
+        task.locks.iter().for_each(|segment| _ = backlog.busy.remove(segment));
         backlog.revisit([task.interval].into_iter());
     }
 }

@@ -5,7 +5,7 @@ use crate::{
     term::{TICK, Term},
 };
 use baton_catalog::{Catalog, Load, Op, Role, TableOp};
-use baton_types::{FileId, LoadId, PartFile, TableId};
+use baton_types::{FileId, LoadId, SegmentMeta, TableId};
 use baton_wire::CallError;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -59,7 +59,7 @@ impl Loads {
     }
 
     /// From the load that is nearest to its end, so that a small one passes a large one.
-    fn next_file(&mut self) -> Option<(Name, PartFile)> {
+    fn next_file(&mut self) -> Option<(Name, SegmentMeta)> {
         let unfinished = self.0.iter_mut().filter(|(_, staging)| !staging.waiting.is_empty());
         let (name, staging) = unfinished.min_by_key(|(_, staging)| staging.waiting.len())?;
         Some((*name, staging.seen.files.get(&staging.waiting.pop_front()?)?.clone()))
@@ -106,7 +106,7 @@ fn abort_abandoned(term: &Arc<Term>) {
     }
 }
 
-async fn fetch(term: &Arc<Term>, name: Name, file: PartFile) {
+async fn fetch(term: &Arc<Term>, name: Name, file: SegmentMeta) {
     let copies = Copies::make(term, name.0, &file).await;
     term.report(name.0, "load", copies.as_ref().err().map(|error| format!("a load is held up: {error}")));
     if copies.is_err() {
@@ -151,10 +151,10 @@ pub(crate) async fn finish(
         while outcome.is_ok() && places.peek().is_some() {
             let catalog = this.catalog();
             let is_current = |op: &Op| match (op, catalog.tables.get(&table)) {
-                (Op::Table(_, TableOp::Place { part, .. }), Some(table)) => table.timeline.get(*part).is_some(),
+                (Op::Table(_, TableOp::Place { segment, .. }), Some(table)) => table.timeline.get(*segment).is_some(),
                 _ => false,
             };
-            // If this is refused, repair places those parts.
+            // If this is refused, repair places those segments.
             _ = this.committer.commit(places.by_ref().take(PLACES_A_COMMIT).filter(is_current).collect()).await;
         }
         _ = done.send(outcome);

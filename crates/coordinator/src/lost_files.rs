@@ -1,6 +1,6 @@
 //! No server scrubs a file that no server holds. So the listing that looks for garbage also looks for those files.
 
-use baton_catalog::{Catalog, Part, Table};
+use baton_catalog::{Catalog, SegmentEntry, Table};
 use baton_types::TableId;
 use std::sync::Arc;
 
@@ -10,10 +10,10 @@ use std::sync::Arc;
 pub(crate) fn find(before: &Catalog, after: &Catalog, paths: &[String]) -> Vec<(TableId, Option<String>)> {
     let problem = |table: &Table| {
         let earlier = &before.tables.get(&table.id)?.timeline;
-        let is_lost = |part: &&Arc<Part>| {
-            part.holders.is_empty()
-                && earlier.get(part.id()).is_some()
-                && paths.binary_search(&part.id().path()).is_err()
+        let is_lost = |segment: &&Arc<SegmentEntry>| {
+            segment.holders.is_empty()
+                && earlier.get(segment.id()).is_some()
+                && paths.binary_search(&segment.id().path()).is_err()
         };
         let mut lost = table.timeline.iter().filter(is_lost);
         let first = lost.next()?;

@@ -22,7 +22,7 @@ const MOST_DOUBLINGS: u32 = 4;
 const MOST_NODES: usize = 20_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum Liveness {
     Up,
     /// Not heard since this coordinator started, which was only a moment ago.
     Awaited,
@@ -36,7 +36,7 @@ pub enum Standing {
 pub struct Member {
     pub id: NodeId,
     pub node: Arc<Node>,
-    pub standing: Standing,
+    pub liveness: Liveness,
     pub draining: bool,
     /// It has been up for long enough, given its record, to be handed others' work for the sake of balance.
     pub steady: bool,
@@ -52,7 +52,7 @@ pub struct Member {
 impl Member {
     /// Whether it may be given anything new.
     pub fn is_available(&self) -> bool {
-        self.standing == Standing::Up && !self.draining
+        self.liveness == Liveness::Up && !self.draining
     }
 }
 
@@ -113,13 +113,13 @@ impl Members {
         let heard = self.heard.get(&node.name);
         let (at, since, flaps) = heard.map_or_else(Default::default, |it| (it.at, it.since, it.flaps));
         let grace = self.grace * (1 << flaps);
-        let standing = match self.clock - at {
-            silent if silent >= SILENCE + grace => Standing::Lost,
-            silent if silent >= SILENCE => Standing::Away,
-            _ if heard.is_none() => Standing::Awaited,
-            _ => Standing::Up,
+        let liveness = match self.clock - at {
+            silent if silent >= SILENCE + grace => Liveness::Lost,
+            silent if silent >= SILENCE => Liveness::Away,
+            _ if heard.is_none() => Liveness::Awaited,
+            _ => Liveness::Up,
         };
-        let steady = standing == Standing::Up && (flaps == 0 || self.clock - since >= grace / 8);
+        let steady = liveness == Liveness::Up && (flaps == 0 || self.clock - since >= grace / 8);
         let (incarnation, threads) = heard.map_or((0, 0), |it| (it.beat.incarnation, it.beat.report.threads));
         let deep_storage = heard.map_or(Reach::Fine, |it| it.beat.report.deep_storage);
         let job_bytes = heard.map_or(0, |it| it.beat.report.job_bytes);
@@ -128,7 +128,7 @@ impl Members {
         Some(Member {
             id,
             node,
-            standing,
+            liveness,
             draining,
             steady,
             incarnation,

@@ -2,22 +2,22 @@
 
 use crate::term::Term;
 use baton_types::{FileId, TableId};
-use baton_wire::Mend;
+use baton_wire::VerifyOriginals;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 /// Beyond this, suspicions are dropped. What fails again is suspected again.
 const MOST_SUSPECTS: usize = 4_096;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Suspects(BTreeSet<(TableId, FileId)>);
 
 impl Suspects {
-    pub fn add(&mut self, table: TableId, parts: impl IntoIterator<Item = FileId>) {
+    pub fn add(&mut self, table: TableId, segments: impl IntoIterator<Item = FileId>) {
         let room = MOST_SUSPECTS.saturating_sub(self.0.len());
-        self.0.extend(parts.into_iter().take(room).map(|part| (table, part)));
+        self.0.extend(segments.into_iter().take(room).map(|segment| (table, segment)));
     }
 }
 
@@ -27,11 +27,11 @@ pub(crate) async fn run(term: Arc<Term>) {
         sleep(PAUSE).await;
         let suspects = std::mem::take(&mut term.suspects.lock().0);
         for (table, id) in suspects {
-            let Some(part) = term.catalog().tables.get(&table).and_then(|it| it.timeline.get(id).cloned()) else {
+            let Some(segment) = term.catalog().tables.get(&table).and_then(|it| it.timeline.get(id).cloned()) else {
                 continue;
             };
-            for holder in &part.holders {
-                if term.call(*holder, Mend { files: vec![part.file.file] }, PATIENCE).await.is_ok() {
+            for holder in &segment.holders {
+                if term.call(*holder, VerifyOriginals { files: vec![segment.file.file] }, TIMEOUT).await.is_ok() {
                     break;
                 }
             }

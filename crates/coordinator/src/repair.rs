@@ -1,8 +1,8 @@
 //! Carries out what [`crate::placement`] asks for: moves, releases, and comparing the servers' disks with the catalog.
 
 use crate::{
-    copies::{hold, patience},
-    members::{Member, Standing},
+    copies::{hold, time_limit},
+    members::{Liveness, Member},
     placement::Move,
     term::{TICK, Term},
 };
@@ -17,13 +17,13 @@ use std::{
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-/// The pause while placement has parts left to look at. It lets handoffs at the lock.
+/// The pause while placement has segments left to look at. It lets handoffs at the lock.
 const BREATH: Duration = Duration::from_millis(2);
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
-/// A server is asked again what it has after this, plus a little for each part: files get damaged, and releases lost.
+/// A server is asked again what it has after this, plus a little for each segment: files get damaged, and releases lost.
 const INVENTORY_EVERY: Duration = Duration::from_secs(10);
-const INVENTORY_A_PART: Duration = Duration::from_millis(20);
+const INVENTORY_A_SEGMENT: Duration = Duration::from_millis(20);
 
 pub(crate) async fn run(term: Arc<Term>) {
     let mut audits = BTreeMap::<(NodeId, u64), DropGuard>::new();
@@ -32,7 +32,7 @@ pub(crate) async fn run(term: Arc<Term>) {
         let (moves, mut releases, turn, behind) = {
             let mut placement = term.placement();
             placement.set_servers(&servers);
-            let current = |server: &&Member| server.standing == Standing::Up && placement.is_complete(server.id);
+            let current = |server: &&Member| server.liveness == Liveness::Up && placement.is_complete(server.id);
             term.caught_up.lock().extend(servers.iter().filter(current).map(|it| (it.id, it.incarnation)));
             (placement.moves(now), placement.releases(now), term.next_turn(), placement.is_behind())
         };
@@ -45,7 +45,7 @@ pub(crate) async fn run(term: Arc<Term>) {
 
         // One audit for each spell that a server is up.
         let mut last = std::mem::take(&mut audits);
-        for spell in servers.iter().filter(|it| it.standing == Standing::Up).map(|it| (it.id, it.incarnation)) {
+        for spell in servers.iter().filter(|it| it.liveness == Liveness::Up).map(|it| (it.id, it.incarnation)) {
             let audit = last.remove(&spell).unwrap_or_else(|| {
                 let over = CancellationToken::new();
                 let audit = over.clone().run_until_cancelled_owned(audit(term.clone(), spell.0, spell.1));
@@ -59,7 +59,7 @@ pub(crate) async fn run(term: Arc<Term>) {
     }
 }
 
-/// Load before drop: the commit that takes a part off one server puts it on another that has it already.
+/// Load before drop: the commit that takes a segment off one server puts it on another that has it already.
 async fn carry_out(term: Arc<Term>, step: Move) {
     let outcome = async {
         if let Some(server) = step.to {
@@ -68,7 +68,7 @@ async fn carry_out(term: Arc<Term>, step: Move) {
         }
         match step.holders.clone() {
             Some(holders) => {
-                term.commit(step.key.table, vec![TableOp::Place { part: step.key.id, holders }]).await.map(drop)
+                term.commit(step.key.table, vec![TableOp::Place { segment: step.key.id, holders }]).await.map(drop)
             }
             None => Ok(()),
         }
@@ -88,19 +88,19 @@ async fn release(term: Arc<Term>, server: NodeId, incarnation: u64, mut files: V
     let mut garbage = BTreeSet::from_iter(files);
     let spare = head.files_among(&garbage);
     spare.iter().for_each(|file| _ = garbage.remove(&file.id));
-    let patience = patience(spare.iter().map(|file| file.bytes).sum());
+    let time_limit = time_limit(spare.iter().map(|file| file.bytes).sum());
     let release = Release { turn, epoch: term.epoch, incarnation, garbage: Vec::from_iter(garbage), spare };
-    _ = term.call(server, release, patience).await;
+    _ = term.call(server, release, time_limit).await;
 }
 
 async fn audit(term: Arc<Term>, server: NodeId, incarnation: u64) {
     loop {
         let before = term.catalog();
-        let Ok(files) = term.call(server, Inventory { epoch: term.epoch }, PATIENCE).await else {
+        let Ok(files) = term.call(server, Inventory { epoch: term.epoch }, TIMEOUT).await else {
             sleep(RETRY_PAUSE).await;
             continue;
         };
-        let pause = INVENTORY_EVERY + INVENTORY_A_PART * files.len() as u32;
+        let pause = INVENTORY_EVERY + INVENTORY_A_SEGMENT * files.len() as u32;
         let missing = term.placement().reconcile(server, incarnation, files, &before, Instant::now());
         if missing > 0 {
             tracing::warn!(%server, missing, "a server lacks parts that it should hold");

@@ -28,14 +28,14 @@ const RECORD_CLOCKS_EVERY: Millis = MINUTE;
 const NOTABLE_LAG: Millis = 5 * MINUTE;
 /// The same for deleting, which falls behind by every outage and takes a hundred times as long to catch up.
 const NOTABLE_DELETION_LAG: Millis = DAY;
-const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(120);
-/// The masks of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+/// The tombstones of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
 /// So even an idle cluster stores one this often.
 const LONGEST_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3_600);
-/// Each this many parts add `snapshot_every` commits between snapshots.
-const PARTS_A_STEP: u64 = 500_000;
-/// A snapshot is also due when replaying would touch this many parts, and a twentieth of all.
-const REPLAY_PARTS: u64 = 20_000;
+/// Each this many segments add `snapshot_every` commits between snapshots.
+const SEGMENTS_A_STEP: u64 = 500_000;
+/// A snapshot is also due when replaying would touch this many segments, and a twentieth of all.
+const REPLAY_SEGMENTS: u64 = 20_000;
 
 /// What this leader has measured for one table.
 #[derive(Default)]
@@ -74,9 +74,9 @@ impl Timers {
 
     /// The ops that end the rollback windows which have run out.
     fn finalise(&mut self, table: &Table, now: Instant, window: Duration) -> Vec<TableOp> {
-        let restorable = table.masks.iter().filter(|mask| mask.is_restorable());
+        let restorable = table.tombstones.iter().filter(|tombstone| tombstone.is_restorable());
         let first_seen = |version| self.replacements.get(&version).copied().unwrap_or(now);
-        self.replacements = restorable.map(|mask| (mask.version, first_seen(mask.version))).collect();
+        self.replacements = restorable.map(|tombstone| (tombstone.version, first_seen(tombstone.version))).collect();
         let ripe = self.replacements.iter().filter(|(_, seen)| now - **seen >= window);
         ripe.map(|(version, _)| TableOp::Finalise(*version)).collect()
     }
@@ -103,9 +103,9 @@ impl Timers {
 pub(crate) fn is_expiry_due(table: &Table, undo: Duration) -> bool {
     let Some(clock) = table.expiry.clock else { return false };
     let tick = table.expiry.tick(clock, undo.as_millis() as Millis);
-    let has_parts = |from, to| table.timeline.children(None, Interval::new(from, to)).next().is_some();
-    table.is_changed_by(tick) && has_parts(table.expiry.kept_from, table.expiry.visible_from)
-        || table.is_closing_changed_by(tick) && has_parts(table.closing.due_before, table.closing.closed_before)
+    let has_segments = |from, to| table.timeline.children(None, Interval::new(from, to)).next().is_some();
+    table.is_changed_by(tick) && has_segments(table.expiry.kept_from, table.expiry.visible_from)
+        || table.is_closing_changed_by(tick) && has_segments(table.closing.due_before, table.closing.closed_before)
 }
 
 pub(crate) async fn expire(term: Arc<Term>) {
@@ -154,14 +154,14 @@ pub(crate) async fn snapshot(term: Arc<Term>) {
     loop {
         sleep(PAUSE).await;
         let (catalog, replay) = (term.catalog(), term.unsnapshotted.load(Ordering::Relaxed));
-        let (version, parts) =
+        let (version, segments) =
             (catalog.version, catalog.tables.values().map(|it| it.timeline.len() as u64).sum::<u64>());
-        let commits = term.config.snapshot_every.max(1).saturating_mul(1 + parts / PARTS_A_STEP);
+        let commits = term.config.snapshot_every.max(1).saturating_mul(1 + segments / SEGMENTS_A_STEP);
         // The first is made at once. If the commits are lost later, it keeps the cluster from starting again with an
         // empty catalog, which would take all its files for garbage.
         let is_due = last == Version(0)
             || version.0.saturating_sub(last.0) >= commits
-            || replay >= REPLAY_PARTS + parts / 20
+            || replay >= REPLAY_SEGMENTS + segments / 20
             || stored_at.elapsed() >= LONGEST_SNAPSHOT_INTERVAL;
         if !is_due {
             continue;
@@ -171,7 +171,7 @@ pub(crate) async fn snapshot(term: Arc<Term>) {
             _ = term.committer.commit(vec![Op::RaiseFloor(catalog.floor)]).await;
             continue;
         }
-        match timeout(SNAPSHOT_PATIENCE, term.replica.snapshot(catalog)).await {
+        match timeout(SNAPSHOT_TIMEOUT, term.replica.snapshot(catalog)).await {
             Ok(Ok(bytes)) => {
                 (last, stored_at) = (version, Instant::now());
                 term.unsnapshotted.fetch_sub(replay, Ordering::Relaxed);

@@ -1,8 +1,8 @@
-//! What only the leader knows, for operators. The cost follows the number of nodes and partitions, not of parts.
+//! What only the leader knows, for operators. The cost follows the number of nodes and partitions, not of segments.
 
 use crate::{
     cold_scrub,
-    members::{Member, Standing},
+    members::{Liveness, Member},
     placement::Holding,
     retention,
     term::Term,
@@ -26,21 +26,21 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
         let mut tails = catalog.tables.values().flat_map(|table| &table.tails);
         let is_empty = holding.is_empty && !tails.any(|it| [it.leader, it.follower].contains(&Some(member.id)));
         let holds_data = matches!(member.node.role, Role::Server | Role::Ingester);
-        let state = match member.standing {
+        let state = match member.liveness {
             _ if member.draining && is_empty => NodeState::Drained,
-            Standing::Lost => NodeState::Lost,
-            Standing::Away | Standing::Awaited => NodeState::Away,
-            Standing::Up if member.draining => NodeState::Draining,
-            Standing::Up if holds_data && caught_up.get(&member.id) != Some(&member.incarnation) => {
+            Liveness::Lost => NodeState::Lost,
+            Liveness::Away | Liveness::Awaited => NodeState::Away,
+            Liveness::Up if member.draining => NodeState::Draining,
+            Liveness::Up if holds_data && caught_up.get(&member.id) != Some(&member.incarnation) => {
                 NodeState::CatchingUp
             }
-            Standing::Up => NodeState::Up,
+            Liveness::Up => NodeState::Up,
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
-        let Holding { parts, bytes, .. } = holding;
+        let Holding { segments, bytes, .. } = holding;
         let build = members.beat(&member.node.name).map(|beat| beat.build.clone());
-        NodeStatus { id: member.id, node: (*member.node).clone(), state, parts, bytes, problem, build }
+        NodeStatus { id: member.id, node: (*member.node).clone(), state, segments, bytes, problem, build }
     };
     let nodes = catalog.nodes.keys().filter_map(|id| members.member(&catalog, *id)).map(node).collect();
 
@@ -91,7 +91,7 @@ pub(crate) async fn gather(term: &Term) -> Result<Status, CallError> {
         nodes,
         tables,
         jobs: jobs.statuses(),
-        server_threads: servers.iter().filter(|it| it.standing == Standing::Up).map(|it| it.threads).sum(),
+        server_threads: servers.iter().filter(|it| it.liveness == Liveness::Up).map(|it| it.threads).sum(),
         settled,
         problems: term.cluster_problems(),
     })

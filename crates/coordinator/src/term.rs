@@ -8,7 +8,7 @@ use crate::{
     jobs::{self, Jobs},
     loads::{self, Loads},
     long_queries,
-    members::{Member, Standing},
+    members::{Liveness, Member},
     mend::{self, Suspects},
     partitions::{self, Watchers},
     placement::Placement,
@@ -180,9 +180,9 @@ impl Term {
         self.catalog.send_replace(catalog);
     }
 
-    /// Waits for a version after `seen`, but no longer than `patience`.
-    pub async fn advance(&self, seen: Version, patience: Duration) {
-        _ = timeout(patience, self.catalog.subscribe().wait_for(|catalog| catalog.version > seen)).await;
+    /// Waits for a version after `seen`, but no longer than `time_limit`.
+    pub async fn advance(&self, seen: Version, time_limit: Duration) {
+        _ = timeout(time_limit, self.catalog.subscribe().wait_for(|catalog| catalog.version > seen)).await;
     }
 
     pub fn is_placing(&self) -> bool {
@@ -213,8 +213,8 @@ impl Term {
     }
 
     /// Calls a node, and gives up as soon as it falls silent or starts again.
-    pub async fn call<C: Call>(&self, id: NodeId, call: C, patience: Duration) -> Result<C::Reply, CallError> {
-        self.call_bearing(id, call, patience, |_| Duration::ZERO).await
+    pub async fn call<C: Call>(&self, id: NodeId, call: C, time_limit: Duration) -> Result<C::Reply, CallError> {
+        self.call_bearing(id, call, time_limit, |_| Duration::ZERO).await
     }
 
     /// Bears a silence for as long as `bearable` gives for the time that the node had worked on the call by then.
@@ -222,17 +222,17 @@ impl Term {
         &self,
         id: NodeId,
         call: C,
-        patience: Duration,
+        time_limit: Duration,
         bearable: fn(Duration) -> Duration,
     ) -> Result<C::Reply, CallError> {
         let silent = || CallError::Unreachable(format!("node {id} has fallen silent"));
-        let callee = self.member(id).filter(|member| member.standing == Standing::Up).ok_or_else(silent)?;
+        let callee = self.member(id).filter(|member| member.liveness == Liveness::Up).ok_or_else(silent)?;
         let gone = async {
             let (started, mut heard) = (Instant::now(), Instant::now());
             while let Some(member) = self.member(id).filter(|member| member.incarnation == callee.incarnation) {
-                match member.standing {
-                    Standing::Up => heard = Instant::now(),
-                    Standing::Away if heard.elapsed() < bearable(heard - started) => {}
+                match member.liveness {
+                    Liveness::Up => heard = Instant::now(),
+                    Liveness::Away if heard.elapsed() < bearable(heard - started) => {}
                     _ => break,
                 }
                 sleep(TICK).await;
@@ -240,7 +240,7 @@ impl Term {
         };
         tokio::select! {
             biased;
-            reply = self.transport.call(&callee.node.address, call, patience) => reply,
+            reply = self.transport.call(&callee.node.address, call, time_limit) => reply,
             () = gone => Err(silent()),
         }
     }

@@ -1,10 +1,12 @@
 //! The policy for compaction and summaries, run for days of table time with jobs that only make up their files.
 
-use baton_catalog::{Catalog, Checkpoint, Closing, Draft, FilePiece, LogIdentity, Op, Part, Sampler, Table, TableOp};
+use baton_catalog::{
+    Catalog, Checkpoint, Closing, Draft, LogIdentity, Op, Sampler, SegmentEntry, SegmentPiece, Table, TableOp,
+};
 use baton_coordinator::upkeep::{self, Policy, Task};
 use baton_types::{
     Choices, Column, ColumnType, Content, FileId, FileLayout, FileRef, Interval, Intervals, Keep, Layout, Level,
-    Millis, Offset, PartFile, Partition, Span, Summary, SummarySection, TableId, TableSpec, Value,
+    Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value,
     sample::{Ladder, Method, Need, Sampling, WeightedColumn},
     scan::Expr,
     scan::{Filter, Output, Scan},
@@ -62,7 +64,7 @@ impl World {
         self.catalog = draft.catalog().clone();
     }
 
-    fn file(&mut self, spans: Intervals, content: Content) -> PartFile {
+    fn file(&mut self, spans: Intervals, content: Content) -> SegmentMeta {
         self.files += 1;
         let file = FileRef {
             id: FileId { stamp: self.catalog.version, nonce: self.files },
@@ -74,7 +76,7 @@ impl World {
             Content::Rows { rows, .. } => rows * self.row_bytes,
             Content::Summaries(sections) => sections.iter().map(|it| it.bytes).sum::<u64>().max(1),
         };
-        PartFile { file, decoded_bytes, spans: spans.coarsen(PartFile::MAX_SPANS), content, ranges: None }
+        SegmentMeta { file, decoded_bytes, spans: spans.coarsen(SegmentMeta::MAX_SPANS), content, ranges: None }
     }
 
     /// `None` if it does not pay. Summaries with a filter never do.
@@ -137,7 +139,7 @@ impl World {
         self.rows += rows;
     }
 
-    fn conclude(&mut self, task: &Task, outputs: Vec<PartFile>) {
+    fn conclude(&mut self, task: &Task, outputs: Vec<SegmentMeta>) {
         self.commit(task.conclude(outputs).0.into_iter().map(|op| Op::Table(TABLE, op)));
     }
 
@@ -186,15 +188,15 @@ impl World {
                         vec![self.file(spans, Content::Summaries(sections))]
                     }
                     Job::Repack { sections, spans } => {
-                        let part = |id| table.timeline.get(id).unwrap();
-                        let sections = sections.iter().map(|it| part(it.file.id).sections()[it.section as usize]);
+                        let segment = |id| table.timeline.get(id).unwrap();
+                        let sections = sections.iter().map(|it| segment(it.file.id).sections()[it.section as usize]);
                         vec![self.file(spans, Content::Summaries(sections.collect()))]
                     }
                 };
                 for source in samples {
-                    let rows_in = |piece: &FilePiece| {
-                        let part = table.timeline.get(piece.file.id).unwrap();
-                        part.sections().first().map_or(part.rows(), |section| section.rows)
+                    let rows_in = |piece: &SegmentPiece| {
+                        let segment = table.timeline.get(piece.file.id).unwrap();
+                        segment.sections().first().map_or(segment.rows(), |section| section.rows)
                     };
                     self.rows_read_for_samples += source.inputs.iter().map(rows_in).sum::<u64>();
                     for sample in source.samples {
@@ -221,7 +223,7 @@ fn files_follow_the_rows_and_not_the_seals() {
         }
         let table = world.table();
         assert_eq!(table.timeline.rows(), world.rows);
-        assert!(table.timeline.iter().all(|part| part.rewrites() <= 5));
+        assert!(table.timeline.iter().all(|segment| segment.rewrites() <= 5));
         let full_files = world.rows / (Policy::default().file.rows / 2);
         assert!(
             table.timeline.len() as u64 <= 200 + 3 * full_files / 2,
@@ -250,8 +252,8 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
     }
     world.settle(START + 100 * DAY);
     let (table, limit) = (world.table(), Policy::default().file.bytes);
-    let raw: Vec<_> = table.timeline.iter().filter(|part| !part.is_summary()).collect();
-    assert!(raw.iter().all(|part| part.file.decoded_bytes <= limit && part.rewrites() <= 3));
+    let raw: Vec<_> = table.timeline.iter().filter(|segment| !segment.is_summary()).collect();
+    assert!(raw.iter().all(|segment| segment.file.decoded_bytes <= limit && segment.rewrites() <= 3));
     assert!(raw.len() as u64 <= 10 + world.rows * world.row_bytes / (limit / 2), "{} files", raw.len());
 }
 
@@ -268,12 +270,12 @@ fn eighteen_months_of_the_densest_stream_are_under_one_and_a_half_million_files(
     world.settle(START + 2 * DAY);
     let table = world.table();
     assert_eq!(table.timeline.rows(), world.rows);
-    assert!(table.timeline.iter().all(|part| part.rewrites() <= 3));
+    assert!(table.timeline.iter().all(|segment| segment.rewrites() <= 3));
     // In the first half the table is still too small for its files to grow.
     let later: Vec<_> = table.timeline.iter().filter(|it| it.file.spans.hull().from >= START + MEASURED).collect();
     let in_18_months = |files: usize| files as i64 * 548 * DAY / MEASURED;
-    let count = |is: fn(&Part) -> bool| in_18_months(later.iter().filter(|part| is(part)).count());
-    let (all, raw, samples) = (count(|_| true), count(|it| !it.is_summary()), count(Part::is_attachment));
+    let count = |is: fn(&SegmentEntry) -> bool| in_18_months(later.iter().filter(|segment| is(segment)).count());
+    let (all, raw, samples) = (count(|_| true), count(|it| !it.is_summary()), count(SegmentEntry::is_attachment));
     println!("18 months are {all} files: {raw} raw, {samples} of samples, and the rest of summaries");
     assert!(samples > 0 && all <= 1_500_000, "{all} files");
 }
@@ -294,7 +296,7 @@ fn roll_up_dense_hours(world: &mut World) -> Vec<u64> {
         }
     }
     let table = world.table();
-    assert!(table.timeline.iter().all(|part| part.is_rolled_up()));
+    assert!(table.timeline.iter().all(|segment| segment.is_rolled_up()));
     assert_eq!(table.timeline.iter().map(|leaf| leaf.rows()).sum::<u64>(), world.rows);
     table.timeline.iter().map(|leaf| leaf.sections()[0].rows).collect()
 }
@@ -341,7 +343,7 @@ impl World {
     }
 
     fn file_ids(&self) -> BTreeSet<FileId> {
-        self.table().timeline.iter().map(|part| part.id()).collect()
+        self.table().timeline.iter().map(|segment| segment.id()).collect()
     }
 }
 
@@ -374,11 +376,11 @@ fn a_new_summary_or_copy_touches_no_other_file_and_a_dropped_one_leaves_none() {
 #[test]
 fn many_changes_leave_few_files_and_dropping_recomputes_nothing() {
     let mut world = World::with_history();
-    let parents = world.table().timeline.iter().filter(|part| part.is_summary()).count();
+    let parents = world.table().timeline.iter().filter(|segment| segment.is_summary()).count();
     let summary = |value| Arc::new(Summary::groups(Filter::TRUE, vec![Expr::condition(n_is(value))], []));
     let summaries: Vec<_> = (0..20).map(summary).collect();
     (1..=20).for_each(|count| world.choose(&summaries[..count]));
-    assert!(world.table().timeline.iter().filter(|part| part.is_attachment()).count() <= 4 * parents);
+    assert!(world.table().timeline.iter().filter(|segment| segment.is_attachment()).count() <= 4 * parents);
 
     world.choose(&summaries[1..]);
     assert!(world.tasks.iter().all(|(kind, ..)| *kind == "repack"), "{:?}", world.tasks);
@@ -423,7 +425,7 @@ fn the_planner_takes_what_reads_the_fewest_rows() {
         TableOp::Tune { revision: world.table().physical.revision, choices: choices.into() },
     )]);
     // Each month gets a summary of a million rows, and each file a copy in which a value has a thousand.
-    for host in world.table().timeline.iter().filter(|part| !part.is_attachment()) {
+    for host in world.table().timeline.iter().filter(|segment| !segment.is_attachment()) {
         let (summary, level, rows) = match host.is_summary() {
             true => (by_other_key.id(), Some(Level::Month), 1_000_000),
             false => (copy.id(), None, host.rows()),
@@ -436,7 +438,7 @@ fn the_planner_takes_what_reads_the_fewest_rows() {
     let table = world.table();
     let read = |filter: Filter, usable: &[&Arc<Summary>]| {
         let plan = table.plan(&Scan::count(filter), &Intervals::all(), |it| usable.iter().any(|known| ***known == *it));
-        Vec::from_iter(plan.parts.iter().map(|it| it.summary().map(|it| it.summary)).collect::<BTreeSet<_>>())
+        Vec::from_iter(plan.segments.iter().map(|it| it.summary().map(|it| it.summary)).collect::<BTreeSet<_>>())
     };
     let many_values = Filter::In(Expr::Column(n()), (0..2_000).map(Value::Long).collect());
     assert_eq!(read(n_is(1), &[&by_other_key, &copy]), [Some(copy.id())]);
@@ -466,7 +468,7 @@ impl World {
         let sampling = Sampler::new(&table, &exact, &window, row_budget, &answers).choose(&Need::Rows).unwrap();
         let scan = Scan::count(sampling.filter());
         let plan = table.plan(&scan, &window, |it| answers(it, &scan));
-        let rows = plan.parts.iter().map(|it| it.summary().map_or(it.part.rows(), |section| section.rows)).sum();
+        let rows = plan.segments.iter().map(|it| it.summary().map_or(it.segment.rows(), |section| section.rows)).sum();
         (sampling, plan.len(), rows)
     }
 
@@ -474,7 +476,12 @@ impl World {
     fn rows_sampled_at(&self, level: u8) -> u64 {
         let table = self.table();
         let is_at_level = |it: &SummarySection| table.definition_of(it.summary).unwrap().sample_level() == Some(level);
-        table.timeline.iter().filter(|part| part.sections().iter().any(is_at_level)).map(|part| part.rows()).sum()
+        table
+            .timeline
+            .iter()
+            .filter(|segment| segment.sections().iter().any(is_at_level))
+            .map(|segment| segment.rows())
+            .sum()
     }
 }
 
@@ -504,7 +511,9 @@ fn dense_levels_age_first_and_the_others_stay_on_servers() {
     let days_sampled = [3, 6, 9].map(|level| world.rows_sampled_at(level) / (world.rows / 120));
     assert!(matches!(days_sampled, [8, 64..=70, 120]), "{days_sampled:?}");
     let table = world.table();
-    assert!(table.timeline.iter().filter(|part| part.is_attachment()).all(|part| !table.is_cold(&part.file)));
+    assert!(
+        table.timeline.iter().filter(|segment| segment.is_attachment()).all(|segment| !table.is_cold(&segment.file))
+    );
     // The budget would allow the densest level for all of these, but that would read cold rows.
     assert_eq!([20, 120].map(|days| world.estimate(days, 500_000_000).0.level), [6, 9]);
 }

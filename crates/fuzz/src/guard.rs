@@ -10,7 +10,7 @@ use std::{
 
 const MOST_BYTES: usize = 1 << 30;
 /// Long, so that a busy machine does not look like a hang.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 static LIVE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -63,9 +63,9 @@ impl Guard {
         std::thread::spawn(|| {
             loop {
                 let before = RUNS.load(Relaxed);
-                std::thread::sleep(PATIENCE);
+                std::thread::sleep(TIMEOUT);
                 if RUNS.load(Relaxed) == before {
-                    eprintln!("an input has run for over {PATIENCE:?}");
+                    eprintln!("an input has run for over {TIMEOUT:?}");
                     std::process::abort();
                 }
             }

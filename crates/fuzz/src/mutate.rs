@@ -19,7 +19,7 @@ pub fn pick<'a, T>(random: &mut SmallRng, from: &'a [T]) -> &'a T {
 }
 
 /// Mostly short.
-fn stretch(random: &mut SmallRng, len: usize) -> Range<usize> {
+fn entry(random: &mut SmallRng, len: usize) -> Range<usize> {
     let (start, longest) = (random.random_range(0..=len), *pick(random, &[1, 2, 8, 64]));
     start..len.min(start + random.random_range(1..=longest))
 }
@@ -55,10 +55,10 @@ pub fn in_place(bytes: &mut [u8], random: &mut SmallRng) {
 }
 
 pub fn binary(mut bytes: Vec<u8>, other: &[u8], random: &mut SmallRng) -> Vec<u8> {
-    let mut place = stretch(random, bytes.len());
+    let mut place = entry(random, bytes.len());
     let new = match random.random_range(0..12) {
         0 => Vec::new(),
-        1 => other[stretch(random, other.len())].to_vec(),
+        1 => other[entry(random, other.len())].to_vec(),
         2 => bytes[place.clone()].repeat(times(random, place.len())),
         // A run of one tag nests a recursive type.
         3 if random.random_ratio(1, 10) => vec![random.random_range(0..4); 1 << 17],

@@ -26,7 +26,7 @@ impl Answer {
         let (query, scan, asked) = (request.query, request.scan.clone(), request.pieces.len());
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
         let limits =
-            Limits { memory_bytes, trial: request.trial, standing: request.standing, grouping: request.grouping };
+            Limits { memory_bytes, trial: request.trial, priority: request.priority, grouping: request.grouping };
         Self {
             query,
             scan,
@@ -61,7 +61,7 @@ impl Answer {
     pub async fn add(&mut self, env: &dyn Env, pool: &Pool, scanned: (Partial, Stats)) -> Result<(), CallError> {
         let (mut partial, stats) = scanned;
         self.stats += stats;
-        self.limits.standing = self.limits.standing.continued();
+        self.limits.priority = self.limits.priority.continued();
         if let Some((earlier, held)) = self.partial.take() {
             let (pool, scan, limits) = (pool.clone(), self.scan.clone(), self.limits);
             let merge = move || {

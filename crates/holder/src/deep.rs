@@ -10,7 +10,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::timeout};
 
 /// A call is given up after this long, plus a second for each [`SLOWEST_BYTES_PER_SECOND`] of its file.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_PER_SECOND: u64 = 1 << 20;
 /// Assumed for a file whose size is not known.
 const LARGE_FILE: u64 = 256 << 20;
@@ -59,7 +59,7 @@ impl Wanted {
     /// Reads its own object from any store, and checks every byte.
     pub async fn read(self, env: &dyn Env, store: &dyn Store) -> Result<Segment, FetchError> {
         let (id, size) = (self.id(), self.size().unwrap_or(LARGE_FILE));
-        self.verify(env, patiently(size, store.get(&id.path())).await?).await
+        self.verify(env, with_timeout(size, store.get(&id.path())).await?).await
     }
 
     async fn verify(self, env: &dyn Env, bytes: Bytes) -> Result<Segment, FetchError> {
@@ -75,14 +75,14 @@ impl Wanted {
 }
 
 #[derive(Clone)]
-pub struct Deep {
+pub struct DeepStore {
     env: Arc<dyn Env>,
     store: Arc<dyn Store>,
     packs: Arc<PackReader>,
     pack_checks: Arc<Semaphore>,
 }
 
-impl Deep {
+impl DeepStore {
     pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Self {
         let pack_checks = Arc::new(Semaphore::new(PACK_CHECKS_AT_ONCE));
         Self { packs: PackReader::new(env.clone(), store.clone()), pack_checks, env, store }
@@ -101,7 +101,7 @@ impl Deep {
     /// For a file that need not be a segment. After a failure, write it under a new id.
     pub async fn put_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
         let size = bytes.len() as u64;
-        patiently(size, self.store.create(&id.path(), bytes)).await?;
+        with_timeout(size, self.store.create(&id.path(), bytes)).await?;
         counter!("baton_deep_written_bytes_total").increment(size);
         Ok(())
     }
@@ -142,7 +142,7 @@ impl Deep {
     /// Exactly these bytes of a file. The caller must compare them with their checksums.
     pub async fn fetch_range(&self, id: FileId, range: Range<u64>) -> Result<Bytes, FetchError> {
         let (path, size) = (id.path(), range.end - range.start);
-        let bytes = patiently(size, self.store.get_range(&path, range.start as usize..range.end as usize)).await?;
+        let bytes = with_timeout(size, self.store.get_range(&path, range.start as usize..range.end as usize)).await?;
         counter!("baton_deep_read_bytes_total").increment(bytes.len() as u64);
         counter!("baton_deep_range_bytes_total").increment(bytes.len() as u64);
         counter!("baton_deep_range_requests_total").increment(1);
@@ -159,18 +159,18 @@ impl Deep {
             copy.verify().map(|()| copy)
         });
         let good = copied.await.map_err(|error| StoreError::Failed(format!("our own copy is damaged too: {error}")))?;
-        patiently(good.bytes().len() as u64, self.store.restore(&id.path(), good.bytes().clone())).await?;
+        with_timeout(good.bytes().len() as u64, self.store.restore(&id.path(), good.bytes().clone())).await?;
         tracing::warn!(file = %id, "restored a damaged or missing file in deep storage");
         counter!("baton_deep_restored_files_total").increment(1);
         Ok(())
     }
 }
 
-pub(crate) async fn patiently<T>(
+pub(crate) async fn with_timeout<T>(
     size: u64,
     call: impl Future<Output = Result<T, StoreError>>,
 ) -> Result<T, StoreError> {
-    let patience = PATIENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_SECOND);
-    let late = |_| StoreError::Failed(format!("storage did not answer within {} s", patience.as_secs()));
-    timeout(patience, call).await.map_err(late)?
+    let time_limit = TIMEOUT + Duration::from_secs(size / SLOWEST_BYTES_PER_SECOND);
+    let late = |_| StoreError::Failed(format!("storage did not answer within {} s", time_limit.as_secs()));
+    timeout(time_limit, call).await.map_err(late)?
 }

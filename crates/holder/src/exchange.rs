@@ -1,4 +1,4 @@
-//! A data node's part in large group-bys: it keeps runs for as long as their query lasts, hands out their partitions, and
+//! A data node's segment in large group-bys: it keeps runs for as long as their query lasts, hands out their partitions, and
 //! merges the partitions that a broker gives it. Also turns what a scan gave into its reply.
 
 use crate::refusal;
@@ -179,7 +179,7 @@ impl Exchange {
     }
 
     async fn reduce(self: &Arc<Self>, request: Reduce) -> Result<Bytes, CallError> {
-        let Reduce { query, groups, sources, partitions: asked, next, grouping, memory_bytes, standing, .. } = request;
+        let Reduce { query, groups, sources, partitions: asked, next, grouping, memory_bytes, priority, .. } = request;
         let partitions = checked(&asked)?;
         let get = |(address, id): (Option<String>, RunsId)| {
             let asked = asked.clone();
@@ -195,7 +195,7 @@ impl Exchange {
             runs.append(&more);
         }
         tracing::debug!(%query, ?partitions, bytes = runs.bytes(&partitions), "reducing");
-        let limits = Limits { grouping, standing, ..Limits::of(usize::try_from(memory_bytes).unwrap_or(usize::MAX)) };
+        let limits = Limits { grouping, priority, ..Limits::of(usize::try_from(memory_bytes).unwrap_or(usize::MAX)) };
         let partial = self.pool.reduce(Reduction { groups, runs, partitions, next }, limits).await.map_err(refusal)?;
         self.reply::<Reduce>(partial, grouping, |produced| produced).await
     }

@@ -7,6 +7,6 @@ mod pack;
 pub mod tail;
 
 pub use answer::{Answer, refusal, rows_read};
-pub use deep::{Deep, FetchError, Wanted};
+pub use deep::{DeepStore, FetchError, Wanted};
 pub use exchange::Exchange;
 pub use pack::Pack;

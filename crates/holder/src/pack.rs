@@ -2,7 +2,7 @@
 //!
 //! A pack has no header. The catalog says where each file starts, and each file has its own checksums.
 
-use crate::deep::patiently;
+use crate::deep::with_timeout;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef, PackSlot};
 use bytes::Bytes;
@@ -83,7 +83,7 @@ impl PackReader {
     }
 
     async fn fetch(&self, pack: FileId, span: Range<usize>, reads: Vec<Read>) {
-        let fetched = patiently(span.len() as u64, self.store.get_range(&pack.path(), span.clone())).await;
+        let fetched = with_timeout(span.len() as u64, self.store.get_range(&pack.path(), span.clone())).await;
         for Read { range, reply } in reads {
             // A copy, or one file that stays in memory would keep all its neighbours there.
             let copy = |bytes: Bytes| {

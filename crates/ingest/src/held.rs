@@ -7,7 +7,7 @@ use crate::{
     memory::{HeldBytes, TailCharge},
     policy::Unsealed,
 };
-use baton_catalog::{EarlierDefinition, Stretch, Tail};
+use baton_catalog::{EarlierDefinition, Tail, TailEntry};
 use baton_holder::tail::{Batch, Place};
 use baton_segment::Segment;
 use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
@@ -97,7 +97,7 @@ impl Held {
 
     /// The table as it was laid out when one of the tail's files was written.
     pub fn spec_of(&self, tail: &Tail, id: FileId) -> Arc<TableSpec> {
-        let file = tail.stretches.iter().flat_map(|stretch| &stretch.files).find(|file| file.file.id == id);
+        let file = tail.entries.iter().flat_map(|entry| &entry.files).find(|file| file.file.id == id);
         let layout = file.and_then(|file| match &file.content {
             Content::Rows { layout, .. } => self.layouts.iter().find(|(id, _)| *id == layout.id),
             Content::Summaries(_) => None,
@@ -141,7 +141,7 @@ impl Held {
         }
         self.note_cut(tail.cut, now.steady);
         self.tail = tail.clone();
-        let listed: BTreeSet<_> = tail.stretches.iter().flat_map(|it| &it.files).map(|it| it.file.id).collect();
+        let listed: BTreeSet<_> = tail.entries.iter().flat_map(|it| &it.files).map(|it| it.file.id).collect();
         self.copies.retain(|id, _| listed.contains(id));
         for offered in &mut self.offered {
             self.copies.extend(offered.extract_if(.., |(id, _)| listed.contains(id)));
@@ -174,23 +174,23 @@ impl Held {
 
     /// Adds a verified copy of a file, if the tail still lists it.
     pub fn supply(&mut self, id: FileId, segment: Segment, now: Clock) {
-        if self.tail.stretches.iter().flat_map(|it| &it.files).any(|it| it.file.id == id) {
+        if self.tail.entries.iter().flat_map(|it| &it.files).any(|it| it.file.id == id) {
             self.copies.entry(id).or_insert(segment);
-            self.absorb(|stretch| now.steady - now.wall.saturating_sub(stretch.at).max(0));
+            self.absorb(|entry| now.steady - now.wall.saturating_sub(entry.at).max(0));
         }
     }
 
-    /// The stretches that are not wholly in memory, oldest first.
-    pub fn missing(&self) -> impl DoubleEndedIterator<Item = &Arc<Stretch>> {
+    /// The tail entries that are not wholly in memory, oldest first.
+    pub fn missing(&self) -> impl DoubleEndedIterator<Item = &Arc<TailEntry>> {
         let whole = self.reach(self.tail.cut)..self.tail.saved;
-        self.tail.stretches_in(&whole).iter().filter(|stretch| self.select(&stretch.offsets).is_err())
+        self.tail.entries_in(&whole).iter().filter(|entry| self.select(&entry.offsets).is_err())
     }
 
-    /// Makes batches of the missing stretches whose files are all here.
-    fn absorb(&mut self, born: impl Fn(&Stretch) -> Millis) {
-        // A seal displaces the batches that it overlaps, which can uncover its neighbours. Each round adds a stretch.
+    /// Makes batches of the missing tail entries whose files are all here.
+    fn absorb(&mut self, born: impl Fn(&TailEntry) -> Millis) {
+        // A seal displaces the batches that it overlaps, which can uncover its neighbours. Each round adds a tail entry.
         loop {
-            let Some(batch) = self.missing().find_map(|stretch| self.batch_of(stretch, born(stretch))) else { break };
+            let Some(batch) = self.missing().find_map(|entry| self.batch_of(entry, born(entry))) else { break };
             let overlapped = self.overlapping(&batch.offsets);
             self.batches.splice(overlapped, [Arc::new(batch)]);
         }
@@ -201,34 +201,34 @@ impl Held {
     /// Makes one batch of those whose checkpoints have been merged. It has all their segments until the merged file is here.
     fn follow_merges(&mut self) {
         let tail = self.tail.clone();
-        for stretch in tail.stretches_in(&(tail.sealed..tail.saved)) {
-            let Ok(parts @ [first, ..]) = self.select(&stretch.offsets) else { continue };
-            if parts.len() == 1 && first.segments.len() <= 1 {
+        for entry in tail.entries_in(&(tail.sealed..tail.saved)) {
+            let Ok(batches @ [first, ..]) = self.select(&entry.offsets) else { continue };
+            if batches.len() == 1 && first.segments.len() <= 1 {
                 continue;
             }
             let joined = || {
-                let segments = parts.iter().flat_map(|part| part.segments.clone()).collect();
-                (parts.len() > 1).then(|| Batch::of(stretch, segments, first.born))
+                let segments = batches.iter().flat_map(|batch| batch.segments.clone()).collect();
+                (batches.len() > 1).then(|| Batch::of(entry, segments, first.born))
             };
-            if let Some(batch) = self.batch_of(stretch, first.born).or_else(joined) {
-                let overlapped = self.overlapping(&stretch.offsets);
+            if let Some(batch) = self.batch_of(entry, first.born).or_else(joined) {
+                let overlapped = self.overlapping(&entry.offsets);
                 self.batches.splice(overlapped, [Arc::new(batch)]);
             }
         }
     }
 
     /// The merged checkpoints whose rows are here only in the segments that they had before.
-    pub fn merged_elsewhere(&self) -> impl Iterator<Item = &Arc<Stretch>> {
+    pub fn merged_elsewhere(&self) -> impl Iterator<Item = &Arc<TailEntry>> {
         let joined = self.batches.iter().filter(|it| it.segments.len() > 1 && it.offsets.start >= self.tail.sealed);
-        joined.flat_map(|batch| self.tail.stretches_in(&batch.offsets))
+        joined.flat_map(|batch| self.tail.entries_in(&batch.offsets))
     }
 
     /// The checkpoints that are wholly in memory, oldest first. There may be gaps.
     pub fn checkpoints(&self) -> Vec<Unsealed<'_>> {
-        let stretches = self.tail.stretches_in(&(self.tail.sealed..self.tail.saved)).iter();
-        let held = stretches.filter_map(|stretch| {
-            let Ok([batch]) = self.select(&stretch.offsets) else { return None };
-            Some(Unsealed { batch, is_packed: stretch.files.iter().any(|it| it.file.packed.is_some()) })
+        let entries = self.tail.entries_in(&(self.tail.sealed..self.tail.saved)).iter();
+        let held = entries.filter_map(|entry| {
+            let Ok([batch]) = self.select(&entry.offsets) else { return None };
+            Some(Unsealed { batch, is_packed: entry.files.iter().any(|it| it.file.packed.is_some()) })
         });
         held.collect()
     }
@@ -236,13 +236,13 @@ impl Held {
     /// The batches that follow on from `sealed`, without those that are only the start of a merged checkpoint.
     pub fn sealable(&self) -> &[Arc<Batch>] {
         let (run, reach) = (self.run_from(self.tail.sealed), self.reach(self.tail.sealed));
-        let unfinished = self.tail.stretches_in(&(reach..self.tail.saved)).first();
+        let unfinished = self.tail.entries_in(&(reach..self.tail.saved)).first();
         &run[..run.partition_point(|batch| unfinished.is_none_or(|it| batch.offsets.end <= it.offsets.start))]
     }
 
-    fn batch_of(&self, stretch: &Stretch, born: Millis) -> Option<Batch> {
-        let segments = stretch.files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?;
-        Some(Batch::of(stretch, segments, born))
+    fn batch_of(&self, entry: &TailEntry, born: Millis) -> Option<Batch> {
+        let segments = entry.files.iter().map(|it| self.copy(it.file.id).cloned()).collect::<Option<_>>()?;
+        Some(Batch::of(entry, segments, born))
     }
 
     fn overlapping(&self, offsets: &Offsets) -> std::ops::Range<usize> {
@@ -288,7 +288,7 @@ impl Held {
     /// Forgets the batches that hold any of `offsets`, and their files, so that they are fetched again.
     pub fn discard(&mut self, offsets: &Offsets) {
         self.batches.drain(self.overlapping(offsets));
-        for file in self.tail.stretches_in(offsets).iter().flat_map(|stretch| &stretch.files) {
+        for file in self.tail.entries_in(offsets).iter().flat_map(|entry| &entry.files) {
             self.copies.remove(&file.file.id);
         }
         self.count_bytes();
@@ -300,8 +300,8 @@ impl Held {
         if self.tail.cut == self.tail.sealed {
             return false;
         }
-        let seals = self.tail.stretches_in(&(self.tail.cut..self.tail.sealed));
-        let is_spare = |seal: &&Arc<Stretch>| self.select(&seal.offsets).is_ok();
+        let seals = self.tail.entries_in(&(self.tail.cut..self.tail.sealed));
+        let is_spare = |seal: &&Arc<TailEntry>| self.select(&seal.offsets).is_ok();
         let spare: Vec<_> = seals.iter().filter(is_spare).flat_map(|seal| &seal.files).map(|it| it.file.id).collect();
         let in_use: BTreeSet<_> =
             self.batches.iter().flat_map(|it| &it.segments).map(|it| it.bytes().as_ptr()).collect();

@@ -29,7 +29,7 @@ mod write;
 use async_trait::async_trait;
 use baton_catalog::Node;
 use baton_decode::Registry;
-use baton_holder::{Deep, Exchange};
+use baton_holder::{DeepStore, Exchange};
 use baton_log::Log;
 use baton_scan::Pool;
 use baton_storage::Store;
@@ -53,7 +53,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-const WATCH_PATIENCE: Duration = Duration::from_secs(3);
+const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Between the attempts at something that has failed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Checkpoints that are encoded at once. Each takes a thread, and one tick wakes every partition.
@@ -116,7 +116,7 @@ pub struct Ingester {
     env: Arc<dyn Env>,
     config: Config,
     leader: Arc<Leader>,
-    deep: Deep,
+    deep: DeepStore,
     log: Arc<dyn Log>,
     registry: Registry,
     pool: Arc<Pool>,
@@ -157,7 +157,7 @@ impl Ingester {
             Self {
                 exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
                 leader: Leader::start(&env, transport, config.coordinators.clone(), config.node.clone(), report),
-                deep: Deep::new(env.clone(), deep.clone()),
+                deep: DeepStore::new(env.clone(), deep.clone()),
                 budgets: memory::Budgets::new(config.work_bytes),
                 encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
                 parsers: Arc::new(Semaphore::new(PARSERS)),
@@ -211,7 +211,7 @@ impl Ingester {
     async fn watch_tails(self: Arc<Self>) {
         loop {
             let watch = WatchTails { node: self.config.node.name.clone(), after: Version(self.version.load(Relaxed)) };
-            match self.leader.call(watch, WATCH_PATIENCE).await {
+            match self.leader.call(watch, WATCH_TIMEOUT).await {
                 Ok(assignments) if assignments.version.0 >= self.version.load(Relaxed) => self.assign(assignments),
                 _ => sleep(RETRY_PAUSE).await,
             }

@@ -1,7 +1,7 @@
 //! Finds out whether this node can reach deep storage, also while it has no work that would show it.
 //!
 //! It asks for files that do not exist, so that no one bad file can make a node look cut off. It stays with a name until
-//! that is answered, so a store of which only a part is out of reach is found too, and is not forgotten in between.
+//! that is answered, so a store of which only a segment is out of reach is found too, and is not forgotten in between.
 
 use crate::{Ingester, RETRY_PAUSE};
 use baton_storage::{Store, StoreError};
@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 const PAUSE: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 const DOUBTFUL_AFTER: Duration = Duration::from_secs(1);
 /// Over `PAUSE + DOUBTFUL_AFTER`: when it fails for everybody, no node is still fine by the time that one is cut off.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
@@ -52,7 +52,7 @@ impl Ingester {
         loop {
             let path = self.new_file().path();
             self.probes.lock().unanswered_since = Some(Instant::now());
-            while !matches!(timeout(PATIENCE, store.get(&path)).await, Ok(Err(StoreError::NotFound(_)))) {
+            while !matches!(timeout(TIMEOUT, store.get(&path)).await, Ok(Err(StoreError::NotFound(_)))) {
                 sleep(RETRY_PAUSE).await;
             }
             self.probes.lock().answered(Instant::now());

@@ -12,7 +12,7 @@ use baton_catalog::{Bookmarks, Cutoff, LogIdentity, LogPartition, RowDigest, Tai
 use baton_decode::{RegistryError, Schemas};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, Stream};
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, PartFile, Reservation, Source, TableSpec};
+use baton_types::{EnvExt, FileId, Millis, Offset, Offsets, Reservation, SegmentMeta, Source, TableSpec};
 use baton_wire::Ingestion;
 use std::{collections::VecDeque, time::Duration};
 use tokio::{
@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-const FETCH_PATIENCE: Duration = Duration::from_secs(5);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Longer than other pauses, since every partition of every table asks the same registry.
 const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A reader that was at the log's end so recently can have little to fetch.
@@ -37,7 +37,7 @@ pub struct Unsaved<'a> {
     pub bookmarks: Bookmarks,
     pub columns: u32,
     pub accepted_from: Millis,
-    pub file: Option<(PartFile, Segment)>,
+    pub file: Option<(SegmentMeta, Segment)>,
     pub digest: RowDigest,
     pub unstored: Unstored,
     pub charge: Charge<'a>,
@@ -59,7 +59,7 @@ pub struct Cursor<'a> {
 impl Cursor<'_> {
     /// The records from `position` to where it is afterwards, in our offsets. It may be dropped unfinished.
     pub async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let fetched = timeout(FETCH_PATIENCE, self.reader.fetch()).await;
+        let fetched = timeout(FETCH_TIMEOUT, self.reader.fetch()).await;
         let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
         if self.tail.our_offset(fetched.offsets.start) != self.position {
             return Err(LogError::Invalid("the log's reader lost its place".into()));
@@ -133,7 +133,7 @@ impl Ingester {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
-            let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_PATIENCE };
+            let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_TIMEOUT };
             let Ok(turn) = timeout_at(deadline, self.turn_to_fetch(slot, cursor)).await else { continue };
             if turn.is_some() && !self.make_room() {
                 continue;

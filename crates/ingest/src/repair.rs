@@ -1,6 +1,6 @@
 //! Keeps a tail's files whole in deep storage. A damaged one is restored from this node's copy, or written again from
 //! the rows in memory or from the log. If that gives the checksum that was committed, the file is restored. If it gives other
-//! bytes for the same rows, as another release's encoder may, a commit swaps the stretch's files for new ones.
+//! bytes for the same rows, as another release's encoder may, a commit swaps the tail entry's files for new ones.
 //! A packed file is restored as an object of its own, since no node may have the rest of its pack.
 
 use crate::{
@@ -10,27 +10,27 @@ use crate::{
     slot::Slot,
     write::{self, Parser},
 };
-use baton_catalog::{Rewrite, RowDigest, Stretch, TableOp, Tail};
+use baton_catalog::{Rewrite, RowDigest, TableOp, Tail, TailEntry};
 use baton_holder::{FetchError, Wanted, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offset, Offsets, PartFile, TableSpec};
+use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offset, Offsets, SegmentMeta, TableSpec};
 use futures::future::join_all;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
-/// Each has a stretch's rows in memory, unpacked. A node does one for each `WORK_BYTES_PER_REREAD` of its memory for work.
+/// Each has a tail entry's rows in memory, unpacked. A node does one for each `WORK_BYTES_PER_REREAD` of its memory for work.
 const MOST_REREADS_AT_ONCE: u64 = 4;
 const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
-const REREAD_PATIENCE: Duration = Duration::from_secs(60);
+const REREAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// So many objects of each round are read in every scrub interval.
 const OBJECTS_PER_CHECK: usize = 16;
 
-/// What writing a stretch again has given.
+/// What writing a tail entry again has given.
 pub(crate) enum Rebuilt {
     /// The file that was asked for.
     SameFile(Segment),
-    /// All the stretch's rows, in files that differ from those committed.
+    /// All the tail entry's rows, in files that differ from those committed.
     SameRows(Vec<Segment>),
     /// Its events give other rows now. Trying again will not help.
     OtherRows,
@@ -69,16 +69,16 @@ impl Ingester {
             for (before, slot) in &before {
                 let tail = slot.held.borrow().tail.clone();
                 // Most files are gone again within a minute, and a follower has just read the new ones.
-                for stretch in tail.stretches_in(&(tail.cut..before.saved)) {
-                    let is_waiting = stretch.offsets.start == tail.cut && stretch.offsets.end <= before.sealed;
+                for entry in tail.entries_in(&(tail.cut..before.saved)) {
+                    let is_waiting = entry.offsets.start == tail.cut && entry.offsets.end <= before.sealed;
                     let objects = if is_waiting { &mut waiting } else { &mut others };
-                    objects.extend(stretch.files.iter().map(|it| it.file.object()));
+                    objects.extend(entry.files.iter().map(|it| it.file.object()));
                 }
             }
             let chosen = [waiting_round.next(waiting), other_round.next(others)].concat();
             for (_, slot) in &before {
                 let tail = slot.held.borrow().tail.clone();
-                let files = tail.stretches.iter().flat_map(|it| &it.files).map(|it| it.file);
+                let files = tail.entries.iter().flat_map(|it| &it.files).map(|it| it.file);
                 slot.to_check.send_replace(files.filter(|it| chosen.contains(&it.object())).map(|it| it.id).collect());
             }
         }
@@ -89,9 +89,9 @@ impl Ingester {
         let mut to_check = slot.to_check.subscribe();
         while to_check.changed().await.is_ok() {
             let (chosen, tail) = (to_check.borrow_and_update().clone(), slot.held.borrow().tail.clone());
-            let files = tail.stretches.iter().flat_map(|stretch| stretch.files.iter().map(move |it| (stretch, it)));
+            let files = tail.entries.iter().flat_map(|entry| entry.files.iter().map(move |it| (entry, it)));
             let files = files.filter(|(_, it)| chosen.contains(&it.file.id));
-            let checks: Vec<_> = files.map(|(stretch, file)| self.check(slot, stretch, file)).collect();
+            let checks: Vec<_> = files.map(|(entry, file)| self.check(slot, entry, file)).collect();
             for error in join_all(checks).await.into_iter().filter_map(Result::err) {
                 tracing::warn!(table = %slot.table, partition = %slot.partition, %error, "a check failed");
             }
@@ -99,7 +99,7 @@ impl Ingester {
     }
 
     /// Checks a file in deep storage. The copy that this fetches is kept only if there is memory to spare.
-    async fn check(&self, slot: &Slot, stretch: &Stretch, file: &PartFile) -> Result<(), FetchError> {
+    async fn check(&self, slot: &Slot, entry: &TailEntry, file: &SegmentMeta) -> Result<(), FetchError> {
         let memory = self.budgets.checks.reserve(file.decoded_bytes).await;
         let fetched = self.deep.fetch(Wanted::Exactly(file.file)).await;
         drop(memory);
@@ -107,28 +107,28 @@ impl Ingester {
             slot.note_fetch(file.file.id, None);
             return Ok(());
         }
-        self.keep_or_repair(slot, stretch, file.file, fetched).await
+        self.keep_or_repair(slot, entry, file.file, fetched).await
     }
 
     /// Gives the file, or `None` if others have taken its place.
     pub(crate) async fn repair(
         &self,
         slot: &Slot,
-        stretch: &Stretch,
+        entry: &TailEntry,
         file: FileRef,
     ) -> Result<Option<Segment>, String> {
         let (copy, tail) = {
             let held = slot.held.borrow();
             (held.copy(file.id).cloned(), held.tail.clone())
         };
-        if tail.stretches_in(&stretch.offsets).iter().all(|listed| **listed != *stretch) {
+        if tail.entries_in(&entry.offsets).iter().all(|listed| **listed != *entry) {
             return Err("it is not part of the tail any more".into());
         }
         let good = match copy {
             Some(copy) => copy,
-            None => match self.rebuild(slot, &tail, stretch, file).await? {
+            None => match self.rebuild(slot, &tail, entry, file).await? {
                 Rebuilt::SameFile(segment) => segment,
-                Rebuilt::SameRows(segments) => return self.rewrite(slot, stretch, file, segments).await.map(|()| None),
+                Rebuilt::SameRows(segments) => return self.rewrite(slot, entry, file, segments).await.map(|()| None),
                 Rebuilt::OtherRows => return Err("its events give other rows now".into()),
             },
         };
@@ -138,17 +138,16 @@ impl Ingester {
         Ok(Some(good))
     }
 
-    async fn rewrite(&self, slot: &Slot, stretch: &Stretch, damaged: FileRef, new: Vec<Segment>) -> Result<(), String> {
+    async fn rewrite(&self, slot: &Slot, entry: &TailEntry, damaged: FileRef, new: Vec<Segment>) -> Result<(), String> {
         let mut files = Vec::new();
         for segment in new {
             let described = segment.describe(FileId::default()).map_err(|error| error.to_string())?;
             let unwritten = Unwritten { bytes: segment.bytes().clone(), checksum: described.file.checksum };
             let file = self.write_alone(&unwritten).await.map_err(|error| error.to_string())?;
-            files.push(PartFile { file, ..described });
+            files.push(SegmentMeta { file, ..described });
         }
-        let rewrite =
-            Rewrite { partition: slot.partition, damaged: damaged.id, offsets: stretch.offsets.clone(), files };
-        let is_gone = |tail: &Tail| tail.stretches_in(&stretch.offsets).iter().all(|listed| **listed != *stretch);
+        let rewrite = Rewrite { partition: slot.partition, damaged: damaged.id, offsets: entry.offsets.clone(), files };
+        let is_gone = |tail: &Tail| tail.entries_in(&entry.offsets).iter().all(|listed| **listed != *entry);
         match self.commit(slot, TableOp::Rewrite(rewrite), is_gone).await {
             Some(refusal) => Err(refusal.to_string()),
             None => Ok(()),
@@ -159,10 +158,10 @@ impl Ingester {
         &self,
         slot: &Slot,
         tail: &Tail,
-        stretch: &Stretch,
+        entry: &TailEntry,
         file: FileRef,
     ) -> Result<Rebuilt, String> {
-        let offsets = &stretch.offsets;
+        let offsets = &entry.offsets;
         let kind = if offsets.end <= tail.sealed { Kind::Seal } else { Kind::Checkpoint };
         let compare = |segments: Vec<Segment>, has_same_rows: bool| match segments
             .iter()
@@ -184,7 +183,7 @@ impl Ingester {
             return Ok(compare(written.await.map_err(|error| error.to_string())?, true));
         }
         let _turn = self.rereaders.acquire().await;
-        let reread = timeout(REREAD_PATIENCE, async {
+        let reread = timeout(REREAD_TIMEOUT, async {
             let definitions = slot.held.borrow().definitions_of(slot.partition, offsets);
             let mut rows = Rows::of_partition(&spec, slot.partition);
             for (share, definition) in definitions {
@@ -198,10 +197,10 @@ impl Ingester {
         let memory = FileLimits { rows: rows.len() as u64, bytes: rows.memory() as u64 }.writing_memory();
         let written = self.encode(memory, move || write::encode(&rows, kind).map(|it| (it, RowDigest(rows.digest()))));
         let (segments, digest) = written.await.map_err(|error| error.to_string())?;
-        Ok(compare(segments, digest == stretch.digest))
+        Ok(compare(segments, digest == entry.digest))
     }
 
-    /// Adds the rows that the log's records at `offsets` give by one `definition`. They are part of a longer stretch.
+    /// Adds the rows that the log's records at `offsets` give by one `definition`. They are part of a longer tail entry.
     async fn reread(
         &self,
         slot: &Slot,

@@ -8,18 +8,18 @@ use crate::{
 };
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
-use baton_types::{FileRef, Offsets, PartFile};
+use baton_types::{FileRef, Offsets, SegmentMeta};
 use baton_wire::{CallError, Save};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-const COMMIT_PATIENCE: Duration = Duration::from_secs(3);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a refusal, how long to wait for the news that explains it.
-const NEWS_PATIENCE: Duration = Duration::from_secs(1);
+const NEWS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Saving that takes longer than this is reported.
 const SLOW: Duration = Duration::from_secs(3);
 
-type Files = Vec<(PartFile, Segment)>;
+type Files = Vec<(SegmentMeta, Segment)>;
 
 impl Ingester {
     /// Writes a file until that succeeds, each time under a new id.
@@ -50,7 +50,7 @@ impl Ingester {
         kind: Kind,
         offsets: &Offsets,
         files: Files,
-        op: impl FnOnce(Vec<PartFile>) -> TableOp,
+        op: impl FnOnce(Vec<SegmentMeta>) -> TableOp,
     ) -> Result<(), String> {
         let say = |problem| slot.status.lock().note_saving(kind, problem);
         let (files, copies): (Vec<_>, _) = files.into_iter().map(|(it, copy)| (it.clone(), (it.file.id, copy))).unzip();
@@ -67,9 +67,9 @@ impl Ingester {
         say(None);
         let tail = slot.held.borrow().tail.clone();
         // The catalog does not keep all of a file's description, so only the files themselves are compared.
-        let are_ours = |listed: &[PartFile]| listed.iter().map(|it| it.file).eq(files.iter().map(|it| it.file));
-        match tail.stretches_in(offsets) {
-            [stretch] if stretch.offsets == *offsets && are_ours(&stretch.files) => Ok(()),
+        let are_ours = |listed: &[SegmentMeta]| listed.iter().map(|it| it.file).eq(files.iter().map(|it| it.file));
+        match tail.entries_in(offsets) {
+            [entry] if entry.offsets == *offsets && are_ours(&entry.files) => Ok(()),
             // A seal that has been handed off already is in the tail no more. Who wrote it makes no difference.
             _ if kind == Kind::Seal && tail.cut >= offsets.end => Ok(()),
             _ => Err(refusal.map_or_else(|| "another commit came first".into(), |refusal| refusal.to_string())),
@@ -85,7 +85,7 @@ impl Ingester {
             let reply = tokio::select! {
                 biased;
                 () = news() => return None,
-                reply = self.leader.call(save.clone(), COMMIT_PATIENCE) => reply,
+                reply = self.leader.call(save.clone(), COMMIT_TIMEOUT) => reply,
             };
             match reply {
                 Ok(tail) => {
@@ -98,7 +98,7 @@ impl Ingester {
                     return std::future::pending().await;
                 }
                 Err(CallError::Refused(refusal)) => {
-                    _ = timeout(NEWS_PATIENCE, news()).await;
+                    _ = timeout(NEWS_TIMEOUT, news()).await;
                     return Some(refusal);
                 }
                 Err(_) => sleep(RETRY_PAUSE).await,

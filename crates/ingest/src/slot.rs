@@ -64,8 +64,8 @@ impl Status {
 
     /// Those that are still in the tail, oldest first.
     pub fn lost<'a>(&'a self, tail: &'a Tail) -> impl Iterator<Item = (&'a FileId, &'a String)> {
-        let stretches = if self.lost.is_empty() { &[] } else { &tail.stretches[..] };
-        stretches.iter().flat_map(|it| &it.files).filter_map(|it| self.lost.get_key_value(&it.file.id))
+        let entries = if self.lost.is_empty() { &[] } else { &tail.entries[..] };
+        entries.iter().flat_map(|it| &it.files).filter_map(|it| self.lost.get_key_value(&it.file.id))
     }
 }
 

@@ -22,7 +22,7 @@ const TABLE: TableId = TableId(1);
 const TABLE_FILE: &str =
     r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "text", "type": "string"}]}"#;
 const PARTITION: Partition = Partition(0);
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const MOMENT: Duration = Duration::from_millis(10);
 
 /// The network, and a coordinator that never hands off by itself.
@@ -207,10 +207,10 @@ impl Rig {
             memory_bytes: u64::MAX,
             trial: None,
             grouping: Grouping::Whole { most_groups: u64::MAX },
-            standing: Default::default(),
+            priority: Default::default(),
             verify: false,
         };
-        let mut reply = self.call("ingester", request, PATIENCE).await.unwrap();
+        let mut reply = self.call("ingester", request, TIMEOUT).await.unwrap();
         let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
         let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
         reply.declined.pop().map_or(Ok(rows.column(0).as_primitive::<Int64Type>().value(0)), |(_, why)| Err(why))
@@ -226,7 +226,7 @@ async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
             }
         }
     };
-    timeout(PATIENCE, wait).await.expect("it never happened")
+    timeout(TIMEOUT, wait).await.expect("it never happened")
 }
 
 #[tokio::test]
@@ -253,7 +253,7 @@ async fn events_from_a_thousand_old_chunks_make_one_more_file() {
     let now = 1_800_000_000_000;
     rig.append((0..10_000).map(|i| if i % 10 == 0 { now - (i + 1) * 3_600_000 } else { now + i })).await;
     until(async || (rig.tail().sealed == Offset(10_000)).then_some(())).await;
-    assert_eq!(rig.tail().stretches[0].files.iter().map(|file| file.rows()).collect::<Vec<_>>(), [9_000, 1_000]);
+    assert_eq!(rig.tail().entries[0].files.iter().map(|file| file.rows()).collect::<Vec<_>>(), [9_000, 1_000]);
 }
 
 #[tokio::test]
@@ -261,13 +261,13 @@ async fn without_handoffs_it_slows_within_its_memory_and_then_catches_up() {
     const MEMORY: u64 = 1 << 20;
     const EVENTS: i64 = 400_000;
     // It must not wait for handed-off rows to have lingered.
-    let rig = Rig::start(|config| (config.memory_bytes, config.linger) = (MEMORY as usize, 10 * PATIENCE)).await;
+    let rig = Rig::start(|config| (config.memory_bytes, config.linger) = (MEMORY as usize, 10 * TIMEOUT)).await;
     for first in (0..EVENTS).step_by(1_000) {
         rig.append((first..first + 1_000).map(|i| i * i * 7_919 % (1 << 40))).await;
     }
     let is_full = || matches!(&*rig.state.lock(), Some(Ingestion::Full(_)));
     let tail = until(async || Some(rig.tail()).filter(|tail| is_full() && tail.sealed == tail.saved)).await;
-    let held: u64 = tail.stretches.iter().flat_map(|stretch| &stretch.files).map(|file| file.file.bytes).sum();
+    let held: u64 = tail.entries.iter().flat_map(|entry| &entry.files).map(|file| file.file.bytes).sum();
     assert!(tail.saved < Offset(EVENTS as u64) && held < 2 * MEMORY, "{held} bytes up to {}", tail.saved);
     until(async || {
         rig.hand_off();
@@ -392,7 +392,7 @@ async fn checkpoints_and_seals_of_one_huge_append_are_bounded_in_bytes() {
     rig.append_long(3_000, 10_000).await;
     let tail =
         until(async || Some(rig.tail()).filter(|it| it.saved == Offset(3_000) && it.sealed > Offset(2_000))).await;
-    assert!(tail.stretches.iter().flat_map(|it| &it.files).all(|file| file.decoded_bytes < 7 << 20));
+    assert!(tail.entries.iter().flat_map(|it| &it.files).all(|file| file.decoded_bytes < 7 << 20));
     assert_eq!(rig.count(0..3_000).await, Ok(3_000));
 }
 

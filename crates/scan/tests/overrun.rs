@@ -7,7 +7,7 @@ use baton_segment::{Rows, Split};
 use baton_types::{
     ColumnType, QueryError, TableSpec,
     functions::{self, Kernel, WorstCase},
-    scan::{Aggregate, Call, Expr, Filter, Function, Output, Scan, Standing},
+    scan::{Aggregate, Call, Expr, Filter, Function, Output, Priority, Scan},
 };
 use parking_lot::RwLock;
 use std::{sync::Arc, time::Duration};
@@ -60,18 +60,18 @@ async fn other_scans_of_any_cost_end_while_a_function_keeps_its_thread() {
     let (runaway, plain) =
         (scan_of(Function::Sum(Expr::Call(Box::new(call)))), scan_of(Function::CountDistinct(column)));
 
-    let standings = [Standing::New, Standing::Foreseen, Standing::Dashboard, Standing::Refresh];
-    for standing in standings {
+    let standings = [Priority::New, Priority::Foreseen, Priority::Dashboard, Priority::Refresh];
+    for priority in standings {
         let (pool, gate) = (Pool::new(1, 1 << 30), GATE.write());
-        let run = |scan: &Arc<Scan>, files, standing| {
+        let run = |scan: &Arc<Scan>, files, priority| {
             let (pool, scan, inputs) = (pool.clone(), scan.clone(), vec![input.clone(); files]);
-            tokio::spawn(async move { pool.run(scan, inputs, Limits { standing, ..Limits::default() }).await })
+            tokio::spawn(async move { pool.run(scan, inputs, Limits { priority, ..Limits::default() }).await })
         };
-        let blocked = run(&runaway, 1, standing);
+        let blocked = run(&runaway, 1, priority);
         AT_GATE.notified().await;
         for (other, files) in standings.into_iter().flat_map(|other| [(other, 0), (other, 1), (other, 5)]) {
             let ended = timeout(STUCK, run(&plain, files, other)).await;
-            assert!(matches!(ended, Ok(Ok(Ok(_)))), "{other:?} over {files} files, behind {standing:?}");
+            assert!(matches!(ended, Ok(Ok(Ok(_)))), "{other:?} over {files} files, behind {priority:?}");
         }
         drop(gate);
         blocked.await.unwrap().unwrap();

@@ -3,13 +3,13 @@
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, cast::AsArray, types::Int64Type};
 use baton_scan::{
     Input, Limits, Partial, Pool, ScanError,
-    partitioned::{PARTITIONS, Plan, Spill},
+    partitioned::{ExchangePlan, PARTITIONS, Spill},
     run_here,
 };
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
     ColumnType, TableSpec, Value,
-    scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Scan, Standing, Top},
+    scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Priority, Scan, Top},
 };
 use futures::future::join_all;
 use std::{
@@ -145,11 +145,11 @@ async fn many_large_scans_are_whole_or_refused_and_leave_nothing_behind() {
 async fn a_dashboard_gets_memory_while_other_scans_hold_all_of_it() {
     let pool = Pool::new(1, 1024 * MIB);
     let _others = pool.hold(1024 * MIB);
-    let run = |standing| {
-        pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), Limits { standing, ..Limits::of(256 * MIB) })
+    let run = |priority| {
+        pool.run(grouped(&["id"], Filter::TRUE), INPUTS.clone(), Limits { priority, ..Limits::of(256 * MIB) })
     };
-    assert!(matches!(run(Standing::New).await, Err(ScanError::Overloaded(_))));
-    assert_eq!(run(Standing::Dashboard).await.unwrap().0.len(), (FILES * FILE_ROWS) as usize);
+    assert!(matches!(run(Priority::New).await, Err(ScanError::Overloaded(_))));
+    assert_eq!(run(Priority::Dashboard).await.unwrap().0.len(), (FILES * FILE_ROWS) as usize);
 }
 
 /// Waits until no thread of the pool holds the scan.
@@ -205,8 +205,8 @@ async fn long_strings_are_counted_before_they_are_made() {
         Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None }),
     ];
     for pool in [Pool::inline(), Pool::new(8, 64 * MIB)] {
-        for (scan, standing) in scans.iter().zip([Standing::Refresh, Standing::New, Standing::Refresh]) {
-            let limits = Limits { standing, ..Limits::of(32 * MIB) };
+        for (scan, priority) in scans.iter().zip([Priority::Refresh, Priority::New, Priority::Refresh]) {
+            let limits = Limits { priority, ..Limits::of(32 * MIB) };
             let outcome = pool.run(scan.clone(), INPUTS.clone(), limits).await;
             assert!(matches!(outcome, Err(ScanError::TooLarge(_) | ScanError::Overloaded(_))), "{:?}", outcome.err());
             until_released(scan).await;
@@ -269,7 +269,7 @@ async fn groups_that_fill_the_memory_go_to_disk_and_are_refused_only_when_that_i
     let functions = [Function::Rows, Function::Sum(id), Function::Sum(rows), Function::CountDistinct(name)];
     let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
     let totals = Scan { output: Output::Groups { keys: Vec::new(), aggregates }, ..Scan::clone(&scan) };
-    let plan = Plan::new(&scan, &[Arc::new(totals)]).unwrap();
+    let plan = ExchangePlan::new(&scan, &[Arc::new(totals)]).unwrap();
     let limits = Limits { grouping: Grouping::Partitioned { table_groups: 1 << 18 }, ..Limits::default() };
     let (all, inputs) = (std::slice::from_ref(&(0..PARTITIONS)), [&INPUTS[..3], &INPUTS[..1]].concat());
 

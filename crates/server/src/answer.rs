@@ -1,7 +1,7 @@
 //! Folds the pieces that this server can vouch for into one partial, and declines the others.
 
 use crate::{Server, recheck::Scanning, source::Source};
-use baton_catalog::FilePiece;
+use baton_catalog::SegmentPiece;
 use baton_holder::{Answer, refusal};
 use baton_scan::ScanError;
 use baton_types::{EnvExt, OFFSET, TIME, scan::Scan};
@@ -12,14 +12,14 @@ use std::collections::BTreeSet;
 use std::collections::VecDeque;
 
 const OPENS_AT_ONCE: usize = 32;
-/// Of the memory for the metadata of files that scans keep open, any scan may take one part in so many without asking.
+/// Of the memory for the metadata of files that scans keep open, any scan may take one segment in so many without asking.
 /// That is enough for nearly all.
 const FREE_ROUND_SHARE: u64 = 32;
-/// Each of its further rounds reserves one part in so many.
+/// Each of its further rounds reserves one segment in so many.
 const ROUND_SHARE: u64 = 8;
 
 /// A piece, and its position in the request.
-pub type Asked<'a> = (usize, &'a FilePiece);
+pub type Asked<'a> = (usize, &'a SegmentPiece);
 /// Pieces that could not be read, each with the reason.
 pub type Declined<'a> = Vec<(Asked<'a>, String)>;
 
@@ -40,7 +40,7 @@ fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdic
 }
 
 /// The names of the columns that a scan of a piece of raw rows depends on.
-fn columns_read(scan: &Scan, piece: &FilePiece) -> Vec<String> {
+fn columns_read(scan: &Scan, piece: &SegmentPiece) -> Vec<String> {
     let mut names = BTreeSet::from([TIME, OFFSET]);
     scan.for_each_input(&mut |input| names.extend(input.as_column().map(|column| column.name.as_str())));
     for hidden in &piece.hidden {

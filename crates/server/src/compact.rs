@@ -8,11 +8,11 @@ use crate::{
     job::{Run, failed},
     source::private,
 };
-use baton_catalog::FilePiece;
+use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{
-    Column, FileLimits, Hidden, Interval, Level, Millis, PartFile, TableSpec, Value,
+    Column, FileLimits, HiddenRows, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut};
@@ -47,7 +47,12 @@ pub(crate) struct Selection {
 }
 
 impl Server {
-    pub(crate) async fn compact(&self, run: &Run, pieces: &[FilePiece], cut: Cut) -> Result<Vec<PartFile>, CallError> {
+    pub(crate) async fn compact(
+        &self,
+        run: &Run,
+        pieces: &[SegmentPiece],
+        cut: Cut,
+    ) -> Result<Vec<SegmentMeta>, CallError> {
         let (spec, inputs) = (&run.spec, run.opened.inputs(pieces));
         let sizes =
             || inputs.iter().map(|it| (it.segment.sections()[it.section].rows() as u64, it.segment.decoded_bytes()));
@@ -64,7 +69,7 @@ impl Server {
         for shard in filters {
             let mut inputs = inputs.clone();
             if !shard.is_true() {
-                let others = Hidden {
+                let others = HiddenRows {
                     blank: Vec::new(),
                     interval: Interval::ALL,
                     below: None,
@@ -86,7 +91,7 @@ impl Server {
         selection: Arc<Selection>,
         cut: Cut,
         mut written: impl FnMut(&Segment),
-    ) -> Result<Vec<PartFile>, CallError> {
+    ) -> Result<Vec<SegmentMeta>, CallError> {
         let all = 0..selection.inputs.iter().map(|input| input.count).sum();
         if all.is_empty() {
             return Ok(Vec::new());
@@ -140,7 +145,7 @@ impl Selection {
     }
 
     /// Each input that has some of the slice, and which of its selected rows those are.
-    fn parts(&self, slice: &Range<u64>) -> impl Iterator<Item = (&Selected, Range<u64>)> {
+    fn segments(&self, slice: &Range<u64>) -> impl Iterator<Item = (&Selected, Range<u64>)> {
         let mut end = 0;
         self.inputs.iter().filter_map(move |input| {
             let start = end;
@@ -156,7 +161,7 @@ impl Selection {
             let all_rows = input.segment.sections()[input.section].rows();
             input.segment.decoded_bytes() as f64 * (rows.end - rows.start) as f64 / all_rows as f64
         };
-        self.parts(slice).map(share).sum::<f64>() as u64
+        self.segments(slice).map(share).sum::<f64>() as u64
     }
 
     fn expected(&self, slice: &Range<u64>) -> FileLimits {
@@ -174,11 +179,11 @@ impl Selection {
         memory: u64,
     ) -> Result<Vec<Segment>, Error> {
         let mut rows = Rows::new(spec);
-        for (input, part) in self.parts(&slice) {
+        for (input, segment) in self.segments(&slice) {
             let selected = match &input.rows {
-                Some(rows) => Some(rows[part.start as usize..part.end as usize].to_vec()),
-                None if part == (0..input.count) => None,
-                None => Some((part.start as u32..part.end as u32).collect()),
+                Some(rows) => Some(rows[segment.start as usize..segment.end as usize].to_vec()),
+                None if segment == (0..input.count) => None,
+                None => Some((segment.start as u32..segment.end as u32).collect()),
             };
             rows.push_section(&input.segment, input.section, selected)?;
         }

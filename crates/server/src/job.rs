@@ -8,10 +8,12 @@ use crate::{
     source::Source,
     summarise::{self, Allowance, Candidate, Failure},
 };
-use baton_catalog::FilePiece;
+use baton_catalog::SegmentPiece;
 use baton_scan::Input;
 use baton_segment::{Segment, SummaryWriter};
-use baton_types::{EnvExt, FileLimits, FileRef, Intervals, PartFile, Reservation, TableSpec, Version, panics::contain};
+use baton_types::{
+    EnvExt, FileLimits, FileRef, Intervals, Reservation, SegmentMeta, TableSpec, Version, panics::contain,
+};
 use baton_wire::{CallError, Cut, Job, JobDone, LeafSource, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -49,7 +51,7 @@ pub struct Opened {
 }
 
 impl Opened {
-    pub fn inputs(&self, pieces: &[FilePiece]) -> Vec<Input> {
+    pub fn inputs(&self, pieces: &[SegmentPiece]) -> Vec<Input> {
         pieces.iter().map(|piece| self.files[&piece.file].input(piece)).collect()
     }
 }
@@ -120,7 +122,7 @@ impl Server {
         Ok((done.map_err(|message| failed(run.opened.panic.get_or_init(|| message)))?, reservation))
     }
 
-    pub(crate) async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<PartFile>, CallError> {
+    pub(crate) async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<SegmentMeta>, CallError> {
         let mut files = Vec::new();
         for segment in segments {
             let (id, described) = (self.env.new_file(read_at), segment.clone());
@@ -136,12 +138,12 @@ impl Server {
     }
 
     /// Files that the server does not hold are kept in memory only up to a bound. Beyond it they are mapped from disk.
-    async fn open_for_job(&self, pieces: Vec<&FilePiece>) -> Result<Opened, CallError> {
+    async fn open_for_job(&self, pieces: Vec<&SegmentPiece>) -> Result<Opened, CallError> {
         let in_memory = &AtomicU64::new(0);
         let open = |file: FileRef| async move {
             let _fetching = if self.shelf.has(file.id) { None } else { Some(self.borrowed.reserve(file.bytes).await) };
             let mut source = self.open(file, true).await.map_err(failed)?;
-            if let Source::Deep(segment) = &source {
+            if let Source::DeepStore(segment) = &source {
                 let bytes = segment.decoded_bytes();
                 if in_memory.fetch_add(bytes, Ordering::Relaxed) + bytes > self.borrowed.round_bytes() {
                     source = Source::Disk(Arc::new(self.shelf.spill(file, segment).await.map_err(failed)?));
@@ -155,7 +157,7 @@ impl Server {
         Ok(Opened { files, panic: OnceLock::new() })
     }
 
-    async fn repack(&self, run: &Run, sections: &[FilePiece], spans: Intervals) -> Result<Segment, CallError> {
+    async fn repack(&self, run: &Run, sections: &[SegmentPiece], spans: Intervals) -> Result<Segment, CallError> {
         /// A section is checked in one copy, gathered in another, and added to a file that grows by doubling.
         const COPIES: u64 = 4;
         let inputs = run.opened.inputs(sections);
@@ -207,8 +209,8 @@ impl Server {
         run: &Run,
         sources: &[LeafSource],
         spans: &Intervals,
-        stay_raw: &[FilePiece],
-    ) -> Result<Vec<PartFile>, CallError> {
+        stay_raw: &[SegmentPiece],
+    ) -> Result<Vec<SegmentMeta>, CallError> {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
             let largest_input = largest_bytes(&inputs);

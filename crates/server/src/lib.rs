@@ -19,13 +19,13 @@ mod summarise;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
-use baton_holder::{Deep, Exchange, FetchError, Wanted};
+use baton_holder::{DeepStore, Exchange, FetchError, Wanted};
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
-    AwaitRecheck, CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Mend, Ping, Release, Report,
-    Request, RunJob, Transport, answer,
+    AwaitRecheck, CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Ping, Release, Report,
+    Request, RunJob, Transport, VerifyOriginals, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -104,7 +104,7 @@ impl Config {
 pub struct Server {
     env: Arc<dyn Env>,
     leader: Arc<Leader>,
-    deep: Deep,
+    deep: DeepStore,
     pool: Arc<Pool>,
     exchange: Arc<Exchange>,
     shelf: Arc<Shelf>,
@@ -129,7 +129,7 @@ impl Server {
         disk: Arc<dyn Store>,
         pool: Arc<Pool>,
     ) -> Arc<Self> {
-        let deep = Deep::new(env.clone(), deep);
+        let deep = DeepStore::new(env.clone(), deep);
         let shelf = Shelf::start(env.clone(), disk.clone(), deep.clone(), &config);
         for round in [scrub::Round::Copies, scrub::Round::Originals] {
             env.start(scrub::run(env.clone(), shelf.clone(), config.clone(), round));
@@ -230,9 +230,9 @@ impl Handler for Server {
                 self.obey(epoch)?;
                 answer::<Inventory>(self.shelf.inventory().await)
             }
-            Request::Mend(Mend { files }) => {
+            Request::VerifyOriginals(VerifyOriginals { files }) => {
                 let mend = |file| async move { self.shelf.mend(Wanted::Exactly(file)).await.map(drop) };
-                answer::<Mend>(for_all(files, mend).await?)
+                answer::<VerifyOriginals>(for_all(files, mend).await?)
             }
             Request::CheckOriginal(CheckOriginal { file }) => match self.shelf.check_original(file).await {
                 Ok(()) => answer::<CheckOriginal>(None),

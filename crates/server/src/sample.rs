@@ -8,13 +8,13 @@ use crate::{
 };
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Split};
-use baton_types::{Hidden, Interval, PartFile, SummaryShape, TableSpec, scan::Filter};
+use baton_types::{HiddenRows, Interval, SegmentMeta, SummaryShape, TableSpec, scan::Filter};
 use baton_wire::{CallError, Cut, SampleSource};
 use std::sync::Arc;
 
 impl Server {
     /// Only the first sample reads the source's inputs. Each of the others reads the one before it.
-    pub(crate) async fn write_samples(&self, run: &Run, source: &SampleSource) -> Result<Vec<PartFile>, CallError> {
+    pub(crate) async fn write_samples(&self, run: &Run, source: &SampleSource) -> Result<Vec<SegmentMeta>, CallError> {
         let (mut inputs, mut files) = (run.opened.inputs(&source.inputs), Vec::new());
         if inputs.iter().flat_map(|input| &input.hidden).any(|hidden| !hidden.blank.is_empty()) {
             let spec = run.spec.clone();
@@ -40,8 +40,13 @@ impl Server {
     }
 }
 
-fn all_but(filter: &Filter) -> Hidden {
-    Hidden { interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(filter.clone())), blank: Vec::new() }
+fn all_but(filter: &Filter) -> HiddenRows {
+    HiddenRows {
+        interval: Interval::ALL,
+        below: None,
+        filter: Filter::Not(Box::new(filter.clone())),
+        blank: Vec::new(),
+    }
 }
 
 /// Inputs with the same rows, in which the values that are to be forgotten are null. The rows that have such values are
@@ -57,7 +62,7 @@ fn blanked(spec: &TableSpec, input: Input) -> Result<Vec<Input>, ScanError> {
             matching.intervals = matching.intervals.intersect(&forgotten.interval.into());
             matching.hidden.push(all_but(&forgotten.filter));
             rewritten.push_section(&input.segment, input.section, visible_rows(&matching)?)?;
-            input.hidden.push(Hidden { blank: Vec::new(), ..forgotten.clone() });
+            input.hidden.push(HiddenRows { blank: Vec::new(), ..forgotten.clone() });
         }
         inputs.extend(rewritten.write(&Split::default())?.into_iter().map(|segment| Input::whole(segment, 0)));
     }

@@ -4,7 +4,7 @@
 //! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 
 use crate::{Config, extra_copies::ExtraCopies, recheck::Usage};
-use baton_holder::{Deep, FetchError, Wanted};
+use baton_holder::{DeepStore, FetchError, Wanted};
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, FileId, FileRef};
@@ -28,7 +28,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-const DISK_PATIENCE: Duration = Duration::from_secs(10);
+const DISK_TIMEOUT: Duration = Duration::from_secs(10);
 const LIST_PAUSE: Duration = Duration::from_millis(500);
 /// A failure of the disk is reported for this long.
 const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
@@ -36,7 +36,7 @@ const PROBLEM_SHOWN: Duration = Duration::from_secs(30);
 const FETCHES_AT_ONCE: u64 = 8;
 /// Of originals, before their spare copies go. A server that is back after long has many, and handoffs must not wait for them.
 const CHECKS_AT_ONCE: usize = 4;
-/// Extra copies are fetched at most so many at a time, and their metadata has one part in so many of the open files' memory.
+/// Extra copies are fetched at most so many at a time, and their metadata has one segment in so many of the open files' memory.
 const EXTRA_FETCHES_AT_ONCE: u64 = 4;
 const EXTRA_METADATA_SHARE: u64 = 4;
 const LOCKS: usize = 256;
@@ -67,7 +67,7 @@ impl Weighter<FileId, Arc<Mapped>> for ByMetadata {
 pub struct Shelf {
     env: Arc<dyn Env>,
     disk: Arc<dyn Store>,
-    deep: Deep,
+    deep: DeepStore,
     /// The files on the disk that are not known to be damaged. Set once the disk has been listed.
     files: SetOnce<Mutex<BTreeSet<FileId>>>,
     /// Not among the `files`, but a failed write or deletion may have left something of them on the disk.
@@ -91,7 +91,7 @@ pub struct Shelf {
 type Turn = (baton_types::Epoch, u64);
 
 impl Shelf {
-    pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: Deep, config: &Config) -> Arc<Self> {
+    pub fn start(env: Arc<dyn Env>, disk: Arc<dyn Store>, deep: DeepStore, config: &Config) -> Arc<Self> {
         let open_files = config.open_files;
         let weighter = ByMetadata { bytes_per_file: (config.open_file_bytes / open_files as u64).max(1) };
         let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
@@ -173,7 +173,7 @@ impl Shelf {
     }
 
     async fn on_disk<T>(&self, call: impl Future<Output = Result<T, StoreError>>) -> Result<T, StoreError> {
-        let result = timeout(DISK_PATIENCE, call).await;
+        let result = timeout(DISK_TIMEOUT, call).await;
         let result = result.unwrap_or_else(|_| Err(StoreError::Failed("it does not answer".into())));
         if let Err(StoreError::Failed(why)) = &result {
             self.complain(why);

@@ -1,7 +1,7 @@
 //! Where a file is read from: this server's disk or, read through, deep storage.
 
 use crate::{Server, ranges::cache_of, shelf::Mapped};
-use baton_catalog::FilePiece;
+use baton_catalog::SegmentPiece;
 use baton_holder::Wanted;
 use baton_scan::Input;
 use baton_segment::Segment;
@@ -14,7 +14,7 @@ use std::sync::Arc;
 #[derive(Clone)]
 pub enum Source {
     Disk(Arc<Mapped>),
-    Deep(Segment),
+    DeepStore(Segment),
     /// What one scan needs of one section.
     Excerpt(Segment),
 }
@@ -23,19 +23,19 @@ impl Source {
     pub fn segment(&self) -> &Segment {
         match self {
             Self::Disk(mapped) => &mapped.segment,
-            Self::Deep(segment) | Self::Excerpt(segment) => segment,
+            Self::DeepStore(segment) | Self::Excerpt(segment) => segment,
         }
     }
 
     pub fn on_disk(&self) -> Option<&Arc<Mapped>> {
         match self {
             Self::Disk(mapped) => Some(mapped),
-            Self::Deep(_) | Self::Excerpt(_) => None,
+            Self::DeepStore(_) | Self::Excerpt(_) => None,
         }
     }
 
-    pub fn input(&self, piece: &FilePiece) -> Input {
-        let FilePiece { file: _, section, intervals, offsets, hidden } = piece.clone();
+    pub fn input(&self, piece: &SegmentPiece) -> Input {
+        let SegmentPiece { file: _, section, intervals, offsets, hidden } = piece.clone();
         let section = if matches!(self, Self::Excerpt(_)) { 0 } else { section.into() };
         Input { segment: self.segment().clone(), section, intervals, offsets, hidden, rewritten: None }
     }
@@ -59,7 +59,7 @@ impl Weighter<FileRef, Segment> for BySize {
 const KIB: u64 = 1 << 10;
 /// So many of the largest rounds of reading through fit in memory together.
 const ROUNDS_AT_ONCE: u64 = 4;
-/// Whole files get one part in so many of the cache, and ranges the rest.
+/// Whole files get one segment in so many of the cache, and ranges the rest.
 const WHOLE_FILES_SHARE: u64 = 4;
 /// A scan fetches a file of up to this size whole, which saves two round trips.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
@@ -114,7 +114,7 @@ impl Server {
         }
         // Those who want the same file share one fetch.
         let fetched = self.borrowed.cache.get_or_insert_async(&file, self.deep.fetch(Wanted::Exactly(file))).await;
-        fetched.map(Source::Deep).map_err(|error| format!("deep storage: {error}"))
+        fetched.map(Source::DeepStore).map_err(|error| format!("deep storage: {error}"))
     }
 
     /// Whether nothing has written to the file since it was opened.

@@ -2,19 +2,19 @@
 
 use arrow_array::{cast::AsArray, types::Int64Type};
 use async_trait::async_trait;
-use baton_catalog::{FilePiece, Node, Refusal, Role};
+use baton_catalog::{Node, Refusal, Role, SegmentPiece};
 use baton_scan::{Partial, Pool};
 use baton_segment::{Rows, Segment, Split};
 use baton_server::{Config, Server};
 use baton_storage::{DirStore, MemoryStore, Store};
 use baton_types::{
-    Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, Hidden, Interval, Intervals, Level, Offset,
-    PartFile, QueryError, QueryId, SystemEnv, TableSpec, Value, Version,
+    Column, ColumnType, EnvExt, Epoch, FileId, FileLimits, FileRef, HiddenRows, Interval, Intervals, Level, Offset,
+    QueryError, QueryId, SegmentMeta, SystemEnv, TableSpec, Value, Version,
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
 };
 use baton_wire::{
-    AwaitRecheck, Call, CallError, Cut, Handler, Hold, Inventory, Job, Mend, Piece, Produced, RecheckId, Rechecked,
-    Release, Request, RunJob, RunScan, Scanned, SectionSource, Transport, TransportExt,
+    AwaitRecheck, Call, CallError, Cut, Handler, Hold, Inventory, Job, Piece, Produced, RecheckId, Rechecked, Release,
+    Request, RunJob, RunScan, Scanned, SectionSource, Transport, TransportExt, VerifyOriginals,
 };
 use bytes::Bytes;
 use std::{fs, ops::Bound, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
@@ -23,7 +23,7 @@ use tokio::sync::SetOnce;
 
 const ROWS: i64 = 5_000;
 const LARGE_ROWS: i64 = 200_000;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const NEVER: Duration = Duration::from_secs(3_600);
 
 type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
@@ -69,11 +69,11 @@ fn spec() -> TableSpec {
     TableSpec::from_json(table).unwrap()
 }
 
-fn piece(&file: &FileRef) -> FilePiece {
-    FilePiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] }
+fn piece(&file: &FileRef) -> SegmentPiece {
+    SegmentPiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] }
 }
 
-fn request(scan: Arc<Scan>, pieces: Vec<FilePiece>) -> RunScan {
+fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
     RunScan {
         origin: Default::default(),
         striping: None,
@@ -84,7 +84,7 @@ fn request(scan: Arc<Scan>, pieces: Vec<FilePiece>) -> RunScan {
         memory_bytes: u64::MAX,
         trial: None,
         grouping: Grouping::Whole { most_groups: u64::MAX },
-        standing: Default::default(),
+        priority: Default::default(),
         verify: false,
     }
 }
@@ -131,7 +131,7 @@ impl Rig {
     }
 
     async fn call<C: Call>(&self, call: C) -> Result<C::Reply, CallError> {
-        self.server.call("s", call, PATIENCE).await
+        self.server.call("s", call, TIMEOUT).await
     }
 
     async fn publish(&self, salt: i64) -> FileRef {
@@ -161,11 +161,17 @@ impl Rig {
         self.sum_where(Filter::TRUE, files.iter().map(piece).collect(), read_through).await
     }
 
-    async fn sum_where(&self, filter: Filter, pieces: Vec<FilePiece>, read_through: bool) -> Option<i64> {
+    async fn sum_where(&self, filter: Filter, pieces: Vec<SegmentPiece>, read_through: bool) -> Option<i64> {
         self.run_sum(filter, pieces, read_through, false).await
     }
 
-    async fn run_sum(&self, filter: Filter, pieces: Vec<FilePiece>, read_through: bool, verify: bool) -> Option<i64> {
+    async fn run_sum(
+        &self,
+        filter: Filter,
+        pieces: Vec<SegmentPiece>,
+        read_through: bool,
+        verify: bool,
+    ) -> Option<i64> {
         let (scan, reply) = self.scan_sum(filter, pieces, read_through, verify).await;
         let Produced::Partial { encoded, .. } = reply.produced else { panic!("it was not partitioned") };
         let rows = Partial::decode(&scan, encoded).unwrap().finish(&scan).unwrap();
@@ -185,7 +191,7 @@ impl Rig {
     async fn scan_sum(
         &self,
         filter: Filter,
-        pieces: Vec<FilePiece>,
+        pieces: Vec<SegmentPiece>,
         read_through: bool,
         verify: bool,
     ) -> (Arc<Scan>, Scanned) {
@@ -213,11 +219,11 @@ impl Rig {
         (file, move || mapping[BYTE] ^= 1)
     }
 
-    async fn run_job(&self, job: Job) -> Result<Vec<PartFile>, CallError> {
+    async fn run_job(&self, job: Job) -> Result<Vec<SegmentMeta>, CallError> {
         self.run_job_within(job, u64::MAX).await
     }
 
-    async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<PartFile>, CallError> {
+    async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<SegmentMeta>, CallError> {
         let limits = FileLimits { rows: u64::MAX, bytes: u64::MAX };
         self.call(RunJob { limits, memory_bytes, read_at: Version(2), spec: spec().into(), job, samples: Vec::new() })
             .await
@@ -237,7 +243,7 @@ async fn until(holds: impl AsyncFn() -> bool) {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, wait).await.expect("it never happened");
+    tokio::time::timeout(TIMEOUT, wait).await.expect("it never happened");
 }
 
 #[tokio::test]
@@ -332,7 +338,7 @@ async fn deep_storage_is_restored_from_a_good_copy_and_never_from_another() {
     };
 
     rig.deep.restore(&asked.id.path(), "rubbish".into()).await.unwrap();
-    rig.call(Mend { files: vec![asked] }).await.unwrap();
+    rig.call(VerifyOriginals { files: vec![asked] }).await.unwrap();
     assert!(is_whole(&rig, asked, 1).await);
 
     rig.deep.delete(&asked.id.path()).await.unwrap();
@@ -429,7 +435,7 @@ async fn a_merge_that_outgrows_its_memory_writes_every_row_in_small_files() {
     for cut in [Cut::Time, Cut::Months, Cut::Key] {
         let outputs = rig.run_job_within(Job::Compact { inputs: inputs.to_vec(), cut }, MEMORY).await.unwrap();
         assert!(outputs.len() < 60 && outputs.iter().all(|output| output.decoded_bytes < MEMORY / 4));
-        assert_eq!(outputs.iter().map(PartFile::rows).sum::<u64>(), 3 * ROWS as u64);
+        assert_eq!(outputs.iter().map(SegmentMeta::rows).sum::<u64>(), 3 * ROWS as u64);
         let files: Vec<_> = outputs.iter().map(|output| output.file).collect();
         assert_eq!(rig.sum(&files, true).await, Some(total(1) + total(7) + total(2)));
     }
@@ -470,11 +476,16 @@ async fn ranges_of_a_file_give_the_same_answers_as_a_copy_of_it() {
         Filter::Any(vec![from("48"), text_in(&["02"])]),
         Filter::Any(vec![text_in(&["02"]), Filter::Not(Box::new(from("10")))]),
     ];
-    let hidden =
-        Hidden { blank: Vec::new(), interval: Interval::new(0, 195_000), below: None, filter: text_in(&["02", "48"]) };
+    let hidden = HiddenRows {
+        blank: Vec::new(),
+        interval: Interval::new(0, 195_000),
+        below: None,
+        filter: text_in(&["02", "48"]),
+    };
     for filter in filters.into_iter().chain([Filter::TRUE]) {
         for (interval, hidden) in [(Interval::ALL, vec![]), (Interval::new(8_191, 196_609), vec![hidden.clone()])] {
-            let pieces = |file| vec![FilePiece { intervals: interval.into(), hidden: hidden.clone(), ..piece(file) }];
+            let pieces =
+                |file| vec![SegmentPiece { intervals: interval.into(), hidden: hidden.clone(), ..piece(file) }];
             let expected = near.sum_where(filter.clone(), pieces(&held), false).await.unwrap();
             assert_eq!(far.sum_where(filter.clone(), pieces(&cold), true).await, Some(expected), "{filter:?}");
         }

@@ -30,8 +30,7 @@ pub fn nodes_killed_by_a_deadly_scan(seed: u64) -> u64 {
         cluster.start();
         admin::create_table(cluster).await;
         let deadly = async {
-            while cluster.table().tails.first().is_none_or(|tail| tail.stretches.is_empty() || tail.follower.is_none())
-            {
+            while cluster.table().tails.first().is_none_or(|tail| tail.entries.is_empty() || tail.follower.is_none()) {
                 sleep(ms(10)).await;
             }
             cluster.network.make_scans_deadly();

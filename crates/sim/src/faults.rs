@@ -7,7 +7,7 @@ use crate::{
     scenario::Fault,
     world::{Kafka, Volume, ms},
 };
-use baton_catalog::{Catalog, Part, RejectFile, Role};
+use baton_catalog::{Catalog, RejectFile, Role, SegmentEntry};
 use baton_segment::Segment;
 use baton_types::{
     FileId, FileRef, Millis, Partition,
@@ -195,19 +195,19 @@ impl Cluster {
     fn replaceable_originals(&self) -> Vec<FileId> {
         let (catalog, mut files) = (self.ledger.catalog(), Vec::new());
         for table in catalog.tables.values() {
-            let is_held = |part: &&Arc<Part>| {
-                let holders = part.holders.iter().filter_map(|id| catalog.nodes.get(id));
+            let is_held = |segment: &&Arc<SegmentEntry>| {
+                let holders = segment.holders.iter().filter_map(|id| catalog.nodes.get(id));
                 let machines = holders.filter_map(|node| self.machines.iter().find(|it| it.name == node.name));
-                machines.filter(|it| is_intact(&it.disk, &part.file.file)).count() >= 2
+                machines.filter(|it| is_intact(&it.disk, &segment.file.file)).count() >= 2
             };
-            files.extend(table.timeline.iter().filter(is_held).map(|part| part.id()));
-            let stretches = table.tails.iter().flat_map(|tail| &tail.stretches);
+            files.extend(table.timeline.iter().filter(is_held).map(|segment| segment.id()));
+            let entries = table.tails.iter().flat_map(|tail| &tail.entries);
             // A packed checkpoint that has been repaired has an object of its own too.
             let repaired = |file: &FileRef| {
                 file.packed.and_then(|_| self.deep.state.lock().durable(&file.id.path())).map(|_| file.id)
             };
             let objects = |file: &FileRef| [Some(file.object()), repaired(file)].into_iter().flatten();
-            let in_tails = stretches.flat_map(|stretch| &stretch.files).flat_map(|file| objects(&file.file));
+            let in_tails = entries.flat_map(|entry| &entry.files).flat_map(|file| objects(&file.file));
             // A handoff may be under way, after which the servers that loaded the file have the only good copies.
             let is_spoilt =
                 |id: &FileId| self.machines.iter().any(|it| it.disk.state.lock().spoilt.contains(&id.path()));

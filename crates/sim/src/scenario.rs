@@ -232,7 +232,7 @@ impl Scenario {
         let interval = dice.duration(2_000, 8_000);
         let tuning = TuningConfig {
             interval,
-            patience: Duration::ZERO,
+            settling_time: Duration::ZERO,
             min_rows: 1,
             log_bytes: 64 << 10,
             ..TuningConfig::default()
@@ -254,7 +254,7 @@ impl Scenario {
             least_tail_requests_per_s: 0.1,
             fewest_servers: 2,
             least_file_scans_per_s: 0.1,
-            patience: dice.duration(2_000, 30_000),
+            time_limit: dice.duration(2_000, 30_000),
         };
         // With little memory, a mirror has only the newest part of each tail.
         baton_broker::Config { busy, mirror_bytes: dice.one_of([200 << 10, 64 << 20]), ..config }

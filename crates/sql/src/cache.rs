@@ -4,7 +4,7 @@ use crate::{
     Parameter, Statement,
     catalog::Origin,
     parse::Mode,
-    plan::{Plan, Planner},
+    plan::{Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
 };
 use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
@@ -16,14 +16,14 @@ const EXPECTED_PLANS: usize = 4_096;
 
 /// A plan with its holes filled: for each of its sources the scan, if it is one.
 pub struct Bound {
-    pub plan: Arc<Plan>,
+    pub plan: Arc<QueryPlan>,
     pub scans: Vec<Option<TableScan>>,
     /// What making it spent of the thread's budget, which is about the bytes that it holds beside those of the cache.
     pub steps: u64,
 }
 
 impl Bound {
-    fn new(plan: Arc<Plan>, slots: &[Value]) -> Result<Self> {
+    fn new(plan: Arc<QueryPlan>, slots: &[Value]) -> Result<Self> {
         let before = work_budget::left();
         let scans = plan.sources.iter().map(|source| match &source.origin {
             Origin::Scan(template) => template.bind(slots).map(Some),
@@ -43,7 +43,7 @@ impl Bound {
 #[derive(Clone)]
 struct Entry {
     /// `None` is for a shape whose plan needs the lifted values.
-    plan: Option<Arc<Plan>>,
+    plan: Option<Arc<QueryPlan>>,
     /// What planning spent of its budget. A plan can be far larger than its text, but not than this.
     steps: u64,
     /// It has pushed down all that this format allows, and no more.

@@ -2,7 +2,7 @@
 
 use crate::{
     catalog::Source,
-    plan::{Plan, Planner},
+    plan::{Planner, QueryPlan},
     shares, windows,
 };
 use datafusion::{
@@ -108,7 +108,12 @@ pub fn widest_row(rows: &RecordBatch) -> usize {
 }
 
 /// Runs the plan on DataFusion, in at most `memory` bytes and with no disk. `inputs` go with `plan.sources`.
-pub async fn operators(planner: &Planner, plan: &Plan, inputs: Vec<Input>, memory: usize) -> Result<Vec<RecordBatch>> {
+pub async fn operators(
+    planner: &Planner,
+    plan: &QueryPlan,
+    inputs: Vec<Input>,
+    memory: usize,
+) -> Result<Vec<RecordBatch>> {
     let pool: Arc<dyn MemoryPool> = Arc::new(GreedyMemoryPool::new(memory));
     let held = MemoryConsumer::new("rows").register(&pool);
     let (mut tables, mut widest) = (Vec::<Arc<dyn TableProvider>>::new(), plan.row_bytes);

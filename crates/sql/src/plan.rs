@@ -61,7 +61,7 @@ const RULES: [&str; 16] = [
     "optimize_projections",
 ];
 
-pub struct Plan {
+pub struct QueryPlan {
     pub mode: Mode,
     /// Of the query's rows, whatever the mode.
     pub schema: SchemaRef,
@@ -129,7 +129,7 @@ impl Planner {
     }
 
     /// Plans a client's text, with every value in view.
-    pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<Plan> {
+    pub fn plan(&self, query: &Shape, may_regroup: bool, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
         let _format = OnlyFormat::new(snapshot.format());
         let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, may_regroup)?;
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
@@ -137,7 +137,7 @@ impl Planner {
 
     /// Plans a shape, to be bound to its parameters, its lifted literals and the time, in that order. Gives `None` if
     /// anything but a scan's filter needs one of those, since knowing it might then make for a better plan.
-    pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<Plan>> {
+    pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
         let _format = OnlyFormat::new(snapshot.format());
         let plan = self.finish(self.resolve(shape, None, snapshot)?, shape, true)?;
         Ok((!has_placeholders(&plan.logical)?).then_some(plan))
@@ -287,7 +287,7 @@ impl Planner {
         Resolved { mode, is_plain, logical, tables }: Resolved,
         query: &Shape,
         may_regroup: bool,
-    ) -> Result<Plan> {
+    ) -> Result<QueryPlan> {
         let (logical, schema) = self.analyze(logical, query.zone)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
@@ -314,7 +314,7 @@ impl Planner {
             Ok(TreeNodeRecursion::Continue)
         })?;
         let row_bytes = bounds::row_bytes(&logical)?;
-        Ok(Plan {
+        Ok(QueryPlan {
             mode,
             schema,
             direct,

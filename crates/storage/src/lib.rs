@@ -8,7 +8,7 @@ mod store;
 pub use identity::{
     CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, Identity, JoinError, Mismatch,
     guard::GuardedStore,
-    join::{Applicant, Takeover},
+    join::{JoiningNode, Takeover},
 };
 pub use location::Location;
 pub use sequence::{Appended, Read, Sequence, etcd::EtcdSequence, files::FileSequence, memory::MemorySequence};

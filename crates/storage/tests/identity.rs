@@ -8,11 +8,11 @@ use std::sync::Arc;
 
 /// As a coordinator with an empty folder does.
 async fn join(deep: &dyn Store, home: &CatalogHome, name: &str) -> Result<Identity, JoinError> {
-    Applicant { folder: &MemoryStore::default(), deep, catalog: Some(home), founder: Some(name) }.join().await
+    JoiningNode { folder: &MemoryStore::default(), deep, catalog: Some(home), founder: Some(name) }.join().await
 }
 
 /// Asks again after a failure that may pass, as a node does.
-async fn join_patiently(deep: &dyn Store, home: &CatalogHome, name: &str) -> Result<Identity, Mismatch> {
+async fn join_with_retries(deep: &dyn Store, home: &CatalogHome, name: &str) -> Result<Identity, Mismatch> {
     for _ in 0..1_000 {
         match join(deep, home, name).await {
             Ok(identity) => return Ok(identity),
@@ -45,7 +45,7 @@ async fn a_cluster_from_before_the_first_release_is_refused() {
 async fn racing_coordinators_found_one_cluster() {
     let (etcd, atomic, racy) = (Etcd::start(), S3::start(ConditionalPuts::Atomic), S3::start(ConditionalPuts::Racy));
     for (deep, home) in [(open(&atomic, "").await, CatalogHome::Files), (open(&racy, "").await, in_etcd(&etcd).await)] {
-        let joined = join_all(["a", "b", "c"].map(|name| join_patiently(&*deep, &home, name))).await;
+        let joined = join_all(["a", "b", "c"].map(|name| join_with_retries(&*deep, &home, name))).await;
         assert!(joined[0].is_ok() && joined.iter().all(|identity| *identity == joined[0]), "{joined:?}");
     }
 }
@@ -58,7 +58,7 @@ async fn only_a_catalog_in_the_store_needs_conditional_writes() {
     assert!(refusal.contains("no conditional ones") && refusal.contains("--etcd"), "{refusal}");
 
     let store = open(&s3, "etcd").await;
-    let deep = GuardedStore::new(store.clone(), join_patiently(&*store, &in_etcd(&etcd).await, "a").await.unwrap());
+    let deep = GuardedStore::new(store.clone(), join_with_retries(&*store, &in_etcd(&etcd).await, "a").await.unwrap());
     deep.create("segments/1", "x".into()).await.unwrap();
 }
 

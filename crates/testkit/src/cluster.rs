@@ -2,7 +2,7 @@
 
 use crate::{
     Proxy,
-    process::{PATIENCE, Process, wait_for},
+    process::{Process, TIMEOUT, wait_for},
 };
 use serde_json::Value;
 use std::{
@@ -42,7 +42,7 @@ impl Cluster {
             up: None,
             own: BTreeMap::new(),
             url: String::new(),
-            agent: agent.timeout_global(Some(PATIENCE)).max_idle_connections(0).build().into(),
+            agent: agent.timeout_global(Some(TIMEOUT)).max_idle_connections(0).build().into(),
             dir: TempDir::new().unwrap(),
         };
         cluster.restart();

@@ -2,7 +2,7 @@
 
 use crate::{
     install,
-    process::{PATIENCE, Process, free_port, wait_for},
+    process::{Process, TIMEOUT, free_port, wait_for},
 };
 use futures::executor::block_on;
 use rdkafka::{
@@ -260,7 +260,7 @@ impl Kafka {
         config.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
         let producer: ThreadedProducer<_> = config.create_with_context(Deliveries).unwrap();
         if config.get("transactional.id").is_some() {
-            producer.init_transactions(PATIENCE).unwrap();
+            producer.init_transactions(TIMEOUT).unwrap();
         }
         Producer { client: producer, key_bytes: 0, timestamp: None }
     }
@@ -322,11 +322,11 @@ impl Producer {
     }
 
     pub fn commit(&self) {
-        self.client.commit_transaction(PATIENCE).unwrap();
+        self.client.commit_transaction(TIMEOUT).unwrap();
     }
 
     pub fn abort(&self) {
-        self.client.abort_transaction(PATIENCE).unwrap();
+        self.client.abort_transaction(TIMEOUT).unwrap();
     }
 }
 

@@ -13,7 +13,7 @@ use std::{
 };
 
 /// Generous, because tests share their machine.
-pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// `baton up` holds ports in aligned blocks of this many, by listening on the first. So do we, to keep out of its blocks.
 const PORT_BLOCK: u16 = 32;
@@ -128,7 +128,7 @@ pub fn wait_for<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         if let Some(value) = attempt() {
             return value;
         }
-        assert!(start.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(start.elapsed() < TIMEOUT, "gave up waiting for {what}");
         thread::sleep(Duration::from_millis(50));
     }
 }

@@ -31,13 +31,13 @@ const OPTION_GAIN: f64 = 0.001;
 const SETTLED_FAMILY_SHARE: f64 = 0.01;
 /// What another sort key must save beyond that, since it has files rewritten. The first one need not.
 const SORT_KEY_GAIN: f64 = 0.15;
-/// In units of [`Policy::patience`]: how long learning lasts, and how long new traffic must have lasted to change a
+/// In units of [`Policy::settling_time`]: how long learning lasts, and how long new traffic must have lasted to change a
 /// table that has been tuned before.
-const LEARNING_PATIENCES: Millis = 7;
-const RETUNING_PATIENCES: Millis = 3;
-/// After a choice has been replaced, none is for this many patiences. That doubles with each further replacement,
+const LEARNING_SETTLING_TIMES: Millis = 7;
+const RETUNING_SETTLING_TIMES: Millis = 3;
+/// After a choice has been replaced, none is for this many settling times. That doubles with each further replacement,
 /// until none has been needed for four such pauses.
-const REPLACEMENT_PATIENCES: Millis = 5;
+const REPLACEMENT_SETTLING_TIMES: Millis = 5;
 const MAX_REPLACEMENT_DOUBLINGS: u8 = 8;
 /// A family counts only once the log has so many of its scans.
 const MIN_ENTRIES: usize = 5;
@@ -59,14 +59,14 @@ pub struct Policy {
     pub cpu_share: f64,
     /// How long scans must have been asked before anything is built for them. All other waits are multiples of it.
     /// Zero makes tuning eager: it then acts on single queries, and for any gain.
-    pub patience: Millis,
+    pub settling_time: Millis,
     /// Smaller tables are quick to scan whole, and are left alone.
     pub min_rows: u64,
 }
 
 impl Policy {
     fn is_eager(&self) -> bool {
-        self.patience == 0
+        self.settling_time == 0
     }
 
     fn threshold(&self, gain: f64) -> f64 {
@@ -77,7 +77,7 @@ impl Policy {
     pub(crate) fn is_lasting<'a>(&self, entries: impl Iterator<Item = &'a LoggedScan>) -> bool {
         let times: Vec<_> = entries.map(|entry| entry.at).collect();
         let span = Option::zip(times.iter().max(), times.iter().min()).map_or(0, |(last, first)| last - first);
-        self.is_eager() || times.len() >= MIN_ENTRIES && span >= self.patience
+        self.is_eager() || times.len() >= MIN_ENTRIES && span >= self.settling_time
     }
 }
 
@@ -183,9 +183,9 @@ impl<'a> Round<'a> {
         Design::new(self.workload, &sort_key::modelled(key, self.workload), options)
     }
 
-    /// Whether less than so many patiences have passed since `time`. A clock that was set back does not prolong that.
-    fn is_within(&self, time: Millis, patiences: Millis) -> bool {
-        (self.inputs.now - time).abs() < patiences * self.inputs.policy.patience
+    /// Whether less than so many settling times have passed since `time`. A clock that was set back does not prolong that.
+    fn is_within(&self, time: Millis, settling_times: Millis) -> bool {
+        (self.inputs.now - time).abs() < settling_times * self.inputs.policy.settling_time
     }
 
     fn is_first(&self) -> bool {
@@ -193,13 +193,13 @@ impl<'a> Round<'a> {
     }
 
     fn is_learning(&self) -> bool {
-        self.notes.learning_since.is_some_and(|since| self.is_within(since, LEARNING_PATIENCES))
+        self.notes.learning_since.is_some_and(|since| self.is_within(since, LEARNING_SETTLING_TIMES))
     }
 
     fn may_replace(&self) -> bool {
         self.notes
             .last_replacement
-            .is_none_or(|(at, doublings)| !self.is_within(at, REPLACEMENT_PATIENCES << doublings))
+            .is_none_or(|(at, doublings)| !self.is_within(at, REPLACEMENT_SETTLING_TIMES << doublings))
     }
 
     /// One at a time, since two choices that serve the same scans each look useless beside the other.
@@ -228,8 +228,8 @@ impl<'a> Round<'a> {
     /// Whether the scans that a change would serve have lasted long enough, and are still being asked.
     fn is_lasting(&self, gains: impl Iterator<Item = Gain>) -> bool {
         let entries: Vec<_> = gains.map(|gain| self.workload.demands[gain.demand].entry).collect();
-        let patiences = if self.is_first() || self.is_learning() { 1 } else { RETUNING_PATIENCES };
-        let policy = Policy { patience: patiences * self.inputs.policy.patience, ..self.inputs.policy };
+        let settling_times = if self.is_first() || self.is_learning() { 1 } else { RETUNING_SETTLING_TIMES };
+        let policy = Policy { settling_time: settling_times * self.inputs.policy.settling_time, ..self.inputs.policy };
         let newest = self.inputs.log.iter().map(|entry| entry.at).max().unwrap_or(0);
         let times = || entries.iter().map(|entry| entry.at);
         let is_current =
@@ -309,7 +309,8 @@ impl<'a> Round<'a> {
         let (now, old_key) = (self.inputs.now, self.current_key());
         let is_dropped = |old: &&DesignOption| design.options.iter().all(|it| it.structure != old.structure);
         if self.kept.iter().any(is_dropped) || key != old_key && !old_key.is_empty() {
-            let recent = |(at, doublings): &(Millis, u8)| self.is_within(*at, 4 * (REPLACEMENT_PATIENCES << doublings));
+            let recent =
+                |(at, doublings): &(Millis, u8)| self.is_within(*at, 4 * (REPLACEMENT_SETTLING_TIMES << doublings));
             let doublings = self.notes.last_replacement.filter(recent).map_or(0, |(_, doublings)| doublings + 1);
             self.notes.last_replacement = Some((now, doublings.min(MAX_REPLACEMENT_DOUBLINGS)));
         }

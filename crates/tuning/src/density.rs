@@ -3,7 +3,7 @@
 use baton_catalog::Table;
 use baton_segment::bucket_rows;
 use baton_types::{
-    Interval, Millis, PartFile,
+    Interval, Millis, SegmentMeta,
     time::{DAY, HOUR, MINUTE},
 };
 
@@ -40,9 +40,9 @@ impl Era {
 }
 
 /// A table's raw files, with those of its tails.
-pub fn raw_files(table: &Table) -> impl Iterator<Item = &PartFile> {
-    let tails = table.tails.iter().flat_map(|tail| &tail.stretches).flat_map(|stretch| &stretch.files);
-    table.timeline.iter().map(|part| &part.file).chain(tails).filter(|file| file.rows() > 0)
+pub fn raw_files(table: &Table) -> impl Iterator<Item = &SegmentMeta> {
+    let tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|stretch| &stretch.files);
+    table.timeline.iter().map(|segment| &segment.file).chain(tails).filter(|file| file.rows() > 0)
 }
 
 /// Newest first.
@@ -69,7 +69,7 @@ pub fn eras(table: &Table, now: Millis) -> Vec<Era> {
 
 /// The part of `bounds` that holds the bulk of the files' rows in it, and how many those are. A few rows with stray
 /// times do not stretch it.
-fn occupied<'a>(files: impl Iterator<Item = &'a PartFile>, bounds: Interval) -> Option<(Interval, f64)> {
+fn occupied<'a>(files: impl Iterator<Item = &'a SegmentMeta>, bounds: Interval) -> Option<(Interval, f64)> {
     /// The share of the rows at each end that does not count towards the interval.
     const STRAYS: f64 = 0.002;
     let mut pieces = Vec::new();

@@ -11,9 +11,9 @@ use baton_catalog::Table;
 use baton_types::{ChoiceId, ChoiceNote, Interval, Millis, SummaryId, time::DAY};
 
 /// A choice may go unused for this many times as long as it has been in use, so that a dashboard which is open every
-/// day keeps its summary over a weekend. The bounds are a number of [`crate::Policy::patience`], and a time.
+/// day keeps its summary over a weekend. The bounds are a number of [`crate::Policy::settling_time`], and a time.
 const IDLE_PER_USE: Millis = 3;
-const MIN_IDLE_PATIENCES: Millis = 15;
+const MIN_IDLE_SETTLING_TIMES: Millis = 15;
 pub(crate) const MAX_IDLE: Millis = 4 * DAY;
 /// Nothing is concluded from fewer entries of the log.
 const MIN_EVIDENCE: usize = 40;
@@ -56,8 +56,8 @@ fn was_built_in_vain(table: &Table, id: SummaryId) -> bool {
     /// The newest rows have never been tried.
     const NEARLY_ALL: f64 = 0.8;
     let roots = table.timeline.children(None, Interval::ALL);
-    let tried: u64 = roots.filter(|part| table.has_tried(part, id)).map(|part| part.rows()).sum();
-    let is_kept = || table.timeline.iter().flat_map(|part| part.sections()).any(|section| section.summary == id);
+    let tried: u64 = roots.filter(|segment| table.has_tried(segment, id)).map(|segment| segment.rows()).sum();
+    let is_kept = || table.timeline.iter().flat_map(|segment| segment.sections()).any(|section| section.summary == id);
     tried as f64 > NEARLY_ALL * table.timeline.rows() as f64 && !is_kept()
 }
 
@@ -81,7 +81,7 @@ pub(crate) fn review(
 ) -> Verdict {
     let asked_at = |gain: &Gain| workload.demands[gain.demand].entry.at;
     let last_use = others.gains(option).map(|gain| asked_at(&gain)).fold(note.since, Millis::max);
-    let least_idle = MIN_IDLE_PATIENCES * inputs.policy.patience;
+    let least_idle = MIN_IDLE_SETTLING_TIMES * inputs.policy.settling_time;
     let allowed_idle = (IDLE_PER_USE * (last_use - note.since)).min(MAX_IDLE).max(least_idle);
     // While nobody asks anything, nothing is learned about what is needed.
     let asked_since = inputs.log.iter().filter(|entry| entry.at > last_use + allowed_idle).count();

@@ -13,9 +13,9 @@ pub mod in_flight;
 pub mod json;
 mod layout;
 pub mod panics;
-mod part;
 pub mod sample;
 pub mod scan;
+mod segment_meta;
 pub mod shaping;
 mod snapshot;
 mod source;
@@ -37,8 +37,8 @@ pub use ids::{
     SummaryId, TableId, Version,
 };
 pub use layout::{Choices, Layout, TuningMode};
-pub use part::{
-    Content, FileLayout, FileLimits, FileRef, Hidden, KeyRange, PackSlot, PartFile, Reject, SummarySection,
+pub use segment_meta::{
+    Content, FileLayout, FileLimits, FileRef, HiddenRows, KeyRange, PackSlot, Reject, SegmentMeta, SummarySection,
 };
 pub use snapshot::{EstimateBasis, Snapshot, TableScan};
 pub use source::{Credentials, MAX_SCHEMA_BYTES, RecordFormat, Source, Start};
@@ -52,5 +52,5 @@ pub use value::Value;
 pub const TIME: &str = "__time";
 /// The hidden column with a streamed row's log offset. Checkpoints and seals have it; compaction drops it.
 pub const OFFSET: &str = "__offset";
-/// The hidden column that decides which samples keep a raw row: see [`sample::Drawer`].
+/// The hidden column that decides which samples keep a raw row: see [`sample::DrawGenerator`].
 pub const DRAW: &str = "__draw";

@@ -58,7 +58,7 @@ pub enum Grouping {
 
 /// What a read has to go on, besides its cost, when there is more work than cores. It never changes a result.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Priority {
     #[default]
     New,
     /// A further pass of a new query. Refusing it would waste the earlier ones.
@@ -71,7 +71,7 @@ pub enum Standing {
     Dashboard,
 }
 
-impl Standing {
+impl Priority {
     /// Whether it is served first, and may use the memory that is kept back from other reads.
     pub fn is_protected(self) -> bool {
         matches!(self, Self::Refresh | Self::Dashboard)

@@ -88,9 +88,9 @@ pub trait TransportExt: Transport {
         &self,
         address: &str,
         call: C,
-        patience: Duration,
+        time_limit: Duration,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + Send {
-        self.call_admitting(address, call, patience, &|_| Ok(()))
+        self.call_admitting(address, call, time_limit, &|_| Ok(()))
     }
 
     /// While it is decoded, a reply takes twice the bytes that `admit` was told.
@@ -98,12 +98,12 @@ pub trait TransportExt: Transport {
         &self,
         address: &str,
         call: C,
-        patience: Duration,
+        time_limit: Duration,
         admit: AdmitReply<'_>,
     ) -> impl Future<Output = Result<C::Reply, CallError>> + Send {
         async move {
             let exchange = self.exchange_admitting(address, encode(&call.into()), admit);
-            let reply = tokio::time::timeout(patience, exchange).await;
+            let reply = tokio::time::timeout(time_limit, exchange).await;
             let reply = reply.map_err(|_| CallError::Unreachable(format!("{address} did not answer in time")))??;
             format::decode(&reply)
                 .map_err(|error| CallError::Unreachable(format!("{address} gave an unreadable reply: {error}")))?

@@ -1,7 +1,7 @@
 //! How a busy table gets more copies than the catalog knows of: a mirror of its tail on a broker, and extra copies of
 //! its newest files on servers. Both are caches, so they can change who is asked but never what counts.
 
-use baton_types::{FileRef, Intervals, Millis, NodeId, Offsets, PartFile, Partition, TableId};
+use baton_types::{FileRef, Intervals, Millis, NodeId, Offsets, Partition, SegmentMeta, TableId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ impl Striping {
     }
 
     /// A file is in the stripe of its first holder. So a stripe with more servers gets more of the work.
-    pub fn stripe_of_file(&self, file: &PartFile, holders: &[NodeId]) -> Option<usize> {
+    pub fn stripe_of_file(&self, file: &SegmentMeta, holders: &[NodeId]) -> Option<usize> {
         let first = holders.first().filter(|_| file.spans.hull().to > self.since)?;
         Some(self.stripe_of_server(*first))
     }

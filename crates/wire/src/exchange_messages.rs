@@ -7,7 +7,7 @@
 use crate::Origin;
 use baton_types::{
     QueryId,
-    scan::{Grouping, Scan, Standing},
+    scan::{Grouping, Priority, Scan},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,6 @@ pub struct Reduce {
     /// These three are for `next`, as in [`crate::RunScan`].
     pub grouping: Grouping,
     pub memory_bytes: u64,
-    pub standing: Standing,
+    pub priority: Priority,
     pub origin: Origin,
 }

@@ -12,7 +12,7 @@ use tokio::{
 };
 
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
-const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(600);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(600);
 /// A node that has had no welcome for this long asks for a new leader.
 const UNLED_AFTER: Duration = Duration::from_millis(1_100);
 
@@ -61,7 +61,7 @@ impl Leader {
         let mut logged = None;
         loop {
             let next = Instant::now() + HEARTBEAT;
-            let reply = self.transport.call(address, heartbeat(), HEARTBEAT_PATIENCE).await;
+            let reply = self.transport.call(address, heartbeat(), HEARTBEAT_TIMEOUT).await;
             let failure = reply.as_ref().err().filter(|error| **error != CallError::NotLeader).cloned();
             if let Some(error) = failure.as_ref().filter(|_| failure != logged) {
                 tracing::warn!(coordinator = address, %error, "a heartbeat failed");
@@ -91,13 +91,13 @@ impl Leader {
 
     /// The problems of all coordinators that answer, whether or not one leads.
     pub async fn problems(&self) -> Vec<String> {
-        let asks = self.coordinators.iter().map(|to| self.transport.call(to, GetProblems, HEARTBEAT_PATIENCE));
+        let asks = self.coordinators.iter().map(|to| self.transport.call(to, GetProblems, HEARTBEAT_TIMEOUT));
         let distinct: BTreeSet<_> = join_all(asks).await.into_iter().flatten().flatten().collect();
         distinct.into_iter().collect()
     }
 
-    /// Asks whoever leads, again and again until one answers or `patience` ends, so the call must be safe to repeat.
-    pub async fn call<C: Call + Clone>(&self, call: C, patience: Duration) -> Result<C::Reply, CallError> {
+    /// Asks whoever leads, again and again until one answers or `time_limit` ends, so the call must be safe to repeat.
+    pub async fn call<C: Call + Clone>(&self, call: C, time_limit: Duration) -> Result<C::Reply, CallError> {
         let mut found = self.found.subscribe();
         let attempts = async move {
             loop {
@@ -107,7 +107,7 @@ impl Leader {
                     async { drop(found.wait_for(|it| it.as_ref().is_some_and(|it| it.1.epoch > epoch)).await) };
                 tokio::select! {
                     biased;
-                    reply = self.transport.call(&address, call.clone(), patience) => match reply {
+                    reply = self.transport.call(&address, call.clone(), time_limit) => match reply {
                         Err(CallError::NotLeader | CallError::Unreachable(_)) => sleep(HEARTBEAT / 4).await,
                         reply => return reply,
                     },
@@ -115,7 +115,7 @@ impl Leader {
                 }
             }
         };
-        timeout(patience, attempts)
+        timeout(time_limit, attempts)
             .await
             .map_err(|_| CallError::Unreachable("no leading coordinator answered".into()))?
     }

@@ -4,12 +4,12 @@ use crate::{
     AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, FetchLog, FetchRuns, FetchedRuns,
     GetUsage, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce, ReleaseLog, Striping, Usage,
 };
-use baton_catalog::{EarlierDefinition, FilePiece, LogIdentity, Node, Op, Receipt, TableOp, Tail, TailPiece};
+use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
-    Offsets, PartFile, Partition, QueryId, Summary, TableId, TableSpec, Version,
+    Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
     format::Since0_3,
-    scan::{Grouping, Scan, Standing, Trial},
+    scan::{Grouping, Priority, Scan, Trial},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -64,7 +64,7 @@ requests! {
     Hold -> ();
     Release -> ();
     Inventory -> Vec<FileId>;
-    Mend -> ();
+    VerifyOriginals -> ();
     CheckOriginal -> Option<String>;
     AwaitRecheck -> Rechecked;
     RunJob -> JobDone;
@@ -317,7 +317,7 @@ pub struct NodeStatus {
     pub id: NodeId,
     pub node: Node,
     pub state: NodeState,
-    pub parts: u64,
+    pub segments: u64,
     pub bytes: u64,
     pub problem: Option<String>,
     /// `None` while it is silent.
@@ -380,7 +380,7 @@ pub struct RunScan {
     pub memory_bytes: u64,
     pub trial: Option<Trial>,
     pub grouping: Grouping,
-    pub standing: Standing,
+    pub priority: Priority,
     /// The result will be committed, so a server checks the columns that it read again before it replies.
     pub verify: bool,
     pub origin: Origin,
@@ -388,7 +388,7 @@ pub struct RunScan {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
-    File(FilePiece),
+    File(SegmentPiece),
     Tail(TailPiece),
 }
 
@@ -472,7 +472,7 @@ pub struct Inventory {
 
 /// Has a holder look at these files in deep storage, and restore from its own copy those that are damaged or missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mend {
+pub struct VerifyOriginals {
     pub files: Vec<FileRef>,
 }
 
@@ -498,7 +498,7 @@ pub struct RunJob {
 }
 
 impl RunJob {
-    pub fn inputs(&self) -> Vec<&FilePiece> {
+    pub fn inputs(&self) -> Vec<&SegmentPiece> {
         self.job.inputs().into_iter().chain(self.samples.iter().flat_map(|source| &source.inputs)).collect()
     }
 }
@@ -509,26 +509,26 @@ pub struct SampleSource {
     /// Each holds all the rows of the next.
     pub samples: Vec<Arc<Summary>>,
     /// They hold all the rows of the first sample.
-    pub inputs: Vec<FilePiece>,
+    pub inputs: Vec<SegmentPiece>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Job {
     /// Rewrites the visible rows of `inputs`.
-    Compact { inputs: Vec<FilePiece>, cut: Cut },
+    Compact { inputs: Vec<SegmentPiece>, cut: Cut },
     /// Writes one file, with the sections that pay.
     Summarise { sections: Vec<SectionSource>, spans: Intervals },
     /// Writes one file with these sections of files of summaries, unchanged.
-    Repack { sections: Vec<FilePiece>, spans: Intervals },
+    Repack { sections: Vec<SegmentPiece>, spans: Intervals },
     /// Writes a leaf with all these summaries, whether or not they pay, or fails. It writes none if they have no rows.
     /// The rows of `stay_raw` are rewritten as in a compaction.
-    RollUp { summaries: Vec<LeafSource>, spans: Intervals, stay_raw: Vec<FilePiece> },
+    RollUp { summaries: Vec<LeafSource>, spans: Intervals, stay_raw: Vec<SegmentPiece> },
     /// Writes nothing but [`RunJob::samples`].
     OnlySamples,
 }
 
 impl Job {
-    fn inputs(&self) -> Vec<&FilePiece> {
+    fn inputs(&self) -> Vec<&SegmentPiece> {
         match self {
             Self::OnlySamples => Vec::new(),
             Self::Compact { inputs, .. } | Self::Repack { sections: inputs, .. } => inputs.iter().collect(),
@@ -542,7 +542,7 @@ impl Job {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobDone {
-    pub files: Vec<PartFile>,
+    pub files: Vec<SegmentMeta>,
     /// What computing them took, on all threads.
     pub cpu: std::time::Duration,
 }
@@ -563,7 +563,7 @@ pub enum Cut {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeafSource {
     pub summary: Arc<Summary>,
-    pub inputs: Vec<FilePiece>,
+    pub inputs: Vec<SegmentPiece>,
 }
 
 /// Where the rows for one summary at one level come from.
@@ -571,7 +571,7 @@ pub struct LeafSource {
 pub struct SectionSource {
     pub summary: Arc<Summary>,
     pub level: Level,
-    pub inputs: Vec<FilePiece>,
+    pub inputs: Vec<SegmentPiece>,
     /// How many rows a query reads instead, if this section is not kept.
     pub rows: u64,
 }

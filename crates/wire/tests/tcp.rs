@@ -14,7 +14,7 @@ use tokio::{
     task::JoinHandle,
 };
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Answers a fetch with as many bytes as its offset says, never answers `GetStatus`, and panics on a release.
 #[derive(Default)]
@@ -93,13 +93,16 @@ async fn every_caller_gets_its_own_reply_while_others_leave() {
     let (address, transport) = (&address, &transport);
     join_all((0..10_000).map(|call| async move {
         let size = if call % 251 == 0 { call * 300 } else { call % 700 };
-        let patience = if call % 3 == 0 { Duration::from_millis(call % 40) } else { PATIENCE };
+        let time_limit = if call % 3 == 0 { Duration::from_millis(call % 40) } else { TIMEOUT };
         let append = AppendLog { table: TableId(0), partition: Partition(0), once: None, records: filler(size) };
-        match tokio::join!(transport.call(address, fetch(size), patience), transport.call(address, append, patience)) {
+        match tokio::join!(
+            transport.call(address, fetch(size), time_limit),
+            transport.call(address, append, time_limit)
+        ) {
             (Ok(LogReply::Batches { batches, .. }), Ok(Ok(sent))) => {
                 assert!(batches == [filler(size)] && sent.end.0 == size)
             }
-            _ => assert_ne!(patience, PATIENCE),
+            _ => assert_ne!(time_limit, TIMEOUT),
         }
     }))
     .await;
@@ -111,28 +114,28 @@ async fn a_large_reply_is_received_only_if_its_caller_admits_its_size() {
     let refusal = CallError::Failed("no room".into());
     let admit = |bytes| if bytes > 2_000_000 { Err(refusal.clone()) } else { Ok(()) };
     assert_eq!(
-        transport.call_admitting(&address, fetch(3_000_000), PATIENCE, &admit).await.err(),
+        transport.call_admitting(&address, fetch(3_000_000), TIMEOUT, &admit).await.err(),
         Some(refusal.clone())
     );
-    assert!(transport.call_admitting(&address, fetch(1_500_000), PATIENCE, &admit).await.is_ok());
+    assert!(transport.call_admitting(&address, fetch(1_500_000), TIMEOUT, &admit).await.is_ok());
 }
 
 #[tokio::test]
 async fn work_is_cancelled_when_its_caller_leaves() {
     let ((node, address, _), transport) = (start().await, TcpTransport::default());
     tokio::select! {
-        _ = transport.call(&address, GetStatus, PATIENCE) => unreachable!(),
+        _ = transport.call(&address, GetStatus, TIMEOUT) => unreachable!(),
         () = node.until_stuck(1) => {}
     }
     node.until_stuck(0).await;
-    transport.call(&address, Ping, PATIENCE).await.unwrap();
+    transport.call(&address, Ping, TIMEOUT).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_panic_fails_only_its_own_call() {
     let ((_, address, _), transport) = (start().await, TcpTransport::default());
     let release = ReleaseLog { table: TableId(0), partition: Partition(0), before: Offset(0) };
-    let outcomes = tokio::join!(transport.call(&address, release, PATIENCE), transport.call(&address, Ping, PATIENCE));
+    let outcomes = tokio::join!(transport.call(&address, release, TIMEOUT), transport.call(&address, Ping, TIMEOUT));
     assert!(matches!(outcomes, (Err(CallError::Failed(_)), Ok(()))));
 }
 
@@ -144,10 +147,10 @@ async fn calls_fail_while_a_node_is_down_and_work_when_it_is_back() {
         server.abort();
         server.await.unwrap_err();
     };
-    unreachable(tokio::join!(transport.call(&address, GetStatus, PATIENCE), stop).0);
-    assert!(unreachable(transport.call(&address, Ping, PATIENCE).await).contains("refused"));
+    unreachable(tokio::join!(transport.call(&address, GetStatus, TIMEOUT), stop).0);
+    assert!(unreachable(transport.call(&address, Ping, TIMEOUT).await).contains("refused"));
     tokio::spawn(serve(TcpListener::bind(&address).await.unwrap(), node));
-    transport.call(&address, Ping, PATIENCE).await.unwrap();
+    transport.call(&address, Ping, TIMEOUT).await.unwrap();
 }
 
 /// Passes on all requests and `reply_bytes` of the replies. Then it hangs up, or keeps both ends waiting.
@@ -175,8 +178,8 @@ async fn proxy(to: String, reply_bytes: u64, hang_up: bool) -> String {
 #[tokio::test]
 async fn a_reply_that_breaks_off_is_an_error() {
     let (address, transport) = (proxy(start().await.1, 500_000, true).await, TcpTransport::default());
-    unreachable(transport.call(&address, fetch(1_000_000), PATIENCE).await);
-    transport.call(&address, fetch(400_000), PATIENCE).await.unwrap();
+    unreachable(transport.call(&address, fetch(1_000_000), TIMEOUT).await);
+    transport.call(&address, fetch(400_000), TIMEOUT).await.unwrap();
 }
 
 #[tokio::test]
@@ -184,13 +187,13 @@ async fn both_ends_give_up_a_silent_connection_but_not_a_slow_call() {
     let ((slow, slow_address, _), (node, direct, _)) = (start().await, start().await);
     let (address, transport) = (proxy(direct, 9, false).await, TcpTransport::default());
     let silent = async {
-        assert!(unreachable(transport.call(&address, GetStatus, PATIENCE).await).contains("silent"));
+        assert!(unreachable(transport.call(&address, GetStatus, TIMEOUT).await).contains("silent"));
         node.until_stuck(0).await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         assert_eq!(*slow.stuck.borrow(), 1);
     };
     tokio::select! {
-        _ = transport.call(&slow_address, GetStatus, PATIENCE) => panic!("a slow call was given up"),
+        _ = transport.call(&slow_address, GetStatus, TIMEOUT) => panic!("a slow call was given up"),
         () = silent => {}
     }
 }
@@ -204,7 +207,7 @@ async fn strangers_and_other_versions_are_refused_with_the_reason() {
             stream.write_all(greeting).await.unwrap();
             stream
         };
-        assert!(unreachable(tokio::join!(transport.call(&address, Ping, PATIENCE), stranger).0).contains(reason));
+        assert!(unreachable(tokio::join!(transport.call(&address, Ping, TIMEOUT), stranger).0).contains(reason));
     }
 }
 
@@ -216,9 +219,9 @@ async fn nodes_of_another_cluster_or_of_a_restored_copy_are_refused() {
     };
     let (listener, address) = listen().await;
     tokio::spawn(serve_with(listener, member(1, 1), Arc::new(Node::default())));
-    assert_eq!(TcpTransport::new(member(1, 1)).call(&address, Ping, PATIENCE).await, Ok(()));
+    assert_eq!(TcpTransport::new(member(1, 1)).call(&address, Ping, TIMEOUT).await, Ok(()));
     for (stranger, reason) in [(member(2, 1), "belongs to cluster 0000000000000001"), (member(1, 2), "another copy")] {
-        let told = unreachable(TcpTransport::new(stranger).call(&address, Ping, PATIENCE).await);
+        let told = unreachable(TcpTransport::new(stranger).call(&address, Ping, TIMEOUT).await);
         assert!(told.contains(reason) && told.contains("--coordinators"), "{told}");
     }
 }

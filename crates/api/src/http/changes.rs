@@ -141,8 +141,10 @@ pub async fn rollback(
     if !mode.dry_run {
         return named.change("a rollback", TableOp::Rollback(version)).await;
     }
-    let mask = named.table.masks.iter().find(|mask| mask.version == version);
-    let Some((Cause::Restorable { added }, interval)) = mask.map(|mask| (&mask.cause, mask.interval)) else {
+    let tombstone = named.table.tombstones.iter().find(|tombstone| tombstone.version == version);
+    let Some((Cause::Restorable { added }, interval)) =
+        tombstone.map(|tombstone| (&tombstone.cause, tombstone.interval))
+    else {
         let why = format!("version {version} is no replacement that can still be undone; `baton status` lists those");
         return Err(Code::NotFound.because(why));
     };

@@ -7,14 +7,14 @@ use super::{
 };
 use crate::{ApiError, Code, Service};
 use axum::http::Method;
-use baton_catalog::{Catalog, LogPartition, Mask, Op, Table, Tail};
+use baton_catalog::{Catalog, LogPartition, Op, Table, Tail, Tombstone};
 use baton_types::{Env, Format, Interval, Millis, NodeId, SystemEnv, time};
 use baton_wire::{Ingestion, JobStatus, NodeStatus, Status, TableStatus};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-const SCRAPE_PATIENCE: Duration = Duration::from_secs(1);
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A table is said to be rejecting for this long after it rejected an event, which outlasts the pauses of a slow stream.
 const REJECTING_WINDOW: Millis = 5 * time::MINUTE;
 
@@ -54,10 +54,10 @@ async fn describe(service: &Service) -> Reply {
     .into())
 }
 
-fn node(NodeStatus { node, state, parts, bytes, problem, build, .. }: &NodeStatus) -> Value {
+fn node(NodeStatus { node, state, segments, bytes, problem, build, .. }: &NodeStatus) -> Value {
     json!({
         "name": node.name, "role": node.role, "state": state, "address": node.address, "zone": node.zone,
-        "segments": parts, "bytes": bytes, "problem": problem, "release": build.as_ref().map(|build| &build.release),
+        "segments": segments, "bytes": bytes, "problem": problem, "release": build.as_ref().map(|build| &build.release),
     })
 }
 
@@ -112,7 +112,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "loads": table.loads.len(),
         "problem": status.and_then(|status| status.problem.as_ref()),
         "partitions": partitions.collect::<Value>(),
-        "masks": table.masks.iter().map(|it| mask(it)).collect::<Value>(),
+        "masks": table.tombstones.iter().map(|it| tombstone(it)).collect::<Value>(),
     })
 }
 
@@ -131,10 +131,10 @@ fn horizon(before: Millis) -> Option<String> {
     (before > Interval::ALL.from).then(|| time::format(before))
 }
 
-fn mask(mask: &Mask) -> Value {
+fn tombstone(tombstone: &Tombstone) -> Value {
     json!({
-        "version": mask.version, "at": time::format(mask.at), "interval": mask.interval.to_string(),
-        "cause": mask.cause.name(), "restorable": mask.is_restorable(),
+        "version": tombstone.version, "at": time::format(tombstone.at), "interval": tombstone.interval.to_string(),
+        "cause": tombstone.cause.name(), "restorable": tombstone.is_restorable(),
     })
 }
 
@@ -172,7 +172,7 @@ pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
 
 /// The status as Prometheus gauges. They are made for each scrape, so none outlives its table or node.
 pub async fn gauges(service: Arc<Service>) -> String {
-    let status = timeout(SCRAPE_PATIENCE, describe(&service)).await.ok().and_then(Result::ok).map(|status| status.0);
+    let status = timeout(SCRAPE_TIMEOUT, describe(&service)).await.ok().and_then(Result::ok).map(|status| status.0);
     let mut text = String::new();
     let mut gauge = |name: &str, samples: Vec<(String, u64)>| {
         text += &format!("# TYPE baton_{name} gauge\n");
@@ -212,7 +212,7 @@ pub async fn gauges(service: Arc<Service>) -> String {
         let tails = &catalog.table(table["name"].as_str()?)?.tails;
         let waited = |(tail, partition): (&Arc<Tail>, Value)| {
             // Events may be waiting unless the lag is known to be zero.
-            let last = tail.stretches.last().filter(|_| partition["lag"] != 0)?;
+            let last = tail.entries.last().filter(|_| partition["lag"] != 0)?;
             Some((SystemEnv.now() - last.at).max(0) as u64 / 1_000)
         };
         tails.iter().zip(list(table, "partitions")).filter_map(waited).max()

@@ -3,7 +3,7 @@
 use super::guard;
 use crate::{
     Code,
-    connections::{self, HANDSHAKE_PATIENCE},
+    connections::{self, HANDSHAKE_TIMEOUT},
 };
 use axum::{
     Router,
@@ -23,7 +23,7 @@ use tower_service::Service;
 
 const MAX_CONNECTIONS: u32 = 30_000;
 /// A connection that sends no whole request head for this long is closed. Clients' pools keep idle ones for less.
-const HEAD_PATIENCE: Duration = Duration::from_secs(120);
+const HEAD_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_HEAD_BYTES: usize = 128 << 10;
 
 #[derive(Clone)]
@@ -41,7 +41,7 @@ pub async fn serve(listener: TcpListener, site: Site, stop: CancellationToken) {
 
 async fn greet(stream: TcpStream, site: Site, stop: CancellationToken) {
     let Some(tls) = &site.tls else { return converse(stream, site, stop).await };
-    if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_PATIENCE, tls.accept(stream)).await {
+    if let Ok(Ok(stream)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
         Box::pin(converse(stream, site, stop)).await;
     }
 }
@@ -61,7 +61,7 @@ async fn respond(mut router: Router, only_local: bool, request: Request<Incoming
 async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, site: Site, stop: CancellationToken) {
     let answer = service_fn(move |request| respond(site.router.clone(), site.only_local_names, request));
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(MAX_HEAD_BYTES);
+    http.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
     let mut connection = pin!(http.serve_connection(TokioIo::new(stream), answer));
     if stop.run_until_cancelled(connection.as_mut()).await.is_none() {
         connection.as_mut().graceful_shutdown();

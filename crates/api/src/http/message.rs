@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 pub const MAX_JSON_BYTES: usize = 2 << 20;
 /// A body may take this long, and a second more for each `SLOWEST_BYTES` that have come.
-const BODY_PATIENCE: Duration = Duration::from_secs(20);
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 const SLOWEST_BYTES: usize = 256 << 10;
 /// What a request with a body takes in memory beside that: its connection's buffers and its task.
 const REQUEST_BYTES: u64 = 256 << 10;
@@ -51,7 +51,7 @@ async fn receive(
     }
     let (started, mut all) = (Instant::now(), Vec::new());
     loop {
-        let deadline = started + BODY_PATIENCE + Duration::from_secs((all.len() / SLOWEST_BYTES) as u64);
+        let deadline = started + BODY_TIMEOUT + Duration::from_secs((all.len() / SLOWEST_BYTES) as u64);
         let frame = timeout_at(deadline, body.frame()).await;
         let Some(frame) = frame.map_err(|_| Code::BadRequest.because("the body came too slowly"))? else {
             return Ok(all.into());

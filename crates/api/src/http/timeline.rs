@@ -6,8 +6,8 @@ use super::{
     guard::Ruling,
     message::{self, Options, Reply},
 };
-use baton_catalog::{Catalog, Part, Table};
-use baton_types::{EnvExt, Interval, Millis, PartFile, SystemEnv};
+use baton_catalog::{Catalog, SegmentEntry, Table};
+use baton_types::{EnvExt, Interval, Millis, SegmentMeta, SystemEnv};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
@@ -41,12 +41,12 @@ struct Bar {
 }
 
 impl Bar {
-    fn of(origin: &'static str, file: &PartFile, rows: u64) -> Self {
+    fn of(origin: &'static str, file: &SegmentMeta, rows: u64) -> Self {
         Self { origin, interval: file.spans.hull(), files: 1, rows, bytes: file.file.bytes }
     }
 
-    fn of_part(part: &Part) -> Self {
-        Self::of(if part.is_summary() { "summary" } else { part.origin.name() }, &part.file, part.rows())
+    fn of_segment(segment: &SegmentEntry) -> Self {
+        Self::of(if segment.is_summary() { "summary" } else { segment.origin.name() }, &segment.file, segment.rows())
     }
 
     fn add(&mut self, other: &Self) {
@@ -67,19 +67,19 @@ fn hull(a: Interval, b: Interval) -> Interval {
 }
 
 fn tail_files(table: &Table, window: Interval) -> impl Iterator<Item = Bar> {
-    let stretches = table.tails.iter().flat_map(|tail| tail.stretches.iter().map(|it| (tail.sealed, it)));
-    stretches.flat_map(move |(sealed, stretch)| {
-        let origin = if stretch.offsets.end <= sealed { "seal" } else { "checkpoint" };
-        let files = stretch.files.iter().filter(move |file| file.spans.overlaps(window));
+    let entries = table.tails.iter().flat_map(|tail| tail.entries.iter().map(|it| (tail.sealed, it)));
+    entries.flat_map(move |(sealed, entry)| {
+        let origin = if entry.offsets.end <= sealed { "seal" } else { "checkpoint" };
+        let files = entry.files.iter().filter(move |file| file.spans.overlaps(window));
         files.map(move |file| Bar::of(origin, file, file.rows()))
     })
 }
 
 fn describe(catalog: &Catalog, table: &Table, window: Interval, page: usize) -> Value {
-    let parts = table.timeline.descendants(None, window).into_iter();
-    let mut parts: Vec<_> = parts.map(|part| (Bar::of_part(part), &**part)).collect();
+    let segments = table.timeline.descendants(None, window).into_iter();
+    let mut segments: Vec<_> = segments.map(|segment| (Bar::of_segment(segment), &**segment)).collect();
     let tails: Vec<_> = tail_files(table, window).collect();
-    let files = || parts.iter().map(|(bar, _)| bar).chain(&tails);
+    let files = || segments.iter().map(|(bar, _)| bar).chain(&tails);
     let filled = files().map(|file| file.interval).reduce(hull).map(|all| all.intersect(window));
 
     let mut bars = BTreeMap::<_, Bar>::new();
@@ -91,29 +91,34 @@ fn describe(catalog: &Catalog, table: &Table, window: Interval, page: usize) -> 
         }
     }
 
-    let (total, end) = (parts.len(), (page + 1) * PAGE);
-    let latest_first =
-        |a: &(Bar, &Part), b: &(Bar, &Part)| b.0.interval.cmp(&a.0.interval).then_with(|| a.1.id().cmp(&b.1.id()));
+    let (total, end) = (segments.len(), (page + 1) * PAGE);
+    let latest_first = |a: &(Bar, &SegmentEntry), b: &(Bar, &SegmentEntry)| {
+        b.0.interval.cmp(&a.0.interval).then_with(|| a.1.id().cmp(&b.1.id()))
+    };
     if total > end {
-        parts.select_nth_unstable_by(end, latest_first);
-        parts.truncate(end);
+        segments.select_nth_unstable_by(end, latest_first);
+        segments.truncate(end);
     }
-    parts.sort_unstable_by(latest_first);
+    segments.sort_unstable_by(latest_first);
     json!({
         "version": catalog.version,
         "filled": filled.map(|filled| filled.to_string()),
         "bars": bars.values().map(Bar::json).collect::<Value>(),
         "total": total,
-        "segments": parts.iter().skip(page * PAGE).map(|(bar, part)| segment(catalog, table, bar, part)).collect::<Value>(),
+        "segments": segments.iter().skip(page * PAGE).map(|(bar, segment)| describe_segment(catalog, table, bar, segment)).collect::<Value>(),
     })
 }
 
-fn segment(catalog: &Catalog, table: &Table, bar: &Bar, part: &Part) -> Value {
-    let servers = part.holders.iter().filter_map(|id| Some(&catalog.nodes.get(id)?.name));
-    let masks = table.masks.iter().filter(|mask| mask.over(part).is_some()).map(|mask| mask.version);
+fn describe_segment(catalog: &Catalog, table: &Table, bar: &Bar, segment: &SegmentEntry) -> Value {
+    let servers = segment.holders.iter().filter_map(|id| Some(&catalog.nodes.get(id)?.name));
+    let tombstones = table
+        .tombstones
+        .iter()
+        .filter(|tombstone| tombstone.over(segment).is_some())
+        .map(|tombstone| tombstone.version);
     json!({
-        "segment": part.id().to_string(), "origin": bar.origin, "interval": bar.interval.to_string(),
-        "version": part.as_of, "rows": bar.rows, "bytes": bar.bytes,
-        "servers": servers.collect::<Vec<_>>(), "overshadowed_by": masks.collect::<Vec<_>>(),
+        "segment": segment.id().to_string(), "origin": bar.origin, "interval": bar.interval.to_string(),
+        "version": segment.as_of, "rows": bar.rows, "bytes": bar.bytes,
+        "servers": servers.collect::<Vec<_>>(), "overshadowed_by": tombstones.collect::<Vec<_>>(),
     })
 }

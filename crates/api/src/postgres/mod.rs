@@ -40,7 +40,7 @@ pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<Tls
     connections::accept(listener, MAX_CONNECTIONS, stop, |stream, stop| {
         let (service, tls) = (service.clone(), tls.clone());
         async move {
-            let greeted = tokio::time::timeout(connections::HANDSHAKE_PATIENCE, greet(stream, service, tls)).await;
+            let greeted = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, greet(stream, service, tls)).await;
             if let Ok(Ok(Some((session, link)))) = greeted {
                 _ = session.converse(link, stop).await;
             }

@@ -12,7 +12,7 @@ pub use record::Record;
 pub use results::Results;
 
 use crate::{
-    client::{self, Answer, Client, Failure, PATIENCE, Request},
+    client::{self, Answer, Client, Failure, Request, TIMEOUT},
     ledger::{Ledger, Offsets},
     now,
     report::{Line, Monitor, MonitorArgs, Step, Tally},
@@ -135,7 +135,7 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
 
 /// How far back a query may look and be sure that nothing in its window expires before it is answered.
 fn reach(ledger: &Ledger) -> Option<Millis> {
-    ledger.table.retention.map(|retention| retention.0 - PATIENCE.as_millis() as Millis - 2 * SECOND)
+    ledger.table.retention.map(|retention| retention.0 - TIMEOUT.as_millis() as Millis - 2 * SECOND)
 }
 
 impl Asker {
@@ -160,7 +160,7 @@ impl Asker {
 
     async fn ask(&self, question: Question, due: Instant) {
         let estimate = self.estimate && question.class == Class::Analyst;
-        let answer = tokio::time::timeout_at((due + PATIENCE).into(), self.send(&question.query, estimate)).await;
+        let answer = tokio::time::timeout_at((due + TIMEOUT).into(), self.send(&question.query, estimate)).await;
         let answer = answer.unwrap_or_else(|_| Err(Failure::Other("no answer in time".to_owned())));
         let outcome = answer.as_ref().map(|_| due.elapsed());
         self.tally.lock().record(lines(&question), due, outcome);

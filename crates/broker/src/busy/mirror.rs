@@ -28,7 +28,7 @@ use tokio::{
 };
 
 /// A query waits this long for offsets that are on their way. That is several round trips, and a quarter of a dashboard's limit.
-const COPY_PATIENCE: Duration = Duration::from_millis(25);
+const COPY_WAIT: Duration = Duration::from_millis(25);
 /// An ingester that answers pings but sends no copy is given up after this long.
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before a partition whose copy has failed is tried again.
@@ -78,7 +78,7 @@ pub(crate) struct Mirror {
     table: TableId,
     /// By partition.
     runs: RwLock<Vec<Run>>,
-    /// [`MirrorMemory::bytes`], of which the runs' bytes are a part.
+    /// [`MirrorMemory::bytes`], of which the runs' bytes are a segment.
     all_bytes: Arc<AtomicU64>,
     /// Wakes the queries that wait for the newest offsets.
     changed: Notify,
@@ -165,7 +165,7 @@ impl Mirror {
         if !is_coming() {
             return;
         }
-        let deadline = Instant::now() + COPY_PATIENCE;
+        let deadline = Instant::now() + COPY_WAIT;
         loop {
             let changed = self.changed.notified();
             if !is_coming() || timeout_at(deadline, changed).await.is_err() {
@@ -190,7 +190,7 @@ impl Mirror {
     /// The offsets of a tail that are to be copied next.
     fn wanted(&self, partition: Partition, tail: &Tail) -> Option<(End, Offsets)> {
         let had = self.runs.read().get(partition.0 as usize).and_then(Run::offsets);
-        let newest = tail.stretches.last()?.offsets.clone();
+        let newest = tail.entries.last()?.offsets.clone();
         match had {
             None => Some((End::Newest, newest)),
             Some(had) if had.end < tail.saved => Some((End::Newest, had.end.max(tail.cut)..tail.saved)),
@@ -245,7 +245,7 @@ impl Mirror {
     ) {
         let memory = &broker.busy.memory;
         let files =
-            || tail.stretches_in(&offsets).iter().map(|it| it.files.iter().map(|it| it.decoded_bytes).sum::<u64>());
+            || tail.entries_in(&offsets).iter().map(|it| it.files.iter().map(|it| it.decoded_bytes).sum::<u64>());
         // The ingester may still have a seal's rows as checkpoints, which are larger.
         let most_bytes = match end {
             End::Newest => 2 * files().sum::<u64>(),
@@ -264,7 +264,7 @@ impl Mirror {
                 self.changed.notify_waiters();
             }
         };
-        let in_time = timeout(COPY_PATIENCE, &mut copy).await;
+        let in_time = timeout(COPY_WAIT, &mut copy).await;
         note_late(in_time != Ok(true));
         let is_copied = match in_time {
             Ok(is_copied) => is_copied,

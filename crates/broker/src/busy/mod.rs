@@ -12,7 +12,7 @@ pub(crate) use mirror::{Mirror, Mirrored};
 pub(crate) use stripes::Stripes;
 
 use crate::Broker;
-use baton_catalog::{Plan, Table};
+use baton_catalog::{ScanPlan, Table};
 use baton_types::{EnvExt, TableId};
 use mirror::MirrorMemory;
 use parking_lot::RwLock;
@@ -41,7 +41,7 @@ pub struct BusyConfig {
     pub fewest_servers: usize,
     pub least_file_scans_per_s: f64,
     /// A mirror, or striping, ends when it has not paid for this long.
-    pub patience: Duration,
+    pub time_limit: Duration,
 }
 
 impl Default for BusyConfig {
@@ -51,7 +51,7 @@ impl Default for BusyConfig {
             least_tail_requests_per_s: 200.0,
             fewest_servers: 16,
             least_file_scans_per_s: 5.0,
-            patience: Duration::from_secs(60),
+            time_limit: Duration::from_secs(60),
         }
     }
 }
@@ -85,14 +85,14 @@ impl BusyTables {
     }
 
     /// Counts a plan that is about to be read.
-    pub fn observe(&self, table: TableId, plan: &Plan) -> Shortcuts {
+    pub fn observe(&self, table: TableId, plan: &ScanPlan) -> Shortcuts {
         let known = self.traffic.read().get(&table).cloned();
         let traffic = known.unwrap_or_else(|| self.traffic.write().entry(table).or_default().clone());
         if !plan.tails.is_empty() {
             traffic.tail_scans.fetch_add(1, Relaxed);
             traffic.tail_pieces.fetch_add(plan.tails.len() as u64, Relaxed);
         }
-        if !plan.parts.is_empty() {
+        if !plan.segments.is_empty() {
             traffic.file_scans.fetch_add(1, Relaxed);
         }
         traffic.shortcuts.read().clone()
@@ -129,7 +129,7 @@ impl History {
 /// Starts and ends the tables' mirrors and stripings.
 pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
     let (busy, mut histories) = (&broker.busy, BTreeMap::<TableId, History>::new());
-    let is_recent = |paid: Option<Instant>| paid.is_some_and(|at| at.elapsed() < busy.config.patience);
+    let is_recent = |paid: Option<Instant>| paid.is_some_and(|at| at.elapsed() < busy.config.time_limit);
     loop {
         let started = Instant::now();
         sleep(REVIEW_INTERVAL).await;

@@ -1,7 +1,7 @@
 //! Which of a busy table's files get extra copies, and on which servers. Pure, so all brokers come to the same stripes.
 //! See [`baton_wire::Striping`].
 
-use baton_catalog::{Catalog, Part, Role, Table};
+use baton_catalog::{Catalog, Role, SegmentEntry, Table};
 use baton_types::{Interval, Millis, NodeId, time::HOUR};
 use baton_wire::Striping;
 use std::cmp::Reverse;
@@ -29,9 +29,9 @@ impl Stripes {
             return None;
         }
         let (room, most_stripes) = (room / 4 * QUARTERS_FILLED, MOST_STRIPES.min(all.len() / 2));
-        let (parts, known_since) = newest_parts(table, room.saturating_mul(most_stripes as u64), now);
+        let (segments, known_since) = newest_segments(table, room.saturating_mul(most_stripes as u64), now);
         let fitted = |doublings: u32| {
-            fit(Striping { table: table.id, stripes: 1 << doublings, since: known_since }, &parts, room)
+            fit(Striping { table: table.id, stripes: 1 << doublings, since: known_since }, &segments, room)
         };
         let whole = (0..most_stripes.ilog2()).map(fitted).find(|striping| striping.since == Interval::ALL.from);
         let striping = whole.unwrap_or_else(|| fitted(most_stripes.ilog2()));
@@ -40,42 +40,42 @@ impl Stripes {
         Some(Self { striping, servers })
     }
 
-    /// The part's stripe and its servers, if it is in one.
-    pub fn of(&self, part: &Part) -> Option<(usize, &[NodeId])> {
-        let stripe = self.striping.stripe_of_file(&part.file, &part.holders)?;
+    /// The segment's stripe and its servers, if it is in one.
+    pub fn of(&self, segment: &SegmentEntry) -> Option<(usize, &[NodeId])> {
+        let stripe = self.striping.stripe_of_file(&segment.file, &segment.holders)?;
         Some((stripe, &self.servers[stripe]))
     }
 }
 
-/// All the parts that end after the returned time, newest first. They are more than can be striped, unless they are all.
-fn newest_parts(table: &Table, most_bytes: u64, now: Millis) -> (Vec<&Part>, Millis) {
+/// All the segments that end after the returned time, newest first. They are more than can be striped, unless they are all.
+fn newest_segments(table: &Table, most_bytes: u64, now: Millis) -> (Vec<&SegmentEntry>, Millis) {
     /// The search looks back an hour, then twice as far, and so on. After 15 years it takes everything.
     const DOUBLINGS: u32 = 18;
-    let (mut parts, mut since) = (Vec::new(), now);
+    let (mut segments, mut since) = (Vec::new(), now);
     for from in (0..DOUBLINGS).map(|it| now.saturating_sub(HOUR << it)).chain([Interval::ALL.from]) {
-        (parts, since) = (table.timeline.descendants(None, Interval::new(from, Interval::ALL.to)), from);
-        let bytes: u64 = parts.iter().filter(|it| !it.holders.is_empty()).map(|it| it.file.file.bytes).sum();
-        if parts.len() == table.timeline.len() {
+        (segments, since) = (table.timeline.descendants(None, Interval::new(from, Interval::ALL.to)), from);
+        let bytes: u64 = segments.iter().filter(|it| !it.holders.is_empty()).map(|it| it.file.file.bytes).sum();
+        if segments.len() == table.timeline.len() {
             since = Interval::ALL.from;
             break;
         }
-        if bytes > most_bytes || parts.len() > MOST_STRIPES * MOST_FILES_A_STRIPE {
+        if bytes > most_bytes || segments.len() > MOST_STRIPES * MOST_FILES_A_STRIPE {
             break;
         }
     }
-    parts.sort_by_key(|part| Reverse(part.file.spans.hull().to));
-    (parts.into_iter().map(|part| &**part).collect(), since)
+    segments.sort_by_key(|segment| Reverse(segment.file.spans.hull().to));
+    (segments.into_iter().map(|segment| &**segment).collect(), since)
 }
 
-/// Moves `since` up to where the first stripe is full. `parts` are newest first.
-fn fit(striping: Striping, parts: &[&Part], room: u64) -> Striping {
+/// Moves `since` up to where the first stripe is full. `segments` are newest first.
+fn fit(striping: Striping, segments: &[&SegmentEntry], room: u64) -> Striping {
     let mut filled = vec![(0, 0); striping.stripes as usize];
-    for part in parts {
-        let Some(stripe) = striping.stripe_of_file(&part.file, &part.holders) else { continue };
+    for segment in segments {
+        let Some(stripe) = striping.stripe_of_file(&segment.file, &segment.holders) else { continue };
         let (bytes, files) = &mut filled[stripe];
-        (*bytes, *files) = (*bytes + part.file.file.bytes, *files + 1);
+        (*bytes, *files) = (*bytes + segment.file.file.bytes, *files + 1);
         if *bytes > room || *files > MOST_FILES_A_STRIPE {
-            return Striping { since: part.file.spans.hull().to, ..striping };
+            return Striping { since: segment.file.spans.hull().to, ..striping };
         }
     }
     striping

@@ -15,7 +15,7 @@ use crate::{gather::Reader, openings::Openings, shapes::ShapeKind, way::Way};
 use arrow_array::RecordBatch;
 use baton_types::{
     Interval, Millis, QueryError, TableId,
-    scan::{Scan, Standing},
+    scan::{Priority, Scan},
     time::{DAY, HOUR, MINUTE},
 };
 use foldhash::fast::FixedState;
@@ -157,7 +157,7 @@ impl Windows {
             if is_repeat {
                 // A report that is computed all over again is expected, but must not take the dashboards' place.
                 let is_costly_again = is_opening && reader.shape == ShapeKind::Costly;
-                *reader.standing.lock() = if is_costly_again { Standing::Foreseen } else { Standing::Refresh };
+                *reader.priority.lock() = if is_costly_again { Priority::Foreseen } else { Priority::Refresh };
             }
             let both = try_join(edge.read(reader, &window.way), body.read(reader, &window.way));
             let (edge, body) = self.openings.pace(is_opening && !has_slid, both).await?;

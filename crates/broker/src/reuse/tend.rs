@@ -6,7 +6,7 @@
 
 use super::{Key, Update, Window};
 use crate::{Broker, QueryOptions, gather::Reader};
-use baton_types::{QueryId, scan::Standing};
+use baton_types::{QueryId, scan::Priority};
 use futures::{StreamExt, stream};
 use std::{
     collections::VecDeque,
@@ -106,7 +106,7 @@ async fn take_turn(broker: &Broker, Due { key, window, .. }: Due) {
     let (Some(table), Some(body)) = (catalog.tables.get(&key.table), &window.body) else { return };
     let options = QueryOptions { summaries: key.summaries, ..QueryOptions::new(QueryId(broker.env.random())) };
     let reader = Reader::new(broker, &catalog, table, &key.scan, options);
-    *reader.standing.lock() = Standing::Refresh;
+    *reader.priority.lock() = Priority::Refresh;
     let Some(update) = Update::extending(body, body.interval, &reader) else { return };
     // A query may be waiting for the lock, so a read that is slow is given up.
     let Ok(Ok(update)) = timeout(rota.tending.every / 100, update.read(&reader, &window.way)).await else {

@@ -9,7 +9,7 @@ use crate::{
     way::Way,
 };
 use arrow_array::RecordBatch;
-use baton_catalog::{CatchUp, Plan};
+use baton_catalog::{CatchUp, ScanPlan};
 use baton_scan::{
     Partial,
     sieve::{self, Verdict},
@@ -67,7 +67,7 @@ pub(super) struct Update<T> {
     version: Version,
 }
 
-impl<'a> Update<Plan<'a>> {
+impl<'a> Update<ScanPlan<'a>> {
     pub fn of(cached: &Option<Covered<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
         let anew = || Self {
             rows: reader.plan(&interval.into()),
@@ -83,7 +83,7 @@ impl<'a> Update<Plan<'a>> {
     pub fn extending(cached: &Covered<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
         let CatchUp { appended, has_erasures } = interval.covers(cached.interval).then(|| cached.behind(reader))??;
         let gained = Intervals::from(interval).subtract(&cached.interval.into());
-        let mut rows = if gained.is_empty() { Plan::default() } else { reader.plan(&gained) };
+        let mut rows = if gained.is_empty() { ScanPlan::default() } else { reader.plan(&gained) };
         // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
         if !rows.gone.is_empty() {
             return None;

@@ -40,7 +40,7 @@ pub struct TuningConfig {
     /// Between two saves of the query log, and two rounds of tuning.
     pub interval: Duration,
     /// See [`Policy`] for these five.
-    pub patience: Duration,
+    pub settling_time: Duration,
     pub bytes_percent: usize,
     pub sample_bytes_percent: usize,
     pub cpu_percent: usize,
@@ -53,7 +53,7 @@ impl Default for TuningConfig {
     fn default() -> Self {
         Self {
             interval: Duration::from_secs(20),
-            patience: Duration::from_secs(60),
+            settling_time: Duration::from_secs(60),
             bytes_percent: 50,
             sample_bytes_percent: 70,
             cpu_percent: 10,
@@ -70,7 +70,7 @@ impl TuningConfig {
             bytes_share: self.bytes_percent as f64 / 100.0,
             sample_bytes_share: self.sample_bytes_percent as f64 / 100.0,
             cpu_share: self.cpu_percent as f64 / 100.0,
-            patience: self.patience.as_millis() as Millis,
+            settling_time: self.settling_time.as_millis() as Millis,
             min_rows: self.min_rows,
         }
     }

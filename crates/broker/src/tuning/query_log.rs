@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 const FOLDER: &str = "query-log";
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(20);
-/// The scans since the last save may take this part of the log's bytes, and a single scan the second part.
+/// The scans since the last save may take this part of the log's bytes, and a single scan the second segment.
 const FRESH_SHARE: usize = 4;
 const LARGEST_SCAN_SHARE: usize = 64;
 

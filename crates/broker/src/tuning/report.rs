@@ -107,7 +107,7 @@ fn rows_laid_out(table: &Table, wanted: &Layout) -> u64 {
         Content::Rows { rows, layout, .. } => table.physical.layout(layout.id)?.satisfies(wanted).then_some(*rows),
         _ => None,
     };
-    table.timeline.iter().filter_map(|part| rows(&part.file.content)).sum()
+    table.timeline.iter().filter_map(|segment| rows(&segment.file.content)).sum()
 }
 
 /// A row for each weight, each column that is sampled by value, and each column that the samples are sorted by or have an index on.

@@ -1,6 +1,6 @@
 //! One worker's rows, from its inputs to uploaded segment files.
 
-use super::plan::Plan;
+use super::plan::LoadPlan;
 use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
@@ -14,7 +14,7 @@ use std::sync::{
 /// What the workers of one load share.
 pub struct Workshop {
     pub spec: Arc<TableSpec>,
-    pub plan: Plan,
+    pub plan: LoadPlan,
     pub split: Split,
     /// The most decoded bytes that the cluster takes in one file.
     pub file_bytes: u64,

@@ -25,7 +25,7 @@ pub struct Slice {
 }
 
 #[derive(Debug)]
-pub struct Plan {
+pub struct LoadPlan {
     /// Each becomes one file, unless it reaches across a month or was guessed too small.
     pub runs: Vec<Vec<Slice>>,
     pub workers: usize,
@@ -34,7 +34,7 @@ pub struct Plan {
     pub most_bytes: usize,
 }
 
-pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> Plan {
+pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> LoadPlan {
     let width = |kind: ColumnType| if kind.stored() == ColumnType::String { 4 } else { 9 };
     let row_bytes = WRITING_BYTES + spec.columns.iter().map(|column| width(column.kind)).sum::<u64>();
     let fitting = (memory as u64 / row_bytes).max(1);
@@ -61,7 +61,7 @@ pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> 
     let longest = runs.iter().map(|run| run.iter().map(|slice| slice.rows).sum()).max().unwrap_or(0);
     let workers = (fitting / longest.clamp(1, MOST_ROWS)).clamp(1, cores.min(runs.len()).max(1) as u64);
     let most_rows = (fitting / workers).min(MOST_ROWS) as usize;
-    Plan { runs, workers: workers as usize, most_rows, most_bytes: memory / workers as usize * 2 / 3 }
+    LoadPlan { runs, workers: workers as usize, most_rows, most_bytes: memory / workers as usize * 2 / 3 }
 }
 
 #[cfg(test)]

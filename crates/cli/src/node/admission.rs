@@ -65,7 +65,7 @@ pub async fn too_old(node: Node, args: &Args, credentials: Credentials) -> anyho
 }
 
 async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
-    let join = |catalog_use, patience| args.storage.join(&args.dir, catalog_use, &args.settings.security, patience);
+    let join = |catalog_use, time_limit| args.storage.join(&args.dir, catalog_use, &args.settings.security, time_limit);
     let catalog_use = match node.role {
         Role::Coordinator => CatalogUse::Write(&node.name),
         Role::Broker => CatalogUse::Read,

@@ -27,7 +27,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio_util::sync::CancellationToken;
 
 /// After SIGTERM, how long the requests in flight may take.
-pub const STOP_PATIENCE: Duration = Duration::from_secs(10);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const DEFAULT_PG_PORT: u16 = 5432;
 
 #[derive(clap::Subcommand)]
@@ -171,7 +171,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         leaving.cancel();
         tokio::time::sleep(args.stop_delay.duration()).await;
         stop.cancel();
-        tokio::time::sleep(STOP_PATIENCE).await;
+        tokio::time::sleep(STOP_TIMEOUT).await;
     };
     tokio::select! {
         served = serve => served,

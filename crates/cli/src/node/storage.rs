@@ -3,7 +3,7 @@
 use crate::security::Security;
 use anyhow::Context;
 use baton_storage::{
-    Applicant, CatalogHome, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, Location, Mismatch, Sequence,
+    CatalogHome, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, JoiningNode, Location, Mismatch, Sequence,
     Store, StoreError,
 };
 use std::{path::Path, sync::Arc, time::Duration};
@@ -58,51 +58,51 @@ impl Storage {
     }
 
     /// Without any check of whose it is.
-    pub async fn open_deep(&self, patience: Duration) -> anyhow::Result<Arc<dyn Store>> {
+    pub async fn open_deep(&self, time_limit: Duration) -> anyhow::Result<Arc<dyn Store>> {
         let location = self.location()?;
-        persist(patience, || location.open_store()).await.context("cannot use --deep-storage")
+        persist(time_limit, || location.open_store()).await.context("cannot use --deep-storage")
     }
 
-    pub async fn open_home(&self, security: &Security, patience: Duration) -> anyhow::Result<CatalogHome> {
+    pub async fn open_home(&self, security: &Security, time_limit: Duration) -> anyhow::Result<CatalogHome> {
         if self.etcd.is_empty() {
             return Ok(CatalogHome::Files);
         }
         let (prefix, tls) = (self.etcd_prefix.as_deref().unwrap_or("baton"), security.etcd()?);
-        let etcd = persist(patience, || EtcdSequence::connect_with(&self.etcd, prefix, tls.clone())).await;
+        let etcd = persist(time_limit, || EtcdSequence::connect_with(&self.etcd, prefix, tls.clone())).await;
         Ok(CatalogHome::Etcd(Arc::new(etcd.context("cannot reach etcd; check --etcd")?)))
     }
 
-    pub async fn open_sequence(&self, home: &CatalogHome, patience: Duration) -> anyhow::Result<Arc<dyn Sequence>> {
+    pub async fn open_sequence(&self, home: &CatalogHome, time_limit: Duration) -> anyhow::Result<Arc<dyn Sequence>> {
         let location = self.location()?;
         match home {
             CatalogHome::Etcd(etcd) => Ok(etcd.clone()),
             CatalogHome::Files => {
-                let files = persist(patience, || location.open_sequence()).await;
+                let files = persist(time_limit, || location.open_sequence()).await;
                 files.context("cannot keep the catalog in --deep-storage")
             }
         }
     }
 
-    /// Fails at once if the places belong to different clusters, and after `patience` if one cannot be reached. A node
+    /// Fails at once if the places belong to different clusters, and after `time_limit` if one cannot be reached. A node
     /// that cannot found a cluster waits a few seconds for one.
     pub async fn join(
         &self,
         dir: &Path,
         catalog_use: CatalogUse<'_>,
         security: &Security,
-        patience: Duration,
+        time_limit: Duration,
     ) -> anyhow::Result<Joined> {
-        let (location, folder, deep) = (self.location()?, DirStore::shared(dir)?, self.open_deep(patience).await?);
+        let (location, folder, deep) = (self.location()?, DirStore::shared(dir)?, self.open_deep(time_limit).await?);
         let (home, founder) = match catalog_use {
             CatalogUse::None => (None, None),
-            CatalogUse::Read => (Some(self.open_home(security, patience).await?), None),
+            CatalogUse::Read => (Some(self.open_home(security, time_limit).await?), None),
             CatalogUse::Write(name) => {
-                (Some(self.open_home(security, patience).await?), Some(format!("{name} on {location}")))
+                (Some(self.open_home(security, time_limit).await?), Some(format!("{name} on {location}")))
             }
         };
         let applicant =
-            Applicant { folder: &folder, deep: &*deep, catalog: home.as_ref(), founder: founder.as_deref() };
-        let identity = admit(&applicant, patience).await;
+            JoiningNode { folder: &folder, deep: &*deep, catalog: home.as_ref(), founder: founder.as_deref() };
+        let identity = admit(&applicant, time_limit).await;
         let identity = identity.with_context(|| format!("cannot use {location} with the folder {}", dir.display()))?;
         let etcd = match (&home, catalog_use) {
             (Some(CatalogHome::Etcd(etcd)), CatalogUse::Write(_)) => Some(etcd.clone()),
@@ -110,7 +110,7 @@ impl Storage {
         };
         let mut catalog = None;
         if let Some(home) = home {
-            catalog = Some(self.open_sequence(&home, patience).await?);
+            catalog = Some(self.open_sequence(&home, time_limit).await?);
         }
         Ok(Joined { deep: GuardedStore::with_etcd(deep, identity.clone(), etcd), identity, catalog })
     }
@@ -121,15 +121,15 @@ impl Storage {
     }
 }
 
-async fn admit(applicant: &Applicant<'_>, patience: Duration) -> Result<Identity, JoinError> {
+async fn admit(applicant: &JoiningNode<'_>, time_limit: Duration) -> Result<Identity, JoinError> {
     let started = Instant::now();
     loop {
         let silent = |_| Err(StoreError::Failed("it does not answer".into()).into());
         match timeout(JOIN_TIMEOUT, applicant.join()).await.unwrap_or_else(silent) {
-            Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(patience) => {
+            Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(time_limit) => {
                 sleep(FOUNDING_POLL).await;
             }
-            Err(error @ (JoinError::Store(_) | JoinError::DamagedOwner)) if started.elapsed() < patience => {
+            Err(error @ (JoinError::Store(_) | JoinError::DamagedOwner)) if started.elapsed() < time_limit => {
                 tracing::warn!(%error, "cannot start yet; trying again");
                 sleep(RETRY_PAUSE).await;
             }
@@ -139,14 +139,14 @@ async fn admit(applicant: &Applicant<'_>, patience: Duration) -> Result<Identity
 }
 
 /// A node may well start during an outage of what it needs.
-async fn persist<T, F>(patience: Duration, open: impl Fn() -> F) -> Result<T, StoreError>
+async fn persist<T, F>(time_limit: Duration, open: impl Fn() -> F) -> Result<T, StoreError>
 where
     F: Future<Output = Result<T, StoreError>>,
 {
     let started = Instant::now();
     loop {
         match open().await {
-            Err(error) if started.elapsed() < patience => tracing::warn!(%error, "cannot start yet; trying again"),
+            Err(error) if started.elapsed() < time_limit => tracing::warn!(%error, "cannot start yet; trying again"),
             outcome => return outcome,
         }
         sleep(RETRY_PAUSE).await;

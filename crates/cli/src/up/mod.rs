@@ -29,7 +29,7 @@ use tokio::time::sleep;
 
 const TICK: Duration = Duration::from_millis(50);
 /// A cluster that answers queries is announced after this long even if some node is still catching up.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(20);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Flags that are left out keep the value that they last had in this directory.
 #[derive(clap::Args)]
@@ -150,7 +150,7 @@ async fn until_ready(members: &[Member], security: &Security) -> anyhow::Result<
             if let Failure::Refused(why) = failure {
                 bail!("the cluster refuses `up` itself: {why}\nif it has users, add --admin-token-file");
             }
-            if told.elapsed() > CATCH_UP_PATIENCE {
+            if told.elapsed() > CATCH_UP_TIMEOUT {
                 say(format!("still waiting for the cluster: {failure}"));
                 told = Instant::now();
             }
@@ -171,7 +171,7 @@ async fn until_ready(members: &[Member], security: &Security) -> anyhow::Result<
             sleep(TICK).await;
         }
     };
-    _ = tokio::time::timeout(CATCH_UP_PATIENCE, all_up).await;
+    _ = tokio::time::timeout(CATCH_UP_TIMEOUT, all_up).await;
     Ok(brokers.swap_remove(0))
 }
 
@@ -225,7 +225,7 @@ impl Cluster {
     /// Brokers first, so that the queries in flight find the other nodes there. Whoever is too slow is killed.
     async fn stop(mut self) {
         _ = fs::remove_file(&self.file);
-        let give_up = Instant::now() + node::STOP_PATIENCE;
+        let give_up = Instant::now() + node::STOP_TIMEOUT;
         let (brokers, others) = self.processes.iter_mut().partition::<Vec<_>, _>(|it| it.member.role == Role::Broker);
         for mut group in [brokers, others] {
             group

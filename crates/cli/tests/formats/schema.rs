@@ -14,7 +14,7 @@ use syn::{Attribute, Fields, Item};
 /// Where the types are declared.
 const SOURCES: &str = "types catalog wire segment log storage tuning api/src/access.rs api/src/http/takeover.rs";
 /// The types that are encoded as a whole, and those that hand-written serialisers lead to.
-const ROOTS: &str = "Request CallError Commit Catalog Part Footer Group Index Identity SavedQuery LoggedScan Reject \
+const ROOTS: &str = "Request CallError Commit Catalog SegmentEntry Footer Group Index Identity SavedQuery LoggedScan Reject \
     HiddenFields";
 /// Starts the line of a variant or of a struct's field. That of a variant's field has it twice.
 const INDENT: &str = "  ";

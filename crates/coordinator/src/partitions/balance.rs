@@ -4,7 +4,7 @@
 //! One that is cut off from deep storage stops following, and stops leading what suffers from that, but only for one that
 //! is known not to be. So when the trouble is everybody's, all keep the tails that they hold, and go on answering for them.
 
-use crate::members::{Member, Standing};
+use crate::members::{Liveness, Member};
 use baton_types::{NodeId, Partition, TableId};
 use baton_wire::Reach;
 use std::collections::BTreeMap;
@@ -69,7 +69,7 @@ pub fn changes(slots: &[Slot], ingesters: &[Member]) -> Vec<Slot> {
         warming: BTreeMap::new(),
     };
     slots.iter().for_each(|slot| balance.count(slot, 1));
-    let calm = ingesters.iter().all(|it| it.standing != Standing::Awaited);
+    let calm = ingesters.iter().all(|it| it.liveness != Liveness::Awaited);
     let mut next = slots.to_vec();
     balance.revise(&mut next, Balance::replace_leader);
     balance.revise(&mut next, Balance::replace_follower);
@@ -105,7 +105,7 @@ impl Balance<'_> {
 
     /// The ingester, unless it has fallen silent or been forgotten.
     fn present(&self, node: Option<NodeId>) -> Option<&Member> {
-        self.ingesters.get(&node?).copied().filter(|it| matches!(it.standing, Standing::Up | Standing::Awaited))
+        self.ingesters.get(&node?).copied().filter(|it| matches!(it.liveness, Liveness::Up | Liveness::Awaited))
     }
 
     fn available(&self, except: Option<NodeId>) -> impl Iterator<Item = &Member> {
@@ -197,7 +197,7 @@ mod tests {
             Member {
                 id: NodeId(id),
                 node,
-                standing: Standing::Up,
+                liveness: Liveness::Up,
                 draining: false,
                 steady: true,
                 incarnation: 0,
@@ -236,7 +236,7 @@ mod tests {
         let next = |reaches: [Reach; 3], warm, stalled, leader_is_away: bool| {
             let mut ingesters = ingesters(3, 1);
             ingesters.iter_mut().zip(reaches).for_each(|(it, reach)| (it.deep_storage, it.steady) = (reach, false));
-            ingesters[0].standing = if leader_is_away { Standing::Away } else { Standing::Up };
+            ingesters[0].liveness = if leader_is_away { Liveness::Away } else { Liveness::Up };
             let (leader, follower) = (Some(NodeId(0)), Some(NodeId(1)));
             let slot = Slot { table: TableId(1), partition: Partition(0), leader, follower, warm, stalled };
             changes(&[slot], &ingesters).pop().map(|it| [it.leader, it.follower].map(|node| node.unwrap().0))

@@ -20,7 +20,7 @@ use std::{
 use tokio::time::{Instant, sleep, timeout};
 
 const DISCOVER_EVERY: Duration = Duration::from_secs(1);
-const DISCOVER_PATIENCE: Duration = Duration::from_secs(5);
+const DISCOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const RELEASE_EVERY: Duration = Duration::from_secs(60);
 const LONG_POLL: Duration = Duration::from_secs(1);
 /// An ingester is level with a partition if it holds what was saved between this long ago and twice that.
@@ -108,7 +108,7 @@ async fn recount(term: &Term, table: &Table) {
 
 /// Gives the table a partition for each that the topic has gained. Returns what kept it from that.
 async fn recount_topic(term: &Term, table: &Table, topic: &str) -> Option<String> {
-    match timeout(DISCOVER_PATIENCE, term.log.partitions(&Stream::of_topic(&table.spec, topic))).await {
+    match timeout(DISCOVER_TIMEOUT, term.log.partitions(&Stream::of_topic(&table.spec, topic))).await {
         Ok(Ok(count)) if count > table.partitions_of(topic) => {
             let op = match table.has_plain_partitions() {
                 true => TableOp::Partitions(count),
@@ -133,7 +133,7 @@ pub(crate) async fn release_dropped(term: Arc<Term>) {
             if let Entry::Vacant(entry) = released.entry(table) {
                 let stream = Stream::Builtin(table);
                 let all = (0..partitions).map(|it| term.log.release(&stream, Partition(it), Offset(u64::MAX)));
-                _ = timeout(DISCOVER_PATIENCE, join_all(all)).await;
+                _ = timeout(DISCOVER_TIMEOUT, join_all(all)).await;
                 entry.insert(Instant::now());
             }
         }

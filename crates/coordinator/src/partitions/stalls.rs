@@ -18,18 +18,18 @@ type Leadership = (NodeId, TableId, Partition);
 #[derive(Default)]
 pub struct Stalls {
     /// Where each troubled leader's `saved` stands, and since when.
-    standing: BTreeMap<Leadership, (Offset, Instant)>,
+    liveness: BTreeMap<Leadership, (Offset, Instant)>,
     stalled_at: BTreeMap<NodeId, Instant>,
 }
 
 impl Stalls {
     pub fn observe(&mut self, catalog: &Catalog, troubled: &BTreeSet<Leadership>, now: Instant) {
-        let before = std::mem::take(&mut self.standing);
+        let before = std::mem::take(&mut self.liveness);
         for &leadership @ (node, table, partition) in troubled {
             let tail = catalog.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
             let Some(tail) = tail.filter(|tail| tail.leader == Some(node)) else { continue };
             let unmoved = before.get(&leadership).filter(|(saved, _)| *saved == tail.saved);
-            self.standing.insert(leadership, unmoved.copied().unwrap_or((tail.saved, now)));
+            self.liveness.insert(leadership, unmoved.copied().unwrap_or((tail.saved, now)));
             if self.is_stalled(leadership, now) {
                 self.stalled_at.insert(node, now);
             }
@@ -38,7 +38,7 @@ impl Stalls {
     }
 
     pub fn is_stalled(&self, leadership: Leadership, now: Instant) -> bool {
-        self.standing.get(&leadership).is_some_and(|(_, since)| now - *since >= STALL)
+        self.liveness.get(&leadership).is_some_and(|(_, since)| now - *since >= STALL)
     }
 
     pub fn has_stalled(&self, node: NodeId) -> bool {

@@ -11,9 +11,9 @@ use tokio::time::Instant;
 /// Balancing starts when a server is this far from the mean, and goes on until all are within the second.
 const UNEVEN: Distance = Distance { share: 0.07, files: 6.0 };
 const EVEN: Distance = Distance { share: 0.03, files: 1.0 };
-/// A server gives up every so-manyth part, going round and round, so what leaves is an even slice of all time.
+/// A server gives up every so-manyth segment, going round and round, so what leaves is an even slice of all time.
 const STRIDE: usize = 97;
-/// It tries this many parts, and its share of `CHECKS_AT_ONCE`, before it concludes that none can move.
+/// It tries this many segments, and its share of `CHECKS_AT_ONCE`, before it concludes that none can move.
 const TRIES: usize = 16;
 /// How long that conclusion stands, unless the membership changes.
 const GIVEN_UP: Duration = Duration::from_secs(30);
@@ -31,7 +31,7 @@ pub(super) enum Balance {
     Unknown,
     Evening,
     Even,
-    /// As even as the zones and the sizes of the parts allow.
+    /// As even as the zones and the sizes of the segments allow.
     GivenUp {
         until: Instant,
     },
@@ -66,7 +66,7 @@ impl Placement {
         self.balance = balance;
     }
 
-    /// Moves parts from the fullest of these servers to those below their mean.
+    /// Moves segments from the fullest of these servers to those below their mean.
     fn even_among(&mut self, among: impl Fn(&Server) -> bool, moves: &mut Vec<Move>) -> Balance {
         let among = |it: &Server| it.counts() && among(it);
         let mut donors: BinaryHeap<_> =
@@ -92,23 +92,25 @@ impl Placement {
             {
                 return Balance::Evening;
             }
-            for attempt in 0..(TRIES + CHECKS_AT_ONCE / self.servers.len()).min(self.holding(donor).parts as usize) {
-                let Some(key) = self.next_part(donor, if attempt == 0 { STRIDE } else { 1 }) else { break };
-                let Some((_, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
-                let (bytes, mut staying) = (part.file.file.bytes, part.holders.clone());
+            for attempt in 0..(TRIES + CHECKS_AT_ONCE / self.servers.len()).min(self.holding(donor).segments as usize) {
+                let Some(key) = self.next_segment(donor, if attempt == 0 { STRIDE } else { 1 }) else { break };
+                let Some((_, segment)) = self.segment(key).filter(|_| !self.reserved.contains_key(&key.id)) else {
+                    continue;
+                };
+                let (bytes, mut staying) = (segment.file.file.bytes, segment.holders.clone());
                 staying.retain(|it| *it != donor);
                 let narrows = |taker: u64| taker + bytes + bytes / 2 < load;
                 if !narrows(lightest) {
                     continue;
                 }
                 let gains = |it: &Server| is_taker(it) && narrows(it.load());
-                if let Some(to) = self.choose(&part.file, &staying, |it| gains(it) && self.is_open(it)) {
+                if let Some(to) = self.choose(&segment.file, &staying, |it| gains(it) && self.is_open(it)) {
                     moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
                     donors.push((load.saturating_sub(bytes), donor));
                     goes_on = true;
                     break;
                 }
-                if self.choose(&part.file, &staying, gains).is_some() {
+                if self.choose(&segment.file, &staying, gains).is_some() {
                     (goes_on, passed) = (true, passed + 1);
                     break;
                 }
@@ -117,10 +119,10 @@ impl Placement {
         if goes_on { Balance::Evening } else { Balance::GivenUp { until: self.now + GIVEN_UP } }
     }
 
-    fn next_part(&mut self, id: NodeId, stride: usize) -> Option<Key> {
+    fn next_segment(&mut self, id: NodeId, stride: usize) -> Option<Key> {
         let server = self.server_mut(id);
         let after = server.cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        let mut round = server.parts.range((after, Bound::Unbounded)).chain(server.parts.iter().cycle());
+        let mut round = server.segments.range((after, Bound::Unbounded)).chain(server.segments.iter().cycle());
         server.cursor = round.nth(stride - 1).copied();
         server.cursor
     }

@@ -1,14 +1,14 @@
 //! Picking a server for a copy: in another zone, away from its neighbours in time, and not a full one.
 
 use super::{Key, Placement, Server};
-use baton_types::{FileId, NodeId, PartFile, TableId};
+use baton_types::{FileId, NodeId, SegmentMeta, TableId};
 use std::cmp::Reverse;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Only so many servers are compared. That keeps a choice cheap, gives each server many different partners, and stops
 /// an empty newcomer from drawing all the newest data, which is the most queried.
 const SAMPLE: usize = 8;
-/// A server with this many neighbours of a part is as crowded as any.
+/// A server with this many neighbours of a segment is as crowded as any.
 const CROWD: usize = 16;
 
 /// Each number below `count` once. The stride varies too: a fixed one falls in step with the servers' zones.
@@ -30,7 +30,12 @@ impl Placement {
         move |server| !(others.contains(&server.id) || zone_is_free && used.contains(&server.zone))
     }
 
-    pub(super) fn choose(&self, file: &PartFile, others: &[NodeId], may: impl Fn(&Server) -> bool) -> Option<NodeId> {
+    pub(super) fn choose(
+        &self,
+        file: &SegmentMeta,
+        others: &[NodeId],
+        may: impl Fn(&Server) -> bool,
+    ) -> Option<NodeId> {
         let apart = self.apart(others);
         let walk = shuffled(self.servers.len(), file.file.id.nonce ^ others.len() as u64).map(|it| &self.servers[it]);
         let mut sample: Vec<_> =
@@ -43,7 +48,7 @@ impl Placement {
         let key = |end| Key { end: Reverse(end), table: TableId(0), id: FileId::default() };
         let near = key(span.to + span.length())..key(span.from - 1);
         let crowd =
-            |it: &Server| it.parts.range(near.clone()).chain(it.incoming.range(near.clone())).take(CROWD).count();
+            |it: &Server| it.segments.range(near.clone()).chain(it.incoming.range(near.clone())).take(CROWD).count();
         sample.into_iter().filter(|it| it.load() <= full).min_by_key(|it| crowd(it)).map(|it| it.id)
     }
 }

@@ -1,4 +1,4 @@
-//! Which servers hold which parts. Pure: the catalog, the membership and the time go in, and a few moves come out.
+//! Which servers hold which segments. Pure: the catalog, the membership and the time go in, and a few moves come out.
 //!
 //! The catalog is the placement. This is an index of it by server, kept current from the difference between versions,
 //! so the work follows the size of a change and an idle cluster costs nothing.
@@ -11,10 +11,10 @@ mod pace;
 pub use moves::{Cause, Move};
 pub use pace::Pace;
 
-use crate::members::{Member, Standing};
+use crate::members::{Liveness, Member};
 use balance::Balance;
-use baton_catalog::{Catalog, Part, Table, Timeline};
-use baton_types::{FileId, Interval, Millis, NodeId, PartFile, TableId};
+use baton_catalog::{Catalog, SegmentEntry, Table, Timeline};
+use baton_types::{FileId, Interval, Millis, NodeId, SegmentMeta, TableId};
 use pace::Budget;
 use std::{
     cmp::Reverse,
@@ -28,7 +28,7 @@ use tokio::time::Instant;
 const SHUNNED: Duration = Duration::from_secs(3);
 const RELEASES_AT_ONCE: usize = 20_000;
 
-/// Names a part, and orders the newest first.
+/// Names a segment, and orders the newest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     end: Reverse<Millis>,
@@ -37,25 +37,25 @@ pub struct Key {
 }
 
 impl Key {
-    pub fn of(table: TableId, file: &PartFile) -> Self {
+    pub fn of(table: TableId, file: &SegmentMeta) -> Self {
         Self { end: Reverse(file.spans.hull().to), table, id: file.file.id }
     }
 }
 
-fn square(part: &Part) -> u128 {
-    u128::from(part.file.file.bytes).pow(2)
+fn square(segment: &SegmentEntry) -> u128 {
+    u128::from(segment.file.file.bytes).pow(2)
 }
 
 struct Server {
     id: NodeId,
     /// An index into [`Placement::zones`].
     zone: usize,
-    standing: Standing,
+    liveness: Liveness,
     draining: bool,
     steady: bool,
     incarnation: u64,
     /// What the catalog says it holds.
-    parts: BTreeSet<Key>,
+    segments: BTreeSet<Key>,
     bytes: u64,
     /// See [`Member::capacity_bytes`].
     capacity_bytes: u64,
@@ -65,7 +65,7 @@ struct Server {
     incoming: BTreeSet<Key>,
     /// What the reservations and moves under way will add to `bytes`.
     expected: i64,
-    /// Those of `parts` that are not on its disk.
+    /// Those of `segments` that are not on its disk.
     missing: BTreeSet<FileId>,
     /// Whether `missing` is known for this incarnation.
     audited: bool,
@@ -88,32 +88,32 @@ impl Server {
     }
 
     fn is_present(&self) -> bool {
-        matches!(self.standing, Standing::Up | Standing::Awaited)
+        matches!(self.liveness, Liveness::Up | Liveness::Awaited)
     }
 
     fn is_available(&self) -> bool {
-        self.standing == Standing::Up && !self.draining
+        self.liveness == Liveness::Up && !self.draining
     }
 
     /// Whether its copies need no replacement.
     fn counts(&self) -> bool {
-        self.standing != Standing::Lost && !self.draining
+        self.liveness != Liveness::Lost && !self.draining
     }
 
-    fn serves(&self, part: FileId) -> bool {
-        self.is_present() && !self.missing.contains(&part)
+    fn serves(&self, segment: FileId) -> bool {
+        self.is_present() && !self.missing.contains(&segment)
     }
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Holding {
-    pub parts: u64,
+    pub segments: u64,
     pub bytes: u64,
     /// Nothing is there or on its way.
     pub is_empty: bool,
 }
 
-/// Invariant: a part that is not where it should be is in `unchecked`, `needy`, `stuck`, `resting` or `reserved`.
+/// Invariant: a segment that is not where it should be is in `unchecked`, `needy`, `stuck`, `resting` or `reserved`.
 pub struct Placement {
     catalog: Arc<Catalog>,
     pace: Pace,
@@ -123,16 +123,16 @@ pub struct Placement {
     zones: Vec<String>,
     /// The zones that have servers which count.
     usable_zones: BTreeSet<usize>,
-    /// Parts that something has happened to.
+    /// Segments that something has happened to.
     unchecked: VecDeque<Key>,
     needy: BTreeSet<Key>,
     /// Needy, but no server will do until the membership changes, or one of `awaited_for_room` has room.
     stuck: BTreeSet<Key>,
-    /// The servers that were full when a part got stuck.
+    /// The servers that were full when a segment got stuck.
     awaited_for_room: BTreeSet<NodeId>,
     /// Their moves failed; with when to try again.
     resting: VecDeque<(Instant, Key)>,
-    /// How many reservations and moves each part has under way.
+    /// How many reservations and moves each segment has under way.
     reserved: BTreeMap<FileId, u32>,
     /// The parts with fewer live copies than their table asks for.
     short: BTreeMap<TableId, BTreeSet<FileId>>,
@@ -168,20 +168,20 @@ impl Placement {
         this.update_servers(servers);
         let mut held: BTreeMap<NodeId, (Vec<Key>, u64, u128)> = BTreeMap::new();
         for table in catalog.tables.values() {
-            for part in table.timeline.iter() {
-                let key = Key::of(table.id, &part.file);
-                this.check(key, table, part);
-                for holder in &part.holders {
+            for segment in table.timeline.iter() {
+                let key = Key::of(table.id, &segment.file);
+                this.check(key, table, segment);
+                for holder in &segment.holders {
                     let (keys, bytes, squares) = held.entry(*holder).or_default();
                     keys.push(key);
-                    *bytes += part.file.file.bytes;
-                    *squares += square(part);
+                    *bytes += segment.file.file.bytes;
+                    *squares += square(segment);
                 }
             }
         }
         for (id, (keys, bytes, squares)) in held {
             let server = this.server_mut(id);
-            (server.parts, server.bytes, server.squares) = (keys.into_iter().collect(), bytes, squares);
+            (server.segments, server.bytes, server.squares) = (keys.into_iter().collect(), bytes, squares);
         }
         this
     }
@@ -199,11 +199,11 @@ impl Placement {
             let server = Server {
                 id,
                 zone: usize::MAX,
-                standing: Standing::Lost,
+                liveness: Liveness::Lost,
                 draining: false,
                 steady: false,
                 incarnation: 0,
-                parts: BTreeSet::new(),
+                segments: BTreeSet::new(),
                 bytes: 0,
                 capacity_bytes: 0,
                 squares: 0,
@@ -230,7 +230,7 @@ impl Placement {
         }
         let (before, none) = (std::mem::replace(&mut self.catalog, catalog.clone()), Timeline::default());
         for table in before.tables.values().filter(|table| !catalog.tables.contains_key(&table.id)) {
-            table.timeline.iter().for_each(|part| self.forget(table.id, part));
+            table.timeline.iter().for_each(|segment| self.forget(table.id, segment));
             self.short.remove(&table.id);
         }
         for table in catalog.tables.values() {
@@ -255,32 +255,36 @@ impl Placement {
         }
     }
 
-    /// The holders that do not have the part on their disks.
-    fn lacking(&self, part: &Part) -> impl Iterator<Item = NodeId> {
-        part.holders.iter().copied().filter(|it| self.server(*it).is_some_and(|it| it.missing.contains(&part.id())))
+    /// The holders that do not have the segment on their disks.
+    fn lacking(&self, segment: &SegmentEntry) -> impl Iterator<Item = NodeId> {
+        segment
+            .holders
+            .iter()
+            .copied()
+            .filter(|it| self.server(*it).is_some_and(|it| it.missing.contains(&segment.id())))
     }
 
-    fn index(&mut self, table: &Table, part: &Part, lacking: &[NodeId]) {
-        let key = Key::of(table.id, &part.file);
-        for holder in &part.holders {
+    fn index(&mut self, table: &Table, segment: &SegmentEntry, lacking: &[NodeId]) {
+        let key = Key::of(table.id, &segment.file);
+        for holder in &segment.holders {
             let server = self.server_mut(*holder);
-            server.parts.insert(key);
-            server.bytes += part.file.file.bytes;
-            server.squares += square(part);
+            server.segments.insert(key);
+            server.bytes += segment.file.file.bytes;
+            server.squares += square(segment);
             server.surplus.remove(&key.id);
             server.missing.extend(lacking.contains(holder).then_some(key.id));
         }
         self.balance.disturb();
-        self.check(key, table, part);
+        self.check(key, table, segment);
     }
 
-    fn forget(&mut self, table: TableId, part: &Part) {
-        let key = Key::of(table, &part.file);
-        for holder in &part.holders {
+    fn forget(&mut self, table: TableId, segment: &SegmentEntry) {
+        let key = Key::of(table, &segment.file);
+        for holder in &segment.holders {
             let server = self.server_mut(*holder);
-            server.parts.remove(&key);
-            server.bytes -= part.file.file.bytes;
-            server.squares -= square(part);
+            server.segments.remove(&key);
+            server.bytes -= segment.file.file.bytes;
+            server.squares -= square(segment);
             server.missing.remove(&key.id);
             if !server.incoming.contains(&key) {
                 self.release_later(*holder, key.id);
@@ -293,13 +297,13 @@ impl Placement {
     }
 
     fn recheck(&mut self, table: &Table) {
-        self.unchecked.extend(table.timeline.iter().map(|part| Key::of(table.id, &part.file)));
+        self.unchecked.extend(table.timeline.iter().map(|segment| Key::of(table.id, &segment.file)));
     }
 
-    /// Looks again at the parts that end between two places of the border between cold and local time.
+    /// Looks again at the segments that end between two places of the border between cold and local time.
     fn recheck_between(&mut self, table: &Table, one: Millis, other: Millis) {
-        let parts = table.timeline.descendants(None, Interval::new(one.min(other), one.max(other)));
-        self.unchecked.extend(parts.into_iter().map(|part| Key::of(table.id, &part.file)));
+        let segments = table.timeline.descendants(None, Interval::new(one.min(other), one.max(other)));
+        self.unchecked.extend(segments.into_iter().map(|segment| Key::of(table.id, &segment.file)));
     }
 
     /// Takes all the registered servers, in the order of their ids.
@@ -309,7 +313,7 @@ impl Placement {
         }
     }
 
-    /// Returns whether there is a new zone to spread over, which may concern any part.
+    /// Returns whether there is a new zone to spread over, which may concern any segment.
     fn update_servers(&mut self, members: &[Member]) -> bool {
         let mut changed = false;
         for member in members {
@@ -322,14 +326,14 @@ impl Placement {
             changed |= server.steady != member.steady;
             (server.steady, server.incarnation) = (member.steady, member.incarnation);
             server.capacity_bytes = member.capacity_bytes;
-            changed |= self.set_server(member.id, member.standing, member.draining, zone);
+            changed |= self.set_server(member.id, member.liveness, member.draining, zone);
         }
         let is_member = |id: NodeId| members.binary_search_by_key(&id, |it| it.id).is_ok();
         let forgotten: Vec<_> = self.servers.iter().filter(|it| !is_member(it.id)).map(|it| (it.id, it.zone)).collect();
         for (id, zone) in forgotten {
-            changed |= self.set_server(id, Standing::Lost, false, zone);
+            changed |= self.set_server(id, Liveness::Lost, false, zone);
         }
-        self.servers.retain(|it| is_member(it.id) || !it.parts.is_empty() || !it.incoming.is_empty());
+        self.servers.retain(|it| is_member(it.id) || !it.segments.is_empty() || !it.incoming.is_empty());
         if !changed {
             return false;
         }
@@ -341,14 +345,14 @@ impl Placement {
         had < self.usable_zones.len().min(most_copies.into())
     }
 
-    fn set_server(&mut self, id: NodeId, standing: Standing, draining: bool, zone: usize) -> bool {
+    fn set_server(&mut self, id: NodeId, liveness: Liveness, draining: bool, zone: usize) -> bool {
         let server = self.server_mut(id);
-        let changed = (server.standing, server.draining, server.zone) != (standing, draining, zone);
+        let changed = (server.liveness, server.draining, server.zone) != (liveness, draining, zone);
         let was = (server.is_present(), server.counts(), server.zone);
-        (server.standing, server.draining, server.zone) = (standing, draining, zone);
+        (server.liveness, server.draining, server.zone) = (liveness, draining, zone);
         if was != (server.is_present(), server.counts(), zone) {
-            let parts: Vec<_> = server.parts.iter().copied().collect();
-            self.unchecked.extend(parts);
+            let segments: Vec<_> = server.segments.iter().copied().collect();
+            self.unchecked.extend(segments);
         }
         changed
     }
@@ -357,7 +361,7 @@ impl Placement {
     pub fn reserve(
         &mut self,
         table: TableId,
-        file: &PartFile,
+        file: &SegmentMeta,
         have: &[NodeId],
         tried: &[NodeId],
         now: Instant,
@@ -385,7 +389,7 @@ impl Placement {
         let server = self.server_mut(id);
         server.incoming.remove(&key);
         server.expected -= bytes as i64;
-        if !self.part(key).is_some_and(|(_, part)| part.holders.contains(&id)) {
+        if !self.segment(key).is_some_and(|(_, segment)| segment.holders.contains(&id)) {
             self.release_later(id, key.id);
         }
         self.let_go(key);
@@ -398,7 +402,7 @@ impl Placement {
         self.check_key(key);
     }
 
-    fn part(&self, key: Key) -> Option<(&Table, &Arc<Part>)> {
+    fn segment(&self, key: Key) -> Option<(&Table, &Arc<SegmentEntry>)> {
         let table = self.catalog.tables.get(&key.table)?;
         Some((table, table.timeline.get(key.id)?))
     }
@@ -428,7 +432,7 @@ impl Placement {
     }
 
     /// Compares the files on a server's disk with what it should hold, and returns how many it lacks. It was asked
-    /// for them at the version `asked_at`, so parts that it was given later prove nothing.
+    /// for them at the version `asked_at`, so segments that it was given later prove nothing.
     pub fn reconcile(
         &mut self,
         id: NodeId,
@@ -441,14 +445,14 @@ impl Placement {
         files.sort_unstable();
         let server = self.server_mut(id);
         let was_due = |key: &Key| {
-            let part = asked_at.tables.get(&key.table).and_then(|table| table.timeline.get(key.id));
-            part.is_some_and(|part| part.holders.contains(&id))
+            let segment = asked_at.tables.get(&key.table).and_then(|table| table.timeline.get(key.id));
+            segment.is_some_and(|segment| segment.holders.contains(&id))
         };
         let lacks = |key: &Key| files.binary_search(&key.id).is_err() && was_due(key);
-        let missing: BTreeSet<_> = server.parts.iter().filter(|key| lacks(key)).map(|key| key.id).collect();
+        let missing: BTreeSet<_> = server.segments.iter().filter(|key| lacks(key)).map(|key| key.id).collect();
         let differs = |key: &&Key| missing.contains(&key.id) != server.missing.contains(&key.id);
-        let changed: Vec<_> = server.parts.iter().filter(differs).copied().collect();
-        let mut wanted: Vec<_> = server.parts.iter().chain(&server.incoming).map(|key| key.id).collect();
+        let changed: Vec<_> = server.segments.iter().filter(differs).copied().collect();
+        let mut wanted: Vec<_> = server.segments.iter().chain(&server.incoming).map(|key| key.id).collect();
         wanted.sort_unstable();
         files.retain(|file| wanted.binary_search(file).is_err() && !server.surplus.contains_key(file));
         let lacking = missing.len();
@@ -464,9 +468,9 @@ impl Placement {
     }
 
     pub fn holding(&self, server: NodeId) -> Holding {
-        let (parts, bytes, incoming) =
-            self.server(server).map_or((0, 0, 0), |it| (it.parts.len(), it.bytes, it.incoming.len()));
-        Holding { parts: parts as u64, bytes, is_empty: parts + incoming == 0 }
+        let (segments, bytes, incoming) =
+            self.server(server).map_or((0, 0, 0), |it| (it.segments.len(), it.bytes, it.incoming.len()));
+        Holding { segments: segments as u64, bytes, is_empty: segments + incoming == 0 }
     }
 
     pub fn is_full(&self, server: NodeId) -> bool {
@@ -474,20 +478,20 @@ impl Placement {
     }
 
     pub fn under_replicated(&self, table: TableId) -> u64 {
-        self.short.get(&table).map_or(0, |parts| parts.len() as u64)
+        self.short.get(&table).map_or(0, |segments| segments.len() as u64)
     }
 
-    /// Whether [`Self::moves`] has parts left to look at, and should be called again without a pause.
+    /// Whether [`Self::moves`] has segments left to look at, and should be called again without a pause.
     pub fn is_behind(&self) -> bool {
         !self.unchecked.is_empty()
     }
 
     /// Nothing is moving, and nothing will unless the catalog or the membership changes.
     pub fn is_settled(&self) -> bool {
-        let is_known = |it: &Server| match it.standing {
-            Standing::Up => it.audited,
-            Standing::Awaited | Standing::Away => it.parts.is_empty(),
-            Standing::Lost => true,
+        let is_known = |it: &Server| match it.liveness {
+            Liveness::Up => it.audited,
+            Liveness::Awaited | Liveness::Away => it.segments.is_empty(),
+            Liveness::Lost => true,
         };
         self.unchecked.is_empty()
             && self.needy.is_empty()

@@ -1,14 +1,14 @@
 //! From what is amiss to the next few moves: first repair, newest data first, and when that is done, balance.
 
-use super::{Key, Placement, Server, Standing};
-use baton_catalog::{Holders, Part, Table};
+use super::{Key, Liveness, Placement, Server};
+use baton_catalog::{Holders, SegmentEntry, Table};
 use baton_types::{FileRef, NodeId};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// How many parts one call looks at. A handoff may have to wait for that long.
+/// How many segments one call looks at. A handoff may have to wait for that long.
 pub(super) const CHECKS_AT_ONCE: usize = 2_000;
-/// A call gives up after this many parts whose servers were all out of budget.
+/// A call gives up after this many segments whose servers were all out of budget.
 pub(super) const PASSES_AT_ONCE: usize = 256;
 const MOVES_A_SERVER: usize = 16;
 const MOVES_IN_ALL: usize = 1_024;
@@ -52,19 +52,19 @@ enum Need {
 }
 
 impl Placement {
-    fn need(&self, table: &Table, part: &Part) -> Option<Need> {
-        let wanted = table.copies_wanted(&part.file);
-        let counted = || part.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts());
+    fn need(&self, table: &Table, segment: &SegmentEntry) -> Option<Need> {
+        let wanted = table.copies_wanted(&segment.file);
+        let counted = || segment.holders.iter().filter_map(|id| self.server(*id)).filter(|it| it.counts());
         let staying = |but: Option<NodeId>| counted().map(|it| it.id).filter(|id| Some(*id) != but).collect();
-        let (copies, live) = (counted().count(), counted().filter(|it| it.serves(part.id())).count());
-        let leaving = part.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts));
+        let (copies, live) = (counted().count(), counted().filter(|it| it.serves(segment.id())).count());
+        let leaving = segment.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts));
         let shares_zone = |it: &Server| counted().any(|other| other.id != it.id && other.zone == it.zone);
 
         if copies > wanted {
-            let worst = counted().max_by_key(|it| (!it.serves(part.id()), shares_zone(it), it.load()));
+            let worst = counted().max_by_key(|it| (!it.serves(segment.id()), shares_zone(it), it.load()));
             return worst.map(|it| Need::Drop(it.id));
         }
-        if let Some(server) = counted().find(|it| it.standing == Standing::Up && it.missing.contains(&part.id())) {
+        if let Some(server) = counted().find(|it| it.liveness == Liveness::Up && it.missing.contains(&segment.id())) {
             return Some(Need::Restore(server.id));
         }
         if copies < wanted {
@@ -78,20 +78,20 @@ impl Placement {
         zone_is_free.then(|| Need::Copy { staying: staying(Some(crowded.id)), instead_of: Some(crowded.id) })
     }
 
-    pub(super) fn check(&mut self, key: Key, table: &Table, part: &Part) {
-        let live = part.holders.iter().filter(|id| self.server(**id).is_some_and(|it| it.serves(key.id))).count();
+    pub(super) fn check(&mut self, key: Key, table: &Table, segment: &SegmentEntry) {
+        let live = segment.holders.iter().filter(|id| self.server(**id).is_some_and(|it| it.serves(key.id))).count();
         let short = self.short.entry(table.id).or_default();
-        _ = if live < table.copies_wanted(&part.file) { short.insert(key.id) } else { short.remove(&key.id) };
+        _ = if live < table.copies_wanted(&segment.file) { short.insert(key.id) } else { short.remove(&key.id) };
         self.stuck.remove(&key);
-        _ = if self.need(table, part).is_some() { self.needy.insert(key) } else { self.needy.remove(&key) };
+        _ = if self.need(table, segment).is_some() { self.needy.insert(key) } else { self.needy.remove(&key) };
     }
 
     pub(super) fn check_key(&mut self, key: Key) {
         let catalog = self.catalog.clone();
         if let Some(table) = catalog.tables.get(&key.table)
-            && let Some(part) = table.timeline.get(key.id)
+            && let Some(segment) = table.timeline.get(key.id)
         {
-            self.check(Key::of(key.table, &part.file), table, part);
+            self.check(Key::of(key.table, &segment.file), table, segment);
         }
     }
 
@@ -135,9 +135,11 @@ impl Placement {
                 break;
             }
             let Some(key) = self.needy.pop_first() else { break };
-            // A part that is under way is checked again when that ends.
-            let Some((table, part)) = self.part(key).filter(|_| !self.reserved.contains_key(&key.id)) else { continue };
-            let Some(need) = self.need(table, part) else { continue };
+            // A segment that is under way is checked again when that ends.
+            let Some((table, segment)) = self.segment(key).filter(|_| !self.reserved.contains_key(&key.id)) else {
+                continue;
+            };
+            let Some(need) = self.need(table, segment) else { continue };
             let (to, from) = match need {
                 Need::Drop(server) => (None, Some(server)),
                 Need::Restore(server) if self.server(server).is_some_and(|it| self.is_open(it)) => (Some(server), None),
@@ -146,13 +148,13 @@ impl Placement {
                     continue;
                 }
                 Need::Copy { staying, instead_of } => {
-                    let is_new = |it: &Server| !part.holders.contains(&it.id);
-                    if let Some(to) = self.choose(&part.file, &staying, |it| is_new(it) && self.is_open(it)) {
+                    let is_new = |it: &Server| !segment.holders.contains(&it.id);
+                    if let Some(to) = self.choose(&segment.file, &staying, |it| is_new(it) && self.is_open(it)) {
                         (Some(to), instead_of)
-                    } else if self.choose(&part.file, &staying, is_new).is_some() {
+                    } else if self.choose(&segment.file, &staying, is_new).is_some() {
                         passed.push(key);
                         continue;
-                    } else if self.may_do_without(part, &staying, instead_of) {
+                    } else if self.may_do_without(segment, &staying, instead_of) {
                         (None, instead_of)
                     } else {
                         self.awaited_for_room.extend(self.servers.iter().filter(|it| it.is_full()).map(|it| it.id));
@@ -171,15 +173,15 @@ impl Placement {
     }
 
     /// A drain ends with fewer copies if there is no server left to take them, but never with none.
-    fn may_do_without(&self, part: &Part, staying: &[NodeId], leaving: Option<NodeId>) -> bool {
+    fn may_do_without(&self, segment: &SegmentEntry, staying: &[NodeId], leaving: Option<NodeId>) -> bool {
         leaving.and_then(|id| self.server(id)).is_some_and(|it| it.draining)
-            && staying.iter().any(|id| self.server(*id).is_some_and(|it| it.serves(part.id())))
+            && staying.iter().any(|id| self.server(*id).is_some_and(|it| it.serves(segment.id())))
             && self.servers.iter().all(|it| !it.counts() || staying.contains(&it.id))
     }
 
     pub(super) fn start(&mut self, key: Key, cause: Cause, to: Option<NodeId>, from: Option<NodeId>) -> Move {
-        let (_, part) = self.part(key).expect("it was just looked at");
-        let (file, mut holders) = (part.file.file, part.holders.clone());
+        let (_, segment) = self.segment(key).expect("it was just looked at");
+        let (file, mut holders) = (segment.file.file, segment.holders.clone());
         let newcomer = to.filter(|to| !holders.contains(to));
         holders.retain(|it| Some(*it) != from);
         holders.extend(newcomer);

@@ -1,39 +1,43 @@
-//! Brings a part's files in line with the summaries that its table has now, without recomputing those that it has.
+//! Brings a segment's files in line with the summaries that its table has now, without recomputing those that it has.
 //!
-//! A new summary, second copy or sample goes into a file of its own, which is attached to the part. A dropped one is cut out of
+//! A new summary, second copy or sample goes into a file of its own, which is attached to the segment. A dropped one is cut out of
 //! its file by copying the other sections.
 
 use super::{Task, View, Work, sample, summarise::is_stale};
-use baton_catalog::{FilePiece, Part, Table};
+use baton_catalog::{SegmentEntry, SegmentPiece, Table};
 use baton_types::{
-    FileId, Hidden, Interval, Intervals, Summary, SummaryId, SummarySection, SummaryShape, TIME, TableSpec,
+    FileId, HiddenRows, Interval, Intervals, Summary, SummaryId, SummarySection, SummaryShape, TIME, TableSpec,
     scan::Filter,
 };
 
-/// A part's small attachments are repacked into one when it has more than this many.
+/// A segment's small attachments are repacked into one when it has more than this many.
 const MOST_ATTACHMENTS: usize = 4;
 
-/// At most one task. `may_be_merged` says that a raw part will probably be replaced soon, and its copies with it.
-pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task> {
+/// At most one task. `may_be_merged` says that a raw segment will probably be replaced soon, and its copies with it.
+pub(super) fn due(view: &View, host: &SegmentEntry, may_be_merged: bool) -> Option<Task> {
     let View { table, policy, .. } = *view;
     let task = |kind, work| Task { is_paced: true, ..view.task(kind, &[host], work) };
     let is_dropped =
         |section: &SummarySection| table.physical.summaries_and_samples().all(|it| it.id != section.summary);
-    let is_masked = |part: &Part| table.masks.iter().any(|mask| mask.over(part).is_some());
+    let has_tombstones =
+        |segment: &SegmentEntry| table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some());
     let attachments: Vec<_> = table.timeline.attachments(host.id()).collect();
 
     // A masked host will be purged or renewed, which takes its attachments along.
-    let is_useless = |part: &Part| part.sections().iter().all(is_dropped) || is_masked(part) && !is_masked(host);
-    if let Some(useless) = attachments.iter().find(|part| is_useless(part)) {
+    let is_useless = |segment: &SegmentEntry| {
+        segment.sections().iter().all(is_dropped) || has_tombstones(segment) && !has_tombstones(host)
+    };
+    if let Some(useless) = attachments.iter().find(|segment| is_useless(segment)) {
         return Some(view.task("drop summary", &[host], Work::Dissolve(useless.id())));
     }
-    if let Some(superfluous) = attachments.iter().find(|part| sample::is_superfluous(view, host, part)) {
+    if let Some(superfluous) = attachments.iter().find(|segment| sample::is_superfluous(view, host, segment)) {
         return Some(view.task("drop sample", &[host], Work::Dissolve(superfluous.id())));
     }
-    if is_masked(host) {
+    if has_tombstones(host) {
         return None;
     }
-    if let Some(mixed) = table.timeline.with_attachments(host).find(|part| part.sections().iter().any(is_dropped)) {
+    if let Some(mixed) = table.timeline.with_attachments(host).find(|segment| segment.sections().iter().any(is_dropped))
+    {
         return Some(task("repack", Work::Repack(vec![mixed.id()])));
     }
 
@@ -58,19 +62,20 @@ pub(super) fn due(view: &View, host: &Part, may_be_merged: bool) -> Option<Task>
         return Some(task);
     }
     let small_bytes = policy.file.bytes / 2 / (MOST_ATTACHMENTS as u64 + 1);
-    let small =
-        attachments.iter().filter(|part| part.file.decoded_bytes <= small_bytes && !sample::is_sample(table, part));
-    let small: Vec<_> = small.map(|part| part.id()).take(MOST_ATTACHMENTS + 1).collect();
+    let small = attachments
+        .iter()
+        .filter(|segment| segment.file.decoded_bytes <= small_bytes && !sample::is_sample(table, segment));
+    let small: Vec<_> = small.map(|segment| segment.id()).take(MOST_ATTACHMENTS + 1).collect();
     (small.len() > MOST_ATTACHMENTS).then(|| task("repack", Work::Repack(small)))
 }
 
 /// The sections of these files that the table still has a use for.
-pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<FilePiece> {
+pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<SegmentPiece> {
     let mut pieces = Vec::new();
-    for part in files.iter().map(|id| table.timeline.get(*id).expect("planned")) {
-        let live = (0..).zip(part.sections()).filter(|(_, it)| table.physical.summary(it.summary).is_some());
-        pieces.extend(live.map(|(section, _)| FilePiece {
-            file: part.file.file,
+    for segment in files.iter().map(|id| table.timeline.get(*id).expect("planned")) {
+        let live = (0..).zip(segment.sections()).filter(|(_, it)| table.physical.summary(it.summary).is_some());
+        pieces.extend(live.map(|(section, _)| SegmentPiece {
+            file: segment.file.file,
             section,
             intervals: Intervals::all(),
             offsets: None,
@@ -80,15 +85,15 @@ pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<FilePiece> {
     pieces
 }
 
-/// A second copy is written by compacting one part as if the table had the copy's columns and order.
-pub(super) fn copy_as_compaction(table: &Table, host: &Part, copy: &Summary) -> (TableSpec, Vec<FilePiece>) {
+/// A second copy is written by compacting one segment as if the table had the copy's columns and order.
+pub(super) fn copy_as_compaction(table: &Table, host: &SegmentEntry, copy: &Summary) -> (TableSpec, Vec<SegmentPiece>) {
     let SummaryShape::Copy { columns, sort_by } = &copy.shape else { unreachable!("it was planned as a copy") };
     let columns = table.spec.column(TIME).into_iter().chain(columns).cloned().collect();
     let spec = TableSpec { columns, sort_by: sort_by.clone(), indexes: Vec::new(), ..TableSpec::clone(&table.spec) };
     let mut input = table.rows_of(host, &table.kept().into());
     if let Some(input) = input.as_mut().filter(|_| !copy.filter.is_true()) {
         let filter = Filter::Not(Box::new(copy.filter.clone()));
-        input.hidden.push(Hidden { blank: Vec::new(), interval: Interval::ALL, below: None, filter });
+        input.hidden.push(HiddenRows { blank: Vec::new(), interval: Interval::ALL, below: None, filter });
     }
     (spec, input.into_iter().collect())
 }

@@ -1,7 +1,7 @@
 //! When raw files are rewritten. Only siblings are merged, so no summary is lost to compaction.
 
 use super::{Task, View, Work, erase, home::Home, runs, tier};
-use baton_catalog::Part;
+use baton_catalog::SegmentEntry;
 use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
 
@@ -12,22 +12,27 @@ const MOST_REWRITES: u8 = 5;
 const FEWEST_SHARDS: usize = 8;
 const MOST_SHARDS: u64 = 16;
 
-pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
+pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Task> {
     let View { table, version, policy, .. } = *view;
-    let raw = || siblings.iter().copied().filter(|part| !part.is_summary() && !table.is_frozen(part, version));
+    let raw = || siblings.iter().copied().filter(|segment| !segment.is_summary() && !table.is_frozen(segment, version));
     // Sizes are in rows, of which long ones count for several.
-    let (size, full) = (|part: &Part| policy.fill(part), policy.file.rows / 2);
+    let (size, full) = (|segment: &SegmentEntry| policy.fill(segment), policy.file.rows / 2);
     // Scattered rows are sorted out into their months once there are enough to make files that are worth having.
     let splits = |rows| home == Home::Scattered && rows >= full / 4;
-    let cutting = |kind, parts: &[&Part], cut| view.task(kind, parts, Work::Compact { cut });
-    let task = |kind, parts: &[&Part]| {
-        cutting(kind, parts, if splits(parts.iter().map(|part| size(part)).sum()) { Cut::Months } else { Cut::Time })
+    let cutting = |kind, segments: &[&SegmentEntry], cut| view.task(kind, segments, Work::Compact { cut });
+    let task = |kind, segments: &[&SegmentEntry]| {
+        cutting(
+            kind,
+            segments,
+            if splits(segments.iter().map(|segment| size(segment)).sum()) { Cut::Months } else { Cut::Time },
+        )
     };
-    let movable =
-        |rewrites| raw().filter(move |part| policy.compaction && !part.is_shard() && part.rewrites() < rewrites);
+    let movable = |rewrites| {
+        raw().filter(move |segment| policy.compaction && !segment.is_shard() && segment.rewrites() < rewrites)
+    };
 
     let ripe = |fan_in: usize, rewrites: u8| {
-        let small = movable(rewrites).filter(|part| !policy.is_full(part));
+        let small = movable(rewrites).filter(|segment| !policy.is_full(segment));
         tier(small.collect(), size, |count, rows, largest| {
             let grows_manyfold = count >= fan_in && rows >= largest * (fan_in as u64).div_ceil(2);
             grows_manyfold || rows >= full
@@ -40,36 +45,37 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part]) -> Vec<Task> {
         _ => 3,
     };
     let merged = [ripe(policy.fan_in, MOST_REWRITES), ripe(policy.fan_in.min(3), eager_rewrites)];
-    let merged = merged.into_iter().find(|parts| parts.len() > 1).unwrap_or_default();
+    let merged = merged.into_iter().find(|segments| segments.len() > 1).unwrap_or_default();
     let merges = runs(&merged, size, 2 * policy.file.rows).filter(|run| run.len() > 1);
     let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
 
     if !table.physical.spec.sort_by.is_empty() && !home.is_open() {
-        let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|part| policy.is_full(part)).collect();
-        whole.sort_by_key(|part| (part.file.spans.hull(), part.id()));
-        let length = |run: &[&Part]| run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull().length();
+        let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|segment| policy.is_full(segment)).collect();
+        whole.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
+        let length =
+            |run: &[&SegmentEntry]| run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull().length();
         let dense = runs(&whole, size, MOST_SHARDS * policy.file.rows)
             .filter(|run| run.len() >= FEWEST_SHARDS && length(run) <= DAY);
         tasks.extend(dense.map(|run| cutting("shard", run, Cut::Key)));
     }
 
     let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
-    for part in raw().filter(|part| !taken.contains(&part.id())) {
-        if table.masks.iter().any(|mask| mask.over(part).is_some()) {
-            tasks.push(Task { is_deferred: erase::may_wait(view, part), ..task("purge", &[part]) });
-        } else if policy.compaction && needs_sorting(view, part) {
-            tasks.push(Task { is_paced: true, ..task("sort", &[part]) });
-        } else if policy.compaction && part.rewrites() == 0 && splits(size(part)) {
-            tasks.push(task("split", &[part]));
+    for segment in raw().filter(|segment| !taken.contains(&segment.id())) {
+        if table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some()) {
+            tasks.push(Task { is_deferred: erase::may_wait(view, segment), ..task("purge", &[segment]) });
+        } else if policy.compaction && needs_sorting(view, segment) {
+            tasks.push(Task { is_paced: true, ..task("sort", &[segment]) });
+        } else if policy.compaction && segment.rewrites() == 0 && splits(size(segment)) {
+            tasks.push(task("split", &[segment]));
         }
     }
     tasks
 }
 
-/// Whether a raw part lacks a layout that the table file or tuning asks for in its time.
-fn needs_sorting(View { table, now, .. }: &View, part: &Part) -> bool {
-    let Content::Rows { layout, .. } = &part.file.content else { return false };
-    let (physical, spans, unknown) = (&table.physical, &part.file.spans, Layout::default());
+/// Whether a raw segment lacks a layout that the table file or tuning asks for in its time.
+fn needs_sorting(View { table, now, .. }: &View, segment: &SegmentEntry) -> bool {
+    let Content::Rows { layout, .. } = &segment.file.content else { return false };
+    let (physical, spans, unknown) = (&table.physical, &segment.file.spans, Layout::default());
     let (has, &(current, ref tuned)) = (physical.layout(layout.id).unwrap_or(&unknown), physical.current_layout());
     let declared_from = table.spec.rewrite.map_or(Interval::ALL.from, |span| now.saturating_sub(span.0));
     layout.id != current

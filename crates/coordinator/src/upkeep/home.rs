@@ -1,4 +1,4 @@
-//! The stretch of the calendar within which parts are merged. It widens as they age, which rolls old chunks into
+//! The stretch of the calendar within which segments are merged. It widens as they age, which rolls old chunks into
 //! longer ones.
 
 use baton_types::{FileId, Interval, Level, Millis, time::MINUTE};
@@ -20,14 +20,14 @@ pub(super) enum Home {
 }
 
 impl Home {
-    /// The longest closed bucket that the part fits or, failing that, the shortest open one. A part fits the bucket that
+    /// The longest closed bucket that the segment fits or, failing that, the shortest open one. A segment fits the bucket that
     /// it starts in unless it sticks out by over a quarter, so whatever is merged within a home stays in it.
-    pub fn of(part: Interval, now: Millis) -> Self {
+    pub fn of(segment: Interval, now: Millis) -> Self {
         let present = Interval::new(now - OPEN_MARGIN, now + OPEN_MARGIN);
         let mut home = Self::Scattered;
         for level in [Level::Month, Level::Day, Level::Hour] {
-            let bucket = level.grain().bucket(part.from);
-            if part.to > bucket.to + bucket.length() / 4 {
+            let bucket = level.grain().bucket(segment.from);
+            if segment.to > bucket.to + bucket.length() / 4 {
                 break;
             }
             home = Self::Calendar { level, from: bucket.from, open: bucket.overlaps(present) };

@@ -11,10 +11,10 @@ mod roll_up;
 mod sample;
 mod summarise;
 
-use crate::members::{Member, Standing};
-use baton_catalog::{Origin, Part, Table, TableOp};
+use crate::members::{Liveness, Member};
+use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
-    Content, FileId, FileLimits, Interval, Intervals, Millis, PartFile, SummaryId, Version, time::MINUTE,
+    Content, FileId, FileLimits, Interval, Intervals, Millis, SegmentMeta, SummaryId, Version, time::MINUTE,
 };
 use baton_wire::{Cut, Job, RunJob};
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,16 +56,16 @@ impl Default for Policy {
 impl Policy {
     /// Any server may have to fetch or rewrite any file, so files are no larger than the smallest of them can write.
     pub(crate) fn fitted_to(&self, servers: &[Member]) -> Self {
-        let known = servers.iter().filter(|it| it.job_bytes > 0 && it.standing != Standing::Lost && !it.draining);
+        let known = servers.iter().filter(|it| it.job_bytes > 0 && it.liveness != Liveness::Lost && !it.draining);
         let memory = known.map(|server| server.job_bytes).min().unwrap_or(u64::MAX);
         Self { file: self.file.within(memory), job_bytes: memory, ..self.clone() }
     }
 
-    /// With the limits for the files that are made from `parts`. A file is to hold about [`FILE_SPAN`] of dense rows, so
+    /// With the limits for the files that are made from `segments`. A file is to hold about [`FILE_SPAN`] of dense rows, so
     /// the number of files follows the time that a table spans rather than its rows.
-    fn grown_for(&self, table: &Table, parts: &[&Part]) -> Self {
-        let rows: u64 = parts.iter().map(|part| part.rows()).sum();
-        let time = parts.iter().flat_map(|part| part.file.spans.iter()).collect::<Intervals>().length();
+    fn grown_for(&self, table: &Table, segments: &[&SegmentEntry]) -> Self {
+        let rows: u64 = segments.iter().map(|segment| segment.rows()).sum();
+        let time = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect::<Intervals>().length();
         let by_density = rows as f64 * FILE_SPAN as f64 / time.max(1) as f64;
         let wanted = by_density.min((table.timeline.rows() / FILES_BEFORE_GROWING) as f64).min(MOST_GROWN_ROWS as f64);
         let growth = (wanted / self.file.rows as f64).clamp(1.0, MOST_GROWTH);
@@ -74,14 +74,14 @@ impl Policy {
         Self { file: file.within(self.job_bytes), ..self.clone() }
     }
 
-    /// How much of a file a raw part fills, in rows.
-    fn fill(&self, part: &Part) -> u64 {
-        self.file.fill(part.rows(), part.file.decoded_bytes)
+    /// How much of a file a raw segment fills, in rows.
+    fn fill(&self, segment: &SegmentEntry) -> u64 {
+        self.file.fill(segment.rows(), segment.file.decoded_bytes)
     }
 
-    /// Whether a raw part is too large to be worth merging.
-    fn is_full(&self, part: &Part) -> bool {
-        self.fill(part) >= self.file.rows / 2
+    /// Whether a raw segment is too large to be worth merging.
+    fn is_full(&self, segment: &SegmentEntry) -> bool {
+        self.fill(segment) >= self.file.rows / 2
     }
 }
 
@@ -90,7 +90,7 @@ pub struct Task {
     pub kind: &'static str,
     pub interval: Interval,
     pub rows: u64,
-    /// The parts that it replaces or covers. No other task may run on them.
+    /// The segments that it replaces or covers. No other task may run on them.
     pub locks: Vec<FileId>,
     /// It reworks existing data for a new layout or summary. Such tasks come last, and get only a share of the cores.
     pub is_paced: bool,
@@ -99,7 +99,7 @@ pub struct Task {
     read_at: Version,
     limits: FileLimits,
     work: Work,
-    /// The samples that it attaches to the summary that it makes, or else to the part that it locks.
+    /// The samples that it attaches to the summary that it makes, or else to the segment that it locks.
     samples: Vec<SummaryId>,
     /// The attachments that those samples replace.
     replaced_samples: Vec<(SummaryId, FileId)>,
@@ -118,7 +118,7 @@ enum Work {
     RollUp {
         days: Interval,
     },
-    /// These five are about the files of the one part that is locked.
+    /// These five are about the files of the one segment that is locked.
     Attach(Vec<SummaryId>),
     Copy(SummaryId),
     Sample,
@@ -135,9 +135,9 @@ struct View<'a> {
 }
 
 impl View<'_> {
-    fn task(&self, kind: &'static str, parts: &[&Part], work: Work) -> Task {
-        let interval = parts.iter().map(|part| part.file.spans.hull()).collect::<Intervals>().hull();
-        let (rows, locks) = (parts.iter().map(|it| it.rows()).sum(), parts.iter().map(|it| it.id()).collect());
+    fn task(&self, kind: &'static str, segments: &[&SegmentEntry], work: Work) -> Task {
+        let interval = segments.iter().map(|segment| segment.file.spans.hull()).collect::<Intervals>().hull();
+        let (rows, locks) = (segments.iter().map(|it| it.rows()).sum(), segments.iter().map(|it| it.id()).collect());
         Task {
             kind,
             interval,
@@ -154,7 +154,7 @@ impl View<'_> {
     }
 }
 
-/// The tasks that are due among the parts that touch `window`: disjoint, none on `busy` parts. The paced ones come
+/// The tasks that are due among the segments that touch `window`: disjoint, none on `busy` segments. The paced ones come
 /// last, and otherwise the newest data comes first.
 pub fn due(
     table: &Table,
@@ -166,28 +166,29 @@ pub fn due(
 ) -> Vec<Task> {
     let view = View { table, version, now, policy };
     // Rows that were loaded as a sample are kept apart from others, so that one rate holds for all rows of a file.
-    let mut families = BTreeMap::<(Home, u32), Vec<&Part>>::new();
+    let mut families = BTreeMap::<(Home, u32), Vec<&SegmentEntry>>::new();
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
-    let mut parts = table.timeline.descendants(None, window);
-    parts.retain(|part| !part.is_attachment());
-    let idle: Vec<&Part> = parts.iter().filter(|part| !busy.contains(&part.id())).map(|part| &***part).collect();
+    let mut segments = table.timeline.descendants(None, window);
+    segments.retain(|segment| !segment.is_attachment());
+    let idle: Vec<&SegmentEntry> =
+        segments.iter().filter(|segment| !busy.contains(&segment.id())).map(|segment| &***segment).collect();
     let mut tasks = roll_up::due(&view, &idle);
     let rolling: BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.iter().copied()).collect();
-    for part in parts.into_iter().filter(|part| !part.is_rolled_up()) {
-        let home = part.parent.map_or_else(|| Home::of(part.file.spans.hull(), now), Home::Under);
-        if busy.contains(&part.id()) || rolling.contains(&part.id()) {
+    for segment in segments.into_iter().filter(|segment| !segment.is_rolled_up()) {
+        let home = segment.parent.map_or_else(|| Home::of(segment.file.spans.hull(), now), Home::Under);
+        if busy.contains(&segment.id()) || rolling.contains(&segment.id()) {
             working.insert(home);
-            merging_seals.extend(is_seal(part).then_some(home));
+            merging_seals.extend(is_seal(segment).then_some(home));
         } else {
-            families.entry((home, table.sampled_one_in(part))).or_default().push(part);
+            families.entry((home, table.sampled_one_in(segment))).or_default().push(segment);
         }
     }
-    for ((home, _), parts) in families {
-        let policy = &policy.grown_for(table, &parts);
+    for ((home, _), segments) in families {
+        let policy = &policy.grown_for(table, &segments);
         let view = View { policy, ..view };
-        let mut own = compact::due(&view, home, &parts);
+        let mut own = compact::due(&view, home, &segments);
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
-        let (merged, rest): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| taken.contains(&part.id()));
+        let (merged, rest): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| taken.contains(&segment.id()));
         // Let files settle first, and summarise them together: the more rows, the more a summary shrinks.
         let settling = match home.is_open() {
             true => merging_seals.contains(&home) || merged.into_iter().any(is_seal),
@@ -195,8 +196,8 @@ pub fn due(
         };
         own.extend(summarise::due(&view, home, &rest, settling));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
-        for part in rest.into_iter().filter(|part| !taken.contains(&part.id())) {
-            own.extend(attach::due(&view, part, settling || home.is_open() && !policy.is_full(part)));
+        for segment in rest.into_iter().filter(|segment| !taken.contains(&segment.id())) {
+            own.extend(attach::due(&view, segment, settling || home.is_open() && !policy.is_full(segment)));
         }
         tasks.extend(own);
     }
@@ -204,41 +205,43 @@ pub fn due(
     tasks
 }
 
-fn is_seal(part: &Part) -> bool {
-    matches!(part.origin, Origin::Stream { .. })
+fn is_seal(segment: &SegmentEntry) -> bool {
+    matches!(segment.origin, Origin::Stream { .. })
 }
 
 impl Task {
     /// A roll-up of many raw files may have failed because its cells outgrew the job. So each failure halves the next try.
     pub(crate) fn after_failures(mut self, failures: u32, table: &Table) -> Self {
-        let part = |id: &FileId| table.timeline.get(*id).expect("planned");
-        if failures > 0 && matches!(self.work, Work::RollUp { .. }) && !part(&self.locks[0]).is_rolled_up() {
+        let segment = |id: &FileId| table.timeline.get(*id).expect("planned");
+        if failures > 0 && matches!(self.work, Work::RollUp { .. }) && !segment(&self.locks[0]).is_rolled_up() {
             self.locks.truncate((self.locks.len() >> failures).max(1));
-            self.rows = self.locks.iter().map(|id| part(id).rows()).sum();
+            self.rows = self.locks.iter().map(|id| segment(id).rows()).sum();
         }
         self
     }
 
     /// `table` must be the version that the task was planned from. `None` if it takes only a commit.
     pub fn job(&self, table: &Table) -> Option<RunJob> {
-        let parts: Vec<&Arc<Part>> = self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
-        let spans: Intervals = parts.iter().flat_map(|part| part.file.spans.iter()).collect();
+        let segments: Vec<&Arc<SegmentEntry>> =
+            self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
+        let spans: Intervals = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect();
         let (spans, mut spec, mut limits) =
-            (spans.coarsen(PartFile::MAX_SPANS), table.physical.spec.clone(), self.limits);
-        let mut samples = sample::sources(table, &self.samples, &parts);
+            (spans.coarsen(SegmentMeta::MAX_SPANS), table.physical.spec.clone(), self.limits);
+        let mut samples = sample::sources(table, &self.samples, &segments);
         let job = match &self.work {
             &Work::Compact { cut } => {
                 let kept = table.kept().into();
-                let inputs = parts.iter().filter_map(|part| table.rows_of(part, &kept)).collect();
+                let inputs = segments.iter().filter_map(|segment| table.rows_of(segment, &kept)).collect();
                 if !spec.columns.dropped().is_empty() {
                     let purged = table.purgeable_columns();
                     Arc::make_mut(&mut spec).columns.retain(|column| !purged.contains(&column));
                 }
                 Job::Compact { inputs, cut }
             }
-            Work::Summarise { summaries, absorbs } => {
-                Job::Summarise { sections: summarise::sources(table, summaries, &parts, absorbs, spans.hull()), spans }
-            }
+            Work::Summarise { summaries, absorbs } => Job::Summarise {
+                sections: summarise::sources(table, summaries, &segments, absorbs, spans.hull()),
+                spans,
+            },
             Work::Attach(summaries) => {
                 let children: Vec<_> = table.timeline.children(Some(self.locks[0]), Interval::ALL).collect();
                 let sections = summarise::sources(table, summaries, &children, &[], spans.hull());
@@ -249,16 +252,16 @@ impl Task {
             }
             Work::Copy(id) => {
                 let copy = &table.physical.summary(*id).expect("planned").definition;
-                let (copy_spec, inputs) = attach::copy_as_compaction(table, parts[0], copy);
+                let (copy_spec, inputs) = attach::copy_as_compaction(table, segments[0], copy);
                 spec = Arc::new(copy_spec);
                 // It must come out as one file, even if its host is larger than a compaction would make it.
                 limits.rows = limits.rows.max(self.rows);
-                limits.bytes = limits.bytes.max(2 * parts[0].file.decoded_bytes);
+                limits.bytes = limits.bytes.max(2 * segments[0].file.decoded_bytes);
                 Job::Compact { inputs, cut: Cut::Nowhere }
             }
             Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
             &Work::RollUp { days } => {
-                let (job, of_leaves) = roll_up::job(table, &parts, days);
+                let (job, of_leaves) = roll_up::job(table, &segments, days);
                 samples = of_leaves;
                 job
             }
@@ -269,7 +272,7 @@ impl Task {
     }
 
     /// What to commit once the job has written `outputs`, and the files that servers must load first.
-    pub fn conclude(&self, mut outputs: Vec<PartFile>) -> (Vec<TableOp>, Vec<PartFile>) {
+    pub fn conclude(&self, mut outputs: Vec<SegmentMeta>) -> (Vec<TableOp>, Vec<SegmentMeta>) {
         let built = sample::take_files(&self.samples, &mut outputs);
         let host = outputs.first().map_or(self.locks[0], |summary| summary.file.id);
         let mut ops = Vec::from_iter(self.main_op(&mut outputs));
@@ -279,7 +282,7 @@ impl Task {
     }
 
     /// What to commit for all but the samples. It takes out of `outputs` the files that are not to be kept.
-    fn main_op(&self, outputs: &mut Vec<PartFile>) -> Option<TableOp> {
+    fn main_op(&self, outputs: &mut Vec<SegmentMeta>) -> Option<TableOp> {
         let (read_at, inputs, host) = (self.read_at, self.locks.clone(), self.locks[0]);
         Some(match (self.work.clone(), outputs.first().cloned()) {
             (Work::Sample, _) => return None,
@@ -295,7 +298,7 @@ impl Task {
             }
             (Work::Copy(id), _) => {
                 // A copy that does not fit one file is not kept.
-                let whole = <[PartFile; 1]>::try_from(std::mem::take(outputs));
+                let whole = <[SegmentMeta; 1]>::try_from(std::mem::take(outputs));
                 outputs.extend(whole.map(|[file]| file.into_section_of(id)));
                 TableOp::Attach { read_at, host, tried: vec![id], file: outputs.first().cloned() }
             }
@@ -310,28 +313,36 @@ impl Task {
     }
 }
 
-/// The most of the smallest parts for which `ripe(count, their size, the largest's size)` holds, in order of time.
-fn tier(mut parts: Vec<&Part>, size: impl Fn(&Part) -> u64, ripe: impl Fn(usize, u64, u64) -> bool) -> Vec<&Part> {
-    parts.sort_by_key(|part| (size(part), part.id()));
+/// The most of the smallest segments for which `ripe(count, their size, the largest's size)` holds, in order of time.
+fn tier(
+    mut segments: Vec<&SegmentEntry>,
+    size: impl Fn(&SegmentEntry) -> u64,
+    ripe: impl Fn(usize, u64, u64) -> bool,
+) -> Vec<&SegmentEntry> {
+    segments.sort_by_key(|segment| (size(segment), segment.id()));
     let (mut total, mut best) = (0, 0);
-    for (count, part) in (1..).zip(&parts) {
-        total += size(part);
-        if ripe(count, total, size(part)) {
+    for (count, segment) in (1..).zip(&segments) {
+        total += size(segment);
+        if ripe(count, total, size(segment)) {
             best = count;
         }
     }
-    parts.truncate(best);
-    parts.sort_by_key(|part| (part.file.spans.hull(), part.id()));
-    parts
+    segments.truncate(best);
+    segments.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
+    segments
 }
 
-/// Cuts parts into runs of about equal size, with about `most` and at most `MOST_INPUTS` in each.
-fn runs<'a, 'b>(parts: &'b [&'a Part], size: impl Fn(&Part) -> u64, most: u64) -> impl Iterator<Item = &'b [&'a Part]> {
+/// Cuts segments into runs of about equal size, with about `most` and at most `MOST_INPUTS` in each.
+fn runs<'a, 'b>(
+    segments: &'b [&'a SegmentEntry],
+    size: impl Fn(&SegmentEntry) -> u64,
+    most: u64,
+) -> impl Iterator<Item = &'b [&'a SegmentEntry]> {
     const MOST_INPUTS: usize = 1_000;
-    let total: u64 = parts.iter().map(|part| size(part)).sum();
+    let total: u64 = segments.iter().map(|segment| size(segment)).sum();
     let share = total.div_ceil(total.div_ceil(most).max(1)).max(1);
     let mut before = 0;
-    let by_size = parts.chunk_by(move |left, _| {
+    let by_size = segments.chunk_by(move |left, _| {
         before += size(left);
         (before - size(left)) / share == before / share
     });

@@ -1,8 +1,8 @@
 //! When raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
 use super::{Policy, Task, View, Work, erase, runs, sample, tier};
-use baton_catalog::{Closing, FilePiece, Part, Table};
-use baton_types::{Interval, Intervals, Level, Millis, PartFile, SummaryId};
+use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
+use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
 use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -19,47 +19,50 @@ const CELLS_SHARE_OF_A_JOB: u64 = 4;
 /// Whatever memory servers have, the cells of one summary are to take no more than so many times a file's bytes.
 const MOST_FILES_OF_CELLS: u64 = 4;
 
-/// `parts` are those that no job has locked.
-pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
+/// `segments` are those that no job has locked.
+pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
     let View { table, version, policy, .. } = *view;
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
-    let mut families = BTreeMap::<(Interval, Millis), Vec<&Part>>::new();
-    for &part in parts.iter().filter(|part| !part.is_derived()) {
-        if let Some((start, days)) = first_days(table, part)
-            && !table.is_frozen(part, version)
+    let mut families = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
+    for &segment in segments.iter().filter(|segment| !segment.is_derived()) {
+        if let Some((start, days)) = first_days(table, segment)
+            && !table.is_frozen(segment, version)
         {
-            families.entry((days, Level::Month.grain().floor(start))).or_default().push(part);
+            families.entry((days, Level::Month.grain().floor(start))).or_default().push(segment);
         }
     }
 
     let mut tasks = Vec::new();
     for ((days, _), family) in families {
-        let task = |kind, parts: &[&Part], days| view.task(kind, parts, Work::RollUp { days });
-        let (samples, family): (Vec<&Part>, Vec<&Part>) =
+        let task = |kind, segments: &[&SegmentEntry], days| view.task(kind, segments, Work::RollUp { days });
+        let (samples, family): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
             family.into_iter().partition(|it| it.rolled_up_sample().is_some());
-        let (leaves, mut raw): (Vec<&Part>, Vec<&Part>) = family.into_iter().partition(|part| part.is_rolled_up());
+        let (leaves, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+            family.into_iter().partition(|segment| segment.is_rolled_up());
         // Deleted rows are purged first, so that a roll-up which keeps failing does not keep them in their files.
-        raw.retain(|part| !is_masked(table, part));
-        raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
+        raw.retain(|segment| !has_tombstones(table, segment));
+        raw.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
         let due_days = Interval::new(days.from, days.to.min(table.closing.due_before));
         if let Some(first) = raw.first() {
             let files = files_a_job(view, days, first);
-            let by_file: Vec<_> = runs(&raw, |part| policy.fill(part), policy.file.rows).collect();
+            let by_file: Vec<_> = runs(&raw, |segment| policy.fill(segment), policy.file.rows).collect();
             for of_an_hour in by_file.chunk_by(|one, next| first_hour(one[0]) == first_hour(next[0])) {
                 let even = of_an_hour.len().div_ceil(of_an_hour.len().div_ceil(files));
                 tasks.extend(of_an_hour.chunks(even).map(|runs| task("roll up", &runs.concat(), due_days)));
             }
         }
 
-        let is_last = table.timeline.children(None, due_days).all(|part| part.is_rolled_up());
+        let is_last = table.timeline.children(None, due_days).all(|segment| segment.is_rolled_up());
         tasks.extend(due_for_samples(view, samples, days, is_last));
 
-        let (masked, clean): (Vec<&Part>, Vec<&Part>) = leaves.into_iter().partition(|leaf| is_masked(table, leaf));
+        let (masked, clean): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+            leaves.into_iter().partition(|leaf| has_tombstones(table, leaf));
         let purge = |leaf| Task { is_deferred: erase::may_wait(view, leaf), ..task("purge leaf", &[leaf], days) };
         tasks.extend(masked.into_iter().map(purge));
         let (of_one_hour, clean) = merges_within_hours(view, clean);
         tasks.extend(of_one_hour.iter().map(|run| task("merge leaves", run, days)));
-        let (bytes, most_bytes) = (|leaf: &Part| leaf.file.decoded_bytes, policy.file.bytes / LEAF_SHARE_OF_A_FILE);
+        let (bytes, most_bytes) =
+            (|leaf: &SegmentEntry| leaf.file.decoded_bytes, policy.file.bytes / LEAF_SHARE_OF_A_FILE);
         let small = clean.into_iter().filter(|leaf| policy.compaction && bytes(leaf) < most_bytes / 2).collect();
         let merged = tier(small, bytes, |_, total, largest| total >= largest + largest / 4);
         let merges = runs(&merged, bytes, most_bytes).filter(|run| run.len() > 1);
@@ -69,12 +72,12 @@ pub(super) fn due(view: &View, parts: &[&Part]) -> Vec<Task> {
 }
 
 /// Leaves that start in the same hour have many of the same cells.
-fn first_hour(part: &Part) -> Millis {
-    Closing::LEVELS[0].grain().floor(part.file.spans.hull().from)
+fn first_hour(segment: &SegmentEntry) -> Millis {
+    Closing::LEVELS[0].grain().floor(segment.file.spans.hull().from)
 }
 
 /// The share of what one job can build that a leaf takes. A job is safe if its inputs' shares add up to 1 at most.
-fn share_of_a_job(policy: &Policy, leaf: &Part) -> f64 {
+fn share_of_a_job(policy: &Policy, leaf: &SegmentEntry) -> f64 {
     let cell_memory = leaf.sections().iter().map(|it| it.rows * CELL_BYTES + it.bytes * CELL_EXPANSION).max();
     let most_cell_memory = (policy.job_bytes / CELLS_SHARE_OF_A_JOB).min(policy.file.bytes * MOST_FILES_OF_CELLS);
     let by_cells = cell_memory.unwrap_or(0) as f64 / most_cell_memory as f64;
@@ -83,7 +86,7 @@ fn share_of_a_job(policy: &Policy, leaf: &Part) -> f64 {
 
 /// How many files' worth of one hour's raw rows go into one leaf. The more, the more they shrink, but cells that do not
 /// shrink would outgrow the job. So it goes by the leaves of the same day, and is one while there is none.
-fn files_a_job(&View { table, policy, .. }: &View, days: Interval, raw: &Part) -> usize {
+fn files_a_job(&View { table, policy, .. }: &View, days: Interval, raw: &SegmentEntry) -> usize {
     let day = Level::Day.grain().bucket(raw.file.spans.hull().from).intersect(days);
     let leaves = table.leaves(day).filter(|leaf| leaf.rolled_up_sample().is_none());
     let fitting_rows = leaves.map(|leaf| (leaf.rows() as f64 / share_of_a_job(policy, leaf)) as u64).max();
@@ -92,15 +95,18 @@ fn files_a_job(&View { table, policy, .. }: &View, days: Interval, raw: &Part) -
 
 /// The runs of leaves that start in one hour and are to be merged, and the other leaves. A dense hour is rolled up by many
 /// jobs, and their leaves come out about as large as the leaf of the whole hour.
-fn merges_within_hours<'a>(view: &View, mut leaves: Vec<&'a Part>) -> (Vec<Vec<&'a Part>>, Vec<&'a Part>) {
+fn merges_within_hours<'a>(
+    view: &View,
+    mut leaves: Vec<&'a SegmentEntry>,
+) -> (Vec<Vec<&'a SegmentEntry>>, Vec<&'a SegmentEntry>) {
     let View { policy, .. } = *view;
-    let bytes = |leaf: &Part| leaf.file.decoded_bytes;
+    let bytes = |leaf: &SegmentEntry| leaf.file.decoded_bytes;
     leaves.sort_by_key(|leaf| (first_hour(leaf), bytes(leaf), leaf.id()));
     let (mut merges, mut others) = (Vec::new(), Vec::new());
     for mut rest in leaves.chunk_by(|one, next| policy.compaction && first_hour(one) == first_hour(next)) {
         while !rest.is_empty() {
             let mut filled = 0.0;
-            let fits = |leaf: &&&Part| {
+            let fits = |leaf: &&&SegmentEntry| {
                 filled += share_of_a_job(policy, leaf);
                 filled <= 1.0
             };
@@ -118,19 +124,19 @@ fn merges_within_hours<'a>(view: &View, mut leaves: Vec<&'a Part>) -> (Vec<Vec<&
     (merges, others)
 }
 
-fn is_masked(table: &Table, part: &Part) -> bool {
-    table.masks.iter().any(|mask| mask.over(part).is_some())
+fn has_tombstones(table: &Table, segment: &SegmentEntry) -> bool {
+    table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some())
 }
 
 /// Purges and merges the leaves of each sample. Every roll-up adds some, so until the last one they are merged many at a time.
-fn due_for_samples(view: &View, leaves: Vec<&Part>, days: Interval, is_last: bool) -> Vec<Task> {
+fn due_for_samples(view: &View, leaves: Vec<&SegmentEntry>, days: Interval, is_last: bool) -> Vec<Task> {
     let View { table, policy, .. } = *view;
-    let task = |kind, parts: &[&Part]| view.task(kind, parts, Work::RollUp { days });
-    let (mut by_sample, mut tasks) = (BTreeMap::<Option<SummaryId>, Vec<&Part>>::new(), Vec::new());
+    let task = |kind, segments: &[&SegmentEntry]| view.task(kind, segments, Work::RollUp { days });
+    let (mut by_sample, mut tasks) = (BTreeMap::<Option<SummaryId>, Vec<&SegmentEntry>>::new(), Vec::new());
     let most_fill = policy.file.rows / 2;
-    let fill = |leaf: &Part| policy.fill(leaf);
+    let fill = |leaf: &SegmentEntry| policy.fill(leaf);
     for leaf in leaves {
-        if is_masked(table, leaf) {
+        if has_tombstones(table, leaf) {
             tasks.push(Task { is_deferred: erase::may_wait(view, leaf), ..task("purge sample", &[leaf]) });
         } else if policy.compaction && fill(leaf) < most_fill / 2 {
             by_sample.entry(leaf.rolled_up_sample()).or_default().push(leaf);
@@ -144,49 +150,51 @@ fn due_for_samples(view: &View, leaves: Vec<&Part>, days: Interval, is_last: boo
     tasks
 }
 
-/// Where a part's unexpired rows start, and the closed days with one list around that. `None` if they are to stay raw.
-fn first_days(table: &Table, part: &Part) -> Option<(Millis, Interval)> {
-    let start = part.file.spans.iter().map(|span| span.intersect(table.kept())).find(|span| !span.is_empty())?.from;
-    let is_due = part.is_rolled_up() || start < table.closing.due_before;
+/// Where a segment's unexpired rows start, and the closed days with one list around that. `None` if they are to stay raw.
+fn first_days(table: &Table, segment: &SegmentEntry) -> Option<(Millis, Interval)> {
+    let start = segment.file.spans.iter().map(|span| span.intersect(table.kept())).find(|span| !span.is_empty())?.from;
+    let is_due = segment.is_rolled_up() || start < table.closing.due_before;
     let (days, _) = table.closing.stretch_at(start).filter(|_| is_due)?;
     Some((start, days))
 }
 
-/// Rolls up what the parts have within `days`, which have one list. Their other rows stay raw. The parts are all raw,
+/// Rolls up what the segments have within `days`, which have one list. Their other rows stay raw. The segments are all raw,
 /// all leaves of summaries, or all leaves of one sample.
-pub(super) fn job(table: &Table, parts: &[&Arc<Part>], days: Interval) -> (Job, Vec<SampleSource>) {
+pub(super) fn job(table: &Table, segments: &[&Arc<SegmentEntry>], days: Interval) -> (Job, Vec<SampleSource>) {
     let (_, list) = table.closing.stretch_at(days.from).expect("planned");
     let (samples, summaries): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());
     let kept = Intervals::from(table.kept());
     let (within, outside) = (kept.intersect(&days.into()), kept.subtract(&days.into()));
-    let rolled: Vec<_> = parts.iter().filter_map(|part| Some((*part, table.rows_of(part, &within)?))).collect();
-    let spans = rolled
-        .iter()
-        .fold(Intervals::default(), |spans, (part, piece)| spans.union(&part.file.spans.intersect(&piece.intervals)));
+    let rolled: Vec<_> =
+        segments.iter().filter_map(|segment| Some((*segment, table.rows_of(segment, &within)?))).collect();
+    let spans = rolled.iter().fold(Intervals::default(), |spans, (segment, piece)| {
+        spans.union(&segment.file.spans.intersect(&piece.intervals))
+    });
 
-    let is_written = |id| !parts[0].is_rolled_up() || parts[0].rolled_up_sample() == Some(id);
+    let is_written = |id| !segments[0].is_rolled_up() || segments[0].rolled_up_sample() == Some(id);
     let samples = samples.into_iter().filter(|it| is_written(it.id)).map(|it| it.definition.clone()).collect();
     let samples = sample::chains(samples, |_| rolled.iter().map(|(_, piece)| piece.clone()).collect());
-    if parts[0].rolled_up_sample().is_some() {
+    if segments[0].rolled_up_sample().is_some() {
         return (Job::OnlySamples, samples);
     }
 
     let finest = Closing::LEVELS[0];
     let sources = summaries.iter().map(|summary| {
-        let input = |(part, piece): &(&Arc<Part>, FilePiece)| {
-            if !part.is_rolled_up() {
+        let input = |(segment, piece): &(&Arc<SegmentEntry>, SegmentPiece)| {
+            if !segment.is_rolled_up() {
                 return Some(piece.clone());
             }
-            let section = part.sections().iter().position(|it| it.summary == summary.id && it.level == Some(finest))?;
-            let intervals = part.file.spans.intersect(&piece.intervals).widen(&finest.grain());
-            Some(FilePiece { section: section as u16, intervals, ..piece.clone() })
+            let section =
+                segment.sections().iter().position(|it| it.summary == summary.id && it.level == Some(finest))?;
+            let intervals = segment.file.spans.intersect(&piece.intervals).widen(&finest.grain());
+            Some(SegmentPiece { section: section as u16, intervals, ..piece.clone() })
         };
         LeafSource { summary: summary.definition.clone(), inputs: rolled.iter().filter_map(input).collect() }
     });
     let job = Job::RollUp {
         summaries: sources.collect(),
-        spans: spans.coarsen(PartFile::MAX_SPANS),
-        stay_raw: parts.iter().filter_map(|part| table.rows_of(part, &outside)).collect(),
+        spans: spans.coarsen(SegmentMeta::MAX_SPANS),
+        stay_raw: segments.iter().filter_map(|segment| table.rows_of(segment, &outside)).collect(),
     };
     (job, samples)
 }

@@ -1,44 +1,44 @@
 //! Where in the forest each sample is kept, and what it is built from. See docs/samples.md.
 //!
-//! A sample is an attachment of the highest part whose sampled rows fit one file. So it is stored once, in files of like
+//! A sample is an attachment of the highest segment whose sampled rows fit one file. So it is stored once, in files of like
 //! size, and the sparser a level is, the fewer pieces a year of it has. The densest level is attached to raw files, since
 //! writing it again whenever summaries merge would cost too much.
 
 use super::{Task, View, Work, summarise::is_stale};
-use baton_catalog::{FilePiece, KeptSummary, Part, Table, TableOp};
+use baton_catalog::{KeptSummary, SegmentEntry, SegmentPiece, Table, TableOp};
 use baton_types::{
-    Content, FileId, Interval, Intervals, Millis, PartFile, Summary, SummaryId, Version,
+    Content, FileId, Interval, Intervals, Millis, SegmentMeta, Summary, SummaryId, Version,
     sample::{FIRST_LEVEL, LEVEL_STEP, Method, Sampling},
     scan::Scan,
 };
 use baton_wire::SampleSource;
 use std::sync::Arc;
 
-/// A part that samples can be attached to, or a summary that is about to be made.
+/// A segment that samples can be attached to, or a summary that is about to be made.
 struct Host<'a> {
     /// From [`rows_stood_for`].
     rows: u64,
     /// The end of its time.
     end: Millis,
     is_raw: bool,
-    /// A part that has the same ancestors.
-    sibling: &'a Part,
+    /// A segment that has the same ancestors.
+    sibling: &'a SegmentEntry,
 }
 
 impl<'a> Host<'a> {
-    fn of(table: &Table, part: &'a Part) -> Self {
+    fn of(table: &Table, segment: &'a SegmentEntry) -> Self {
         Self {
-            rows: rows_stood_for(table, part),
-            end: part.file.spans.hull().to,
-            is_raw: !part.is_summary(),
-            sibling: part,
+            rows: rows_stood_for(table, segment),
+            end: segment.file.spans.hull().to,
+            is_raw: !segment.is_summary(),
+            sibling: segment,
         }
     }
 
-    fn above(table: &Table, covers: &[&'a Part]) -> Self {
-        let end = covers.iter().map(|part| part.file.spans.hull().to).max().unwrap_or(Millis::MIN);
+    fn above(table: &Table, covers: &[&'a SegmentEntry]) -> Self {
+        let end = covers.iter().map(|segment| segment.file.spans.hull().to).max().unwrap_or(Millis::MIN);
         Self {
-            rows: covers.iter().map(|part| rows_stood_for(table, part)).fold(0, u64::saturating_add),
+            rows: covers.iter().map(|segment| rows_stood_for(table, segment)).fold(0, u64::saturating_add),
             end,
             is_raw: false,
             sibling: covers[0],
@@ -46,9 +46,9 @@ impl<'a> Host<'a> {
     }
 }
 
-/// The rows that a part's samples are drawn from, with those that were left out before it was loaded.
-fn rows_stood_for(table: &Table, part: &Part) -> u64 {
-    part.rows().saturating_mul(table.sampled_one_in(part).into())
+/// The rows that a segment's samples are drawn from, with those that were left out before it was loaded.
+fn rows_stood_for(table: &Table, segment: &SegmentEntry) -> u64 {
+    segment.rows().saturating_mul(table.sampled_one_in(segment).into())
 }
 
 /// Whether a sample of rows that were loaded as one in `one_in` would be sparser than they are, and could be read.
@@ -68,13 +68,13 @@ fn level_of(sample: &KeptSummary) -> u8 {
 }
 
 /// The current or former sample that a file holds, if it holds one.
-fn held_by<'a>(table: &'a Table, part: &Part) -> Option<&'a KeptSummary> {
-    let id = part.sections().first()?.summary;
+fn held_by<'a>(table: &'a Table, segment: &SegmentEntry) -> Option<&'a KeptSummary> {
+    let id = segment.sections().first()?.summary;
     table.physical.known_samples().find(|sample| sample.id == id)
 }
 
-pub(super) fn is_sample(table: &Table, part: &Part) -> bool {
-    held_by(table, part).is_some()
+pub(super) fn is_sample(table: &Table, segment: &SegmentEntry) -> bool {
+    held_by(table, segment).is_some()
 }
 
 /// Whether a sample of so many rows is expected to fill at most half a file. The rest is room for what weights add.
@@ -93,7 +93,7 @@ fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
     }
     // The smallest summary has the second level. No level is kept with fewer rows than that has.
     let least_rows = (policy.summary_rows >> (FIRST_LEVEL + LEVEL_STEP)).max(1);
-    let takes_it = |above: &Arc<Part>| {
+    let takes_it = |above: &Arc<SegmentEntry>| {
         fits(view, rows_stood_for(table, above), level) && !above.unprofitable.contains(&sample.id)
             || table.timeline.has_section(above, sample.id)
     };
@@ -104,23 +104,23 @@ fn belongs_at(view: &View, host: &Host, sample: &KeptSummary) -> bool {
         && !table.timeline.ancestors(host.sibling).any(takes_it)
 }
 
-fn missing<'a>(view: &'a View, part: &'a Part) -> impl Iterator<Item = &'a KeptSummary> {
-    let (table, host) = (view.table, Host::of(view.table, part));
+fn missing<'a>(view: &'a View, segment: &'a SegmentEntry) -> impl Iterator<Item = &'a KeptSummary> {
+    let (table, host) = (view.table, Host::of(view.table, segment));
     let samples = table.physical.samples.iter().take_while(|_| are_built(view));
-    samples.filter(move |sample| belongs_at(view, &host, sample) && !table.has_tried(part, sample.id))
+    samples.filter(move |sample| belongs_at(view, &host, sample) && !table.has_tried(segment, sample.id))
 }
 
-/// Whether the part and all below it have the samples that sparser ones are built from.
-fn is_complete(view: &View, part: &Part) -> bool {
-    missing(view, part).all(|sample| level_of(sample) == FIRST_LEVEL) && are_children_complete(view, part)
+/// Whether the segment and all below it have the samples that sparser ones are built from.
+fn is_complete(view: &View, segment: &SegmentEntry) -> bool {
+    missing(view, segment).all(|sample| level_of(sample) == FIRST_LEVEL) && are_children_complete(view, segment)
 }
 
-fn are_children_complete(view: &View, part: &Part) -> bool {
-    view.table.timeline.children(Some(part.id()), Interval::ALL).all(|child| is_complete(view, child))
+fn are_children_complete(view: &View, segment: &SegmentEntry) -> bool {
+    view.table.timeline.children(Some(segment.id()), Interval::ALL).all(|child| is_complete(view, child))
 }
 
-/// Builds the samples that a part lacks. Children go first, since a sparse level is cheap to build from their dense ones.
-pub(super) fn due(view: &View, host: &Part) -> Option<Task> {
+/// Builds the samples that a segment lacks. Children go first, since a sparse level is cheap to build from their dense ones.
+pub(super) fn due(view: &View, host: &SegmentEntry) -> Option<Task> {
     let samples: Vec<_> = missing(view, host).map(|sample| sample.id).collect();
     let children = || view.table.timeline.children(Some(host.id()), Interval::ALL);
     let is_ready =
@@ -128,13 +128,13 @@ pub(super) fn due(view: &View, host: &Part) -> Option<Task> {
     is_ready.then(|| Task { is_paced: true, samples, ..view.task("sample", &[host], Work::Sample) })
 }
 
-/// Whether an attachment is a sample that has aged out, that a part above its host has too, or that is from an earlier
+/// Whether an attachment is a sample that has aged out, that a segment above its host has too, or that is from an earlier
 /// ladder and has been replaced.
-pub(super) fn is_superfluous(view: &View, host: &Part, attachment: &Part) -> bool {
+pub(super) fn is_superfluous(view: &View, host: &SegmentEntry, attachment: &SegmentEntry) -> bool {
     let table = view.table;
     let has_current_samples = || {
         let mut upwards = std::iter::once(host).chain(table.timeline.ancestors(host).map(Arc::as_ref));
-        upwards.all(|part| missing(view, part).next().is_none())
+        upwards.all(|segment| missing(view, segment).next().is_none())
     };
     held_by(table, attachment).is_some_and(|sample| {
         host.file.spans.hull().to <= table.sample_kept_from(level_of(sample))
@@ -145,25 +145,28 @@ pub(super) fn is_superfluous(view: &View, host: &Part, attachment: &Part) -> boo
 
 /// The samples that a new summary above `covers` is made with. If most of its rows still wait for theirs, these are
 /// attached later, at the pace of such work.
-pub(super) fn of_new_summary(view: &View, covers: &[&Part]) -> Vec<SummaryId> {
+pub(super) fn of_new_summary(view: &View, covers: &[&SegmentEntry]) -> Vec<SummaryId> {
     let host = Host::above(view.table, covers);
-    let is_ready = |part: &&&Part| !part.is_summary() || is_complete(view, part);
-    let ready_rows: u64 = covers.iter().filter(is_ready).map(|part| part.rows()).sum();
-    if !are_built(view) || 2 * ready_rows < covers.iter().map(|part| part.rows()).sum() {
+    let is_ready = |segment: &&&SegmentEntry| !segment.is_summary() || is_complete(view, segment);
+    let ready_rows: u64 = covers.iter().filter(is_ready).map(|segment| segment.rows()).sum();
+    if !are_built(view) || 2 * ready_rows < covers.iter().map(|segment| segment.rows()).sum() {
         return Vec::new();
     }
     view.table.physical.samples.iter().filter(|sample| belongs_at(view, &host, sample)).map(|it| it.id).collect()
 }
 
 /// Whether one summary could take over all the samples that these have now.
-pub(super) fn can_be_absorbed(view: &View, summaries: &[&Part]) -> bool {
+pub(super) fn can_be_absorbed(view: &View, summaries: &[&SegmentEntry]) -> bool {
     let (table, rows) = (view.table, Host::above(view.table, summaries).rows);
-    let attachments = summaries.iter().flat_map(|part| table.timeline.attachments(part.id()));
-    attachments.filter_map(|part| held_by(table, part)).all(|sample| fits(view, rows, level_of(sample)))
+    let attachments = summaries.iter().flat_map(|segment| table.timeline.attachments(segment.id()));
+    attachments.filter_map(|segment| held_by(table, segment)).all(|sample| fits(view, rows, level_of(sample)))
 }
 
 /// Chains the samples so that each method reads its `inputs` once, for its densest level.
-pub(super) fn chains(mut samples: Vec<Arc<Summary>>, inputs: impl Fn(&Summary) -> Vec<FilePiece>) -> Vec<SampleSource> {
+pub(super) fn chains(
+    mut samples: Vec<Arc<Summary>>,
+    inputs: impl Fn(&Summary) -> Vec<SegmentPiece>,
+) -> Vec<SampleSource> {
     samples.sort_by_key(|sample| sample.sample_level());
     let mut sources = Vec::<SampleSource>::new();
     for sample in samples {
@@ -177,29 +180,32 @@ pub(super) fn chains(mut samples: Vec<Arc<Summary>>, inputs: impl Fn(&Summary) -
 }
 
 /// For these of the table's samples, of the rows in and below `tops`.
-pub(super) fn sources(table: &Table, samples: &[SummaryId], tops: &[&Arc<Part>]) -> Vec<SampleSource> {
+pub(super) fn sources(table: &Table, samples: &[SummaryId], tops: &[&Arc<SegmentEntry>]) -> Vec<SampleSource> {
     let samples = samples.iter().map(|id| table.physical.sample(*id).expect("planned").definition.clone());
     chains(samples.collect(), |densest| {
         let scan = Scan::count(densest.filter.clone());
         let holds_it = |other: &Summary| other.is_sample() && scan.filter.implies(&other.filter);
-        let planned = table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), holds_it);
+        let planned = table.plan_segments(tops.iter().copied(), &scan, &Intervals::all(), holds_it);
         planned.into_iter().map(|it| it.piece).collect()
     })
 }
 
 /// The attachments of `covers` that hold one of the samples.
-pub(super) fn held_by_any(table: &Table, samples: &[SummaryId], covers: &[&Part]) -> Vec<(SummaryId, FileId)> {
-    let attachments = covers.iter().flat_map(|part| table.timeline.attachments(part.id()));
-    let held = attachments.filter_map(|part| Some((held_by(table, part)?.id, part.id())));
+pub(super) fn held_by_any(table: &Table, samples: &[SummaryId], covers: &[&SegmentEntry]) -> Vec<(SummaryId, FileId)> {
+    let attachments = covers.iter().flat_map(|segment| table.timeline.attachments(segment.id()));
+    let held = attachments.filter_map(|segment| Some((held_by(table, segment)?.id, segment.id())));
     held.filter(|(sample, _)| samples.contains(sample)).collect()
 }
 
 /// Takes the files of `samples` out of a job's outputs. A sample that did not come out as exactly one file has none.
-pub(super) fn take_files(samples: &[SummaryId], outputs: &mut Vec<PartFile>) -> Vec<(SummaryId, Option<PartFile>)> {
+pub(super) fn take_files(
+    samples: &[SummaryId],
+    outputs: &mut Vec<SegmentMeta>,
+) -> Vec<(SummaryId, Option<SegmentMeta>)> {
     let take = |&id: &SummaryId| {
-        let holds_it = |file: &mut PartFile| matches!(&file.content, Content::Summaries(sections) if sections.iter().any(|it| it.summary == id));
+        let holds_it = |file: &mut SegmentMeta| matches!(&file.content, Content::Summaries(sections) if sections.iter().any(|it| it.summary == id));
         let files: Vec<_> = outputs.extract_if(.., holds_it).collect();
-        (id, <[PartFile; 1]>::try_from(files).ok().map(|[file]| file))
+        (id, <[SegmentMeta; 1]>::try_from(files).ok().map(|[file]| file))
     };
     samples.iter().map(take).collect()
 }
@@ -208,7 +214,7 @@ pub(super) fn take_files(samples: &[SummaryId], outputs: &mut Vec<PartFile>) -> 
 pub(super) fn attach(
     read_at: Version,
     host: FileId,
-    built: &[(SummaryId, Option<PartFile>)],
+    built: &[(SummaryId, Option<SegmentMeta>)],
     replaced: &[(SummaryId, FileId)],
 ) -> Vec<TableOp> {
     let is_built = |id: &SummaryId| built.iter().any(|(sample, file)| sample == id && file.is_some());

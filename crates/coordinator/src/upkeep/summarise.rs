@@ -1,7 +1,7 @@
 //! When summaries are built, merged and brought up to date, and what they are built from.
 
 use super::{Task, View, Work, erase, home::Home, is_seal, runs, sample, tier};
-use baton_catalog::{KeptSummary, Part, PlannedPart, Table};
+use baton_catalog::{KeptSummary, PlannedSegment, SegmentEntry, Table};
 use baton_types::{
     FileId, Interval, Intervals, Level, Millis, SummaryId,
     scan::{Expr, Filter, Output, Scan},
@@ -23,26 +23,31 @@ const LONGEST_WAIT: Millis = 3 * MINUTE;
 const MERGED_SEALS_WAIT: Millis = 90 * SECOND;
 
 /// Only among roots are new summaries made. Anywhere, old ones are renewed.
-pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -> Vec<Task> {
+pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry], settling: bool) -> Vec<Task> {
     let View { table, now, policy, .. } = *view;
     let grouped = || table.physical.summaries.iter().filter(|summary| !summary.definition.is_copy());
-    let task = |kind, parts: &[&Part], absorb: bool| {
-        let absorbs = parts.iter().filter(|part| absorb && part.is_summary()).map(|part| part.id()).collect();
-        // A summary that the parts do not have yet is attached later, at the pace of such work.
-        let is_known = |id: &SummaryId| parts.iter().all(|part| !part.is_summary() || table.has_tried(part, *id));
+    let task = |kind, segments: &[&SegmentEntry], absorb: bool| {
+        let absorbs =
+            segments.iter().filter(|segment| absorb && segment.is_summary()).map(|segment| segment.id()).collect();
+        // A summary that the segments do not have yet is attached later, at the pace of such work.
+        let is_known =
+            |id: &SummaryId| segments.iter().all(|segment| !segment.is_summary() || table.has_tried(segment, *id));
         let summaries = grouped().map(|summary| summary.id).filter(is_known).collect();
-        let samples = sample::of_new_summary(view, parts);
+        let samples = sample::of_new_summary(view, segments);
         // An absorbed summary's attachments go with it.
-        let replaced_samples = if absorb { Vec::new() } else { sample::held_by_any(table, &samples, parts) };
-        Task { samples, replaced_samples, ..view.task(kind, parts, Work::Summarise { summaries, absorbs }) }
+        let replaced_samples = if absorb { Vec::new() } else { sample::held_by_any(table, &samples, segments) };
+        Task { samples, replaced_samples, ..view.task(kind, segments, Work::Summarise { summaries, absorbs }) }
     };
-    let (summaries, mut raw): (Vec<&Part>, Vec<&Part>) = siblings.iter().partition(|part| part.is_summary());
-    let (stale, fresh): (Vec<&Part>, Vec<&Part>) = summaries.iter().partition(|part| is_stale(table, part));
+    let (summaries, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+        siblings.iter().partition(|segment| segment.is_summary());
+    let (stale, fresh): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
+        summaries.iter().partition(|segment| is_stale(table, segment));
 
     // Children first, since a parent is cheap to build from theirs.
-    let children = |part: &Part| table.timeline.children(Some(part.id()), Interval::ALL);
-    let ready = stale.into_iter().filter(|part| !children(part).any(|child| is_stale(table, child)));
-    let renew = |part| Task { is_deferred: erase::may_wait(view, part), ..task("renew summary", &[part], true) };
+    let children = |segment: &SegmentEntry| table.timeline.children(Some(segment.id()), Interval::ALL);
+    let ready = stale.into_iter().filter(|segment| !children(segment).any(|child| is_stale(table, child)));
+    let renew =
+        |segment| Task { is_deferred: erase::may_wait(view, segment), ..task("renew summary", &[segment], true) };
     let mut tasks: Vec<_> = ready.map(renew).collect();
     // Samples are attached to summaries, so a table that has only samples gets summaries without any section.
     let needs_parents = grouped().next().is_some() || sample::are_built(view);
@@ -51,30 +56,31 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
     }
 
     // A seal that is summarised alone hardly shrinks, and can then be merged only with its siblings.
-    let patience = LONGEST_WAIT.min(table.spec.chunk.0);
-    let is_new = |part: &Part| is_seal(part) && (now - part.file.spans.hull().to).abs() < patience;
+    let time_limit = LONGEST_WAIT.min(table.spec.chunk.0);
+    let is_new = |segment: &SegmentEntry| is_seal(segment) && (now - segment.file.spans.hull().to).abs() < time_limit;
     if policy.compaction {
-        raw.retain(|part| !is_new(part) || policy.is_full(part));
+        raw.retain(|segment| !is_new(segment) || policy.is_full(segment));
     }
-    let is_recent =
-        |part: &&Part| (now - part.file.spans.hull().to).abs() < MERGED_SEALS_WAIT.min(2 * table.spec.chunk.0);
+    let is_recent = |segment: &&SegmentEntry| {
+        (now - segment.file.spans.hull().to).abs() < MERGED_SEALS_WAIT.min(2 * table.spec.chunk.0)
+    };
     let more_will_come = table.tails.iter().any(|tail| tail.cut < tail.saved);
-    let is_gathering = more_will_come && raw.iter().all(|part| part.rewrites() > 0) && raw.iter().all(is_recent);
+    let is_gathering = more_will_come && raw.iter().all(|segment| segment.rewrites() > 0) && raw.iter().all(is_recent);
     let enough = if settling || is_gathering { MOST_FILES_WAITING * policy.file.rows } else { policy.summary_rows };
-    if raw.iter().map(|part| part.rows()).sum::<u64>() >= enough {
-        raw.sort_by_key(|part| (part.file.spans.hull(), part.id()));
+    if raw.iter().map(|segment| segment.rows()).sum::<u64>() >= enough {
+        raw.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
         // Tuning's first summaries find all of history without any.
         let is_paced = !home.is_open() && !grouped().any(|summary| summary.is_declared);
-        let runs = runs(&raw, Part::rows, FILES_A_JOB * policy.file.rows);
+        let runs = runs(&raw, SegmentEntry::rows, FILES_A_JOB * policy.file.rows);
         tasks.extend(runs.map(|run| Task { is_paced, ..task("summarise", run, false) }));
     }
-    let merged = tier(fresh, Part::rows, |count, rows, largest| match home.is_open() {
+    let merged = tier(fresh, SegmentEntry::rows, |count, rows, largest| match home.is_open() {
         true => count >= FAN_IN && rows >= 2 * largest,
         false => rows >= largest + largest / 4,
     });
     for run in merged.chunks(64).filter(|run| run.len() > 1) {
         // Summaries that fill over half a file together stay as they are, under a parent with coarser levels only.
-        let files = run.iter().flat_map(|part| table.timeline.with_attachments(part));
+        let files = run.iter().flat_map(|segment| table.timeline.with_attachments(segment));
         let bytes: u64 = files.filter(|it| !sample::is_sample(table, it)).map(|it| it.file.decoded_bytes).sum();
         tasks.push(task("merge summaries", run, bytes <= policy.file.bytes / 2 && sample::can_be_absorbed(view, run)));
     }
@@ -82,22 +88,22 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&Part], settling: bool) -
 }
 
 /// Whether it is a summary of rows that have since been deleted or replaced.
-pub(super) fn is_stale(table: &Table, part: &Part) -> bool {
-    part.is_summary() && table.masks.iter().any(|mask| mask.over(part).is_some())
+pub(super) fn is_stale(table: &Table, segment: &SegmentEntry) -> bool {
+    segment.is_summary() && table.tombstones.iter().any(|tombstone| tombstone.over(segment).is_some())
 }
 
 /// A level that paid in none of some summaries can pay in their merge only if they share buckets.
-fn is_known_not_to_pay(table: &Table, covers: &[&Arc<Part>], summary: SummaryId, level: Level) -> bool {
+fn is_known_not_to_pay(table: &Table, covers: &[&Arc<SegmentEntry>], summary: SummaryId, level: Level) -> bool {
     /// Neighbours in time share a bucket at their edges, which changes little.
     const MOST_OVERLAP: f64 = 1.25;
-    let did_not_pay = |part: &Part| {
-        let mut sections = table.timeline.with_attachments(part).flat_map(Part::sections);
-        table.has_tried(part, summary) && !sections.any(|it| it.summary == summary && it.level == Some(level))
+    let did_not_pay = |segment: &SegmentEntry| {
+        let mut sections = table.timeline.with_attachments(segment).flat_map(SegmentEntry::sections);
+        table.has_tried(segment, summary) && !sections.any(|it| it.summary == summary && it.level == Some(level))
     };
-    if !covers.iter().all(|part| part.is_summary() && did_not_pay(part)) {
+    if !covers.iter().all(|segment| segment.is_summary() && did_not_pay(segment)) {
         return false;
     }
-    let buckets: Vec<_> = covers.iter().map(|part| part.file.spans.widen(&level.grain())).collect();
+    let buckets: Vec<_> = covers.iter().map(|segment| segment.file.spans.widen(&level.grain())).collect();
     let apart: f64 = buckets.iter().map(|it| it.length() as f64).sum();
     apart <= MOST_OVERLAP * buckets.iter().flat_map(Intervals::iter).collect::<Intervals>().length() as f64
 }
@@ -106,25 +112,25 @@ fn is_known_not_to_pay(table: &Table, covers: &[&Arc<Part>], summary: SummaryId,
 pub(super) fn sources(
     table: &Table,
     summaries: &[SummaryId],
-    covers: &[&Arc<Part>],
+    covers: &[&Arc<SegmentEntry>],
     absorbs: &[FileId],
     hull: Interval,
 ) -> Vec<SectionSource> {
     // No summary can answer for time that has only a sample of its rows.
-    if covers.iter().all(|part| table.sampled_one_in(part) > 1) {
+    if covers.iter().all(|segment| table.sampled_one_in(segment) > 1) {
         return Vec::new();
     }
     let is_one_bucket = |level: Level| level.grain().bucket(hull.from).covers(hull);
     let coarsest = Level::FINE_TO_COARSE.into_iter().find(|level| is_one_bucket(*level)).unwrap_or(Level::Month);
     // What will be below the new summary.
     let mut below = Vec::new();
-    for &part in covers {
-        match absorbs.contains(&part.id()) {
-            true => below.extend(table.timeline.children(Some(part.id()), Interval::ALL)),
-            false => below.push(part),
+    for &segment in covers {
+        match absorbs.contains(&segment.id()) {
+            true => below.extend(table.timeline.children(Some(segment.id()), Interval::ALL)),
+            false => below.push(segment),
         }
     }
-    let rows = |planned: &PlannedPart| planned.summary().map_or(planned.part.rows(), |section| section.rows);
+    let rows = |planned: &PlannedSegment| planned.summary().map_or(planned.segment.rows(), |section| section.rows);
 
     let mut sources = Vec::new();
     for KeptSummary { id, definition, .. } in summaries.iter().filter_map(|id| table.physical.summary(*id)) {
@@ -135,9 +141,9 @@ pub(super) fn sources(
             // The planner looks only at the time buckets of a scan, and asks which summaries will do.
             let output = Output::Groups { keys: vec![Expr::TimeFloor(level.grain())], aggregates: Vec::new() };
             let scan = Scan { filter: Filter::TRUE, output, top: None, sieve: None };
-            let plan = |tops: &[&'_ Arc<Part>]| {
+            let plan = |tops: &[&'_ Arc<SegmentEntry>]| {
                 let planned =
-                    table.plan_parts(tops.iter().copied(), &scan, &Intervals::all(), |it| *it == **definition);
+                    table.plan_segments(tops.iter().copied(), &scan, &Intervals::all(), |it| *it == **definition);
                 (planned.iter().map(rows).sum(), planned.into_iter().map(|planned| planned.piece).collect())
             };
             sources.push(SectionSource {

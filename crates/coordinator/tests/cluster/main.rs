@@ -26,10 +26,10 @@ async fn an_idle_cluster_moves_nothing_and_commits_only_the_time_for_a_retention
     rig.load(5).await;
     rig.settle().await;
     // A retention needs measured time in the catalog: a commit a minute, and one for each chunk that expires.
-    let (version, loaded, parts) = (rig.catalog().await.version, rig.loaded(), rig.table().await.timeline.clone());
+    let (version, loaded, segments) = (rig.catalog().await.version, rig.loaded(), rig.table().await.timeline.clone());
     sleep(seconds(1_500)).await;
     assert!(rig.catalog().await.version.0 - version.0 <= 25 + 3);
-    assert_eq!((rig.loaded(), parts.diff(&rig.table().await.timeline).count()), (loaded, 0));
+    assert_eq!((rig.loaded(), segments.diff(&rig.table().await.timeline).count()), (loaded, 0));
 
     let spec = TableSpec { retention: None, ..TableSpec::clone(&rig.table().await.spec) };
     rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
@@ -145,7 +145,7 @@ async fn a_late_copy_of_a_refused_request_is_refused_too_by_any_leader() {
     all_are_refused().await;
     rig.process(&rig.leading().await).kill();
     all_are_refused().await;
-    assert!(rig.table().await.masks.is_empty());
+    assert!(rig.table().await.tombstones.is_empty());
     for (_, op) in early {
         rig.propose(op).await.expect("a new request is judged afresh");
     }
@@ -383,7 +383,7 @@ async fn wrong_clocks_expire_nothing_however_many_they_are() {
     sleep(seconds(15)).await;
     let table = rig.table().await;
     assert_eq!((table.timeline.len(), table.retained()), (4, before.retained()));
-    assert!(table.masks[0].is_restorable());
+    assert!(table.tombstones[0].is_restorable());
 }
 
 #[tokio::test(start_paused = true)]
@@ -506,5 +506,5 @@ async fn a_replacement_becomes_final_and_a_new_coordinator_starts_from_a_snapsho
     rig.start(&leader);
     rig.settle().await;
     let table = rig.table().await;
-    assert_eq!((table.timeline.len(), table.masks.len(), rig.leading().await), (1, 0, leader));
+    assert_eq!((table.timeline.len(), table.tombstones.len(), rig.leading().await), (1, 0, leader));
 }

@@ -6,8 +6,8 @@ use baton_coordinator::{Config, Coordinator};
 use baton_log::Logs;
 use baton_storage::{MemorySequence, MemoryStore, Store};
 use baton_types::{
-    Content, Env, EnvExt, FileId, FileRef, Interval, LoadId, Millis, Offset, PartFile, Partition, TableId, TableSpec,
-    Version, time,
+    Content, Env, EnvExt, FileId, FileRef, Interval, LoadId, Millis, Offset, Partition, SegmentMeta, TableId,
+    TableSpec, Version, time,
 };
 use baton_wire::*;
 use bytes::Bytes;
@@ -158,11 +158,11 @@ impl Handler for Server {
 }
 
 /// A file's size is its number of rows.
-async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval, rows: u64) -> PartFile {
+async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval, rows: u64) -> SegmentMeta {
     let id = env.new_file(stamp);
     deep.create(&id.path(), Bytes::new()).await.unwrap();
     let content = Content::Rows { rows, key: None, layout: Default::default() };
-    PartFile {
+    SegmentMeta {
         file: FileRef { id, bytes: rows, checksum: 0, packed: None },
         decoded_bytes: rows,
         spans: span.into(),
@@ -299,7 +299,7 @@ impl Rig {
     }
 
     /// One row, yesterday.
-    pub async fn file(&self) -> PartFile {
+    pub async fn file(&self) -> SegmentMeta {
         let span = Interval::new(START - time::DAY, START - time::DAY + 1);
         write(&self.client, &self.deep, self.catalog().await.version, span, 1).await
     }
@@ -346,13 +346,13 @@ impl Rig {
         self.leader.call(Save { table: TABLE, partition, op }, seconds(10)).await.unwrap();
     }
 
-    /// Every part has this many holders, and they have it.
+    /// Every segment has this many holders, and they have it.
     pub async fn assert_copies(&self, copies: usize) {
         let catalog = self.catalog().await;
-        for part in catalog.tables[&TABLE].timeline.iter() {
-            assert_eq!(part.holders.len(), copies);
-            let has = |holder| self.disks[&catalog.nodes[holder].name].files.lock().contains(&part.id());
-            assert!(part.holders.iter().all(has));
+        for segment in catalog.tables[&TABLE].timeline.iter() {
+            assert_eq!(segment.holders.len(), copies);
+            let has = |holder| self.disks[&catalog.nodes[holder].name].files.lock().contains(&segment.id());
+            assert!(segment.holders.iter().all(has));
         }
     }
 

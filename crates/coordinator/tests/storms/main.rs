@@ -34,7 +34,7 @@ fn a_tenth_more_nodes_move_about_a_tenth() {
 }
 
 #[test]
-fn the_loss_of_a_zone_loses_no_part() {
+fn the_loss_of_a_zone_loses_no_segment() {
     lose_a_zone(&mut cluster());
 }
 
@@ -69,9 +69,9 @@ fn zones_that_cannot_be_even_come_to_rest() {
 
 #[test]
 fn a_stream_that_is_compacted_on_servers_with_few_files_moves_next_to_nothing() {
-    for (parts, servers) in [(120, 60), (400, 120), (300, 6), (3_000, 30)] {
+    for (segments, servers) in [(120, 60), (400, 120), (300, 6), (3_000, 30)] {
         let mut world = World::new(servers, ZONES, GRACE);
-        world.append(parts);
+        world.append(segments);
         stream(&mut world);
     }
 }

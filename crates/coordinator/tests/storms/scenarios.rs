@@ -1,6 +1,6 @@
 //! Each scenario starts from a settled world and leaves one. It asserts its limits, and prints what it measured.
 
-use crate::world::{GRACE, PARTS_A_CHUNK, TABLE, World};
+use crate::world::{GRACE, SEGMENTS_A_CHUNK, TABLE, World};
 use baton_coordinator::Pace;
 use baton_types::NodeId;
 use std::{
@@ -21,18 +21,18 @@ fn assert_sound(world: &World, scenario: &str, found: String) {
     assert_eq!((world.exposed(), world.placement.under_replicated(TABLE)), (0, 0));
 }
 
-pub fn grow(parts: usize, servers: usize, grace: Duration) -> World {
+pub fn grow(segments: usize, servers: usize, grace: Duration) -> World {
     let mut world = World::new(servers, ZONES, grace);
-    world.append(parts);
+    world.append(segments);
     world.settle();
     world.pass(seconds(60));
     assert_eq!(world.take_moved_bytes(), 0, "new parts are placed well enough");
     let mut copies = BTreeMap::<_, usize>::new();
-    for part in world.parts() {
-        part.holders.iter().for_each(|it| *copies.entry((part.file.spans.hull().from, *it)).or_default() += 1);
+    for segment in world.segments() {
+        segment.holders.iter().for_each(|it| *copies.entry((segment.file.spans.hull().from, *it)).or_default() += 1);
     }
-    let sharing = 1.0 - copies.len() as f64 / (2 * parts) as f64;
-    assert!(servers < 4 * PARTS_A_CHUNK || sharing < 0.05);
+    let sharing = 1.0 - copies.len() as f64 / (2 * segments) as f64;
+    assert!(servers < 4 * SEGMENTS_A_CHUNK || sharing < 0.05);
     assert_sound(&world, "growth", format!("{:.2}% of copies share a server with one of their chunk", 100.0 * sharing));
     world
 }
@@ -42,13 +42,15 @@ pub fn lose_a_node(world: &mut World) {
     let held = world.placement.holding(lost);
     // Until the repair is done, its queries go to the other copies.
     let mut partners = BTreeMap::<_, u64>::new();
-    let its = world.parts().filter(|part| part.holders.contains(&lost));
-    its.flat_map(|part| &part.holders).filter(|it| **it != lost).for_each(|it| *partners.entry(*it).or_default() += 1);
-    let burden = *partners.values().max().unwrap() as f64 / held.parts as f64;
+    let its = world.segments().filter(|segment| segment.holders.contains(&lost));
+    its.flat_map(|segment| &segment.holders)
+        .filter(|it| **it != lost)
+        .for_each(|it| *partners.entry(*it).or_default() += 1);
+    let burden = *partners.values().max().unwrap() as f64 / held.segments as f64;
     world.down.insert(lost);
     world.pass(GRACE);
     assert!(world.moved.is_empty(), "nothing moves within the grace period");
-    assert_eq!(world.placement.under_replicated(TABLE), held.parts);
+    assert_eq!(world.placement.under_replicated(TABLE), held.segments);
     let started = world.now;
     while world.placement.under_replicated(TABLE) > 0 {
         world.step();
@@ -72,7 +74,7 @@ pub fn lose_a_node(world: &mut World) {
         "{} parts, {:.2} TB, with at most {:.1}% of the other copies on one server; \
          repaired in {took:.0} s by {} of {survivors} survivors, the busiest taking {:.2}%; \
          no part more than {disorder} places out of turn",
-        held.parts,
+        held.segments,
         held.bytes as f64 / 1e12,
         100.0 * burden,
         received.len(),
@@ -85,7 +87,7 @@ pub fn lose_a_node(world: &mut World) {
     world.take_moved_bytes();
 }
 
-/// New parts keep coming, which the flapping node misses half of.
+/// New segments keep coming, which the flapping node misses half of.
 pub fn flap(world: &mut World) {
     let node = NodeId(2);
     let held = world.placement.holding(node).bytes;
@@ -120,9 +122,9 @@ pub fn add_a_tenth(world: &mut World) {
     let share = world.take_moved_bytes() as f64 / all as f64;
     assert!(share <= 0.12, "{share}");
     // Each quarter of the history gives the newcomers about as much.
-    let mut parts: Vec<_> = world.parts().collect();
-    parts.sort_by_key(|part| part.file.spans.hull());
-    let quarters = parts.chunks(parts.len().div_ceil(4));
+    let mut segments: Vec<_> = world.segments().collect();
+    segments.sort_by_key(|segment| segment.file.spans.hull());
+    let quarters = segments.chunks(segments.len().div_ceil(4));
     let taken: Vec<_> =
         quarters.map(|it| it.iter().flat_map(|it| &it.holders).filter(|it| it.0 as usize > old).count()).collect();
     assert!(taken.iter().max().unwrap() <= &(2 * taken.iter().min().unwrap()), "{taken:?}");
@@ -133,7 +135,10 @@ pub fn add_a_tenth(world: &mut World) {
 pub fn lose_a_zone(world: &mut World) {
     let nodes = world.catalog.nodes.iter();
     let zone: BTreeSet<_> = nodes.filter(|(_, node)| node.zone == "0").map(|(id, _)| *id).collect();
-    assert!(world.parts().all(|part| part.holders.iter().any(|it| !zone.contains(it))), "every part keeps a copy");
+    assert!(
+        world.segments().all(|segment| segment.holders.iter().any(|it| !zone.contains(it))),
+        "every part keeps a copy"
+    );
     let held: u64 = zone.iter().map(|node| world.placement.holding(*node).bytes).sum();
     world.down = zone;
     world.pass(seconds(5));

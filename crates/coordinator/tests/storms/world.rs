@@ -1,13 +1,13 @@
 //! The real catalog, membership and placement, with servers that load at once and time that passes in steps.
 
-use baton_catalog::{Catalog, Draft, Holders, Node, Op, Part, Role, TableOp};
+use baton_catalog::{Catalog, Draft, Holders, Node, Op, Role, SegmentEntry, TableOp};
 use baton_coordinator::{
     Pace,
     members::Members,
     placement::{Key, Move, Placement},
 };
 use baton_types::{
-    Content, FileId, FileRef, Interval, LoadId, NodeId, PartFile, TableId, TableSpec, Version, time::MINUTE,
+    Content, FileId, FileRef, Interval, LoadId, NodeId, SegmentMeta, TableId, TableSpec, Version, time::MINUTE,
 };
 use baton_wire::{Heartbeat, Report};
 use std::{
@@ -21,7 +21,7 @@ pub const TABLE: TableId = TableId(1);
 pub const STEP: Duration = Duration::from_millis(200);
 pub const GRACE: Duration = Duration::from_secs(60);
 /// Parts with the same ten minutes.
-pub const PARTS_A_CHUNK: usize = 12;
+pub const SEGMENTS_A_CHUNK: usize = 12;
 
 pub struct World {
     pub catalog: Arc<Catalog>,
@@ -33,7 +33,7 @@ pub struct World {
     pub capacities: BTreeMap<NodeId, u64>,
     /// Every copy that a move has made, in order.
     pub moved: Vec<Move>,
-    parts: u64,
+    segments: u64,
     /// On the real clock.
     pub longest_call: Duration,
 }
@@ -44,12 +44,12 @@ fn mix(number: u64) -> u64 {
 }
 
 /// Mostly 60 to 240 MB; every eighth is small.
-pub fn file(number: u64) -> PartFile {
+pub fn file(number: u64) -> SegmentMeta {
     let bytes = (60_000_000 + (mix(!number - 1) >> 20) % 180_000_000) / if number.is_multiple_of(8) { 100 } else { 1 };
-    let from = (number / PARTS_A_CHUNK as u64) as i64 * 10 * MINUTE;
+    let from = (number / SEGMENTS_A_CHUNK as u64) as i64 * 10 * MINUTE;
     let id = FileId { stamp: Version(number / 4), nonce: mix(number) };
     let content = Content::Rows { rows: bytes / 4, key: None, layout: Default::default() };
-    PartFile {
+    SegmentMeta {
         decoded_bytes: bytes,
         file: FileRef { id, bytes, checksum: mix(bytes), packed: None },
         spans: Interval::new(from, from + 10 * MINUTE).into(),
@@ -63,8 +63,8 @@ impl World {
         let (catalog, now) = (Arc::<Catalog>::default(), Instant::now());
         let placement = Placement::new(catalog.clone(), &[], Pace::default(), Duration::ZERO, now);
         let members = Members::new(String::new(), grace, now);
-        let (down, capacities, moved, parts, longest_call) = Default::default();
-        let mut world = Self { catalog, placement, members, now, down, capacities, moved, parts, longest_call };
+        let (down, capacities, moved, segments, longest_call) = Default::default();
+        let mut world = Self { catalog, placement, members, now, down, capacities, moved, segments, longest_call };
         let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
         world.commit(vec![Op::CreateTable(spec.unwrap().into())]);
         world.add_servers(servers, zones);
@@ -87,19 +87,19 @@ impl World {
         self.step();
     }
 
-    /// Places new parts the way that handoffs and loads do.
+    /// Places new segments the way that handoffs and loads do.
     pub fn append(&mut self, count: usize) {
         self.new_files(count, 1).chunks(1_000).for_each(|files| self.place(files));
     }
 
-    pub fn new_files(&mut self, count: usize, times_smaller: u64) -> Vec<PartFile> {
-        let mut files: Vec<_> = (self.parts..).take(count).map(file).collect();
-        self.parts += count as u64;
+    pub fn new_files(&mut self, count: usize, times_smaller: u64) -> Vec<SegmentMeta> {
+        let mut files: Vec<_> = (self.segments..).take(count).map(file).collect();
+        self.segments += count as u64;
         files.iter_mut().for_each(|it| it.file.bytes /= times_smaller);
         files
     }
 
-    pub fn place(&mut self, files: &[PartFile]) {
+    pub fn place(&mut self, files: &[SegmentMeta]) {
         let load = LoadId(self.catalog.version.0);
         let loading = vec![
             TableOp::BeginLoad { load, replace: None },
@@ -109,20 +109,20 @@ impl World {
         self.place_after(loading, files);
     }
 
-    /// Swaps parts for one file, and returns its bytes.
-    pub fn merge(&mut self, inputs: &[PartFile]) -> u64 {
+    /// Swaps segments for one file, and returns its bytes.
+    pub fn merge(&mut self, inputs: &[SegmentMeta]) -> u64 {
         let mut merged = self.new_files(1, 1).remove(0);
         merged.file.bytes = inputs.iter().map(|it| it.file.bytes).sum();
         merged.spans = inputs.iter().flat_map(|it| it.spans.iter()).collect();
         merged.content =
-            Content::Rows { rows: inputs.iter().map(PartFile::rows).sum(), key: None, layout: Default::default() };
+            Content::Rows { rows: inputs.iter().map(SegmentMeta::rows).sum(), key: None, layout: Default::default() };
         let (read_at, inputs) = (self.catalog.version, inputs.iter().map(|it| it.file.id).collect());
         let (bytes, outputs) = (merged.file.bytes, vec![merged.clone()]);
         self.place_after(vec![TableOp::Compact { read_at, inputs, outputs, shards: false }], &[merged]);
         bytes
     }
 
-    fn place_after(&mut self, adding: Vec<TableOp>, files: &[PartFile]) {
+    fn place_after(&mut self, adding: Vec<TableOp>, files: &[SegmentMeta]) {
         let mut choose = |file| {
             let mut holders = Holders::new();
             for _ in 0..2 {
@@ -131,7 +131,8 @@ impl World {
             holders
         };
         let chosen: Vec<_> = files.iter().map(&mut choose).collect();
-        let places = files.iter().zip(&chosen).map(|(it, at)| TableOp::Place { part: it.file.id, holders: at.clone() });
+        let places =
+            files.iter().zip(&chosen).map(|(it, at)| TableOp::Place { segment: it.file.id, holders: at.clone() });
         self.commit(adding.into_iter().chain(places).map(|op| Op::Table(TABLE, op)).collect());
         for (file, holders) in files.iter().zip(chosen) {
             holders
@@ -166,7 +167,7 @@ impl World {
         let (done, failed): (Vec<_>, Vec<_>) =
             moves.into_iter().partition(|it| it.to.is_none_or(|to| !self.down.contains(&to)));
         let place =
-            |it: &Move| Some(Op::Table(TABLE, TableOp::Place { part: it.key.id, holders: it.holders.clone()? }));
+            |it: &Move| Some(Op::Table(TABLE, TableOp::Place { segment: it.key.id, holders: it.holders.clone()? }));
         if !done.is_empty() {
             self.commit(done.iter().filter_map(place).collect());
         }
@@ -198,14 +199,15 @@ impl World {
         self.now - started
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = &Arc<Part>> {
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<SegmentEntry>> {
         self.catalog.tables[&TABLE].timeline.iter()
     }
 
     /// The bytes on each server that is up, by the catalog.
     pub fn disks(&self) -> Vec<u64> {
         let mut disks = vec![0; self.catalog.nodes.len() + 1];
-        self.parts().for_each(|part| part.holders.iter().for_each(|it| disks[it.0 as usize] += part.file.file.bytes));
+        self.segments()
+            .for_each(|segment| segment.holders.iter().for_each(|it| disks[it.0 as usize] += segment.file.file.bytes));
         self.catalog.nodes.keys().filter(|id| !self.down.contains(id)).map(|id| disks[id.0 as usize]).collect()
     }
 
@@ -221,11 +223,11 @@ impl World {
         self.moved.drain(..).map(|it| it.file.bytes).sum()
     }
 
-    /// The parts that do not have two copies, on servers that are up and in different zones.
+    /// The segments that do not have two copies, on servers that are up and in different zones.
     pub fn exposed(&self) -> usize {
-        let zones = |part: &Part| -> BTreeSet<_> {
-            part.holders.iter().filter(|it| !self.down.contains(it)).map(|it| &self.catalog.nodes[it].zone).collect()
+        let zones = |segment: &SegmentEntry| -> BTreeSet<_> {
+            segment.holders.iter().filter(|it| !self.down.contains(it)).map(|it| &self.catalog.nodes[it].zone).collect()
         };
-        self.parts().filter(|part| zones(part).len() != 2).count()
+        self.segments().filter(|segment| zones(segment).len() != 2).count()
     }
 }

@@ -65,7 +65,7 @@ fn ops() -> Result<Vec<Op>> {
         TableOp::Seal { partition, epoch, offsets: Offset(0)..Offset(9), files: vec![raw(10)?] },
         checkpoint(2),
         TableOp::Handoff { partition, to: Offset(9) },
-        TableOp::Place { part: id(10), holders: [node].into_iter().collect() },
+        TableOp::Place { segment: id(10), holders: [node].into_iter().collect() },
         TableOp::Skip { partition, saved: Offset(18), resume: Offset(2), log },
     ];
     let rewritten = [
@@ -146,7 +146,7 @@ fn query(catalog: &Catalog) {
             tails.iter().chain(&appended).flat_map(|piece| table.tail_files(piece)).for_each(drop);
         }
         table.is_untidy();
-        table.timeline.iter().flat_map(|part| table.timeline.ancestors(part)).for_each(drop);
+        table.timeline.iter().flat_map(|segment| table.timeline.ancestors(segment)).for_each(drop);
         table.tails.iter().for_each(|tail| _ = tail.our_offset(tail.log_offset(tail.saved)));
     }
 }

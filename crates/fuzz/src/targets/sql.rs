@@ -10,7 +10,7 @@ use baton_segment::Segment;
 use baton_sql::{Engine, Limits, Options};
 use baton_types::{
     EstimateBasis, FileId, Millis, QueryError, Snapshot, TableScan, TableSpec,
-    sample::{Drawer, FIRST_LEVEL, Method, Need, Sampling},
+    sample::{DrawGenerator, FIRST_LEVEL, Method, Need, Sampling},
 };
 use rand::rngs::SmallRng;
 use std::{sync::Arc, time::Duration};
@@ -87,7 +87,7 @@ impl Queries {
             engine: Engine::new(Limits { query_memory: 64 << 20, threads: 1 }),
             snapshot: Arc::new(OneFile(
                 Arc::new(sample::TABLE.clone()),
-                sample::write(sample::AWKWARD_EVENTS.lines())?.with_draws(Drawer::of_seed(1))?,
+                sample::write(sample::AWKWARD_EVENTS.lines())?.with_draws(DrawGenerator::of_seed(1))?,
             )),
         })
     }

@@ -5,7 +5,7 @@ use baton_catalog::TailPiece;
 use baton_scan::Input;
 use baton_segment::{LABEL, Segment};
 use baton_types::{
-    Column, ColumnType, Hidden, Interval, Value,
+    Column, ColumnType, HiddenRows, Interval, Value,
     scan::{Expr, Filter},
 };
 use std::{ops::Bound::Included, sync::Arc};
@@ -72,7 +72,7 @@ impl<'a> Inputs<'a> {
 
 impl Chosen {
     /// The rest of the bundle, if there is any.
-    fn others(&mut self) -> Option<Hidden> {
+    fn others(&mut self) -> Option<HiddenRows> {
         self.labels.sort_unstable();
         self.labels.dedup();
         (self.labels.len() < self.bundle.batches).then(|| {
@@ -81,7 +81,12 @@ impl Chosen {
                 Filter::Range(Expr::Column(Column { name: LABEL.into(), kind: ColumnType::Long }), first, last)
             };
             let chosen = Filter::Any(self.labels.chunk_by(|a, b| a + 1 == *b).map(within).collect());
-            Hidden { blank: Vec::new(), interval: Interval::ALL, below: None, filter: Filter::Not(Box::new(chosen)) }
+            HiddenRows {
+                blank: Vec::new(),
+                interval: Interval::ALL,
+                below: None,
+                filter: Filter::Not(Box::new(chosen)),
+            }
         })
     }
 }

@@ -6,12 +6,12 @@ mod inputs;
 pub use bundle::{Bundle, BundlePolicy, Bundling, Member, Place};
 pub use inputs::Inputs;
 
-use baton_catalog::Stretch;
+use baton_catalog::TailEntry;
 use baton_segment::{Error, Rows, Section, Segment};
-use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, PartFile, TableSpec};
+use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, SegmentMeta, TableSpec};
 use std::sync::Arc;
 
-/// Exactly the valid events of `offsets`: what is, or once was, one stretch.
+/// Exactly the valid events of `offsets`: what is, or once was, one tail entry.
 #[derive(Clone, Debug)]
 pub struct Batch {
     pub offsets: Offsets,
@@ -25,13 +25,13 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// `segments` must have exactly the rows of the stretch.
-    pub fn of(Stretch { offsets, files, .. }: &Stretch, segments: Vec<Segment>, born: Millis) -> Self {
+    /// `segments` must have exactly the rows of the tail entry.
+    pub fn of(TailEntry { offsets, files, .. }: &TailEntry, segments: Vec<Segment>, born: Millis) -> Self {
         Self {
             offsets: offsets.clone(),
             segments,
             spans: files.iter().flat_map(|file| file.spans.iter()).collect(),
-            rows: files.iter().map(PartFile::rows).sum(),
+            rows: files.iter().map(SegmentMeta::rows).sum(),
             born,
             place: None,
         }

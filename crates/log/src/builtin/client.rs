@@ -9,8 +9,8 @@ use baton_wire::{AppendLog, Call, FetchLog, LogReply, ReleaseLog, Transport, Tra
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 
-const APPEND_PATIENCE: Duration = Duration::from_secs(20);
-const PATIENCE: Duration = Duration::from_secs(3);
+const APPEND_TIMEOUT: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Client {
@@ -19,9 +19,9 @@ pub struct Client {
 }
 
 impl Client {
-    async fn call<C: Call>(&self, call: C, patience: Duration) -> Result<C::Reply, LogError> {
+    async fn call<C: Call>(&self, call: C, time_limit: Duration) -> Result<C::Reply, LogError> {
         let none = || LogError::Invalid("this node was given no built-in log; name one, or read from Kafka".into());
-        let reply = self.transport.call(self.address.as_ref().ok_or_else(none)?, call, patience).await;
+        let reply = self.transport.call(self.address.as_ref().ok_or_else(none)?, call, time_limit).await;
         reply.map_err(|error| LogError::Unavailable(format!("the built-in log is unavailable: {error}")))
     }
 
@@ -36,11 +36,11 @@ impl Client {
         if records.len() > APPEND_BYTES {
             return Err(LogError::Invalid(format!("send at most {} MiB of events at once", APPEND_BYTES >> 20)));
         }
-        self.call(AppendLog { table, partition, once, records }, APPEND_PATIENCE).await?.map_err(LogError::Invalid)
+        self.call(AppendLog { table, partition, once, records }, APPEND_TIMEOUT).await?.map_err(LogError::Invalid)
     }
 
     pub async fn release(&self, table: TableId, partition: Partition, before: Offset) -> Result<(), LogError> {
-        self.call(ReleaseLog { table, partition, before }, PATIENCE).await
+        self.call(ReleaseLog { table, partition, before }, TIMEOUT).await
     }
 
     pub fn reader(
@@ -65,7 +65,7 @@ struct BuiltinReader {
 #[async_trait]
 impl Reader for BuiltinReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let (log, writer, mut next, batches, end) = match self.client.call(self.next.clone(), PATIENCE).await? {
+        let (log, writer, mut next, batches, end) = match self.client.call(self.next.clone(), TIMEOUT).await? {
             LogReply::Batches { log, writer, first, batches, end } => (log, writer, first, batches, end),
             LogReply::Lost { log, reason, resume } => {
                 return Err(LogError::Lost {

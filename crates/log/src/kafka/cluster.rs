@@ -24,7 +24,7 @@ use std::{
 };
 use tokio::sync::Semaphore;
 
-pub const PATIENCE: Duration = Duration::from_secs(3);
+pub const TIMEOUT: Duration = Duration::from_secs(3);
 /// The threads for calls that wait for Kafka. Each broker has its share, so that a dead one cannot take them all.
 const WAITING_THREADS: usize = 32;
 const LEAST_THREADS_PER_BROKER: usize = 2;
@@ -148,9 +148,9 @@ impl Cluster {
             let mut list = TopicPartitionList::new();
             list.add_partition_range(topic, 0, partitions as i32 - 1);
             list.set_all_offsets(time).map_err(|error| error.to_string())?;
-            let patience = PATIENCE.as_millis() as i32;
+            let time_limit = TIMEOUT.as_millis() as i32;
             // SAFETY: the client and the list are alive. The answers replace the times in the list.
-            match unsafe { rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), patience) } {
+            match unsafe { rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), time_limit) } {
                 RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR => {}
                 code => return Err(client::explain(&client, RDKafkaErrorCode::from(code))),
             }
@@ -175,7 +175,7 @@ impl Cluster {
         };
         held(&client, topic, partition).inspect_err(|_| {
             // What it has learned of the cluster may be out of date. But a dead broker must not cost a client for each call.
-            self.offsets_client.lock().take_if(|(kept, made)| Arc::ptr_eq(kept, &client) && made.elapsed() > PATIENCE);
+            self.offsets_client.lock().take_if(|(kept, made)| Arc::ptr_eq(kept, &client) && made.elapsed() > TIMEOUT);
         })
     }
 }
@@ -183,10 +183,7 @@ impl Cluster {
 /// The offsets that a partition holds, as far as `client` may read them.
 pub fn held(client: &Client, topic: &str, partition: Partition) -> Result<Offsets, String> {
     client::poll(client);
-    match client
-        .fetch_watermarks(topic, partition.0 as i32, PATIENCE)
-        .map_err(|error| client::explain(client, error))?
-    {
+    match client.fetch_watermarks(topic, partition.0 as i32, TIMEOUT).map_err(|error| client::explain(client, error))? {
         (low @ 0.., high @ 0..) => Ok(Offset(low as u64)..Offset(high as u64)),
         _ => Err("the partition's offsets are not known yet".into()),
     }

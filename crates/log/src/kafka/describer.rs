@@ -2,7 +2,7 @@
 
 use super::{
     client::{self, Client, Connector},
-    cluster::PATIENCE,
+    cluster::TIMEOUT,
     native::{self, Description},
 };
 use std::{
@@ -84,7 +84,7 @@ impl Connection {
     fn new(connector: &Connector, any_topic: &str) -> Result<Self, String> {
         let client = connector.connect(&[])?;
         let metadata =
-            client.fetch_metadata(Some(any_topic), PATIENCE).map_err(|error| client::explain(&client, error))?;
+            client.fetch_metadata(Some(any_topic), TIMEOUT).map_err(|error| client::explain(&client, error))?;
         let mut brokers: Vec<_> = metadata.brokers().iter().map(|broker| broker.id()).collect();
         // Start with the one that has just answered, which also spreads the nodes' questions over the brokers.
         let first = brokers.iter().position(|id| *id == metadata.orig_broker_id()).unwrap_or(0);
@@ -94,7 +94,7 @@ impl Connection {
 
     fn describe(&mut self, topics: &[String]) -> Result<native::Descriptions, String> {
         client::poll(&self.client);
-        let answer = native::describe(&self.client, &self.brokers, topics, PATIENCE);
+        let answer = native::describe(&self.client, &self.brokers, topics, TIMEOUT);
         let (descriptions, asked) = answer.map_err(|error| client::explain(&self.client, error))?;
         self.brokers.rotate_left(asked - 1);
         Ok(descriptions)

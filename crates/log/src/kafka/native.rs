@@ -194,20 +194,20 @@ pub fn describe(
     client: &Client,
     brokers: &[i32],
     topics: &[String],
-    patience: Duration,
+    time_limit: Duration,
 ) -> Result<(Descriptions, usize), String> {
     // A name that cannot be sent is missing from the answer, and does not spoil it for the others.
     let names: Vec<_> =
         topics.iter().filter_map(|it| CString::new(it.as_str()).ok()).filter(|it| !it.is_empty()).collect();
     let (client, mut pointers) = (client.native_ptr(), Vec::from_iter(names.iter().map(|name| name.as_ptr())));
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + time_limit;
     // SAFETY: the client is alive. What is made here is destroyed here, after its last use; a request has its own
     // copies, and its answer is dropped if the queue is gone.
     unsafe {
         let queue = rd_kafka_queue_new(client);
         let topics = rd_kafka_TopicCollection_of_topic_names(pointers.as_mut_ptr(), pointers.len());
         let options = rd_kafka_AdminOptions_new(client, rd_kafka_admin_op_t::RD_KAFKA_ADMIN_OP_DESCRIBETOPICS);
-        rd_kafka_AdminOptions_set_request_timeout(options, patience.as_millis() as i32, ptr::null_mut(), 0);
+        rd_kafka_AdminOptions_set_request_timeout(options, time_limit.as_millis() as i32, ptr::null_mut(), 0);
         let (mut event, mut asked) = (ptr::null_mut::<rd_kafka_event_t>(), 0);
         while Instant::now() < deadline && !is_answer(event) {
             if let Some(broker) = brokers.get(asked) {

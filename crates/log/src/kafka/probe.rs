@@ -1,7 +1,7 @@
 //! Reads parts of a partition outside the stream of events: to compare them with bookmarks, or to size up damage.
 
 use super::{
-    cluster::PATIENCE,
+    cluster::TIMEOUT,
     native::{Failure, Item, PartitionConsumer},
     topic::Topic,
 };
@@ -34,7 +34,7 @@ impl Probe<'_> {
     ) -> Result<Option<Failure>, LogError> {
         self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
         let (mut outcome, mut last_arrival) = (None, Instant::now());
-        while last_arrival.elapsed() < PATIENCE {
+        while last_arrival.elapsed() < TIMEOUT {
             let more = self.consumer.take(|item| {
                 last_arrival = Instant::now();
                 match item {

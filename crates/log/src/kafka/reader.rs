@@ -12,7 +12,7 @@
 //! a client of its own, which costs several threads.
 
 use super::{
-    cluster::{PATIENCE, off_the_runtime},
+    cluster::{TIMEOUT, off_the_runtime},
     native::{Description, Failure, Item, NO_LEADER},
     prefetch::Prefetch,
     session::{Position, Session},
@@ -71,7 +71,7 @@ impl Reader for KafkaReader {
         if !self.has_asked {
             self.has_asked = self.demands.try_send(()).is_ok();
         }
-        let fetched = timeout(2 * PATIENCE, self.fetched.recv()).await.ok().flatten();
+        let fetched = timeout(2 * TIMEOUT, self.fetched.recv()).await.ok().flatten();
         if fetched.is_some() {
             self.has_asked = false;
         }

@@ -13,7 +13,7 @@ use std::{
 /// Of the partitions that have records, this many are read.
 const MAX_PARTITIONS: usize = 4;
 /// For finding those partitions, and again for reading each. An open transaction can hide a partition's end for good.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogError> {
     let (asked, partitions) = (topic.clone(), topic.describe(Duration::ZERO).await?.partitions());
@@ -30,7 +30,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
     let mut records = Vec::new();
     for (mut reader, end) in readers {
         let started = Instant::now();
-        while started.elapsed() < PATIENCE {
+        while started.elapsed() < TIMEOUT {
             let fetched = reader.fetch().await?;
             records.extend(fetched.records.into_iter().filter(|(offset, _)| *offset < end).map(|(_, record)| record));
             if fetched.offsets.end >= end {
@@ -44,8 +44,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
 fn filled(topic: &Topic, partitions: u32) -> Result<Vec<(Partition, Offsets)>, String> {
     let started = Instant::now();
     let partitions = (0..partitions).map(Partition);
-    let held = partitions
-        .take_while(|_| started.elapsed() < PATIENCE)
-        .map(|it| Ok((it, topic.cluster.held(&topic.name, it)?)));
+    let held =
+        partitions.take_while(|_| started.elapsed() < TIMEOUT).map(|it| Ok((it, topic.cluster.held(&topic.name, it)?)));
     held.filter(|held| !matches!(held, Ok((_, offsets)) if offsets.is_empty())).take(MAX_PARTITIONS).collect()
 }

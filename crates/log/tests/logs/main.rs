@@ -11,7 +11,7 @@ use bytes::Bytes;
 use std::{ops::Range, time::Duration};
 use tokio::time::{sleep, timeout};
 
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 type Records = Vec<(Offset, Bytes)>;
 
@@ -44,7 +44,7 @@ async fn fetch(reader: &mut dyn Reader) -> Result<Fetched, LogError> {
             }
         }
     };
-    timeout(PATIENCE, attempts).await.expect("the log stayed unavailable")
+    timeout(TIMEOUT, attempts).await.expect("the log stayed unavailable")
 }
 
 /// Reads exactly `offsets`, and checks that the fetches join up.
@@ -62,7 +62,7 @@ async fn read(reader: &mut dyn Reader, offsets: Range<u64>) -> (Records, LogIden
             }
         }
     };
-    let log = timeout(PATIENCE, fetches).await.expect("the reader did not reach the end");
+    let log = timeout(TIMEOUT, fetches).await.expect("the reader did not reach the end");
     assert_eq!(at.0, offsets.end);
     (records, log)
 }
@@ -77,7 +77,7 @@ async fn lost(reader: &mut dyn Reader) -> (u64, LogIdentity) {
             }
         }
     };
-    let loss = timeout(PATIENCE, fetches).await.expect("no loss was reported");
+    let loss = timeout(TIMEOUT, fetches).await.expect("no loss was reported");
     assert!(matches!(fetch(reader).await, Err(LogError::Lost { .. })));
     loss
 }
@@ -92,8 +92,8 @@ async fn common_promises(subject: &mut dyn Subject) {
 
     // A fetch that is dropped consumes nothing.
     let (mut live, mut seen) = (subject.reader(0, 0, None), Vec::new());
-    for patience in (0..).map(|attempt| Duration::from_micros(attempt * 50)) {
-        if let Ok(fetched) = timeout(patience, fetch(&mut *live)).await {
+    for time_limit in (0..).map(|attempt| Duration::from_micros(attempt * 50)) {
+        if let Ok(fetched) = timeout(time_limit, fetch(&mut *live)).await {
             seen.extend(fetched.unwrap().records);
         }
         if seen.len() >= sent.len() {

@@ -2,7 +2,7 @@
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{Interval, TableSpec, sample::Drawer};
+use baton_types::{Interval, TableSpec, sample::DrawGenerator};
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::sync::Arc;
 
@@ -67,5 +67,5 @@ pub fn file(rows: usize, interval: Interval) -> Segment {
         let arrays = STRINGS.into_iter().chain(LONGS).chain(["__time"]).zip(columns).map(array);
         writer.push_batch(&RecordBatch::try_from_iter(arrays).unwrap()).unwrap();
     }
-    writer.write(&Split::default()).unwrap()[0].with_draws(Drawer::of_seed(interval.from as u64)).unwrap()
+    writer.write(&Split::default()).unwrap()[0].with_draws(DrawGenerator::of_seed(interval.from as u64)).unwrap()
 }

@@ -12,7 +12,7 @@ use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
     Grain, Interval, Intervals, Level, Value,
     sample::{Method, Sampling, Weight},
-    scan::{Aggregate, Expr, Filter, Function, Operator, Order, Output, Scan, Standing, Top},
+    scan::{Aggregate, Expr, Filter, Function, Operator, Order, Output, Priority, Scan, Top},
     time::{DAY, HOUR, SECOND},
 };
 use std::{
@@ -238,7 +238,7 @@ fn main() {
                 _ => &history,
             };
             let (scan, limits) =
-                (shape(shape_name, filter.clone()), Limits { standing: Standing::Refresh, ..Limits::of(8 << 30) });
+                (shape(shape_name, filter.clone()), Limits { priority: Priority::Refresh, ..Limits::of(8 << 30) });
             let ((partial, stats), wall, cpu) =
                 time(|| runtime.block_on(pool.run(scan.clone(), inputs.clone(), limits)).unwrap());
             // As a broker does: into a partial that has these groups already.

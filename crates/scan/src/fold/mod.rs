@@ -3,9 +3,9 @@
 mod bounds;
 mod computed_key;
 mod feed;
+pub(crate) mod group_limit;
 mod key;
 mod partition;
-pub(crate) mod patience;
 mod rows;
 mod sift;
 mod stage;
@@ -36,9 +36,9 @@ use baton_types::{
 };
 use bounds::Bounds;
 use feed::{Feed, FeedScratch, Grouped};
+use group_limit::GroupLimit;
 use key::{Key, KeyScratch};
 use partition::Partitioner;
-use patience::Patience;
 use rows::RowScratch;
 use serde::{Deserialize, Serialize};
 use sift::{Sifted, Sifter};
@@ -179,7 +179,7 @@ pub(crate) struct Folder<'a> {
     pub stats: Stats,
     /// With a [`leading_column`]: enough rows are known whose [`top::rank`] is at most this, so no other is needed.
     pub bar: i64,
-    pub patience: Patience,
+    pub group_limit: GroupLimit,
     /// The most that the rows so far can have cost, in nanoseconds.
     pub worst_nanos: usize,
     budget: StepBudget,
@@ -213,7 +213,7 @@ impl<'a> Folder<'a> {
             partial: Partial::empty(scan),
             stats: Stats::default(),
             bar: i64::MAX,
-            patience: Patience::ENDLESS,
+            group_limit: GroupLimit::ENDLESS,
             worst_nanos: 0,
             budget,
             memory_bytes,
@@ -350,7 +350,7 @@ impl<'a> Folder<'a> {
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
                 add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, hashes, scratch)?;
-                self.patience.check(groups, self.stats.selected)?;
+                self.group_limit.check(groups, self.stats.selected)?;
             }
             (Outputs::Rows(terms), Body::Rows(rows)) => {
                 if rows::add_rows(rows, scan, terms, batch, &mut scratch.rows)?

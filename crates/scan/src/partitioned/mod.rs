@@ -15,7 +15,7 @@ pub(crate) mod reduce;
 mod runs;
 mod storage;
 
-pub use plan::{Plan, Step};
+pub use plan::{ExchangePlan, Step};
 pub(crate) use runs::RunWriter;
 pub use runs::{Runs, Slice};
 pub use storage::Spill;

@@ -26,7 +26,7 @@ pub struct Step {
 }
 
 #[derive(Clone, Debug)]
-pub struct Plan {
+pub struct ExchangePlan {
     /// For each exchange, a scan with the keys and aggregates of its groups. Those of every step into it are alike in type.
     pub exchanges: Vec<Arc<Scan>>,
     /// Every step into an exchange comes before any that reads it.
@@ -70,7 +70,7 @@ fn of_null(original: &Function) -> Function {
     function
 }
 
-impl Plan {
+impl ExchangePlan {
     /// `None` unless the scan and all stages but the last are group-bys without a top, and the scan is a group-by.
     pub fn new(scan: &Arc<Scan>, stages: &[Arc<Scan>]) -> Option<Self> {
         let mut all: Vec<&Arc<Scan>> = std::iter::once(scan).chain(stages).collect();

@@ -6,7 +6,7 @@
 
 use super::class::{CHEAP, Class, Kind};
 use crate::ScanError;
-use baton_types::scan::Standing;
+use baton_types::scan::Priority;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -68,7 +68,7 @@ impl Line {
     fn enter(&mut self, kind: Kind, cost: Duration, threads: u32, now: Instant) -> Option<Ticket> {
         let class = Class::of(kind, cost);
         let most = if class.terms().most_cost > CHEAP { EXPENSIVE_WAIT } else { CHEAP_WAIT };
-        let is_behind = kind.standing != Standing::Continued && self.stays_behind(class.terms().aim, threads, now);
+        let is_behind = kind.priority != Priority::Continued && self.stays_behind(class.terms().aim, threads, now);
         if is_behind || self.cost > most * threads {
             return None;
         }
@@ -125,7 +125,7 @@ impl Drop for Admitted<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use Standing::*;
+    use Priority::*;
     use std::collections::VecDeque;
 
     const MS: Duration = Duration::from_millis(1);
@@ -136,8 +136,8 @@ mod tests {
         for (full, room) in [(CHEAP, 63), (100 * MS, 41), (60_000 * MS, 1)] {
             let admitted: Vec<_> = std::iter::from_fn(|| backlog.admit(New, full, 2).ok()).collect();
             assert_eq!(admitted.len(), room);
-            for (standing, cost) in [(Refresh, CHEAP), (Refresh, 100 * MS), (New, 20 * MS), (New, 1_000 * MS)] {
-                assert!(backlog.admit(standing, cost, 2).is_ok());
+            for (priority, cost) in [(Refresh, CHEAP), (Refresh, 100 * MS), (New, 20 * MS), (New, 1_000 * MS)] {
+                assert!(backlog.admit(priority, cost, 2).is_ok());
             }
             drop(admitted);
             assert!(backlog.admit(New, full, 2).is_ok());
@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn a_dashboard_of_any_cost_is_admitted_when_all_others_are_refused() {
         let (backlog, costs) = (Backlog::default(), [1, 8, 32, 256, 2_000, 16_000, 60_000].map(|cost| cost * MS));
-        let fill = |standing, cost| Vec::from_iter(std::iter::from_fn(|| backlog.admit(standing, cost, 2).ok()));
+        let fill = |priority, cost| Vec::from_iter(std::iter::from_fn(|| backlog.admit(priority, cost, 2).ok()));
         let _admitted = costs.map(|cost| [fill(New, cost), fill(Foreseen, cost)]);
         for cost in costs {
             assert!(backlog.admit(Dashboard, cost, 2).is_ok() && backlog.admit(Refresh, cost, 2).is_ok(), "{cost:?}");
@@ -156,7 +156,7 @@ mod tests {
 
     /// Scans of 100 ms arrive evenly, so many in each second, and 50 a second are served. For each second: how many
     /// were refused, how many ended, and the longest that one of those took.
-    fn flood(rates: &[u32], standing: Standing) -> Vec<(u32, u32, Duration)> {
+    fn flood(rates: &[u32], priority: Priority) -> Vec<(u32, u32, Duration)> {
         let (start, mut line, mut queue) = (Instant::now(), Line::default(), VecDeque::new());
         let second = |(second, rate): (u32, &u32)| {
             let (mut refused, mut ended, mut longest) = (0, 0, Duration::ZERO);
@@ -164,7 +164,7 @@ mod tests {
                 let now = start + (second * 1_000 + milli) * MS;
                 if (milli + 1) * rate / 1_000 > milli * rate / 1_000 {
                     // By the estimates alone, 64 threads would have room for 25 s of these.
-                    match line.enter(standing.into(), 100 * MS, 64, now) {
+                    match line.enter(priority.into(), 100 * MS, 64, now) {
                         Some(ticket) => queue.push_back(ticket),
                         None => refused += 1,
                     }
@@ -191,10 +191,10 @@ mod tests {
 
     #[test]
     fn a_burst_refuses_nothing() {
-        for standing in [Refresh, Foreseen, New] {
-            assert!(flood(&[120, 20, 20, 20], standing).iter().all(|(refused, ..)| *refused == 0), "{standing:?}");
+        for priority in [Refresh, Foreseen, New] {
+            assert!(flood(&[120, 20, 20, 20], priority).iter().all(|(refused, ..)| *refused == 0), "{priority:?}");
             let backlog = Backlog::default();
-            let admitted: Vec<_> = (0..400).map(|_| backlog.admit(standing, 20 * MS, 4)).collect();
+            let admitted: Vec<_> = (0..400).map(|_| backlog.admit(priority, 20 * MS, 4)).collect();
             assert!(admitted.iter().all(Result::is_ok));
         }
     }

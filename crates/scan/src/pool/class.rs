@@ -1,6 +1,6 @@
 //! Sorts scans into classes. Each is admitted and queued apart, so a flood in one neither refuses nor starves another.
 
-use baton_types::scan::Standing::{self, Dashboard, Foreseen, Refresh};
+use baton_types::scan::Priority::{self, Dashboard, Foreseen, Refresh};
 use std::time::Duration;
 
 /// Work that costs more than this, by estimate or so far, is expensive.
@@ -36,19 +36,19 @@ impl Tier {
 /// What decides the class of some work, besides its cost.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Kind {
-    pub standing: Standing,
+    pub priority: Priority,
     /// See [`Tier::Overrunning`].
     pub may_overrun: bool,
 }
 
-impl From<Standing> for Kind {
-    fn from(standing: Standing) -> Self {
-        Self { standing, may_overrun: false }
+impl From<Priority> for Kind {
+    fn from(priority: Priority) -> Self {
+        Self { priority, may_overrun: false }
     }
 }
 
 pub(super) struct Terms {
-    only_for: Option<Standing>,
+    only_for: Option<Priority>,
     pub most_cost: Duration,
     pub tier: Tier,
     /// Its share of the tier's threads, against the other classes that have work.
@@ -61,7 +61,7 @@ const fn ms(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-const fn terms(only_for: Option<Standing>, most_cost: Duration, tier: Tier, weight: u32, aim: Duration) -> Terms {
+const fn terms(only_for: Option<Priority>, most_cost: Duration, tier: Tier, weight: u32, aim: Duration) -> Terms {
     Terms { only_for, most_cost, tier, weight, aim }
 }
 
@@ -101,10 +101,10 @@ impl Class {
     pub const COUNT: usize = CLASSES.len();
 
     pub fn of(kind: impl Into<Kind>, cost: Duration) -> Self {
-        let Kind { standing, may_overrun } = kind.into();
+        let Kind { priority, may_overrun } = kind.into();
         let fits = |it: &Terms| {
             cost <= it.most_cost
-                && it.only_for.is_none_or(|only| only == standing)
+                && it.only_for.is_none_or(|only| only == priority)
                 && may_overrun == (it.tier == Tier::Overrunning)
         };
         Self(CLASSES.iter().position(fits).expect("each kind has a class for any cost"))

@@ -10,7 +10,7 @@ use crate::{
 use baton_segment::{BLOCK, Column, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
-    scan::{Expr, Filter, Function, Output, Scan, Standing},
+    scan::{Expr, Filter, Function, Output, Priority, Scan},
     work_budget,
 };
 use std::time::Duration;
@@ -131,8 +131,8 @@ impl<'a> Tariff<'a> {
         inputs as f64 * self.per_input + blocks * self.per_block + selected * self.per_row
     }
 
-    pub fn kind(&self, standing: Standing) -> Kind {
-        Kind { standing, may_overrun: self.may_overrun }
+    pub fn kind(&self, priority: Priority) -> Kind {
+        Kind { priority, may_overrun: self.may_overrun }
     }
 
     pub fn spent(&self, inputs: usize, stats: &Stats) -> Duration {

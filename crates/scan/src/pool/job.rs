@@ -9,7 +9,9 @@ use super::{
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
-    fold::{Folder, Reading, leading_column, patience::Patience, spell, tables::CodeHashes, vocabulary::Vocabulary},
+    fold::{
+        Folder, Reading, group_limit::GroupLimit, leading_column, spell, tables::CodeHashes, vocabulary::Vocabulary,
+    },
     partitioned::Storage,
     select::{STEP_ROWS, cost::StepBudget},
 };
@@ -77,7 +79,7 @@ pub(super) fn goes_backwards(scan: &Scan) -> bool {
     leading_column(scan).is_some_and(|(_, order)| order.descending)
 }
 
-pub(super) struct Plan {
+pub(super) struct JobPlan {
     pub scan: Arc<Scan>,
     pub inputs: Arc<[Input]>,
     /// The inputs before this one are in `done`.
@@ -86,7 +88,7 @@ pub(super) struct Plan {
     /// For each key, or for none.
     pub vocabularies: Vec<Option<Arc<Vocabulary>>>,
     pub hashes: Arc<CodeHashes>,
-    pub patience: Patience,
+    pub group_limit: GroupLimit,
     pub limits: Limits,
     pub step: StepBudget,
     /// For a scan that is partitioned: how large a lane's table may grow, and where it then goes.
@@ -96,7 +98,7 @@ pub(super) struct Plan {
 }
 
 pub(super) struct Job {
-    plan: Plan,
+    plan: JobPlan,
     memory: Arc<Memory>,
     disk: Arc<Disk>,
     shared: Mutex<Shared>,
@@ -141,7 +143,7 @@ struct Seat<'a> {
 
 impl Job {
     pub fn new(
-        plan: Plan,
+        plan: JobPlan,
         stats: Stats,
         memory: Arc<Memory>,
         disk: Arc<Disk>,
@@ -176,10 +178,10 @@ impl Job {
 
     async fn work(&self) -> Result<()> {
         let Some(mut seat) = self.join() else { return Ok(()) };
-        let Plan { scan, hashes, step, table_bytes, storage, limits, vocabularies, .. } = &self.plan;
+        let JobPlan { scan, hashes, step, table_bytes, storage, limits, vocabularies, .. } = &self.plan;
         while !seat.left {
             let mut folder = limits.folder(scan, hashes, *step, *table_bytes, storage).numbered(vocabularies);
-            folder.patience = self.plan.patience;
+            folder.group_limit = self.plan.group_limit;
             seat.work(&mut folder).await?;
             seat.leave(folder.end()?)?;
         }
@@ -236,7 +238,7 @@ impl Drop for Job {
 impl<'a> Seat<'a> {
     /// Returns when there is nothing left to claim, or when this lane should make room.
     async fn work(&mut self, folder: &mut Folder<'a>) -> Result<()> {
-        let Plan { scan, inputs, .. } = &self.job.plan;
+        let JobPlan { scan, inputs, .. } = &self.job.plan;
         let (backwards, mut slice) = (goes_backwards(scan), Slice::start());
         let mut current: Option<(usize, Reading)> = None;
         while let Some(mut claim) = self.job.claim(backwards) {
@@ -283,7 +285,7 @@ impl<'a> Seat<'a> {
 
     /// Accounts for the lane's memory. Returns whether to go on; if not, `rest` has been given back.
     fn report(&mut self, folder: &mut Folder, bytes: usize, rest: &Claim) -> Result<bool> {
-        let Job { plan: Plan { limits, done, .. }, memory, .. } = self.job;
+        let Job { plan: JobPlan { limits, done, .. }, memory, .. } = self.job;
         let mut shared = self.job.shared.lock();
         let grew = bytes > self.bytes;
         self.hold(&mut shared, bytes);
@@ -296,7 +298,7 @@ impl<'a> Seat<'a> {
         let used = memory.used.load(Relaxed);
         let free = if used > memory.budget + memory.budget / 4 {
             ALWAYS_FREE_BYTES
-        } else if limits.standing.is_protected() {
+        } else if limits.priority.is_protected() {
             usize::MAX
         } else {
             FREE_BYTES

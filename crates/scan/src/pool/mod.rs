@@ -17,8 +17,9 @@ use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
     fold::{
-        Folder, leading_column,
-        patience::Patience,
+        Folder,
+        group_limit::GroupLimit,
+        leading_column,
         tables::CodeHashes,
         vocabulary::{Vocabularies, Vocabulary},
     },
@@ -30,12 +31,12 @@ use crate::{
 use admission::Backlog;
 use baton_types::{
     ThreadUsage,
-    scan::{Expr, Function, Grouping, Output, Scan, Sieve, Standing, Trial},
+    scan::{Expr, Function, Grouping, Output, Priority, Scan, Sieve, Trial},
     work_budget,
 };
 use cost::Tariff;
 use disk::Disk;
-use job::{Claim, Job, Plan, goes_backwards};
+use job::{Claim, Job, JobPlan, goes_backwards};
 use queue::Queue;
 use reduce::ReduceJob;
 use std::{
@@ -80,7 +81,7 @@ pub struct Limits {
     pub memory_bytes: usize,
     /// With one, a scan of many groups gives a sample. See [`crate::sieve`].
     pub trial: Option<Trial>,
-    pub standing: Standing,
+    pub priority: Priority,
     pub grouping: Grouping,
 }
 
@@ -92,7 +93,7 @@ impl Default for Limits {
 
 impl Limits {
     pub fn of(memory_bytes: usize) -> Self {
-        Self { memory_bytes, trial: None, standing: Standing::New, grouping: Grouping::Whole { most_groups: u64::MAX } }
+        Self { memory_bytes, trial: None, priority: Priority::New, grouping: Grouping::Whole { most_groups: u64::MAX } }
     }
 
     fn is_partitioned(&self) -> bool {
@@ -229,7 +230,7 @@ impl Pool {
             (Err(ScanError::TooLarge(_)), Some(trial)) => trial,
             (outcome, _) => return outcome,
         };
-        let limits = Limits { trial: None, standing: limits.standing.continued(), ..limits };
+        let limits = Limits { trial: None, priority: limits.priority.continued(), ..limits };
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
         // It looks at every input's times, which may have to be checked first.
         let draw = move || {
@@ -237,7 +238,7 @@ impl Pool {
             let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
             Ok((share, sieve::sample(&inputs, share).into_iter().unzip()))
         };
-        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) = self.on_a_thread(limits.standing, draw).await?;
+        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) = self.on_a_thread(limits.priority, draw).await?;
         let sampled = self.fold(closed, sample.into(), limits).await;
         let (mut partial, stats) = sampled.map_err(|error| match error {
             ScanError::Corrupt { input, .. } => error.at(positions[input]),
@@ -260,7 +261,7 @@ impl Pool {
         };
         let (limits, bytes) = (threads.fitted(limits), reduction.runs.bytes(&reduction.partitions));
         let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
-        let kind = Tariff::new(&reduction.next).kind(limits.standing);
+        let kind = Tariff::new(&reduction.next).kind(limits.priority);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
         let (sizes, memory) = ((threads.step(limits), threads.table_bytes()), Some(threads.memory.clone()));
@@ -279,26 +280,26 @@ impl Pool {
     /// for new questions, of which there can be a flood.
     async fn briefly<T: Send + 'static>(
         &self,
-        standing: Standing,
+        priority: Priority,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let is_expected = standing.is_protected() || standing == Standing::Foreseen;
+        let is_expected = priority.is_protected() || priority == Priority::Foreseen;
         match &self.0 {
-            Some(threads) if !is_expected || threads.disk.is_slow() => self.on_a_thread(standing, work).await,
+            Some(threads) if !is_expected || threads.disk.is_slow() => self.on_a_thread(priority, work).await,
             _ => contained(work),
         }
     }
 
     async fn on_a_thread<T: Send + 'static>(
         &self,
-        standing: Standing,
+        priority: Priority,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let Some(threads) = &self.0 else { return work() };
-        let admitted = threads.backlog.admit(standing, ON_CALLER, threads.count)?;
+        let admitted = threads.backlog.admit(priority, ON_CALLER, threads.count)?;
         let (done, outcome) = oneshot::channel();
         let work = Box::pin(async move { _ = done.send(contained(work)) });
-        threads.queue.submit(standing.into(), ON_CALLER, std::iter::once(work as _));
+        threads.queue.submit(priority.into(), ON_CALLER, std::iter::once(work as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
@@ -318,10 +319,10 @@ impl Pool {
                 let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
                 let (first, mut done) = started.unwrap_or_else(|_| start_on(&[]))?;
                 done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
-                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default(), tariff.kind(limits.standing)))
+                Ok((first, done, tariff.estimate(&inputs[first..]).unwrap_or_default(), tariff.kind(limits.priority)))
             }
         };
-        let (first, done, estimate, kind) = self.briefly(limits.standing, begin).await?;
+        let (first, done, estimate, kind) = self.briefly(limits.priority, begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
@@ -335,14 +336,14 @@ impl Pool {
         let (lanes, (done, stats)) = (estimate.lanes().min(threads.count), done);
         let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned();
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
-        let plan = Plan {
+        let plan = JobPlan {
             scan,
             inputs,
             first,
             done,
             vocabularies,
             hashes,
-            patience: Patience::new(
+            group_limit: GroupLimit::new(
                 limits.trial,
                 limits.grouping,
                 (estimate.selected / lanes) as u64,
@@ -420,7 +421,7 @@ pub fn run_here(scan: &Scan, inputs: &[Input], limits: Limits) -> Result<(Partia
     let table_bytes = (limits.memory_bytes / TABLES_IN_POOL).min(MAX_TABLE_BYTES);
     let mut folder = limits.folder(scan, &hashes, step, table_bytes, &unbounded_storage());
     let backwards = goes_backwards(scan);
-    folder.patience = Patience::new(limits.trial, limits.grouping, 0, 0);
+    folder.group_limit = GroupLimit::new(limits.trial, limits.grouping, 0, 0);
     for mut claim in Claim::all(inputs, 0, backwards) {
         let mut reading = folder.open(&inputs[claim.input]).map_err(|error| error.at(claim.input))?;
         while !claim.rows.is_empty() {

@@ -46,12 +46,12 @@ impl<T> Order<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_types::scan::Standing;
+    use baton_types::scan::Priority;
 
     #[test]
     fn classes_share_by_weight_whatever_their_backlogs_and_save_nothing_up() {
         let (ms, start, mut order) = (Duration::from_millis, Instant::now(), Order::default());
-        let [small, medium, large] = [20, 100, 1_000].map(|cost| Class::of(Standing::New, ms(cost)));
+        let [small, medium, large] = [20, 100, 1_000].map(|cost| Class::of(Priority::New, ms(cost)));
         let slices = |order: &mut Order<u64>| {
             let mut slices = [0; Class::COUNT];
             for _ in 0..400 {

@@ -21,7 +21,7 @@ use std::{
 
 /// How long work runs before the queue is looked at again.
 const SLICE: Duration = Duration::from_millis(1);
-const PATIENCE: u32 = 4;
+const GROUP_LIMIT: u32 = 4;
 /// How often a thread that the disk has no room for looks again.
 const BENCHED: Duration = Duration::from_millis(20);
 
@@ -83,11 +83,11 @@ impl Tiers {
     }
 
     /// Returns the tier that it went to.
-    fn push(&self, task: Task, patience: u32) -> Tier {
+    fn push(&self, task: Task, group_limit: u32) -> Tier {
         // A slow disk leaves few expensive threads, and makes a dashboard's few pages take longer than `CHEAP`.
         let is_excused = (CHEAP..=LONG).contains(&task.cost()) && self.1.is_slow();
         let class = Class::of(task.kind, if is_excused { CHEAP } else { task.cost() });
-        let (tier, due) = (class.terms().tier, task.arrived + task.cost() * patience);
+        let (tier, due) = (class.terms().tier, task.arrived + task.cost() * group_limit);
         self.crew(tier).waiting.lock().tasks.push(class, due, task);
         tier
     }
@@ -119,7 +119,7 @@ impl Tiers {
             last = Some((class, cost));
             if is_pending {
                 task.served += cost;
-                let next = self.push(task, PATIENCE);
+                let next = self.push(task, GROUP_LIMIT);
                 if next != tier {
                     self.crew(next).filled.notify_one();
                 }
@@ -157,7 +157,7 @@ impl Queue {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {
             let work = if cpu_usage::current_account().is_some() { Box::pin(cpu_usage::inherited(work)) } else { work };
-            let tier = self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, PATIENCE * nth);
+            let tier = self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, GROUP_LIMIT * nth);
             self.0.crew(tier).filled.notify_one();
         }
     }

@@ -16,7 +16,7 @@ use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{
-    DRAW, Hidden, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
+    DRAW, HiddenRows, Interval, Intervals, OFFSET, Offset, Offsets, TIME,
     scan::{Filter, Scan},
 };
 use cost::{RowCost, StepBudget};
@@ -38,7 +38,7 @@ pub struct Input {
     pub section: usize,
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
-    pub hidden: Vec<Hidden>,
+    pub hidden: Vec<HiddenRows>,
     /// The scan in terms of a summary's own columns or of path columns, where those differ. Whatever runs the scan fills it in.
     pub rewritten: Option<Arc<Scan>>,
 }
@@ -134,7 +134,7 @@ fn offset_within(section: &Section, offsets: Offsets) -> Result<Test<'_>> {
     Ok(Test::between(full_column(section, OFFSET)?, key(offsets.start)..=key(offsets.end) - 1))
 }
 
-fn is_hidden<'a>(hidden: &'a Hidden, section: &'a Section) -> Result<Test<'a>> {
+fn is_hidden<'a>(hidden: &'a HiddenRows, section: &'a Section) -> Result<Test<'a>> {
     let time = once_with(|| Ok(time_within(time_column(section)?, hidden.interval)));
     let below = hidden.below.iter().map(|&below| offset_within(section, Offset(0)..below));
     Test::all(time.chain(below).chain(once_with(|| Test::bind(&hidden.filter, Columns::Section(section)))))

@@ -1,4 +1,4 @@
-//! Reads a summary or a sample without the values that a deletion has forgotten: see [`Hidden::blank`].
+//! Reads a summary or a sample without the values that a deletion has forgotten: see [`HiddenRows::blank`].
 
 use crate::{
     Partial,
@@ -7,14 +7,14 @@ use crate::{
     vector::to_word,
 };
 use baton_types::{
-    Hidden, Interval, Level, QueryError, Summary, Value,
+    HiddenRows, Interval, Level, QueryError, Summary, Value,
     scan::{Expr, Filter, Function, Scan},
 };
 use std::ops::Bound;
 
 /// The scan, which names the section's own columns, with forgotten values read as null. `None` if nothing is forgotten.
 /// Of a `summary` of groups only keys can be blanked, and of rows any column.
-pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[Hidden]) -> Option<Scan> {
+pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[HiddenRows]) -> Option<Scan> {
     if hidden.iter().all(|it| it.blank.is_empty()) {
         return None;
     }
@@ -26,7 +26,7 @@ pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[Hi
 #[derive(Clone, Copy)]
 struct Blanker<'a> {
     summary: Option<&'a Summary>,
-    hidden: &'a [Hidden],
+    hidden: &'a [HiddenRows],
 }
 
 impl Blanker<'_> {
@@ -49,7 +49,7 @@ impl Blanker<'_> {
     }
 }
 
-fn matching_cells(Hidden { interval: Interval { from, to }, filter, .. }: &Hidden) -> Filter {
+fn matching_cells(HiddenRows { interval: Interval { from, to }, filter, .. }: &HiddenRows) -> Filter {
     // The interval covers whole cells, so their minutes tell which.
     let time = Expr::TimeFloor(Level::Minute.grain());
     let within = Filter::Range(time, Bound::Included(Value::Long(*from)), Bound::Excluded(Value::Long(*to)));
@@ -61,10 +61,10 @@ fn matching_cells(Hidden { interval: Interval { from, to }, filter, .. }: &Hidde
 pub fn forget_distinct_values<'a>(
     partial: &mut Partial,
     summary: &Summary,
-    hidden: impl IntoIterator<Item = &'a Hidden>,
+    hidden: impl IntoIterator<Item = &'a HiddenRows>,
 ) -> Result<(), QueryError> {
     let Body::Groups(groups) = &mut partial.0 else { panic!("not the partial of a summary's scan") };
-    for Hidden { interval, filter, blank, .. } in hidden {
+    for HiddenRows { interval, filter, blank, .. } in hidden {
         for (position, aggregate) in summary.aggregates().iter().enumerate() {
             let Function::ApproxDistinct(Expr::Column(column)) = &aggregate.function else { continue };
             let Some(values) = filter.values_of(&column.name).filter(|_| blank.contains(&column.name)) else {

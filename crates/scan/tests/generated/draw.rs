@@ -5,8 +5,8 @@ use arrow_array::{ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch,
 use baton_scan::Input;
 use baton_segment::{Rows, Split};
 use baton_types::{
-    Column, ColumnType, DRAW, Grain, Hidden, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
-    sample::{Drawer, Method, Sampling, Weight},
+    Column, ColumnType, DRAW, Grain, HiddenRows, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
+    sample::{DrawGenerator, Method, Sampling, Weight},
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, Period},
 };
@@ -94,7 +94,7 @@ impl Draw {
                 row.insert(name, if self.below(100) < nulls { Value::Null } else { self.value(name) });
             }
             row.insert(OFFSET, Value::Long(offset));
-            row.insert(DRAW, Value::Long(Drawer::of_seed(most as u64).draw(offset as u64)));
+            row.insert(DRAW, Value::Long(DrawGenerator::of_seed(most as u64).draw(offset as u64)));
         }
         let arrays = COLUMNS
             .into_iter()
@@ -118,7 +118,7 @@ impl Draw {
             input.intervals = self.several(3, Self::interval).into_iter().collect();
         }
         input.offsets = (self.below(4) == 0).then(|| Offset(offset(self).0 / 2)..offset(self));
-        input.hidden = self.several(2, |draw| Hidden {
+        input.hidden = self.several(2, |draw| HiddenRows {
             blank: Vec::new(),
             interval: draw.interval(),
             below: (draw.below(2) == 0).then(|| offset(draw)),

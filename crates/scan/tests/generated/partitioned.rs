@@ -9,7 +9,7 @@ use crate::{
 };
 use baton_scan::{
     Limits, Partial, Pool,
-    partitioned::{PARTITIONS, Plan},
+    partitioned::{ExchangePlan, PARTITIONS},
     run_here, run_stage,
 };
 use baton_types::{
@@ -74,7 +74,7 @@ fn partitions_agree_with_one_table() {
             }
             let Ok(whole) = whole else { continue };
 
-            let (plan, pool) = (Plan::new(&scan, &stages).unwrap(), &pools[draw.below(pools.len())]);
+            let (plan, pool) = (ExchangePlan::new(&scan, &stages).unwrap(), &pools[draw.below(pools.len())]);
             let grouping = Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]) };
             let (limits, middle) = (Limits { grouping, ..Limits::default() }, 1 + draw.below(PARTITIONS - 1));
             let partials = runtime.block_on(plan.run_on(pool, &inputs, limits, &[0..middle, middle..PARTITIONS]));
@@ -115,7 +115,7 @@ fn partitioned_top_ns_have_the_same_winners_and_sums() {
             let scan = Arc::new(scan);
             let whole =
                 run_here(&scan, &inputs, Limits::default()).map_err(Into::into).and_then(|it| it.0.finish(&scan));
-            let (Some(plan), Ok(whole)) = (Plan::new(&scan, &[]), whole) else { continue };
+            let (Some(plan), Ok(whole)) = (ExchangePlan::new(&scan, &[]), whole) else { continue };
             let limits = Limits { grouping: Grouping::Partitioned { table_groups: 100 }, ..Limits::default() };
             let halves = [0..PARTITIONS / 2, PARTITIONS / 2..PARTITIONS];
             let mut merged = Partial::empty(&plan.last);

@@ -7,11 +7,11 @@ use std::arch::x86_64::*;
 /// For one width and size of lane: which bytes each quadword takes, and from which of its bits each byte then starts.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Plan([u8; 64], [u8; 64]);
+struct Shuffle([u8; 64], [u8; 64]);
 
 /// By the logarithm of the lane's bytes, then by width.
-static PLANS: [[Plan; 65]; 4] = {
-    let mut plans = [[Plan([0; 64], [0; 64]); 65]; 4];
+static PLANS: [[Shuffle; 65]; 4] = {
+    let mut plans = [[Shuffle([0; 64], [0; 64]); 65]; 4];
     let mut n = 0;
     while n < 4 * 65 * 64 {
         let (size, width, byte) = (n / 64 / 65, n / 64 % 65, n % 64);
@@ -50,7 +50,7 @@ fn splat<const SIZE: usize>(value: u64) -> __m512i {
 /// Visits the values in numbered vectors with lanes of `SIZE` bytes. Lanes past the last value hold anything.
 #[inline]
 fn vectors<const SIZE: usize>(packed: Packed<'_>, mut visit: impl FnMut(usize, __m512i)) {
-    let Plan(bytes, bits) = &PLANS[SIZE.ilog2() as usize][usize::from(packed.width)];
+    let Shuffle(bytes, bits) = &PLANS[SIZE.ilog2() as usize][usize::from(packed.width)];
     // SAFETY: both arrays have 64 bytes.
     let [bytes, bits] = [bytes, bits].map(|plan| unsafe { _mm512_loadu_si512(plan.as_ptr().cast()) });
     let (ones, step) = (splat::<SIZE>(packed.ones()), 8 * usize::from(packed.width) / SIZE);

@@ -6,8 +6,8 @@ use crate::{
     format::{Holds, SectionEntry},
 };
 use baton_types::{
-    Content, DRAW, FileId, FileLayout, Interval, Intervals, KeyRange, OFFSET, PartFile, Summary, SummarySection, TIME,
-    TableSpec, Value, sample::ValueRanges, time::SECOND,
+    Content, DRAW, FileId, FileLayout, Interval, Intervals, KeyRange, OFFSET, SegmentMeta, Summary, SummarySection,
+    TIME, TableSpec, Value, sample::ValueRanges, time::SECOND,
 };
 
 /// Longer strings would bloat the catalog.
@@ -16,7 +16,7 @@ const MAX_KEY_BYTES: usize = 64;
 const COLUMN_METADATA_BYTES: u64 = 640;
 
 impl Segment {
-    pub fn describe(&self, id: FileId) -> Result<PartFile> {
+    pub fn describe(&self, id: FileId) -> Result<SegmentMeta> {
         let (spans, content) = match &self.0.holds {
             Holds::Rows(layout) => {
                 let section = &self.sections()[0];
@@ -32,12 +32,12 @@ impl Segment {
                 (spans, Content::Summaries(self.sections().iter().map(describe_summary).collect::<Result<_>>()?))
             }
         };
-        let spans = spans.coarsen(PartFile::MAX_SPANS);
-        Ok(PartFile { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content, ranges: None })
+        let spans = spans.coarsen(SegmentMeta::MAX_SPANS);
+        Ok(SegmentMeta { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content, ranges: None })
     }
 
     /// As [`Self::describe`], for raw rows that are new to their table.
-    pub fn describe_new(&self, id: FileId) -> Result<PartFile> {
+    pub fn describe_new(&self, id: FileId) -> Result<SegmentMeta> {
         let mut ranges = ValueRanges::default();
         for section in self.sections() {
             let is_measure = |(name, kind): &(&str, Kind)| {
@@ -49,7 +49,7 @@ impl Segment {
                 ranges.widen(name, number(column.min()), number(column.max()));
             }
         }
-        Ok(PartFile { ranges: Some(ranges), ..self.describe(id)? })
+        Ok(SegmentMeta { ranges: Some(ranges), ..self.describe(id)? })
     }
 
     /// What the file can take in memory: its own bytes, its metadata, and its compressed dictionaries' values. Queries

@@ -12,7 +12,7 @@ pub use words::Head;
 pub(crate) use words::Words;
 
 use crate::{Compression, Error, Kind, Result, Segment};
-use baton_types::{ColumnType, DRAW, OFFSET, Partition, TIME, TableSpec, sample::Drawer};
+use baton_types::{ColumnType, DRAW, OFFSET, Partition, TIME, TableSpec, sample::DrawGenerator};
 use std::ops::Range;
 
 /// A hidden column: see [`Rows::with_labels`].
@@ -46,7 +46,7 @@ pub struct Rows {
     /// The position of `__offset`, if there is one.
     offset_field: Option<usize>,
     /// The position of `__draw`, if rows that are added one at a time get draws.
-    drawn_field: Option<(usize, Drawer)>,
+    drawn_field: Option<(usize, DrawGenerator)>,
     output_limit: usize,
 }
 
@@ -106,7 +106,7 @@ impl Rows {
     /// For the events of one partition, each with its offset and the draw that follows from that.
     pub fn of_partition(spec: &TableSpec, partition: Partition) -> Self {
         let mut rows = Self::with_offsets(spec);
-        rows.drawn_field = rows.position(DRAW).ok().zip(Some(Drawer::of_partition(&spec.name, partition)));
+        rows.drawn_field = rows.position(DRAW).ok().zip(Some(DrawGenerator::of_partition(&spec.name, partition)));
         rows
     }
 

@@ -6,7 +6,7 @@ use crate::{
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent},
     rows::{Keys, Loaded},
 };
-use baton_types::{DRAW, sample::Drawer};
+use baton_types::{DRAW, sample::DrawGenerator};
 
 /// Appends the values of `rows` to the file, unless all are null.
 pub fn column(
@@ -74,7 +74,7 @@ pub fn column(
 
 /// Appends the draws of so many rows to the file. It holds a block of them at a time, since a tiny file can have
 /// millions of rows.
-pub fn draws(drawer: Drawer, rows: usize, file: &mut File) -> ColumnEntry {
+pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut File) -> ColumnEntry {
     let block = |first: usize| Vec::from_iter((first..rows.min(first + BLOCK)).map(|row| drawer.draw(row as u64)));
     let (writer, mut head_checksum) = (BlockWriter::new(Compression::Full, false), None);
     let blocks = file.extent(|to| head_checksum = write_blocks(writer, (0..rows).step_by(BLOCK).map(block), None, to));

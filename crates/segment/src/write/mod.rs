@@ -14,7 +14,7 @@ use crate::{
     format::{self, ColumnEntry, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
 };
-use baton_types::{DRAW, Intervals, Layout, Level, Summary, sample::Drawer};
+use baton_types::{DRAW, Intervals, Layout, Level, Summary, sample::DrawGenerator};
 use bytes::Bytes;
 use sort::Sorter;
 use std::{ops::Range, sync::Arc};
@@ -85,7 +85,7 @@ impl Rows {
 
 impl Segment {
     /// This file of raw rows with a draw for each, by its position. The other columns keep their bytes.
-    pub fn with_draws(&self, drawer: Drawer) -> Result<Self> {
+    pub fn with_draws(&self, drawer: DrawGenerator) -> Result<Self> {
         let (Footer { holds, sections }, body) = self.footer_and_body();
         let (Holds::Rows(_), Ok([mut section])) = (&holds, <[_; 1]>::try_from(sections)) else {
             return Err(Error::Input("it holds no raw rows".into()));

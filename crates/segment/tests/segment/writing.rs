@@ -4,8 +4,8 @@ use crate::model::{self, Row, for_seeds, time};
 use arrow_array::{ArrayRef, BinaryArray, Float64Array, Int64Array, RecordBatch};
 use baton_segment::{Error, Rows, Segment, Split, SummaryWriter};
 use baton_types::{
-    Content, DRAW, FileId, Interval, Intervals, Level, OFFSET, Offset, PartFile, Partition, Summary, TIME, Value,
-    sample::Drawer,
+    Content, DRAW, FileId, Interval, Intervals, Level, OFFSET, Offset, Partition, SegmentMeta, Summary, TIME, Value,
+    sample::DrawGenerator,
     scan::Filter,
     time::{DAY, SECOND},
 };
@@ -39,7 +39,7 @@ fn files_hold_the_rows_and_describe_them() {
             file.verify().unwrap();
             let rows = model::read(&spec, &file);
             assert!(rows.len() <= most_rows && rows.iter().all(|row| part.spans.contains(time(row))));
-            assert!(part.spans.as_slice().len() <= PartFile::MAX_SPANS && part.rows() == rows.len() as u64);
+            assert!(part.spans.as_slice().len() <= SegmentMeta::MAX_SPANS && part.rows() == rows.len() as u64);
             let hull = part.spans.hull();
             assert!(split.strays_apart || split.edges.iter().all(|&edge| edge <= hull.from || edge >= hull.to));
             if let Content::Rows { key: Some(key), .. } = part.content {
@@ -146,7 +146,7 @@ fn an_event_draws_by_its_offset_and_keeps_its_draw_when_it_is_rewritten() {
     }
     let mut rewritten = Rows::new(&spec);
     rewritten.push_section(&rows.write(&Split::default()).unwrap()[0], 0, None).unwrap();
-    let drawer = Drawer::of_partition(&spec.name, Partition(2));
+    let drawer = DrawGenerator::of_partition(&spec.name, Partition(2));
     let expected: Vec<_> = (0..200).map(|time| drawer.draw(7 * time)).collect();
     assert_eq!(draws(&rewritten.write(&Split::default()).unwrap()[0]), expected);
 }
@@ -154,7 +154,7 @@ fn an_event_draws_by_its_offset_and_keeps_its_draw_when_it_is_rewritten() {
 #[test]
 fn a_loaded_file_gets_its_draws_once_and_for_less_than_two_bits_a_row() {
     const ROWS: i64 = 100_000;
-    let (spec, drawer) = (model::spec(&[]), Drawer::of_seed(5));
+    let (spec, drawer) = (model::spec(&[]), DrawGenerator::of_seed(5));
     let plain = model::write(&spec, &at_times(0..ROWS));
     let drawn = plain.with_draws(drawer).unwrap();
     drawn.verify().unwrap();

@@ -1,7 +1,7 @@
 //! Fetches extents from deep storage in few requests, many at a time. It checks each, and caches those that are good.
 
 use super::{damaged, disk_cache::DiskCache};
-use baton_holder::{Deep, FetchError};
+use baton_holder::{DeepStore, FetchError};
 use baton_segment::{Contents, Extent, Fetched};
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileRef};
@@ -25,7 +25,7 @@ const BRIDGED_GAP_BYTES: u64 = 32 << 10;
 const FOOTER_GUESS_BYTES: u64 = 16 << 10;
 /// What a cache's entry takes beside its bytes.
 const ENTRY_BYTES: u64 = 256;
-/// Footers get one part in so many of the cache's memory.
+/// Footers get one segment in so many of the cache's memory.
 const FOOTERS_SHARE: u64 = 8;
 /// Likewise for the extents that are on their way to the disk.
 const DISK_WRITES_SHARE: u64 = 3;
@@ -64,7 +64,7 @@ pub struct CacheSizes {
 
 pub struct Fetcher {
     env: Arc<dyn Env>,
-    deep: Deep,
+    deep: DeepStore,
     footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
     extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
     disk: Arc<DiskCache>,
@@ -72,7 +72,7 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(env: Arc<dyn Env>, deep: Deep, disk: Arc<dyn Store>, cache: CacheSizes) -> Self {
+    pub fn new(env: Arc<dyn Env>, deep: DeepStore, disk: Arc<dyn Store>, cache: CacheSizes) -> Self {
         let (footer_bytes, write_bytes) = (cache.memory_bytes / FOOTERS_SHARE, cache.memory_bytes / DISK_WRITES_SHARE);
         Self {
             footers: cache_of(footer_bytes, BySize),

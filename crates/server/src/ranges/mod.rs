@@ -8,8 +8,8 @@ mod prune;
 
 pub use fetch::{CacheSizes, cache_of};
 
-use baton_catalog::FilePiece;
-use baton_holder::{Deep, FetchError};
+use baton_catalog::SegmentPiece;
+use baton_holder::{DeepStore, FetchError};
 use baton_segment::{Excerpt, Extent, Segment};
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, json::path_column, scan::Expr, scan::Scan};
@@ -49,12 +49,12 @@ pub struct RangeReader {
 
 impl RangeReader {
     /// Planning reserves from `memory`, so its callers must hold none of that.
-    pub fn new(env: Arc<dyn Env>, deep: Deep, disk: Arc<dyn Store>, cache: CacheSizes, memory: Budget) -> Self {
+    pub fn new(env: Arc<dyn Env>, deep: DeepStore, disk: Arc<dyn Store>, cache: CacheSizes, memory: Budget) -> Self {
         Self { fetcher: Fetcher::new(env.clone(), deep, disk, cache), env, memory }
     }
 
     /// `None` if no row of the piece can pass the scan's filter.
-    pub async fn plan(&self, scan: &Arc<Scan>, piece: &FilePiece) -> Result<Option<ReadPlan>, FetchError> {
+    pub async fn plan(&self, scan: &Arc<Scan>, piece: &SegmentPiece) -> Result<Option<ReadPlan>, FetchError> {
         let file = piece.file;
         let contents = self.fetcher.contents(file).await?;
         let mut excerpt = Excerpt::of_section(contents, piece.section.into()).map_err(|error| damaged(file, error))?;
@@ -94,7 +94,7 @@ impl RangeReader {
 }
 
 /// Those that the scan reads, and those that say which rows belong to the piece.
-fn needed_columns<'a>(scan: &'a Scan, piece: &'a FilePiece) -> BTreeSet<&'a str> {
+fn needed_columns<'a>(scan: &'a Scan, piece: &'a SegmentPiece) -> BTreeSet<&'a str> {
     let mut names = BTreeSet::from([TIME]);
     if piece.offsets.is_some() || piece.hidden.iter().any(|hidden| hidden.below.is_some()) {
         names.insert(OFFSET);

@@ -18,7 +18,9 @@ const MOST_VALUES: usize = 2_048;
 /// Calls `visit` with each column that the filter can prune by, and the number of values that it is compared with.
 fn for_each_condition<'a>(filter: &'a Filter, visit: &mut impl FnMut(&'a Column, usize)) {
     match filter {
-        Filter::All(parts) | Filter::Any(parts) => parts.iter().for_each(|part| for_each_condition(part, visit)),
+        Filter::All(operands) | Filter::Any(operands) => {
+            operands.iter().for_each(|operand| for_each_condition(operand, visit))
+        }
         Filter::In(Expr::Column(column), values) => visit(column, values.len().max(1)),
         Filter::Range(Expr::Column(column), ..) => visit(column, 2),
         _ => {}
@@ -63,13 +65,13 @@ impl Pruner<'_> {
     /// `None` if no block can be ruled out.
     fn may_pass(&self, filter: &Filter) -> Option<Vec<bool>> {
         match filter {
-            Filter::All(parts) => {
-                let each = parts.iter().filter_map(|part| self.may_pass(part));
-                each.reduce(|all, part| combine(all, &part, |a, b| a && b))
+            Filter::All(operands) => {
+                let each = operands.iter().filter_map(|operand| self.may_pass(operand));
+                each.reduce(|all, operand| combine(all, &operand, |a, b| a && b))
             }
-            Filter::Any(parts) => {
-                let add = |any, part| Some(combine(any, &self.may_pass(part)?, |a, b| a || b));
-                parts.iter().try_fold(vec![false; self.blocks], add)
+            Filter::Any(operands) => {
+                let add = |any, operand| Some(combine(any, &self.may_pass(operand)?, |a, b| a || b));
+                operands.iter().try_fold(vec![false; self.blocks], add)
             }
             Filter::In(Expr::Column(column), values) => {
                 let outline = self.outline(column)?;

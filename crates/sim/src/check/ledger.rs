@@ -94,14 +94,14 @@ impl Ledger {
     }
 
     fn count_expiry(&self, before: &Table, after: &Table) {
-        let has_parts = |from, to| before.timeline.children(None, Interval::new(from, to)).next().is_some();
+        let has_segments = |from, to| before.timeline.children(None, Interval::new(from, to)).next().is_some();
         let (old, new) = (&before.expiry, &after.expiry);
         for (what, happened) in [
-            ("ops: expiries", has_parts(old.visible_from, new.visible_from)),
-            ("expiries made final", has_parts(old.kept_from, new.kept_from)),
-            ("expiries undone", has_parts(new.visible_from.max(old.kept_from), old.visible_from)),
+            ("ops: expiries", has_segments(old.visible_from, new.visible_from)),
+            ("expiries made final", has_segments(old.kept_from, new.kept_from)),
+            ("expiries undone", has_segments(new.visible_from.max(old.kept_from), old.visible_from)),
             ("deleted time reopened", new.kept_from < old.kept_from),
-            ("closed days reopened", has_parts(after.closing.closed_before, before.closing.closed_before)),
+            ("closed days reopened", has_segments(after.closing.closed_before, before.closing.closed_before)),
             ("checkpoints with events too old", before.too_old < after.too_old),
             ("checkpoints with filtered records", before.filtered < after.filtered),
             ("definitions kept for a tail", before.earlier_definitions.len() < after.earlier_definitions.len()),

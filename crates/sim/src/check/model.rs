@@ -5,7 +5,7 @@
 use super::{History, Logged};
 use crate::clients::{TABLE, TABLE_ID, admin::left_out_key, events::Row, queries::key_is};
 use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, Op, TableOp};
-use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::Drawer};
+use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::DrawGenerator};
 use std::collections::BTreeMap;
 
 const NEVER: Version = Version(u64::MAX);
@@ -109,7 +109,7 @@ impl Model {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
-                    let drawer = Drawer::of_partition(TABLE, checkpoint.partition);
+                    let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);
                     let Some(rows) = &logged.rows else {
                         self.rejected += 1;
                         continue;

@@ -12,7 +12,7 @@ use crate::{
     world::{Volume, ms},
 };
 use baton_broker::QueryOptions;
-use baton_catalog::{Part, Role};
+use baton_catalog::{Role, SegmentEntry};
 use baton_types::{FileId, FileRef, Interval, QueryId};
 use baton_wire::{Ingestion, NodeState};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 const SETTLES: &str = "the cluster settles after the faults stop";
 const TWO_COPIES: &str = "promise 4: no single node has the only copy";
-const PATIENCE: Duration = ms(300_000);
+const TIMEOUT: Duration = ms(300_000);
 /// As long as a query waits for a follower.
 const FOLLOWING: Duration = ms(100);
 
@@ -34,7 +34,7 @@ pub async fn settle(cluster: &Cluster) -> Result<(), Violation> {
 }
 
 async fn come_to_rest(cluster: &Cluster) -> Result<(), Violation> {
-    let give_up = Instant::now() + PATIENCE;
+    let give_up = Instant::now() + TIMEOUT;
     loop {
         let settled = is_at_rest(cluster).await.and_then(|()| has_exactly_its_files(cluster));
         if settled.is_ok() || Instant::now() >= give_up {
@@ -61,7 +61,9 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
         ensure!(early <= 0, CLOCKS, "rows are hidden {early} ms before their time");
     }
     let due = Interval::new(table.kept().from, table.closing.due_before);
-    let is_overdue = |part: &&Arc<Part>| !part.is_summary() && !table.is_frozen(part, cluster.ledger.catalog().version);
+    let is_overdue = |segment: &&Arc<SegmentEntry>| {
+        !segment.is_summary() && !table.is_frozen(segment, cluster.ledger.catalog().version)
+    };
     let overdue = table.timeline.descendants(None, due).into_iter().find(is_overdue);
     ensure!(overdue.is_none(), SETTLES, "{overdue:?} has not been rolled up");
     let reading = status.tables.iter().flat_map(|it| &it.partitions).all(|it| it.state == Ingestion::Reading);
@@ -72,19 +74,19 @@ async fn is_at_rest(cluster: &Cluster) -> Result<(), Violation> {
 
 fn has_exactly_its_files(cluster: &Cluster) -> Result<(), Violation> {
     let (catalog, table) = (cluster.ledger.catalog(), cluster.table());
-    for part in table.timeline.iter() {
-        // The system's word that a part is cold counts only if the part is old enough by the true time.
+    for segment in table.timeline.iter() {
+        // The system's word that a segment is cold counts only if the segment is old enough by the true time.
         let is_old =
-            table.spec.keep.local.is_some_and(|local| part.file.spans.hull().to <= cluster.world.now() - local.0);
-        let wanted = if is_old { table.copies_wanted(&part.file) } else { table.spec.replicas.into() };
-        let copies = BTreeSet::from_iter(&part.holders).len();
-        ensure!(copies == wanted, TWO_COPIES, "{} has {copies} holders, not {wanted}", part.id());
+            table.spec.keep.local.is_some_and(|local| segment.file.spans.hull().to <= cluster.world.now() - local.0);
+        let wanted = if is_old { table.copies_wanted(&segment.file) } else { table.spec.replicas.into() };
+        let copies = BTreeSet::from_iter(&segment.holders).len();
+        ensure!(copies == wanted, TWO_COPIES, "{} has {copies} holders, not {wanted}", segment.id());
     }
     has_exactly(&cluster.deep, "deep storage", catalog.files().collect())?;
     for server in cluster.with_role(Role::Server) {
         let id = catalog.node(server.name).map(|(id, _)| id);
-        let placed = table.timeline.iter().filter(|part| id.is_some_and(|id| part.holders.contains(&id)));
-        has_exactly(&server.disk, server.name, placed.map(|part| part.file.file).collect())?;
+        let placed = table.timeline.iter().filter(|segment| id.is_some_and(|id| segment.holders.contains(&id)));
+        has_exactly(&server.disk, server.name, placed.map(|segment| segment.file.file).collect())?;
     }
     Ok(())
 }
@@ -107,7 +109,7 @@ pub async fn lose_a_node(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     // A follower that is short of memory leaves a tail to deep storage.
     if role != Role::Ingester || cluster.scenario.gentle {
         // A checkpoint that was committed this very moment is still on its way to the follower, from deep storage.
-        let newest = cluster.table().tails.iter().filter_map(|tail| Some(tail.stretches.last()?.at)).max();
+        let newest = cluster.table().tails.iter().filter_map(|tail| Some(tail.entries.last()?.at)).max();
         let age = newest.map_or(FOLLOWING, |at| ms((cluster.world.now() - at).max(0) as u64));
         if role == Role::Ingester && age < FOLLOWING {
             sleep(FOLLOWING - age).await;

@@ -8,12 +8,12 @@ use super::{
     samples::{KEPT_LEVEL, any_ladder},
 };
 use crate::{check::Proposal, cluster::Cluster, scenario::Change, world::ms};
-use baton_catalog::{FilePiece, Op, Role, TableOp};
+use baton_catalog::{Op, Role, SegmentPiece, TableOp};
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
     Column, ColumnType, DeclaredSummary, EnvExt, FileId, Interval, Level, LoadId, Millis, Offset, Span, TableSpec,
-    sample::Drawer,
+    sample::DrawGenerator,
     scan::Expr,
     scan::Filter,
     shaping::{DeclaredColumn, Formula},
@@ -143,8 +143,8 @@ impl Cluster {
         let (dice, table) = (&self.world.dice, self.table());
         match change {
             Change::Load | Change::Replace => self.load(change == Change::Replace).await,
-            Change::Rollback => match dice.any(table.masks.iter().filter(|mask| mask.is_restorable())) {
-                Some(mask) => self.alter(TableOp::Rollback(mask.version)).await,
+            Change::Rollback => match dice.any(table.tombstones.iter().filter(|tombstone| tombstone.is_restorable())) {
+                Some(tombstone) => self.alter(TableOp::Rollback(tombstone.version)).await,
                 None => None,
             },
             Change::Delete => self.delete().await,
@@ -203,7 +203,7 @@ impl Cluster {
             sleep(ms(dice.spread(100, 15_000))).await;
         }
         self.alter(TableOp::Delete { interval, filter, probe }).await?;
-        let version = self.table().masks.last()?.version;
+        let version = self.table().tombstones.last()?.version;
         self.on_broker(|broker| async move { broker.finish_probe(TABLE_ID, version).await }).await?.map(drop)
     }
 
@@ -259,7 +259,7 @@ impl Cluster {
 
     /// Gives the rows of a file that was staged the draws that follow from their positions in it.
     fn note_draws(&self, load: LoadId, id: FileId, uploaded: &Segment) {
-        let (section, drawer) = (&uploaded.sections()[0], Drawer::of_upload(load, id.nonce.into()));
+        let (section, drawer) = (&uploaded.sections()[0], DrawGenerator::of_upload(load, id.nonce.into()));
         let values = section.column("value").ok().flatten().expect("every row has a value");
         for row in self.history.lock().loads[load.0 as usize - 1].iter_mut().rev().take(section.rows()) {
             let position = (0..section.rows()).position(|it| values.get(it) == Some(row.value));
@@ -271,11 +271,11 @@ impl Cluster {
         let (catalog, table, outside) = (self.ledger.catalog(), self.table(), self.world.outside());
         let (deep, mut rows, mut inputs) = (self.deep.mount(&outside), Rows::new(&table.spec), Vec::new());
         for _ in 0..2 {
-            let raw = table.timeline.iter().filter(|part| !part.is_summary() && !inputs.contains(&part.id()));
-            let FilePiece { file, intervals, hidden, .. } =
+            let raw = table.timeline.iter().filter(|segment| !segment.is_summary() && !inputs.contains(&segment.id()));
+            let SegmentPiece { file, intervals, hidden, .. } =
                 table.rows_of(self.world.dice.any(raw)?, &table.kept().into())?;
-            let segment = Segment::open(deep.get(&file.id.path()).await.ok()?, &file).ok()?;
-            let input = Input { intervals, hidden, ..Input::whole(segment, 0) };
+            let opened = Segment::open(deep.get(&file.id.path()).await.ok()?, &file).ok()?;
+            let input = Input { intervals, hidden, ..Input::whole(opened, 0) };
             rows.push_section(&input.segment, 0, visible_rows(&input).ok()?).ok()?;
             inputs.push(file.id);
         }

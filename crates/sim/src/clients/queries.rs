@@ -320,14 +320,14 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();
         let answered_for = Intervals::from(window.intersect(table.retained())).subtract(&missing);
         for leaf in table.leaves(window).filter(|leaf| leaf.file.spans.meets(&answered_for)) {
-            let is_masked = table.masks.iter().any(|mask| mask.over(leaf).is_some());
+            let has_tombstones = table.tombstones.iter().any(|tombstone| tombstone.over(leaf).is_some());
             if let Some(sample) = leaf.rolled_up_sample().and_then(|id| table.definition_of(id)) {
                 let is_read = explained.iter().any(|line| line.starts_with(&sample.to_string()));
-                let what = if is_masked { "masked sample leaves in answers" } else { "sample leaves in answers" };
+                let what = if has_tombstones { "masked sample leaves in answers" } else { "sample leaves in answers" };
                 is_read.then(|| world.count(what));
                 continue;
             }
-            world.count(if is_masked { "masked leaves in answers" } else { "leaves in answers" });
+            world.count(if has_tombstones { "masked leaves in answers" } else { "leaves in answers" });
         }
         Answered {
             version: answer.as_of.catalog.version,

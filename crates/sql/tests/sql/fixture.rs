@@ -5,14 +5,14 @@
 use async_trait::async_trait;
 use baton_scan::{
     Input, Pool,
-    partitioned::{PARTITIONS, Plan},
+    partitioned::{ExchangePlan, PARTITIONS},
     run_here, run_stage,
 };
 use baton_segment::{Segment, Split};
 use baton_sql::{Engine, Limits, Options, Parameter, Rows};
 use baton_types::{
     EstimateBasis, FileId, Intervals, Millis, QueryError, Snapshot, TableScan, TableSpec,
-    sample::{Drawer, Method, Need, Sampling, ValueRanges},
+    sample::{DrawGenerator, Method, Need, Sampling, ValueRanges},
     scan::{Aggregate, Expr, Filter, Function, Grouping, Output, Scan},
     time,
 };
@@ -87,7 +87,8 @@ impl Fixture {
 
     /// The same rows, with the draws that `seed` gives them.
     pub fn sampled(&self, seed: u64, sampling: Sampling) -> Arc<Self> {
-        let drawn = |(segment, nth): (&Segment, u64)| segment.with_draws(Drawer::of_seed(seed * 100 + nth)).unwrap();
+        let drawn =
+            |(segment, nth): (&Segment, u64)| segment.with_draws(DrawGenerator::of_seed(seed * 100 + nth)).unwrap();
         Self::of_segments(self.segments.iter().zip(0..).map(drawn).collect(), Some(sampling))
     }
 
@@ -139,7 +140,7 @@ impl Fixture {
     async fn read_partitions(
         &self,
         scan: &TableScan,
-        plan: Plan,
+        plan: ExchangePlan,
         shares: &[Range<usize>],
     ) -> Result<Vec<RecordBatch>, QueryError> {
         self.shares.lock().partitioned += 1;
@@ -176,7 +177,7 @@ impl Snapshot for Fixture {
         if let Some(error) = self.failure.lock().clone() {
             return Err(error);
         }
-        if let Some(plan) = Plan::new(&scan.scan, &scan.stages).filter(|_| partitions_all) {
+        if let Some(plan) = ExchangePlan::new(&scan.scan, &scan.stages).filter(|_| partitions_all) {
             return Ok(self.read_partitions(scan, plan, std::slice::from_ref(&(0..PARTITIONS))).await?.remove(0));
         }
         let mut rows = self.read(&scan.scan, &scan.intervals)?;
@@ -188,7 +189,7 @@ impl Snapshot for Fixture {
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
         let shares: Vec<_> = (0..PARTITIONS).step_by(8).map(|first| first..first + 8).collect();
-        let plan = Plan::new(&scan.scan, &scan.stages).unwrap();
+        let plan = ExchangePlan::new(&scan.scan, &scan.stages).unwrap();
         for (nth, share) in self.read_partitions(scan, plan, &shares).await?.into_iter().enumerate() {
             if let Some(error) = self.shares.lock().failure.take_if(|_| nth == 4) {
                 return Err(error);

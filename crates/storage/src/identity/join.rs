@@ -10,7 +10,7 @@ use crate::{Store, StoreError, require_atomic_create, store::probe::require_cons
 use baton_types::{ClusterId, FileId, Format, Membership};
 
 /// A node that is starting, with the places that its settings name.
-pub struct Applicant<'a> {
+pub struct JoiningNode<'a> {
     pub folder: &'a dyn Store,
     pub deep: &'a dyn Store,
     /// `None` for the roles that never open the catalog.
@@ -19,7 +19,7 @@ pub struct Applicant<'a> {
     pub founder: Option<&'a str>,
 }
 
-impl Applicant<'_> {
+impl JoiningNode<'_> {
     /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written.
     pub async fn join(&self) -> Result<Identity, JoinError> {
         let mut last_mismatch = None;

@@ -27,9 +27,9 @@ const MIN_DEMAND_SHARE: f64 = 0.02;
 /// A sampled row takes up to so many times the bytes of a raw one, since it shares less with its neighbours. See
 /// docs/performance-estimates.md.
 const SAMPLED_ROW_SIZE: f64 = 1.4;
-/// After a change none is made for this many patiences. That doubles with each further change, until none has been
+/// After a change none is made for this many settling times. That doubles with each further change, until none has been
 /// needed for four such pauses.
-const PAUSE_PATIENCES: Millis = 2;
+const PAUSE_SETTLING_TIMES: Millis = 2;
 const MAX_PAUSE_DOUBLINGS: u8 = 9;
 
 /// The entries of a log that read a sample, each without the condition that keeps to the sample, and the other entries.
@@ -92,7 +92,7 @@ struct Round<'a> {
 /// Brings the samples in `choices` up to date, with their notes. Measurements may turn out to be missing.
 pub(crate) fn choose(inputs: &Inputs, log: &SplitLog, eras: &[Era], statistics: &Statistics, choices: &mut Choices) {
     let is_within = |(at, doublings): (Millis, u8), pauses: Millis| {
-        (inputs.now - at).abs() < pauses * (PAUSE_PATIENCES << doublings) * inputs.policy.patience
+        (inputs.now - at).abs() < pauses * (PAUSE_SETTLING_TIMES << doublings) * inputs.policy.settling_time
     };
     let last_change = choices.notes.last_sample_change;
     if !inputs.is_advice && last_change.is_some_and(|last| is_within(last, 1)) {

@@ -6,7 +6,7 @@ use baton_tuning::{
     log::{CacheUse, LoggedScan, MeasuredCost, thin, uniform},
 };
 use baton_types::{
-    Choices, Column, ColumnType, Content, FileId, FileRef, Interval, LoadId, Millis, PartFile, TableId, TableSpec,
+    Choices, Column, ColumnType, Content, FileId, FileRef, Interval, LoadId, Millis, SegmentMeta, TableId, TableSpec,
     Value,
     sample::{Method, Need, Sampling},
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
@@ -131,13 +131,13 @@ impl World {
                 };
                 let spans = Interval::new(START - days * DAY, START - (days - 1) * DAY).into();
                 let content = Content::Rows { rows: ROWS_A_DAY, key: None, layout: Default::default() };
-                PartFile { file, decoded_bytes: file.bytes, spans, content, ranges: None }
+                SegmentMeta { file, decoded_bytes: file.bytes, spans, content, ranges: None }
             })
             .collect();
         let mut draft = Draft::new(&Catalog::default(), 0, 0);
         draft.add([Op::CreateTable(TableSpec::from_json(&spec.to_string()).unwrap().into())]).unwrap();
         let policy =
-            Policy { bytes_share: 0.5, sample_bytes_share: 0.7, cpu_share: 0.1, patience: MINUTE, min_rows: 1 };
+            Policy { bytes_share: 0.5, sample_bytes_share: 0.7, cpu_share: 0.1, settling_time: MINUTE, min_rows: 1 };
         let (statistics, log, changes) = Default::default();
         let mut world = Self {
             catalog: draft.catalog().clone(),

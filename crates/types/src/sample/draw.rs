@@ -22,13 +22,13 @@ fn split_mix(seed: u64, position: u64) -> u64 {
 
 /// Gives each row of one partition, or of one loaded file, its draw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Drawer {
+pub struct DrawGenerator {
     seed: u64,
     /// The rows are one in so many of those that there were.
     one_in: u32,
 }
 
-impl Drawer {
+impl DrawGenerator {
     pub fn of_seed(seed: u64) -> Self {
         Self { seed, one_in: 1 }
     }
@@ -83,8 +83,8 @@ mod tests {
 
     #[test]
     fn every_release_draws_alike() {
-        assert_eq!(Drawer::of_partition("t", Partition(3)).seed, 0x9d1c_4c21_b5fd_61ec);
-        assert_eq!(Drawer::of_upload(LoadId(1), 2).seed, 0x8756_763d_e0c6_5ecf);
+        assert_eq!(DrawGenerator::of_partition("t", Partition(3)).seed, 0x9d1c_4c21_b5fd_61ec);
+        assert_eq!(DrawGenerator::of_upload(LoadId(1), 2).seed, 0x8756_763d_e0c6_5ecf);
         assert_eq!((0..1_000).map(level_of_long).sum::<i64>(), 1001);
         assert_eq!((0..=255).map(|byte| level_of_text(&[byte])).sum::<i64>(), 277);
     }

@@ -7,7 +7,7 @@ mod draw;
 mod ladder;
 mod ranges;
 
-pub use draw::{Drawer, draw_column, level_of_long, level_of_text};
+pub use draw::{DrawGenerator, draw_column, level_of_long, level_of_text};
 pub use ladder::{Ladder, WeightedColumn};
 pub use ranges::ValueRanges;
 
@@ -232,7 +232,7 @@ mod tests {
     #[test]
     fn kept_rows_stand_for_all_rows_whatever_their_weight() {
         const ROWS: u64 = 1 << 18;
-        let drawer = Drawer::of_seed(1);
+        let drawer = DrawGenerator::of_seed(1);
         for weight in 0..8 {
             let kept = (0..ROWS).filter(|&row| level_of_row(drawer.draw(row), weight) >= 6).count();
             let estimate = kept as f64 * inverse_probability(6, weight);

@@ -15,7 +15,7 @@ const PIECE_BYTES: usize = 1 << 20;
 /// From all peers together. 3 ms at 10 Gbit/s.
 const IN_FLIGHT_BYTES: usize = 4 << 20;
 /// A piece that takes longer no longer counts as in flight, so a node that has stopped holds up no other's replies.
-const PIECE_PATIENCE: Duration = Duration::from_millis(50);
+const PIECE_TIMEOUT: Duration = Duration::from_millis(50);
 /// For the replies of several pieces that are half received. None counts for more than a quarter of it.
 const ROOM_BYTES: usize = 256 << 20;
 
@@ -51,7 +51,7 @@ impl Intake {
     async fn piece<F: Future>(&self, bytes: usize, pull: &impl Fn(usize) -> F) -> F::Output {
         let turn = self.in_flight.acquire_many(bytes as u32).await;
         let mut piece = pin!(pull(bytes));
-        if let Ok(piece) = timeout(PIECE_PATIENCE, &mut piece).await {
+        if let Ok(piece) = timeout(PIECE_TIMEOUT, &mut piece).await {
             return piece;
         }
         drop(turn);
@@ -115,7 +115,7 @@ mod tests {
         let pull = |bytes| async move {
             in_flight.set(in_flight.get() + bytes);
             assert!(in_flight.get() <= IN_FLIGHT_BYTES);
-            sleep(PIECE_PATIENCE / 10).await;
+            sleep(PIECE_TIMEOUT / 10).await;
             in_flight.set(in_flight.get() - bytes);
             Ok(vec![0; bytes].into())
         };

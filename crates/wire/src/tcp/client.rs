@@ -27,7 +27,7 @@ use tokio::{
 };
 
 /// TCP tries again after one second, and then backs off further. A new attempt finds a healed network sooner.
-const CONNECT_PATIENCE: Duration = Duration::from_millis(1300);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 
 /// Addresses are `HOST:PORT`.
 #[derive(Default)]
@@ -161,7 +161,7 @@ async fn converse(
     orders: &mut mpsc::UnboundedReceiver<Order>,
     callers: &mut HashMap<u64, Caller>,
 ) -> io::Result<()> {
-    let stream = timeout(CONNECT_PATIENCE, TcpStream::connect(address)).await;
+    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
     let stream = stream.map_err(|_| io::Error::other("it cannot be reached"))??;
     let (mut link, mut batch) = (Link::new(socket::establish(stream, credentials, true).await?), Vec::new());
     loop {

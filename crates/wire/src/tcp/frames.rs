@@ -22,7 +22,7 @@ const FRAME_BYTES: usize = 64 << 10;
 const HEADER: usize = 13;
 const CHECKSUM: usize = 8;
 
-const PART: u8 = 0;
+const SEGMENT: u8 = 0;
 const LAST: u8 = 1;
 const CANCEL: u8 = 2;
 const ALIVE: u8 = 3;
@@ -88,9 +88,9 @@ impl Outbox {
         while self.framed.len() < 2 * FRAME_BYTES
             && let Some((call, mut rest)) = self.long.pop_front()
         {
-            let part = rest.split_to(rest.len().min(FRAME_BYTES));
-            self.long_bytes -= part.len();
-            self.frame(if rest.is_empty() { LAST } else { PART }, call, &part);
+            let segment = rest.split_to(rest.len().min(FRAME_BYTES));
+            self.long_bytes -= segment.len();
+            self.frame(if rest.is_empty() { LAST } else { SEGMENT }, call, &segment);
             if !rest.is_empty() {
                 self.long.push_back((call, rest));
             }
@@ -140,10 +140,10 @@ impl Inbox {
             }
             let payload = &frame[HEADER..];
             let received = match kind {
-                PART if self.long_bytes >= BACKLOG_BYTES || self.long.len() > 2 * super::CALLS => {
+                SEGMENT if self.long_bytes >= BACKLOG_BYTES || self.long.len() > 2 * super::CALLS => {
                     return Err(invalid("too much is half sent"));
                 }
-                PART => {
+                SEGMENT => {
                     self.long.entry(call).or_default().extend_from_slice(payload);
                     self.long_bytes += length;
                     None

@@ -13,7 +13,7 @@ use tokio_util::either::Either;
 
 /// Without TLS, and with it.
 const MAGIC: [[u8; 6]; 2] = [*b"BATON\n", *b"BATONS"];
-const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(5);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// When the peer's *kernel* has acknowledged nothing for this long, the network is cut. A busy or paused process does
 /// not look like that. Giving up ends TCP's back-off, which would outlast the cut by up to its whole length.
 const UNACKNOWLEDGED: Duration = Duration::from_secs(2);
@@ -56,7 +56,7 @@ pub async fn establish(mut stream: TcpStream, credentials: Credentials, dialled:
             None => Ok(Either::Left(stream)),
         }
     };
-    timeout(HANDSHAKE_PATIENCE, handshake).await.map_err(|_| io::Error::other("it does not greet"))?
+    timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| io::Error::other("it does not greet"))?
 }
 
 /// Both ends say the same, so both can tell what is wrong. Returns whether the peer is a member of any cluster.

@@ -17,7 +17,7 @@ use std::{
 
 /// Makes compaction and summaries happen to a few thousand rows.
 const SMALL_SCALE: [&str; 6] = ["--file-rows", "4000", "--fan-in", "4", "--summary-rows", "300"];
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 /// A count and a checksum for each minute.
 pub const CENSUS: &str =
@@ -68,7 +68,7 @@ pub fn ndjson(rows: &[Value]) -> String {
 pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
     let started = Instant::now();
     while !done() {
-        assert!(started.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
 }

@@ -1,19 +1,19 @@
 //! Rows that have left the table but not yet its files.
 //!
-//! A replacement, a dropped interval and an erasure are each one mask, added in one commit. A query applies all the
-//! masks of its version, so it cannot see a chunk half replaced (promise 2).
+//! A replacement, a dropped interval and an erasure are each one tombstone, added in one commit. A query applies all the
+//! tombstones of its version, so it cannot see a chunk half replaced (promise 2).
 
-use crate::{Corrections, Forgetting, Origin, Part, Reach};
-use baton_types::{FileId, Hidden, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
+use crate::{Corrections, Forgetting, Origin, Reach, SegmentEntry};
+use baton_types::{FileId, HiddenRows, Interval, Intervals, Millis, Offset, Offsets, Partition, Version, scan::Filter};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Mask {
+pub struct Tombstone {
     pub version: Version,
     pub at: Millis,
     pub interval: Interval,
     pub filter: Filter,
-    /// For each partition, the first offset that the mask spares.
+    /// For each partition, the first offset that the tombstone spares.
     pub fence: Vec<Offset>,
     pub cause: Cause,
     pub reach: Reach,
@@ -48,42 +48,42 @@ pub(crate) fn fence_of(fence: &[Offset], partition: Partition) -> Offset {
     fence.get(partition.0 as usize).copied().unwrap_or_default()
 }
 
-impl Mask {
+impl Tombstone {
     pub fn is_restorable(&self) -> bool {
         matches!(self.cause, Cause::Restorable { .. })
     }
 
     /// What it hides among these offsets of the stream, whose rows lie within `spans`.
-    pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets, spans: &Intervals) -> Option<Hidden> {
+    pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets, spans: &Intervals) -> Option<HiddenRows> {
         let fence = fence_of(&self.fence, partition);
         let is_reached = self.reach.times.meets(spans) || self.reach.has_unprobed(&self.fence, partition, offsets);
         (offsets.start < fence && is_reached).then(|| self.hidden((fence < offsets.end).then_some(fence)))
     }
 
-    /// What it hides in a part. A summary for which this is anything is out of date in the [`Reach::times`].
-    pub fn over(&self, part: &Part) -> Option<Hidden> {
-        self.over_during(part, &part.file.spans)
+    /// What it hides in a segment. A summary for which this is anything is out of date in the [`Reach::times`].
+    pub fn over(&self, segment: &SegmentEntry) -> Option<HiddenRows> {
+        self.over_during(segment, &segment.file.spans)
     }
 
-    /// Likewise, for a reader that wants only the part's rows in `wanted`.
-    pub(crate) fn over_during(&self, part: &Part, wanted: &Intervals) -> Option<Hidden> {
+    /// Likewise, for a reader that wants only the segment's rows in `wanted`.
+    pub(crate) fn over_during(&self, segment: &SegmentEntry, wanted: &Intervals) -> Option<HiddenRows> {
         let Self { reach, fence, .. } = self;
-        match &part.origin {
-            _ if !part.file.spans.overlaps(self.interval) || reach.spares(part) => None,
+        match &segment.origin {
+            _ if !segment.file.spans.overlaps(self.interval) || reach.spares(segment) => None,
             Origin::Stream { partition, offsets } if reach.has_unprobed(fence, *partition, offsets) => {
-                self.over_stream(*partition, offsets, &part.file.spans)
+                self.over_stream(*partition, offsets, &segment.file.spans)
             }
-            _ if !reach.times.meets(wanted) || !reach.times.meets(&part.file.spans) => None,
-            Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets, &part.file.spans),
-            _ if part.as_of >= self.version => None,
-            _ => match self.forgetting.as_ref().filter(|_| part.is_rolled_up()) {
-                Some(it) => it.changes(part).then(|| Hidden { blank: it.columns.clone(), ..self.hidden(None) }),
+            _ if !reach.times.meets(wanted) || !reach.times.meets(&segment.file.spans) => None,
+            Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets, &segment.file.spans),
+            _ if segment.as_of >= self.version => None,
+            _ => match self.forgetting.as_ref().filter(|_| segment.is_rolled_up()) {
+                Some(it) => it.changes(segment).then(|| HiddenRows { blank: it.columns.clone(), ..self.hidden(None) }),
                 None => Some(self.hidden(None)),
             },
         }
     }
 
-    fn hidden(&self, below: Option<Offset>) -> Hidden {
-        Hidden { interval: self.interval, below, filter: self.filter.clone(), blank: Vec::new() }
+    fn hidden(&self, below: Option<Offset>) -> HiddenRows {
+        HiddenRows { interval: self.interval, below, filter: self.filter.clone(), blank: Vec::new() }
     }
 }

@@ -50,7 +50,7 @@ impl FileRef {
 
 /// A file as its writer describes it to the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PartFile {
+pub struct SegmentMeta {
     pub file: FileRef,
     /// What the file takes in memory when all its columns are open. Memory is planned by this, never by its size.
     pub decoded_bytes: u64,
@@ -61,7 +61,7 @@ pub struct PartFile {
     pub ranges: Option<ValueRanges>,
 }
 
-impl PartFile {
+impl SegmentMeta {
     pub const MAX_SPANS: usize = 16;
 
     /// What the catalog is told of a file in the format of raw rows that holds a second copy or a sample.
@@ -85,7 +85,7 @@ impl PartFile {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FileLimits {
     pub rows: u64,
-    /// As [`PartFile::decoded_bytes`] counts them.
+    /// As [`SegmentMeta::decoded_bytes`] counts them.
     pub bytes: u64,
 }
 
@@ -167,7 +167,7 @@ pub struct SummarySection {
 
 /// Rows that are still in a file but no longer in the table: those that meet all three conditions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hidden {
+pub struct HiddenRows {
     pub interval: Interval,
     /// Only rows whose `__offset` is below this.
     pub below: Option<Offset>,

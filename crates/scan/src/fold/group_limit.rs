@@ -11,7 +11,7 @@ const LATE_FACTOR: u64 = 2;
 const CONFIRMING_SHARE: u64 = 32;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub(crate) struct GroupLimit {
     /// On trial: the groups at which a sample for a sieve is taken instead.
     trial: Option<Limit>,
     /// The groups and distinct values at which the scan is partitioned instead. On trial only the values count.
@@ -40,7 +40,7 @@ impl Limit {
     }
 }
 
-impl Patience {
+impl GroupLimit {
     pub const ENDLESS: Self = Self { trial: None, whole: None };
 
     /// For a folder that will meet about so many rows, in a scan that is likely to find at least so many groups.
