@@ -33,7 +33,7 @@ pub fn is_date(plan: &LogicalPlan, place: usize) -> bool {
     match plan {
         LogicalPlan::TableScan(scan) => Source::of(scan).is_some_and(|source| {
             let Origin::Table(table) = &source.origin else { return false };
-            table.column(scan.projected_schema.field(place).name()).is_some_and(|it| it.kind == ColumnType::Date)
+            table.columns.find(scan.projected_schema.field(place).name()).is_some_and(|it| it.kind == ColumnType::Date)
         }),
         LogicalPlan::Projection(it) => passes_on(&it.expr[place], &it.input),
         LogicalPlan::Aggregate(it) if !matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
