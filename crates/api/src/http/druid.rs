@@ -184,7 +184,7 @@ impl Format {
         let column = |field: &arrow_schema::FieldRef| {
             let kind = ColumnType::of_field(field);
             let sql_type = match kind {
-                ColumnType::Json => "COMPLEX<json>",
+                ColumnType::Json => "OTHER",
                 _ if kind.is_nested() => "ARRAY",
                 _ => kind.sql_name(),
             };

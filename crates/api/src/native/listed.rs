@@ -97,8 +97,11 @@ enum Sort {
 impl Search {
     pub fn translate(&self, scope: Scope) -> Result<Translation> {
         let strings = scope.table.0.columns.queryable().filter(|column| column.kind == ColumnType::String);
-        let dimensions =
+        let dimensions: Vec<Json> =
             self.search_dimensions.clone().unwrap_or_else(|| strings.map(|it| it.name.clone().into()).collect());
+        if dimensions.is_empty() {
+            return Ok(Translation::new(Vec::new(), 0, |_| Ok(json!([]))));
+        }
         let (most, floor) = (self.limit.map_or(1_000, |it| it.get() as usize), scope.floor.as_ref());
         let (bucket, by_bucket_first) = floor.map_or((String::new(), ""), |floor| (format!("{floor} AS t, "), "t, "));
         let mut bytes = 0;
@@ -229,7 +232,12 @@ impl SegmentMetadata {
             let (rows, mut described) = (values.next(), Map::new());
             for column in columns {
                 let kind = druid_type(column.kind);
-                let mut about = json!({"typeSignature": kind, "type": kind, "hasMultipleValues": false, "hasNulls": column.name != TIME, "size": 0, "errorMessage": null});
+                let family = match column.kind {
+                    ColumnType::Json => "json",
+                    array if array.is_nested() => "ARRAY",
+                    _ => kind,
+                };
+                let mut about = json!({"typeSignature": kind, "type": family, "hasMultipleValues": false, "hasNulls": column.name != TIME, "size": 0, "errorMessage": null});
                 for (field, _, wanted) in analyses {
                     about[field] =
                         if wanted && column.kind == ColumnType::String { values.next().into() } else { Json::Null };
