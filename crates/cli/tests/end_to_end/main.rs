@@ -10,6 +10,7 @@ mod estimates;
 mod files;
 mod history;
 mod illness;
+mod nested;
 mod packs;
 mod queries;
 mod roll_up;

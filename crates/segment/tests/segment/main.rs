@@ -5,4 +5,5 @@ mod json;
 mod model;
 mod reading;
 mod sample;
+mod uploads;
 mod writing;
