@@ -16,6 +16,8 @@ pub const TEXT_TO_LONG_CEIL: &str = "text_to_long_ceil";
 /// For a test of equality. A string that no value of the type equals gives the smallest long, or NaN, and not null.
 pub const TEXT_TO_EQUAL_LONG: &str = "text_to_equal_long";
 pub const TEXT_TO_EQUAL_DOUBLE: &str = "text_to_equal_double";
+pub const TEXT_TO_NUMBER: [&str; 5] =
+    [TEXT_TO_LONG, TEXT_TO_LONG_FLOOR, TEXT_TO_LONG_CEIL, TEXT_TO_EQUAL_LONG, TEXT_TO_EQUAL_DOUBLE];
 
 /// One call of a function, with its literal arguments filled in. The others are called its columns.
 pub trait Kernel: Send + Sync {

@@ -44,8 +44,11 @@ pub const FUNCTIONS: &[Definition] = &[
     define("array_to_string", &[Text, Text], 2..=2, Text, join),
     define("mv_filter_only", &[Text, Text], 2..=2, Text, |c| filter(c, true)),
     define("mv_filter_none", &[Text, Text], 2..=2, Text, |c| filter(c, false)),
-    // The elements of all the arrays in an array.
-    define("array_flatten", &[Text], 1..=1, Text, |c| array(elements(c.text(0)).flat_map(elements))),
+    // The elements of all the arrays in an array. It is null if they all are.
+    define("array_flatten", &[Text], 1..=1, Text, |c| {
+        let arrays = elements(c.text(0));
+        if arrays.clone().all(|it| it == json::NULL) { Ok(Value::Null) } else { array(arrays.flat_map(elements)) }
+    }),
     // The second argument of each of these names the elements' type.
     define("array_convert", &[Text, Text], 2..=2, Text, convert),
     define("array_sort_key", &[Text, Text], 2..=2, Text, |c| {

@@ -54,6 +54,14 @@ pub const FUNCTIONS: &[Definition] =
         define(json::DOUBLE_FUNCTION, &[Text], 1..=1, Double, |c| {
             Ok(json::to_double(c.text(0)).map_or(Value::Null, Value::Double))
         }),
+        define(json::BOOLEAN_DIGIT_FUNCTION, &[Text], 1..=1, Text, |c| {
+            let digits = match c.text(0) {
+                "true" => "1",
+                "false" => "0",
+                other => other,
+            };
+            Ok(Value::String(digits.into()))
+        }),
         define("as_boolean", &[Text], 1..=1, Boolean, |c| {
             Ok(json::to_boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
         }),

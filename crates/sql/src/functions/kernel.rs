@@ -27,7 +27,7 @@ use std::{
 
 /// These give a result for any arguments. Any other is taken to be able to fail, unless [`is_total`] knows better.
 const TOTAL: &str = "acos array_contains array_element array_first_match array_length array_overlap as_boolean as_double \
-    as_long asin atan atan2 bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
+    as_long asin atan atan2 boolean_to_digit bitwise_and bitwise_complement bitwise_or bitwise_shift_left \
     bitwise_shift_right bitwise_xor cbrt ceil contains_string cos degrees ends_with exp floor greatest icontains_string \
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
@@ -99,7 +99,7 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Tz>
     // The bound on a string that is made from a computed one grows with each level, until a scan refuses it as too costly.
     let is_computed = |argument: &Expr| !matches!(argument, Expr::Column(_) | Expr::Literal(..));
     let may_grow = kind == ColumnType::String
-        && name != super::EMPTY_TO_NULL
+        && ![super::EMPTY_TO_NULL, json::BOOLEAN_DIGIT_FUNCTION].contains(&name)
         && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
     Expr::Call(Box::new(Call { name: name.into(), arguments, kind, zone, can_fail: !is_total || may_grow }))
 }
@@ -215,7 +215,7 @@ impl BoundCall {
             "decode_base64_utf8" => CHARACTER_BYTES * text,
             "ipv4_stringify" => "255.255.255.255".len(),
             "lower" | "upper" | "initcap" => CASE_GROWTH * text,
-            "array_element" | json::VALUE_FUNCTION | "json_query" => text,
+            "array_element" | json::BOOLEAN_DIGIT_FUNCTION | json::VALUE_FUNCTION | "json_query" => text,
             "array_slice" => match self.literal(2) {
                 Some(Value::Long(end)) => {
                     capped(text.saturating_add(NESTED_GROWTH.saturating_mul(end.max(0) as usize)))

@@ -18,7 +18,6 @@ mod text;
 pub mod time;
 
 pub use array::array as array_text;
-pub use json::unless_null;
 pub use numeric::CHECKED;
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::{EMPTY_TO_NULL, GROWING};

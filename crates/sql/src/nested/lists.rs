@@ -3,13 +3,13 @@
 use super::{element_of, is_nested, list_of, typed::as_element};
 use crate::{
     error::{invalid, spend},
-    functions::{array_text, unless_null},
+    functions::array_text,
     values,
 };
 use baton_types::{ColumnType, Value, json};
 use datafusion::{
     arrow::{
-        array::{Array, ArrayRef, AsArray, ListArray, RecordBatch},
+        array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, StringArray},
         buffer::OffsetBuffer,
         compute::cast,
         datatypes::{DataType, Field, FieldRef},
@@ -91,14 +91,21 @@ pub fn with_arrow_types(rows: &RecordBatch) -> Result<RecordBatch> {
 }
 
 fn lists(texts: &ArrayRef, element: ColumnType) -> Result<ArrayRef> {
-    let rows = texts.as_string::<i32>().iter().map(|text| text.and_then(json::elements).into_iter().flatten());
-    let offsets = OffsetBuffer::from_lengths(rows.clone().map(Iterator::count));
-    let value = |text: &str| {
+    let (mut elements, mut lengths) = (Vec::new(), Vec::with_capacity(texts.len()));
+    for text in texts.as_string::<i32>().iter().map(Option::unwrap_or_default) {
         spend(text.len())?;
-        Ok(if element == ColumnType::Json { unless_null(Some(text)) } else { json::to_value(text, element) })
+        let before = elements.len();
+        elements.extend(json::elements(text).into_iter().flatten());
+        lengths.push(elements.len() - before);
+    }
+    let elements = elements.into_iter();
+    let values: ArrayRef = match element {
+        ColumnType::String => Arc::new(StringArray::from_iter(elements.map(json::scalar_text))),
+        ColumnType::Json => Arc::new(StringArray::from_iter(elements.map(|it| (it != json::NULL).then_some(it)))),
+        _ => values::array(elements.map(|text| Ok(json::to_value(text, element))), element)?,
     };
-    let (field, values) = (Field::new_list_field(element.arrow(), true), rows.flatten().map(value));
-    Ok(Arc::new(ListArray::try_new(field.into(), offsets, values::array(values, element)?, texts.nulls().cloned())?))
+    let (field, offsets) = (Field::new_list_field(element.arrow(), true), OffsetBuffer::from_lengths(lengths));
+    Ok(Arc::new(ListArray::try_new(field.into(), offsets, values, texts.nulls().cloned())?))
 }
 
 fn texts(lists: &ArrayRef, has_texts: bool) -> Result<ArrayRef> {

@@ -3,7 +3,7 @@
 use super::{
     calls::{self, TypedFunction},
     dates, element_of, is_nested, lowered_type, shown_kind,
-    typed::{Typed, read_scalar},
+    typed::{self, Typed, read_scalar},
 };
 use crate::{
     catalog::{Origin, Source},
@@ -11,7 +11,7 @@ use crate::{
     functions::{APPROX_DISTINCT, NAMED},
     pushdown::project_as,
 };
-use baton_types::{ColumnType, json};
+use baton_types::{ColumnType, functions::TEXT_TO_NUMBER, json};
 use chrono_tz::Tz;
 use datafusion::{
     arrow::datatypes::{DataType, FieldRef, Schema},
@@ -196,6 +196,11 @@ impl Lowering<'_> {
                     && matches!(field.data_type(), DataType::Int64 | DataType::Boolean) =>
             {
                 call.args[0] = read_scalar(self.expr((**value).clone())?, field.data_type());
+                return Ok(expr);
+            }
+            // As in Druid, a JSON boolean is 1 or 0 beside a number.
+            Expr::ScalarFunction(call) if TEXT_TO_NUMBER.contains(&call.name()) && is_json_value(&call.args[0]) => {
+                call.args[0] = typed::call(json::BOOLEAN_DIGIT_FUNCTION, [self.expr(mem::take(&mut call.args[0]))?]);
                 return Ok(expr);
             }
             Expr::ScalarFunction(call) => self.check_arguments(call.name(), &call.args)?,

@@ -1,12 +1,12 @@
 //! The SQL in a table file's summaries.
 
-use crate::fixture::{ENGINE, SPEC};
+use crate::fixture::{ENGINE, NESTED_SPEC, SPEC};
 use baton_types::{DeclaredSummary, Summary, TableSpec};
 use serde_json::json;
 use std::sync::Arc;
 
-async fn compile(declared: DeclaredSummary) -> Arc<Summary> {
-    let spec = TableSpec { summaries: vec![declared.clone()], ..TableSpec::from_json(SPEC).unwrap() };
+async fn compile(table: &str, declared: DeclaredSummary) -> Arc<Summary> {
+    let spec = TableSpec { summaries: vec![declared.clone()], ..TableSpec::from_json(table).unwrap() };
     let compiled = ENGINE.compile_summaries(spec).await.unwrap_or_else(|error| panic!("{declared:?}: {error}"));
     compiled.summary_definitions().unwrap().remove(0).unwrap()
 }
@@ -25,9 +25,15 @@ async fn a_definition_survives_being_written_as_sql() {
         json!({"aggregates": ["COUNT(*)"], "where": "domain <> 'x' AND \"Country\" IN ('DE', 'FR')"}),
         json!({"sort_by": ["cost"], "columns": ["price"], "where": "won AND big IS NOT NULL"}),
     ];
-    for case in cases {
-        let summary = compile(serde_json::from_value(case).unwrap()).await;
+    let nested_cases = [
+        json!({"by": ["tags", "born", "JSON_VALUE(ext, '$.os')"], "aggregates": ["SUM(JSON_VALUE(ext, '$.n'))"]}),
+        json!({"by": ["ARRAY_CONTAINS(tags, 'it''s')", "ARRAY_LENGTH(sizes)"], "aggregates": ["MAX(born)"]}),
+        json!({"aggregates": ["COUNT(*)"], "where": "ARRAY_OVERLAP(prices, ARRAY[2, NULL]) AND JSON_VALUE(ext, '$.n') > 1"}),
+    ];
+    let with_table = |table| move |case| (table, case);
+    for (table, case) in cases.map(with_table(SPEC)).into_iter().chain(nested_cases.map(with_table(NESTED_SPEC))) {
+        let summary = compile(table, serde_json::from_value(case).unwrap()).await;
         let written = DeclaredSummary::of(&summary);
-        assert_eq!(compile(written.clone()).await, summary, "{written:?}");
+        assert_eq!(compile(table, written.clone()).await, summary, "{written:?}");
     }
 }

@@ -3,7 +3,7 @@
 //! Each holds exactly one function's result for each row. A scan reads it in place of calling that function, so the answer
 //! is the same whether or not a file has it. Every writer of a file makes them anew from the JSON values.
 
-use super::{DOUBLE_FUNCTION, LONG_FUNCTION, Path, Step, VALUE_FUNCTION};
+use super::{BOOLEAN_DIGIT_FUNCTION, DOUBLE_FUNCTION, LONG_FUNCTION, Path, Step, VALUE_FUNCTION};
 use crate::{
     Column, ColumnType, Value,
     functions::{TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL, TEXT_TO_LONG_FLOOR},
@@ -60,11 +60,20 @@ fn json_value(value: &Expr) -> Option<(&str, &str)> {
     }
 }
 
-/// If it is one function applied to `JSON_VALUE` of a column: the function's name, the column and the path.
-fn converted_json_value(value: &Expr) -> Option<(&str, &str, &str)> {
+/// The function and its argument, if it is a call with one.
+fn unary_call(value: &Expr) -> Option<(&str, &Expr)> {
     let Expr::Call(call) = value else { return None };
     let [argument] = &call.arguments[..] else { return None };
-    json_value(argument).map(|(json_column, path)| (call.name.as_str(), json_column, path))
+    Some((&call.name, argument))
+}
+
+/// If it is one function applied to `JSON_VALUE` of a column: the function's name, the column and the path.
+///
+/// [`BOOLEAN_DIGIT_FUNCTION`] may come between them. It changes nothing at a path that has a column of numbers.
+fn converted_json_value(value: &Expr) -> Option<(&str, &str, &str)> {
+    let (function, argument) = unary_call(value)?;
+    let inner = unary_call(argument).filter(|(name, _)| *name == BOOLEAN_DIGIT_FUNCTION);
+    json_value(inner.map_or(argument, |(_, inner)| inner)).map(|(json_column, path)| (function, json_column, path))
 }
 
 /// The double that equals a long, if no other long rounds to it.

@@ -1,11 +1,15 @@
 //! Expressions, filters and aggregates as text: briefly for people, or as [`Sql`] for a table file.
 
 use super::{Aggregate, Call, Expr, Filter, Function, SampleFunction};
-use crate::{ColumnType, Grain, Span, Value, time, time::Period};
+use crate::{ColumnType, Grain, Span, Value, json, time, time::Period};
 use std::{fmt, ops::Bound};
 
 /// Displays as SQL that means the same. That is longer than the plain display, which `EXPLAIN` uses.
 pub struct Sql<'a, T>(pub &'a T);
+
+/// A scan gives these an array as its text, which SQL would take for a string.
+const FUNCTIONS_OF_TWO_ARRAYS: [&str; 5] =
+    ["array_concat", "array_contains", "array_overlap", "mv_filter_none", "mv_filter_only"];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Style {
@@ -85,6 +89,14 @@ impl Style {
 
     fn call(self, call: &Call) -> String {
         let (name, arguments) = (call.name.to_uppercase(), join(call.arguments.iter().map(|it| self.expr(it)), ", "));
+        if self == Self::Sql
+            && FUNCTIONS_OF_TWO_ARRAYS.contains(&call.name.as_str())
+            && let [first @ Expr::Column(column), Expr::Literal(Value::String(second), _)] = &call.arguments[..]
+            && let (Some(kind), Some(elements)) = (column.kind.element(), json::elements(second))
+        {
+            let elements = join(elements.map(|text| self.literal(&json::to_value(text, kind), kind)), ", ");
+            return format!("{name}({}, ARRAY[{elements}])", self.expr(first));
+        }
         if [Call::CAST, Call::TRY_CAST].contains(&call.name.as_str()) {
             return format!("{name}({arguments} AS {})", call.kind.sql_name());
         }
