@@ -1,0 +1,263 @@
+//! Gets every piece of a plan answered exactly once, or names the time that is missing (promise 5).
+//!
+//! A [`Reader`] plans one scan of one version of a table. `round` sends the requests for that plan, `hedge` says when a slow
+//! one is sent elsewhere too, and `race` decides which of the two answers counts, so that none is counted twice.
+
+mod hedge;
+mod race;
+mod replies;
+mod round;
+
+pub(crate) use replies::Replies;
+
+use crate::{
+    Broker, QueryOptions,
+    busy::{Mirrored, Shortcuts},
+    memory::{OwnedReservation, Reservation},
+    peers::Peer,
+    route::{Errand, mix},
+    rows_gone,
+    shapes::ShapeKind,
+    trace::Trace,
+    way::Way,
+};
+use arrow_array::RecordBatch;
+use baton_catalog::{Catalog, ScanPlan, Table};
+use baton_scan::{
+    sieve::{self, Verdict},
+    summary,
+};
+use baton_types::{
+    EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
+    scan::{Expr, Priority, Scan},
+};
+use baton_wire::{Call, CallError, Piece};
+use parking_lot::Mutex;
+use round::{Gathered, Round, rows};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+
+/// Work on fewer bytes of partials than this is done on the spot.
+const LIGHT_BYTES: usize = 128 << 10;
+
+impl Broker {
+    /// Runs work on so many `bytes` of partials where it disturbs others least and does not wait longer than it takes.
+    pub(crate) async fn work<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        match bytes / LIGHT_BYTES {
+            0 => work(),
+            1..64 => self.env.compute(work).await,
+            _ => self.env.background(work).await,
+        }
+    }
+}
+
+/// Reads one scan from one version of one table.
+pub(crate) struct Reader<'a> {
+    pub broker: &'a Broker,
+    pub catalog: &'a Catalog,
+    pub table: &'a Arc<Table>,
+    pub scan: &'a Arc<Scan>,
+    pub options: QueryOptions,
+    pub affinity: u64,
+    /// That of its next read.
+    pub priority: Mutex<Priority>,
+    pub shape: ShapeKind,
+    pub trace: Mutex<Trace>,
+    reserved: OwnedReservation,
+    /// The nodes that have a request of over [`crate::overload::LIGHT_ROWS`], once for each.
+    busy: Mutex<Vec<NodeId>>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(
+        broker: &'a Broker,
+        catalog: &'a Catalog,
+        table: &'a Arc<Table>,
+        scan: &'a Arc<Scan>,
+        options: QueryOptions,
+    ) -> Self {
+        let reserved = OwnedReservation::new(&broker.merging);
+        let (priority, shape, trace, busy) = Default::default();
+        Self { broker, catalog, table, scan, options, affinity: mix(scan), priority, shape, trace, reserved, busy }
+    }
+
+    /// For one of the steps of this scan, once it is partitioned.
+    pub fn for_step(&self, scan: &'a Arc<Scan>) -> Self {
+        let priority = Priority::Continued.into();
+        Self { priority, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+    }
+
+    pub fn query(&self) -> QueryId {
+        self.options.id
+    }
+
+    pub fn timeout(&self) -> Duration {
+        self.options.timeout
+    }
+
+    pub fn reserve(&self, bytes: usize) -> Result<(), QueryError> {
+        self.reserved.0.grow(bytes)
+    }
+
+    /// Asks a node for a partial. A large reply counts in this scan's memory from before its first byte is received.
+    pub async fn call<C: Call>(&self, peer: &Peer, call: C) -> Result<C::Reply, CallError> {
+        let arriving = self.reserved.0.temporary();
+        // The reply's bytes, and the copy that decoding it makes.
+        let admit = |bytes: usize| Ok(arriving.grow(bytes.saturating_mul(2))?);
+        self.broker.peers.call_admitting(peer, call, &admit).await
+    }
+
+    pub fn reservation(&self) -> Arc<Reservation> {
+        self.reserved.0.clone()
+    }
+
+    pub fn into_reservation(self) -> OwnedReservation {
+        self.reserved
+    }
+
+    pub fn uses_summaries(&self) -> bool {
+        self.options.summaries
+    }
+
+    fn answers(&self, summary: &Summary) -> bool {
+        self.options.summaries && summary::answers(summary, self.scan)
+    }
+
+    /// A second copy answers any question about its columns, so it does not make a question an expected one.
+    fn is_foreseen(&self) -> bool {
+        self.table.physical.summaries.iter().any(|it| !it.definition.is_copy() && self.answers(&it.definition))
+    }
+
+    pub fn plan(&self, intervals: &Intervals) -> ScanPlan<'a> {
+        let can_subtract = self.scan.is_subtractable();
+        let answers = |summary: &_| self.answers(summary);
+        if self.options.is_of_stored_rows {
+            self.table.plan_stored_rows(self.scan, intervals, answers, can_subtract)
+        } else {
+            self.table.plan_for_reader(self.scan, intervals, answers, can_subtract)
+        }
+    }
+
+    /// The scan's result, without any cache.
+    pub async fn answer(&self, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
+        let mut way = Way::first(self.scan);
+        loop {
+            let (replies, scan) = (self.read(self.plan(intervals), &way).await?, way.scan.clone());
+            let (bytes, reserved) = (replies.bytes(), self.reservation());
+            let conclude = move || {
+                let merged = replies.merge_into(None, &scan, &reserved)?;
+                sieve::conclude(&merged, &scan, &|bytes| reserved.grow(bytes))
+            };
+            match self.work(bytes, conclude).await? {
+                Verdict::Exact(rows) => return Ok(rows),
+                Verdict::Again(sieve) => way = way.next(sieve),
+            }
+        }
+    }
+
+    /// Runs work on about `bytes` of partials, elsewhere if it could hold up other queries.
+    pub async fn work<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.broker.work(bytes, work).await
+    }
+
+    pub async fn read(&self, mut plan: ScanPlan<'a>, way: &Way) -> Result<Replies, QueryError> {
+        if plan.needs_correction {
+            if way.can_be_whole()
+                && let Some(replies) = Box::pin(self.read_corrected(plan.clone())).await?
+            {
+                self.trace.lock().is_corrected = true;
+                return Ok(replies);
+            }
+            metrics::counter!("baton_broker_uncorrected_reads_total").increment(1);
+            plan = self.table.replan_uncorrected(plan, self.scan, |summary| self.answers(summary));
+        }
+        self.read_pieces(plan, way).await
+    }
+
+    /// Reads the pieces as they are, erased rows included.
+    pub async fn read_pieces(&self, mut plan: ScanPlan<'a>, way: &Way) -> Result<Replies, QueryError> {
+        if !plan.gone.is_empty() {
+            return Err(rows_gone::error(self.table, self.scan, &plan.gone));
+        }
+        if plan.is_empty() {
+            return Ok(Replies::default());
+        }
+        self.broker.quarantine.check(self.affinity)?;
+        if let Some(account) = self.options.cpu_account().filter(|_| self.options.is_long) {
+            Box::pin(self.broker.quotas.repaid(account)).await;
+        }
+        let may_read_below = !plan.needs_correction;
+        let Shortcuts { mirror, stripes } = self.shortcuts(&plan, way);
+        let mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
+            Some(mirror) => mirror.take(&mut plan.tails).await,
+            None => Mirrored::default(),
+        };
+        let errands = self.errands(plan);
+        let rows = rows(&errands) + mirrored.rows;
+        self.trace.lock().read_as(way);
+        let priority = match *self.priority.lock() {
+            Priority::New if self.options.is_long => Priority::New,
+            Priority::New if self.shape == ShapeKind::Dashboard => Priority::Dashboard,
+            Priority::New if self.is_foreseen() => Priority::Foreseen,
+            priority => priority,
+        };
+        if priority.is_protected() {
+            self.reserved.0.protect();
+        }
+        let round = Round { reader: self, way, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
+        let both = async { futures::try_join!(round.gather(errands), round.scan_mirrored(mirrored)) };
+        let (asked, mirrored) = self.broker.gate.admit(priority, rows, both).await?;
+        let Gathered { replies, lost } = asked.with(mirrored);
+        *self.priority.lock() = priority.continued();
+        if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
+    }
+
+    /// Long queries and probes are neither frequent nor in a hurry, so they take none.
+    fn shortcuts(&self, plan: &ScanPlan, way: &Way) -> Shortcuts {
+        if self.options.is_long || self.options.verify {
+            return Shortcuts::default();
+        }
+        let Shortcuts { mirror, stripes } = self.broker.busy.observe(self.table.id, plan);
+        // A broker keeps no partitions of groups, and runs the SQL engine's functions only in processes that it can kill.
+        let is_plain = || {
+            let mut calls_a_function = false;
+            self.scan.walk(&mut |expr| calls_a_function |= matches!(expr, Expr::Call(_)));
+            way.partitioned.is_none() && !calls_a_function
+        };
+        Shortcuts { mirror: mirror.filter(|_| is_plain()), stripes }
+    }
+
+    fn errands(&self, plan: ScanPlan<'a>) -> Vec<Errand<'a>> {
+        self.trace.lock().planned(&plan);
+        let segments = plan.segments.into_iter().map(|segment| Errand::of_segment(segment, self.table, self.scan));
+        segments.chain(plan.tails.into_iter().map(|tail| Errand::of_tail(tail, self.table))).collect()
+    }
+
+    /// The whole chunks in which the lost pieces have rows.
+    fn missing(&self, lost: &[Errand]) -> QueryError {
+        let chunks = Grain::every(self.table.spec.chunk.0);
+        let mut by_reason = BTreeMap::<&str, Vec<_>>::new();
+        for errand in lost {
+            let (Piece::File(piece), Some(spans)) = (&errand.piece, errand.spans) else {
+                unreachable!("a tail falls back on its files")
+            };
+            let reason = errand.last_failure.as_deref().unwrap_or("no server is running");
+            by_reason.entry(reason).or_default().extend(spans.intersect(&piece.intervals).widen(&chunks).iter());
+        }
+        let (mut named, mut missing) = (Intervals::default(), Vec::new());
+        for (reason, intervals) in by_reason {
+            let new = Intervals::from_iter(intervals).subtract(&named);
+            let table = &self.table.spec.name;
+            missing.extend(new.iter().map(|interval| Missing {
+                table: table.clone(),
+                interval,
+                reason: reason.into(),
+            }));
+            named = named.union(&new);
+        }
+        QueryError::Missing(missing)
+    }
+}

@@ -1,0 +1,64 @@
+//! The nodes' replies to one read, until they are merged.
+
+use crate::{exchange::KeptRuns, memory::Reservation, rechecks::Probation};
+use baton_scan::Partial;
+use baton_types::{QueryError, scan::Scan};
+use bytes::Bytes;
+
+/// What together holds each row of a plan once: encoded partials or, if it was partitioned, runs that nodes keep.
+#[derive(Default)]
+pub(crate) struct Replies {
+    partials: Vec<Bytes>,
+    runs: Vec<KeptRuns>,
+    pub probation: Probation,
+}
+
+impl Replies {
+    pub fn of_partial(encoded: Bytes) -> Self {
+        Self { partials: vec![encoded], ..Self::default() }
+    }
+
+    pub fn of_runs(runs: KeptRuns) -> Self {
+        Self { runs: vec![runs], ..Self::default() }
+    }
+
+    pub fn with(mut self, other: Self) -> Self {
+        self.partials.extend(other.partials);
+        self.runs.extend(other.runs);
+        self.probation = self.probation.with(&other.probation);
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.partials.is_empty() && self.runs.is_empty()
+    }
+
+    /// Of the partials.
+    pub fn bytes(&self) -> usize {
+        self.partials.iter().map(Bytes::len).sum()
+    }
+
+    pub fn into_runs(self) -> Vec<KeptRuns> {
+        assert!(self.partials.is_empty(), "the rows of a partial would be lost");
+        self.runs
+    }
+
+    pub fn merge_into(
+        self,
+        mut total: Option<Partial>,
+        scan: &Scan,
+        reserved: &Reservation,
+    ) -> Result<Partial, QueryError> {
+        assert!(self.runs.is_empty(), "the rows of runs would be lost");
+        for reply in self.partials {
+            // The replies' memory was reserved as they arrived, so this only stops a scan that has been cancelled.
+            reserved.grow(0)?;
+            let partial = Partial::decode(scan, reply).map_err(|error| QueryError::Internal(error.to_string()))?;
+            match &mut total {
+                Some(total) => total.absorb(scan, partial),
+                None => total = Some(partial),
+            }
+        }
+        Ok(total.unwrap_or_else(|| Partial::empty(scan)))
+    }
+}

@@ -1,0 +1,318 @@
+//! Sends the requests for one read of one plan, and tries other sources for whatever is not answered.
+
+use super::{
+    Reader, Replies,
+    hedge::HOPELESS_SILENCE,
+    race::{Coverage, Event, Race, Retry, Step, Winner},
+};
+use crate::{
+    busy::{Mirrored, Stripes},
+    overload::LIGHT_ROWS,
+    peers::Peer,
+    route::{Errand, Target, route, route_by_stripe},
+    way::Way,
+};
+use baton_catalog::{Role, ScanPlan};
+use baton_scan::Limits;
+use baton_types::{
+    NodeId, QueryError,
+    scan::{Grouping, Priority, Trial},
+};
+use baton_wire::{CallError, Piece, Ping, RunScan, Scanned, Span};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture, try_join_all},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
+use tokio::time::Instant;
+
+/// What became of some errands: each is in one of the replies or among the lost.
+#[derive(Default)]
+pub(super) struct Gathered<'a> {
+    pub replies: Replies,
+    pub lost: Vec<Errand<'a>>,
+}
+
+impl Gathered<'_> {
+    pub fn with(mut self, other: Self) -> Self {
+        self.replies = self.replies.with(other.replies);
+        self.lost.extend(other.lost);
+        self
+    }
+}
+
+impl Coverage for Gathered<'_> {
+    fn is_complete(&self) -> bool {
+        self.lost.is_empty()
+    }
+}
+
+type Gathering<'a> = Result<Gathered<'a>, QueryError>;
+
+/// One read of one plan.
+pub(super) struct Round<'r, 'a> {
+    pub reader: &'r Reader<'a>,
+    pub way: &'r Way,
+    pub priority: Priority,
+    /// Of all its errands.
+    pub rows: u64,
+    /// Not if erased rows will be subtracted from the result: what is below a summary lacks them already.
+    pub may_read_below: bool,
+    pub stripes: Option<Arc<Stripes>>,
+    pub nodes: AtomicUsize,
+}
+
+impl<'a> Round<'_, 'a> {
+    pub fn gather<'s>(&'s self, errands: Vec<Errand<'a>>) -> BoxFuture<'s, Gathering<'a>> {
+        async move {
+            let (peers, now) = (&self.reader.broker.peers, Instant::now());
+            let disfavour = |node| Some(peers.disfavour(&peers.get(self.reader.catalog, node)?, now));
+            let load = |node| {
+                let peer = peers.get(self.reader.catalog, node)?;
+                (peers.disfavour(&peer, now) == 0).then(|| peer.outstanding())
+            };
+            let (striped, errands) = match &self.stripes {
+                Some(stripes) => route_by_stripe(errands, stripes, self.reader.affinity, load),
+                None => (BTreeMap::new(), errands),
+            };
+            let (mut routed, stranded) = route(errands, self.reader.affinity, disfavour, || self.servers().collect());
+            striped.into_iter().for_each(|(target, errands)| routed.entry(target).or_default().extend(errands));
+            self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
+            let asked = try_join_all(routed.into_iter().map(|(target, errands)| self.ask(target, errands)));
+            let (asked, rest) = futures::try_join!(asked, self.fall_back(stranded))?;
+            Ok(asked.into_iter().fold(rest, Gathered::with))
+        }
+        .boxed()
+    }
+
+    /// If the scan fails here, for whatever reason, the ingesters are asked for the same pieces.
+    pub async fn scan_mirrored(&self, Mirrored { pieces, inputs, rows }: Mirrored) -> Gathering<'a> {
+        let Reader { broker, table, trace, .. } = self.reader;
+        trace.lock().mirrored(pieces.len());
+        if pieces.is_empty() {
+            return Ok(Gathered::default());
+        }
+        let (trial, priority, grouping) = (self.trial(rows), self.priority, self.grouping());
+        let limits = Limits { memory_bytes: broker.node_bytes, trial, priority, grouping };
+        let Ok((partial, stats)) = broker.pool.run(self.way.scan.clone(), inputs, limits).await else {
+            trace.lock().second_tries += 1;
+            return self.gather(pieces.into_iter().map(|piece| Errand::of_tail(piece, table)).collect()).await;
+        };
+        trace.lock().add_read(baton_holder::rows_read(stats));
+        // As for a reply: what is encoded, what that decodes to, and its share of the merged partial.
+        self.reader.reserve(partial.heap_bytes() + 2 * partial.decoded_bytes())?;
+        let encoded = self.reader.work(partial.heap_bytes(), move || partial.encode()).await;
+        Ok(Gathered { replies: Replies::of_partial(encoded), lost: Vec::new() })
+    }
+
+    /// For the node that reads so many of the round's rows.
+    fn trial(&self, rows: u64) -> Option<Trial> {
+        let share = rows as f64 / self.rows.max(1) as f64;
+        self.way.trial(&self.reader.broker.sieves, self.nodes.load(Ordering::Relaxed), share)
+    }
+
+    /// Each with whether it is a poor reader of deep storage, or seems gone.
+    pub(super) fn servers(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let (catalog, peers) = (self.reader.catalog, &self.reader.broker.peers);
+        let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
+        let is_poor = |peer: Arc<Peer>| peer.is_poor_reader() || peers.disfavour(&peer, Instant::now()) >= 2;
+        servers.filter_map(move |(id, _)| Some((*id, is_poor(peers.get(catalog, *id)?))))
+    }
+
+    /// A tail's rows are also in its files, a summary's in its children, and a copy's in its host.
+    /// Those of a raw file or of a rolled-up leaf are nowhere else.
+    async fn fall_back(&self, stranded: Vec<Errand<'a>>) -> Gathering<'a> {
+        let (mut others, mut lost) = (Vec::new(), Vec::new());
+        for errand in stranded {
+            match (&errand.piece, errand.segment) {
+                (Piece::Tail(tail), _) => {
+                    let files = self.reader.table.tail_files(tail);
+                    others.extend(files.map(|(piece, spans)| Errand::of_tail_file(piece, spans, &errand)));
+                }
+                (Piece::File(piece), Some(segment)) if segment.is_derived() && self.may_read_below => {
+                    let Reader { table, scan, .. } = *self.reader;
+                    let segments = table.plan_below(segment, scan, &piece.intervals, |it| self.reader.answers(it));
+                    others.extend(self.reader.errands(ScanPlan { segments, ..ScanPlan::default() }));
+                }
+                _ => lost.push(errand),
+            }
+        }
+        let lost = Gathered { replies: Replies::default(), lost };
+        if others.is_empty() { Ok(lost) } else { Ok(self.gather(others).await?.with(lost)) }
+    }
+
+    /// Gets the pieces answered by `target`, or else by other nodes.
+    async fn ask(&self, target: Target, errands: Vec<Errand<'a>>) -> Gathering<'a> {
+        let peer =
+            self.reader.broker.peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
+        match self.race(&peer, target, &errands).await {
+            Winner::First(reply) => self.complete(&peer, target, &errands, reply).await,
+            Winner::Second { result, first_fell_behind } => {
+                match (first_fell_behind, target.read_through) {
+                    (true, true) => peer.read_poorly(),
+                    (true, false) => peer.overtaken(),
+                    (false, _) => {}
+                }
+                Ok(result)
+            }
+            Winner::Failure(error) => Err(error),
+        }
+    }
+
+    /// Does the I/O of a [`Race`]. Returning drops the attempt that lost, which cancels its work on the nodes.
+    async fn race(&self, peer: &Arc<Peer>, target: Target, errands: &[Errand<'a>]) -> Winner<Scanned, Gathered<'a>> {
+        let seemed_alive = !peer.has_failed();
+        let mut first = pin!(self.request(peer, target, errands));
+        let mut second = OptionFuture::default();
+        let mut race = Race::FirstOnly { is_cheap_to_repeat: is_easily_repeated(errands) };
+        loop {
+            let awaited = race.awaited();
+            let event = tokio::select! {
+                biased;
+                reply = &mut first, if awaited.first => Event::FirstEnded(reply),
+                Some(result) = &mut second, if awaited.second => Event::SecondEnded(result),
+                () = self.until_hedge_is_due(peer, target, errands), if awaited.hedge => Event::HedgeIsDue,
+                () = self.reader.broker.peers.silence(peer, HOPELESS_SILENCE), if awaited.silence => Event::FirstIsSilent,
+            };
+            race = match race.step(event) {
+                Step::Wait(race) => race,
+                Step::StartSecond(race, Retry { reason, was_unreachable }) => {
+                    let reason = format!("{}: {reason}", peer.name);
+                    second = Some(self.second_attempt(target, errands, reason, was_unreachable && seemed_alive)).into();
+                    race
+                }
+                Step::Finish(winner) => return winner,
+            };
+        }
+    }
+
+    /// Asks other nodes than `target` for the same pieces. `has_gone` says that it vanished while it had the request.
+    fn second_attempt<'s>(
+        &'s self,
+        target: Target,
+        errands: &[Errand<'a>],
+        reason: String,
+        has_gone: bool,
+    ) -> BoxFuture<'s, Gathering<'a>> {
+        self.reader.trace.lock().second_tries += 1;
+        metrics::counter!("baton_broker_second_tries_total").increment(1);
+        let reason: Arc<str> = reason.into();
+        let again = |errand: &Errand<'a>| {
+            let mut errand = errand.clone().tried(target, false, reason.clone());
+            errand.outlived_a_node |= has_gone;
+            errand
+        };
+        self.gather(errands.iter().map(again).collect())
+    }
+
+    /// Takes a node's reply, and asks others for the pieces that the node declined. The reply has no row of those.
+    async fn complete(
+        &self,
+        peer: &Arc<Peer>,
+        target: Target,
+        errands: &[Errand<'a>],
+        reply: Scanned,
+    ) -> Gathering<'a> {
+        let Scanned { produced, declined, read, recheck, .. } = reply;
+        self.reader.trace.lock().answered(target.node, read);
+        let mut replies = self.reader.accept(target.node, peer, produced, self.grouping())?;
+        replies.probation = self.reader.broker.rechecks.probation(&peer.address, recheck);
+        let mine = Gathered { replies, lost: Vec::new() };
+        if declined.is_empty() {
+            return Ok(mine);
+        }
+        self.reader.trace.lock().second_tries += 1;
+        let again = |(index, why): (u32, String)| {
+            errands[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
+        };
+        let rest = self.gather(declined.into_iter().map(again).collect()).await?;
+        // If nobody can read a file, that says nothing of this server.
+        if target.read_through && rest.lost.is_empty() {
+            peer.read_poorly();
+        }
+        Ok(rest.with(mine))
+    }
+
+    fn grouping(&self) -> Grouping {
+        self.way.partitioned.unwrap_or(Grouping::Whole { most_groups: self.reader.broker.partitioning.most_groups })
+    }
+
+    /// A reply that accounts for every piece, or an error.
+    async fn request(&self, peer: &Peer, target: Target, errands: &[Errand<'a>]) -> Result<Scanned, CallError> {
+        let peers = &self.reader.broker.peers;
+        let pieces = errands.iter().map(|errand| errand.piece.clone()).collect();
+        let mut span = Span::request(self.reader.options.trace, "ask node");
+        span.set("baton.peer", || peer.name.clone());
+        span.set("baton.pieces", || errands.len() as i64);
+        span.set("baton.read_through", || target.read_through);
+        let request = RunScan {
+            origin: self.reader.options.origin(&span),
+            query: self.reader.options.id,
+            scan: self.way.scan.clone(),
+            pieces,
+            read_through: target.read_through,
+            striping: self.stripes.as_ref().filter(|_| !target.read_through).map(|stripes| stripes.striping),
+            memory_bytes: self.reader.broker.node_bytes as u64,
+            grouping: self.grouping(),
+            trial: self.trial(rows(errands)),
+            priority: self.priority,
+            verify: self.reader.options.verify,
+        };
+        peers.earn_hedge(rows(errands));
+        let _busy = (rows(errands) > LIGHT_ROWS).then(|| Busy::new(&self.reader.busy, target.node));
+        let is_suspect = errands.iter().any(|errand| errand.outlived_a_node);
+        if is_suspect {
+            peers.call(peer, Ping).await?;
+        }
+        let reply = self.reader.call(peer, request).await;
+        if let Ok(Scanned { read, declined, .. }) = &reply {
+            span.set("baton.rows_read", || (read.raw + read.summarised) as i64);
+            span.set("baton.cpu_us", || read.cpu_us as i64);
+            span.set("baton.declined", || declined.len() as i64);
+        }
+        span.end(&reply);
+        if is_suspect && matches!(reply, Err(CallError::Unreachable(_))) {
+            return Err(self.reader.broker.quarantine.add(self.reader.affinity).into());
+        }
+        let mut scanned = reply?;
+        scanned.declined.sort();
+        scanned.declined.dedup_by_key(|(index, _)| *index);
+        let in_range = scanned.declined.last().is_none_or(|(index, _)| (*index as usize) < errands.len());
+        if !in_range || scanned.covered as usize + scanned.declined.len() != errands.len() {
+            return Err(CallError::Failed("its reply does not account for every piece".into()));
+        }
+        Ok(scanned)
+    }
+}
+
+pub(super) fn rows(errands: &[Errand]) -> u64 {
+    errands.iter().map(|errand| errand.rows).sum()
+}
+
+pub(super) fn is_easily_repeated(errands: &[Errand]) -> bool {
+    rows(errands) <= LIGHT_ROWS && errands.iter().all(Errand::has_other_holder)
+}
+
+/// Lists a node until it is dropped.
+struct Busy<'a>(&'a Mutex<Vec<NodeId>>, NodeId);
+
+impl<'a> Busy<'a> {
+    fn new(list: &'a Mutex<Vec<NodeId>>, node: NodeId) -> Self {
+        list.lock().push(node);
+        Self(list, node)
+    }
+}
+
+impl Drop for Busy<'_> {
+    fn drop(&mut self) {
+        self.0.lock().extract_if(.., |node| *node == self.1).next();
+    }
+}
