@@ -212,6 +212,41 @@ paths:
             application/json:
               schema: {type: object, required: [events], properties: {events: {type: array, items: *string}, unreadable: {type: array, items: *string}}}
         default: *error
+  /v1/infer:
+    post:
+      summary: The table that fits a topic or the start of a file, and the rows that it would store
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                source: {$ref: "#/components/schemas/Source"}
+                file: {type: object, required: [name, base64], properties: {name: *string, base64: *string, cut: {type: boolean}}}
+                hints: {type: object, properties: {time_column: *string, time_format: *string, fixed_time: *string, explode: *string}}
+                table: {$ref: "#/components/schemas/Table"}
+      responses:
+        "200":
+          description: It has a table only if the request had none
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [notes, columns, rows, tried]
+                properties:
+                  table: {$ref: "#/components/schemas/Table"}
+                  notes: {type: array, items: *string}
+                  columns: {$ref: "#/components/schemas/Columns"}
+                  rows: {type: array, items: {type: array, items: {}}}
+                  tried:
+                    type: object
+                    properties:
+                      records: *integer
+                      stored_rows: *integer
+                      filtered: *integer
+                      rejected: *integer
+                      reasons: {type: array, items: {type: object, properties: {reason: *string, records: *integer}}}
+        default: *error
   /v1/tables/{table}/loads:
     parameters: [*table]
     post:

@@ -8,6 +8,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [the-job](the-job.md) | The job, the number, the target, and why one catalog version decides |
 | [baseline](baseline.md) | The commit that later work is measured against |
 | **Getting events in** | |
+| [inference](inference.md) | From a file or a topic to a table: how much is read, `NA`, and one implementation for the console and the command |
 | [logs](logs.md) | Kafka, and the built-in log |
 | [diverged-logs](diverged-logs.md) | Noticing that Kafka no longer has what was read, and finding where; dead brokers |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |

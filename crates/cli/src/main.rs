@@ -7,6 +7,7 @@ mod client;
 mod demo;
 mod estimate;
 mod export;
+mod infer;
 mod load;
 mod machine;
 mod node;
@@ -59,8 +60,11 @@ enum Command {
     Upgrade(upgrade::Command),
     /// Creates, changes and removes tables and their rows
     Table(table::Args),
-    /// Loads files into a table, all or nothing, and returns once the rows are queryable
+    /// Loads files into a table, all or nothing, and returns once the rows are queryable. A table that does not
+    /// exist is made from the files
     Load(load::Args),
+    /// Prints the table file that fits some files, or a Kafka topic
+    Infer(infer::Args),
     /// Appends NDJSON from standard input to the built-in log
     Produce(produce::Args),
     /// Runs a query, or a shell
@@ -128,6 +132,7 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
             Command::Upgrade(command) => upgrade::run(command).await,
             Command::Table(args) => table::run(args).await,
             Command::Load(args) => load::run(args).await,
+            Command::Infer(args) => infer::run(args).await,
             Command::Produce(args) => produce::run(args).await,
             Command::Sql(args) => sql::run(args).await,
             Command::Export(args) => export::run(args).await,

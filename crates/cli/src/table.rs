@@ -312,7 +312,7 @@ pub async fn advise(connection: &Connection, table: &str, budget: Option<f64>) -
 }
 
 /// A column or a summary on each line, which is how people write table files.
-fn print_file(spec: &Value) {
+pub fn print_file(spec: &Value) {
     let field = |(name, value): (&String, &Value)| match value.as_array() {
         Some(list) if list.iter().any(Value::is_object) => {
             let lines: Vec<_> = list.iter().map(|item| format!("    {item}")).collect();

@@ -105,7 +105,7 @@ pub trait Log: Send + Sync + 'static {
     }
 
     /// Up to `count` of a Kafka topic's latest records.
-    async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<Bytes>, LogError> {
+    async fn sample(&self, _stream: &Stream, _count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
         Err(LogError::Invalid("this log gives no samples".into()))
     }
 

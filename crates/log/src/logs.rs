@@ -3,7 +3,7 @@
 use crate::{Log, LogError, Reader, Stream, builtin::client::Client, kafka::Topics};
 use async_trait::async_trait;
 use baton_catalog::{Bookmarks, LogIdentity};
-use baton_types::{Budget, Millis, Offset, Offsets, Partition, TableId};
+use baton_types::{Budget, Millis, Offset, Offsets, Partition, TableId, shaping::Envelope};
 use baton_wire::Transport;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -48,7 +48,7 @@ impl Log for Logs {
         }
     }
 
-    async fn sample(&self, stream: &Stream, count: usize) -> Result<Vec<Bytes>, LogError> {
+    async fn sample(&self, stream: &Stream, count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
         match stream {
             Stream::Builtin(_) => Err(LogError::Invalid("query the table instead".into())),
             Stream::Kafka(topic) => self.kafka.sample(topic, count).await,

@@ -16,6 +16,7 @@ pub use store::{
     Store, StoreError,
     bucket::{BucketStore, Provider},
     dir::DirStore,
+    foreign::ForeignObject,
     memory::MemoryStore,
     probe::require_atomic_create,
 };

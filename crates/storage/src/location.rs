@@ -1,7 +1,10 @@
 //! Where deep storage is, as an operator writes it.
 
-use crate::{BucketStore, DirStore, FileSequence, Provider, Sequence, Store, StoreError, require_atomic_create};
-use std::{env, fmt, path::PathBuf, str::FromStr, sync::Arc};
+use crate::{
+    BucketStore, DirStore, FileSequence, Provider, Sequence, Store, StoreError, require_atomic_create,
+    store::bucket::environment,
+};
+use std::{fmt, path::PathBuf, str::FromStr, sync::Arc};
 
 /// `DIR`, `s3://BUCKET/PREFIX`, `gs://BUCKET/PREFIX` or `az://CONTAINER/PREFIX`.
 #[derive(Clone, Debug, PartialEq)]
@@ -20,8 +23,7 @@ impl Location {
         match self {
             Self::Dir(root) => Ok(Arc::new(DirStore::shared(root)?)),
             Self::Bucket { provider, bucket, prefix } => {
-                let variables = env::vars_os().filter_map(|(k, v)| k.into_string().ok().zip(v.into_string().ok()));
-                Ok(Arc::new(BucketStore::open(*provider, bucket, prefix, variables.collect()).await?))
+                Ok(Arc::new(BucketStore::open(*provider, bucket, prefix, environment()).await?))
             }
         }
     }

@@ -11,7 +11,7 @@ use chrono::DateTime;
 use std::{ops::Range, sync::LazyLock};
 
 /// The years 1990 to 2199. A number can be in this range in one unit at most, so its size tells its unit.
-const LIKELY_TIMES: Range<Millis> = 631_152_000_000..7_258_118_400_000;
+pub const LIKELY_TIMES: Range<Millis> = 631_152_000_000..7_258_118_400_000;
 /// The start of the year 1000. An earlier year in one of [`USUAL_PATTERNS`] is more likely a day or a month.
 const FOUR_DIGIT_YEARS: Millis = -30_610_224_000_000;
 /// The length of the shortest whole date, `2027-1-5`. SQL takes `2027` as a time too, but an event hardly means that.

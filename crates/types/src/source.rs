@@ -91,7 +91,8 @@ impl Source {
         }
     }
 
-    pub(crate) fn shapes_records(&self) -> bool {
+    /// Whether it explodes or filters records, or reads some of their arrays as objects.
+    pub fn shapes_records(&self) -> bool {
         self.explode.is_some() || self.condition.is_some() || !self.key_value_lists.is_empty()
     }
 

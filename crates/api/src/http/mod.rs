@@ -9,6 +9,7 @@ mod events;
 mod export;
 mod guard;
 mod idempotency;
+mod infer;
 mod listen;
 mod loads;
 mod long_queries;
@@ -77,6 +78,7 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
         ("/v1/nodes/{node}/drain", post(cluster::drain).delete(cluster::drain)),
         ("/v1/upgrade/finish", post(cluster::finish_upgrade)),
         ("/v1/sample", post(sample::sample)),
+        ("/v1/infer", post(infer::infer)),
         ("/v1/tables", get(tables::list).post(tables::create)),
         ("/v1/tables/{table}", get(tables::show).put(tables::update).delete(changes::drop)),
         ("/v1/tables/{table}/offsets", get(tables::offsets)),
@@ -112,11 +114,11 @@ fn routes() -> Vec<(&'static str, MethodRouter<Arc<Service>>)> {
     routes
 }
 
-/// Whether [`idempotency::replay`] stands before a route, as it does before any new one under `/v1`. Queries, exports and
-/// samples change nothing. Appends and uploads have large bodies, and their handlers look at the key themselves.
+/// Whether [`idempotency::replay`] stands before a route, as it does before any new one under `/v1`. Queries, exports,
+/// samples and inference change nothing. Appends and uploads have large bodies, and their handlers look at the key themselves.
 fn is_replayed(path: &str) -> bool {
     path.starts_with("/v1/")
-        && !["/sql", "/export", "/sample", "/events", "/files"].iter().any(|end| path.ends_with(end))
+        && !["/sql", "/export", "/sample", "/infer", "/events", "/files"].iter().any(|end| path.ends_with(end))
 }
 
 pub fn broker(service: Arc<Service>) -> Router {

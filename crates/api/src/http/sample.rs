@@ -1,20 +1,25 @@
 //! A look at a Kafka topic's latest records, for whoever is about to declare a table on it.
 
 use super::{
-    guard::Admin,
+    guard::{Admin, Known},
     message::{Json, Reply},
 };
-use crate::Code;
-use baton_decode::{Registry, records_as_json};
+use crate::{ApiError, Code};
+use baton_decode::{Registry, Schemas, records_as_json};
 use baton_log::Stream;
-use baton_types::{EnvExt, Source, SystemEnv};
+use baton_types::{EnvExt, Source, SystemEnv, shaping::Envelope};
+use bytes::Bytes;
 use serde_json::json;
 
 const MAX_EVENTS: usize = 200;
 const MAX_BYTES: usize = 2 << 20;
 
+/// The name of a source's first topic, its latest records, and the schemas that they name.
 /// For admins only: the broker connects to the address that it is given, with the cluster's credentials.
-pub async fn sample(Admin(by): Admin, Json(source): Json<Source>) -> Reply {
+pub async fn latest_records(
+    by: &Known,
+    source: &Source,
+) -> Result<(String, Vec<(Bytes, Envelope)>, Schemas), ApiError> {
     let is_plain = |name: &&String| !name.is_empty() && !name.contains(char::is_control);
     let topic = source.topic.as_ref().or(source.topics.first());
     let (Some(kafka), Some(topic)) = (source.kafka.as_ref().filter(is_plain), topic.filter(is_plain)) else {
@@ -22,13 +27,17 @@ pub async fn sample(Admin(by): Admin, Json(source): Json<Source>) -> Reply {
     };
     source.validate()?;
     tracing::info!(user = by.credential.name().map(|name| &**name), kafka, topic, "a sample of a topic");
-    let records = by.service.log.sample(&Stream::of_source(&source, topic, false), MAX_EVENTS).await;
+    let records = by.service.log.sample(&Stream::of_source(source, topic, true), MAX_EVENTS).await;
     let records = records.map_err(|error| Code::Unavailable.because(error))?;
-    let schemas = Registry::default().schemas(&source, records.iter().map(AsRef::as_ref)).await;
-    let schemas = schemas.map_err(|error| Code::Unavailable.because(error))?;
+    let schemas = Registry::default().schemas(source, records.iter().map(|(payload, _)| &payload[..])).await;
+    Ok((topic.clone(), records, schemas.map_err(|error| Code::Unavailable.because(error))?))
+}
+
+pub async fn sample(Admin(by): Admin, Json(source): Json<Source>) -> Reply {
+    let (_, records, schemas) = latest_records(&by, &source).await?;
     let decode = move || {
         let (mut events, mut unreadable, mut room) = (Vec::new(), Vec::new(), MAX_BYTES);
-        for event in records_as_json(&source, &schemas, records.iter().map(AsRef::as_ref))? {
+        for event in records_as_json(&source, &schemas, records.iter().map(|(payload, _)| &payload[..]))? {
             match event {
                 Ok(event) => events.extend(room.checked_sub(event.len()).map(|left| room = left).map(|()| event)),
                 Err(rejection) => unreadable.push(rejection.to_string()),

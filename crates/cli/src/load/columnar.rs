@@ -1,7 +1,7 @@
 //! Parquet input. A column is converted only where that keeps its meaning.
 
-use super::{gather::Gatherer, plan::Slice};
-use anyhow::{Context, bail, ensure};
+use super::{gather::Gatherer, input::field_of, plan::Slice};
+use anyhow::{Context, ensure};
 use arrow_array::{
     Array, ArrayRef, RecordBatch, TimestampMillisecondArray,
     cast::AsArray,
@@ -9,13 +9,21 @@ use arrow_array::{
 };
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
-use baton_types::{Column, ColumnType, Interval, Level, TIME, TableSpec, time};
+use baton_import::input::Input;
+use baton_types::{
+    Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
+    shaping::{DeclaredColumn, Origin},
+    time,
+};
 use parquet::arrow::{
     ProjectionMask,
     arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder, statistics},
 };
-use parquet::{basic::Encoding, file::metadata::RowGroupMetaData};
-use std::{fs::File, path::Path, sync::Arc};
+use parquet::{
+    basic::Encoding,
+    file::metadata::{ColumnChunkMetaData, RowGroupMetaData},
+};
+use std::{ops::Range, sync::Arc};
 
 const BATCH_ROWS: usize = 8_192;
 /// A batch of long rows has fewer.
@@ -23,24 +31,11 @@ const BATCH_BYTES: usize = 16 << 20;
 /// Row groups are gathered into slices of about this many rows, so that a footer is not read again for each.
 const SLICE_ROWS: u64 = 500_000;
 
-fn footer(file: &File) -> anyhow::Result<ArrowReaderMetadata> {
-    ArrowReaderMetadata::load(file, ArrowReaderOptions::new()).context("it is not a whole Parquet file; write it again")
-}
-
-pub fn survey(path: &Path, input: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
-    let footer = footer(&File::open(path)?)?;
+/// Its slices, and the names of its columns.
+pub fn survey(file: &Input, input: usize, spec: &TableSpec) -> anyhow::Result<(Vec<Slice>, Vec<String>)> {
+    let footer = file.parquet_footer()?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
-    let time = spec.field_of(TIME);
-    ensure!(
-        spec.is_shaped() || schema.field_with_name(time).is_ok(),
-        "it has no column {time}; give the event time that name"
-    );
-    for field in schema.fields().iter().filter(|_| !spec.is_shaped()) {
-        let (name, found) = (field.name(), field.data_type());
-        if let Some(column) = spec.column_of(name).filter(|column| !converts(found, column.kind)) {
-            bail!("{name}: the file has {found} where the table has {}; cast it when you write the file", column.kind);
-        }
-    }
+    let time = &field_of(spec, TIME).unwrap_or_default();
     let starts = statistics::StatisticsConverter::try_new(time, schema, footer.parquet_schema());
     let starts = starts.and_then(|starts| starts.row_group_mins(groups)).ok().and_then(|starts| times(&starts).ok());
     let mut slices: Vec<Slice> = Vec::new();
@@ -56,6 +51,33 @@ pub fn survey(path: &Path, input: usize, spec: &TableSpec) -> anyhow::Result<(Ve
         }
     }
     Ok((slices, schema.fields().iter().map(|field| field.name().clone()).collect()))
+}
+
+/// Each stored column that the file fills, with the file's name for it, if all can be taken a whole column at a time.
+/// Otherwise each row is shaped as a record, which is slower.
+fn direct_columns(spec: &TableSpec, schema: &Schema) -> Option<Vec<(Column, String)>> {
+    let is_only_renamed = |it: &DeclaredColumn| {
+        let is_top_level = matches!(spec.origin_of(it), Ok(Origin::Value(path)) if path.len() == 1);
+        is_top_level && it.stored && it.format.is_none() && it.sql.is_none()
+    };
+    if spec.source.shapes_records() || !spec.columns.mapped().all(is_only_renamed) {
+        return None;
+    }
+    let mut direct = Vec::new();
+    for column in spec.columns.queryable() {
+        let field = field_of(spec, &column.name)?;
+        if let Ok(found) = schema.field_with_name(&field) {
+            let stored = Column { name: column.stored_name().into(), kind: column.kind };
+            direct.push(converts(found.data_type(), column.kind).then_some((stored, field))?);
+        }
+    }
+    Some(direct)
+}
+
+/// The bytes of the file that these row groups lie in.
+fn extent(groups: &[RowGroupMetaData]) -> Range<u64> {
+    let chunks = || groups.iter().flat_map(RowGroupMetaData::columns).map(ColumnChunkMetaData::byte_range);
+    chunks().map(|(start, _)| start).min().unwrap_or(0)..chunks().map(|(start, bytes)| start + bytes).max().unwrap_or(0)
 }
 
 fn converts(found: &DataType, kind: ColumnType) -> bool {
@@ -77,9 +99,9 @@ fn converts(found: &DataType, kind: ColumnType) -> bool {
     }
 }
 
-pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<()> {
-    let (file, spec) = (File::open(path)?, into.spec().clone());
-    let mut footer = footer(&file)?;
+pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<()> {
+    let (mut footer, spec) = (file.parquet_footer()?, into.spec().clone());
+    let direct = direct_columns(&spec, footer.schema());
     let groups = slice.range.start as usize..slice.range.end as usize;
     // Strings stay where they are in their pages. Those that come as a dictionary's keys are then looked up only once.
     let view = |field: &arrow_schema::FieldRef| match field.data_type() {
@@ -105,19 +127,20 @@ pub fn read(path: &Path, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<(
     let row_bytes = |group: &RowGroupMetaData| group.total_byte_size() / group.num_rows().max(1);
     let longest = footer.metadata().row_groups().iter().take(groups.end).skip(groups.start).map(row_bytes).max();
     let batch_rows = (BATCH_BYTES / longest.unwrap_or(1).max(1) as usize).clamp(1, BATCH_ROWS);
-    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(file, footer).with_projection(wanted);
+    let read_groups = footer.metadata().row_groups().get(groups.clone()).context("it has changed meanwhile")?;
+    let bytes = file.source.prefetch(extent(read_groups))?;
+    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, footer).with_projection(wanted);
     let mut row = first;
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
-        if spec.is_shaped() {
-            into.push_records(&batch, row)?;
-        } else {
-            let converted = spec.columns.iter().filter_map(|column| {
-                let field = spec.field_of(&column.name);
+        if let Some(direct) = &direct {
+            let converted = direct.iter().filter_map(|(column, field)| {
                 let array = convert(batch.column_by_name(field)?, column).map(|array| (&column.name, array));
                 Some(array.map_err(|(at, why)| anyhow::anyhow!("row {}: {field}: {why}", row + at as u64 + 1)))
             });
             into.push_batch(&RecordBatch::try_from_iter(converted.collect::<anyhow::Result<Vec<_>>>()?)?)?;
+        } else {
+            into.push_records(&batch, row)?;
         }
         into.write_if_full()?;
         row += batch.num_rows() as u64;
@@ -183,7 +206,7 @@ fn times(array: &ArrayRef) -> Result<TimestampMillisecondArray, arrow_schema::Ar
         DataType::Dictionary(_, values) => return times(&cast(array, values)?),
         text if text.is_string() => {
             let text = cast(array, &DataType::Utf8View)?;
-            return Ok(text.as_string_view().iter().map(|text| time::parse(text?)).collect());
+            return Ok(text.as_string_view().iter().map(|text| convert::time_of_text(text?).ok()).collect());
         }
         DataType::Date32 => (time::DAY, 1),
         DataType::Timestamp(TimeUnit::Second, _) => (1_000, 1),

@@ -5,22 +5,29 @@
 //! ```
 
 mod columnar;
+mod create;
 mod gather;
-mod input;
+pub mod input;
 mod nested;
 mod plan;
 
 use crate::{
     client::{Client, Connection, Failure, LOOK_FIRST},
+    infer,
     machine::{self, Size},
     terminal,
 };
 use anyhow::{Context, anyhow};
+use baton_import::{
+    infer::Hints,
+    input::{Input, NullMarkers},
+};
 use baton_segment::Segment;
 use baton_types::TableSpec;
+use futures::{StreamExt, TryStreamExt, stream};
 use gather::{Gatherer, Workshop};
 use indicatif::{ProgressBar, ProgressStyle};
-use input::Input;
+use input::Reading;
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::{
@@ -37,7 +44,7 @@ use tokio::{runtime::Handle, task::JoinSet};
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
-    /// Parquet, NDJSON or CSV; text may be compressed (.gz, .zst). Give them in order of time
+    /// Parquet, JSON or CSV, here or at s3://, gs:// or az://; text may be compressed. Give them in order of time
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Put these rows in the place of all that the table has in this interval; `table rollback` undoes it
@@ -49,15 +56,16 @@ pub struct Args {
     /// The time that was sampled, which has all the rows
     #[arg(long, value_name = "FROM/TO", requires = "sampled_one_in")]
     sampled_time: Option<String>,
-    /// For files whose names do not tell
-    #[arg(long, value_enum)]
-    format: Option<input::Format>,
+    #[command(flatten)]
+    reading: Reading,
     /// About how much to use for sorting [default: a quarter of the machine's, at most 6GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
     /// Taken for symmetry: a replacement can be undone, so it does not ask
     #[arg(long, hide = true)]
     yes: bool,
+    #[command(flatten, next_help_heading = "For a table that does not exist")]
+    hints: Hints,
     #[command(flatten)]
     connection: Connection,
 }
@@ -70,7 +78,8 @@ impl Args {
             replace: None,
             sampled_one_in: None,
             sampled_time: None,
-            format: None,
+            reading: Reading::default(),
+            hints: Hints::default(),
             memory: None,
             yes: false,
             connection,
@@ -89,9 +98,22 @@ struct Load {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (started, client) = (Instant::now(), Client::new(&args.connection)?);
+    let inputs = input::open_all(&args.files, &args.reading).await?;
+    // A replacement is of rows that exist, so there a missing table is a mistake in its name.
+    let is_new = args.replace.is_none() && create::if_absent(&client, &args, &inputs).await.map_err(harmless)?;
+    let table = args.table.clone();
+    let loaded = load_files(client, args, inputs, started).await;
+    // Others may be writing to the new table by now, so dropping it is left to the user.
+    if is_new && loaded.is_err() {
+        infer::note(&format!("table {table} stays; `baton table drop {table}` lets the next load infer it anew"));
+    }
+    loaded
+}
+
+async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Instant) -> anyhow::Result<()> {
     let table = client.request(Method::GET, &["tables", &args.table]).query(&[("tuned_layout", true)]);
     let spec = Arc::new(with_formulas(serde_json::from_value(client.send(table).await.map_err(harmless)?)?).await?);
-    let (inputs, slices) = survey(&args, &spec)?;
+    let (slices, nulls) = survey(&inputs, &spec, args.reading.null_markers()).await?;
     let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
     let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
@@ -122,7 +144,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     let mut interrupted = std::pin::pin!(interrupted);
     let built = tokio::select! {
-        built = build(&shop, inputs, &bar) => built,
+        built = build(&shop, inputs, nulls, &bar) => built,
         () = &mut interrupted => Err(anyhow!("interrupted")),
     };
     if let Err(error) = built {
@@ -171,37 +193,35 @@ fn harmless(error: impl Into<anyhow::Error>) -> anyhow::Error {
     anyhow!("{}\nnothing was loaded", cause(error))
 }
 
-fn survey(args: &Args, spec: &TableSpec) -> anyhow::Result<(Vec<Input>, Vec<plan::Slice>)> {
-    let (mut inputs, mut slices, mut notes) = (Vec::new(), Vec::new(), BTreeSet::new());
-    for path in &args.files {
-        let place = || path.display().to_string();
-        let input = Input::new(path, args.format).with_context(place)?;
-        let (more, names) = input.survey(inputs.len(), spec).with_context(place)?;
-        if let Some(names) = names.filter(|_| !spec.is_shaped()) {
-            let ignored = names.iter().filter(|name| spec.column_of(name).is_none());
-            notes.extend(ignored.map(|name| format!("the table has no column {name:?}, so it is left out")));
-            let absent =
-                spec.columns.iter().filter(|column| names.iter().all(|name| name != spec.field_of(&column.name)));
-            notes.extend(absent.map(|it| format!("a file has no column {:?}, so it is null there", it.name)));
-        }
-        slices.extend(more);
-        inputs.push(input);
-    }
-    notes.iter().for_each(|note| eprintln!("note: {note}"));
-    Ok((inputs, slices))
+/// Cuts the files into slices, and finds out how those of CSV write null.
+async fn survey(
+    inputs: &[Input],
+    spec: &Arc<TableSpec>,
+    mut nulls: NullMarkers,
+) -> anyhow::Result<(Vec<plan::Slice>, NullMarkers)> {
+    let one = |(position, input): (usize, &Input)| {
+        let (input, spec) = (input.clone(), spec.clone());
+        input::blocking(move || input::survey(&input, position, &spec).context(input.name))
+    };
+    let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
+    let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
+    let (inputs, spec) = (inputs.to_vec(), spec.clone());
+    let (of_nulls, nulls) = input::blocking(move || Ok((nulls.learn(&inputs, &spec), nulls))).await?;
+    BTreeSet::from_iter(notes.into_iter().flatten().chain(of_nulls)).iter().for_each(|note| infer::note(note));
+    Ok((slices.concat(), nulls))
 }
 
 /// Ends at the first error.
-async fn build(shop: &Arc<Workshop>, inputs: Vec<Input>, bar: &ProgressBar) -> anyhow::Result<()> {
-    let (shared, mut workers) = (Arc::new((inputs, AtomicUsize::new(0))), JoinSet::new());
+async fn build(shop: &Arc<Workshop>, inputs: Vec<Input>, nulls: NullMarkers, bar: &ProgressBar) -> anyhow::Result<()> {
+    let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
     for _ in 0..shop.plan.workers {
         let (shop, shared, bar) = (shop.clone(), shared.clone(), bar.clone());
         workers.spawn_blocking(move || {
-            let ((inputs, next), mut gatherer) = (&*shared, Gatherer::new(&shop)?);
+            let ((inputs, nulls, next), mut gatherer) = (&*shared, Gatherer::new(&shop)?);
             while let Some(run) = shop.plan.runs.get(next.fetch_add(1, Relaxed)) {
                 for slice in run {
                     let input = &inputs[slice.input];
-                    input.read(slice, &mut gatherer).with_context(|| input.path.display().to_string())?;
+                    input::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
                     bar.inc(slice.bytes);
                 }
                 gatherer.write()?;

@@ -150,6 +150,8 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     }
     call("get /v1/tables/{table}/timeline", "?interval=0/2027-01-01&page=0", none(), 200);
     call("post /v1/sample", "", json!({"kafka": "", "topic": "t"}), 400);
+    let sampled_file = json!({"name": "a.csv", "base64": "YXQsbgoyMDI3LTAxLTA0LDEK"}); // at,n 2027-01-04,1
+    call("post /v1/infer", "", json!({"file": sampled_file, "hints": {"time_column": "at"}}), 200);
     call("post /v1/tables/{table}/skip", "", json!({"partition": 0}), 409);
     call("post /v1/tables/{table}/set-clock", "", json!({"now": "2020-01-01T00:00:00Z"}), 200);
     call("post /v1/tables/{table}/give-up", "", json!({"partition": 0}), 409);

@@ -4,14 +4,14 @@ use crate::*;
 use arrow_array::*;
 use std::sync::Arc;
 
-fn parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
+pub fn parquet(columns: Vec<(&str, ArrayRef)>) -> Vec<u8> {
     let batch = RecordBatch::try_from_iter(columns).unwrap();
     let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
     writer.write(&batch).unwrap();
     writer.into_inner().unwrap()
 }
 
-fn gzip(text: &str) -> Vec<u8> {
+pub fn gzip(text: &str) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), Default::default());
     encoder.write_all(text.as_bytes()).unwrap();
     encoder.finish().unwrap()
@@ -48,6 +48,29 @@ fn every_format_gives_the_same_rows() {
 }
 
 #[test]
+fn files_fill_columns_that_have_been_renamed_widened_or_added_again() {
+    let (cluster, mut spec) = (cluster(&[]), table("t"));
+    let update = |spec: &Value| run(cluster.command(), &["table", "update", "-", "--yes"], &spec.to_string()).unwrap();
+    spec["columns"][1] = json!({"name": "name", "type": "string", "was": "s"});
+    spec["columns"][2]["type"] = "double".into();
+    spec["columns"].as_array_mut().unwrap().truncate(3);
+    update(&spec);
+    spec["columns"].as_array_mut().unwrap().push(json!({"name": "x", "type": "string"}));
+    update(&spec);
+    let columnar = parquet(vec![
+        ("__time", Arc::new(Int64Array::from(vec![4]))),
+        ("s", Arc::new(StringArray::from(vec!["a"]))),
+        ("n", Arc::new(Float64Array::from(vec![1.5]))),
+        ("x", Arc::new(StringArray::from(vec!["b"]))),
+        ("b", Arc::new(BooleanArray::from(vec![true]))),
+    ]);
+    let files = [file(&cluster, "a.parquet", columnar), file(&cluster, "a.csv", "__time,s,n,x,b\n4,a,1.5,b,true\n")];
+    baton(&cluster, &["load", "t", &files[0], &files[1]]);
+    let row = json!(["1970-01-01T00:00:00.004Z", "a", 1.5, "b"]);
+    assert_eq!(rows(cluster.command(), "SELECT * FROM t"), json!([row, row]));
+}
+
+#[test]
 fn a_file_that_is_cut_into_slices_and_written_in_parts_keeps_each_line_once() {
     let cluster = cluster(&[]);
     let line = |n: u64| format!("{{\"__time\": {n}, \"n\": {n}, \"ignored\": \"{:1$}\"}}\n", "", n as usize % 997);
@@ -66,11 +89,11 @@ fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
         ("type.ndjson", (events(0..2) + r#"{"__time": 1, "n": "x"}"#).into(), &["line 3", "n:"]),
         ("long.ndjson", " ".repeat(3 << 20).into(), &["line 1", "limit"]),
         ("cut.ndjson.gz", zipped[..zipped.len() - 9].into(), &["line"]),
-        ("type.csv", "__time,n\n1,2\n1,2.5\n".into(), &["line 3", "n:", "not a long"]),
+        ("type.csv", "__time,n\n1,2\n1,2.5\n".into(), &["line 3", "n:", "whole number"]),
         ("short.csv", "__time,n\n1\n".into(), &["line: 2"]),
         ("headless.csv", "1,2\n".into(), &["line 1", "__time"]),
         ("cut.parquet", whole[..whole.len() - 1].into(), &["not a whole Parquet"]),
-        ("type.parquet", parquet(vec![times(), ("n", Arc::new(Float64Array::from(vec![1., 2.])))]), &["n:", "cast"]),
+        ("type.parquet", parquet(vec![times(), ("n", Arc::new(Float64Array::from(vec![1., 2.5])))]), &["row 2: n:"]),
         ("wide.parquet", parquet(vec![times(), ("n", Arc::new(UInt64Array::from(vec![1, !0])))]), &["row 2: n:"]),
         (
             "null.parquet",
@@ -86,7 +109,7 @@ fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
         refused(cluster.command(), &words, &[&[name], told].concat());
     }
     refused(cluster.command(), &["load", "t", "absent.csv"], &["absent.csv", "check the path"]);
-    refused(cluster.command(), &["load", "u", &good], &["no table"]);
+    refused(cluster.command(), &["load", "u", &good, "--replace", "0/1000"], &["no table"]);
     refused(cluster.command(), &["load", "t", &good, "--replace", "0/1000"], &["outside", "nothing was loaded"]);
     refused(cluster.command(), &["load", "t", &good, "--replace", "0/9999"], &["whole chunks"]);
     refused(cluster.command(), &["load", "t", &good, "--replace", "yesterday"], &["FROM/TO"]);

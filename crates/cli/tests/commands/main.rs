@@ -5,6 +5,7 @@ mod console;
 mod documents;
 mod files;
 mod identity;
+mod infer;
 mod kafka;
 mod long_queries;
 mod problems;

@@ -72,7 +72,11 @@ impl Topics {
         cluster::off_the_runtime(ask).await
     }
 
-    pub async fn sample(&self, topic: &KafkaTopic, count: usize) -> Result<Vec<bytes::Bytes>, LogError> {
+    pub async fn sample(
+        &self,
+        topic: &KafkaTopic,
+        count: usize,
+    ) -> Result<Vec<(bytes::Bytes, baton_types::shaping::Envelope)>, LogError> {
         sample::latest(self.get(topic), count).await
     }
 

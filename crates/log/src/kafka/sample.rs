@@ -3,7 +3,7 @@
 use super::{cluster::off_the_runtime, reader, session::Position, topic::Topic};
 use crate::{LogError, Reader};
 use baton_catalog::Bookmarks;
-use baton_types::{Budget, Offset, Offsets, Partition};
+use baton_types::{Budget, Offset, Offsets, Partition, shaping::Envelope};
 use bytes::Bytes;
 use std::{
     sync::Arc,
@@ -15,7 +15,7 @@ const MAX_PARTITIONS: usize = 4;
 /// For finding those partitions, and again for reading each. An open transaction can hide a partition's end for good.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
-pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogError> {
+pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<(Bytes, Envelope)>, LogError> {
     let (asked, partitions) = (topic.clone(), topic.describe(Duration::ZERO).await?.partitions());
     let filled = off_the_runtime(move || filled(&asked, partitions)).await.map_err(|why| topic.unavailable(why))?;
     let share = count / filled.len().max(1);
@@ -24,7 +24,7 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
         .map(|(partition, held)| {
             let next = Offset(held.end.0.saturating_sub(share as u64)).max(held.start);
             let at = Position { topic: topic.clone(), partition, next, bookmarks: Bookmarks::default() };
-            (reader::start(at, None, false, Budget::new(u64::MAX)), held.end)
+            (reader::start(at, None, true, Budget::new(u64::MAX)), held.end)
         })
         .collect();
     let mut records = Vec::new();
@@ -32,7 +32,8 @@ pub async fn latest(topic: Arc<Topic>, count: usize) -> Result<Vec<Bytes>, LogEr
         let started = Instant::now();
         while started.elapsed() < TIMEOUT {
             let fetched = reader.fetch().await?;
-            records.extend(fetched.records.into_iter().filter(|(offset, _)| *offset < end).map(|(_, record)| record));
+            let held = fetched.records.into_iter().filter(|(offset, _)| *offset < end).map(|(_, record)| record);
+            records.extend(held.zip(fetched.envelopes));
             if fetched.offsets.end >= end {
                 break;
             }

@@ -42,7 +42,7 @@ impl Provider {
     }
 
     /// The environment variables that most often need correcting.
-    fn usual_variables(self) -> &'static str {
+    pub(super) fn usual_variables(self) -> &'static str {
         match self {
             Self::S3 => "AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
             Self::Google => "GOOGLE_APPLICATION_CREDENTIALS or GOOGLE_SERVICE_ACCOUNT",
@@ -50,7 +50,7 @@ impl Provider {
         }
     }
 
-    fn connect(self, bucket: &str, variables: &[(String, String)]) -> Result<Arc<dyn Bucket>, Error> {
+    pub(super) fn connect(self, bucket: &str, variables: &[(String, String)]) -> Result<Arc<dyn Bucket>, Error> {
         // The three builders have the same methods, and no trait in common.
         macro_rules! build {
             ($builder:expr, $prefix:literal, $with_bucket:ident) => {{
@@ -76,7 +76,12 @@ impl Provider {
     }
 }
 
-trait Bucket: ObjectStore + PaginatedListStore {}
+/// This process's environment variables, among which are a provider's endpoint, region and credentials.
+pub(crate) fn environment() -> Vec<(String, String)> {
+    std::env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok())).collect()
+}
+
+pub(super) trait Bucket: ObjectStore + PaginatedListStore {}
 
 impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
 

@@ -3,6 +3,7 @@
 pub mod bucket;
 mod deletion_pace;
 pub mod dir;
+pub mod foreign;
 mod mapped;
 pub mod memory;
 pub mod probe;

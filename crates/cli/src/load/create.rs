@@ -1,0 +1,50 @@
+//! Makes the table of a load from its files, if it does not exist.
+
+use super::{Args, input, with_formulas};
+use crate::{
+    client::{Client, Failure},
+    infer,
+    sql::items,
+    terminal,
+};
+use anyhow::{Context, bail, ensure};
+use baton_import::{infer::Hints, input::Input, sample::Sample};
+use baton_types::TableSpec;
+use serde_json::Value;
+
+/// Says whether it created the table.
+pub async fn if_absent(client: &Client, args: &Args, inputs: &[Input]) -> anyhow::Result<bool> {
+    let name = &args.table;
+    let exists = async || anyhow::Ok(items(&client.get(&["tables"]).await?).any(|table| table["name"] == *name));
+    if exists().await? {
+        if args.hints != Hints::default() {
+            infer::note(&format!("table {name} exists, so its own file says where the time is and what is exploded"));
+        }
+        return Ok(false);
+    }
+    let table = infer_table(args, inputs).await;
+    let table = table.with_context(|| format!("there is no table {name}, and none can be inferred"))?;
+    match client.post_change(&["tables"], &table).await {
+        Ok(_) => {
+            let columns = terminal::count(items(&table["columns"]).count() as u64, "column");
+            eprintln!("created table {name} with {columns}; `baton table show {name}` prints them");
+            Ok(true)
+        }
+        // Another load may have made it meanwhile.
+        Err(Failure::Refused(_)) if exists().await? => Ok(false),
+        Err(failure) => Err(anyhow::Error::from(failure).context(format!("cannot create table {name}"))),
+    }
+}
+
+/// Tries the table on the first records, so that a wrong flag does not leave a useless table behind.
+async fn infer_table(args: &Args, inputs: &[Input]) -> anyhow::Result<Value> {
+    let nulls = args.reading.null_markers();
+    let proposal = infer::from_files(&args.table, inputs, &nulls, &args.hints).await?;
+    ensure!(!proposal.lacks_times, "every row needs a time; correct the files, or name another --time-column");
+    let (spec, first) = (with_formulas(TableSpec::from_json(&proposal.table.to_string())?).await?, inputs[0].clone());
+    let preview = input::blocking(move || Sample::of_file(first, false, nulls)?.preview(&spec)).await?;
+    if let Some(rejection) = preview.tally.rejections.first() {
+        bail!("{}: {rejection}", inputs[0].name);
+    }
+    Ok(proposal.table)
+}

@@ -1,0 +1,118 @@
+//! From files or a topic to a table in one step. The rules of inference are tested in `crates/import`.
+
+use crate::{
+    files::{gzip, parquet},
+    *,
+};
+use arrow_array::{types::Int32Type, *};
+use baton_testkit::{ConditionalPuts, Kafka, S3, SchemaRegistry};
+use std::{fs, sync::Arc};
+
+const FLIGHTS: &str = "departed,tail,delay\n2013-01-01 05:00:00,N1,2\n2013-01-02 06:00:00,NA,NA\n";
+
+/// Like `__time timestamp, n long`.
+fn columns(table: &Value) -> String {
+    let column = |it: &Value| format!("{} {}", it["name"].as_str().unwrap(), it["type"].as_str().unwrap());
+    table["columns"].as_array().unwrap().iter().map(column).collect::<Vec<_>>().join(", ")
+}
+
+#[test]
+fn a_load_creates_the_table_that_infer_prints() {
+    let cluster = Cluster::start(BATON, &[]);
+    // Only the second file shows that the delays are not whole numbers.
+    let files = [
+        file(&cluster, "flights.csv.gz", gzip(FLIGHTS)),
+        file(&cluster, "more.json", r#"[{"departed": "2013-01-03T07:00:00Z", "delay": 0.5}]"#),
+    ];
+    let printed = run(Command::new(BATON), &["infer", &files[0], &files[1]], "").unwrap();
+    let printed: Value = serde_json::from_str(&printed).unwrap();
+    assert_eq!(columns(&printed), "__time timestamp, tail string, delay double");
+    baton(&cluster, &["load", printed["name"].as_str().unwrap(), &files[0], &files[1]]);
+    assert_eq!(cluster.get("/v1/tables/flights").1["columns"], printed["columns"]);
+    let sql = "SELECT COUNT(*), COUNT(tail), SUM(delay), MAX(__time) FROM flights";
+    assert_eq!(rows(cluster.command(), sql), json!([[3, 1, 2.5, "2013-01-03T07:00:00.000Z"]]));
+}
+
+#[test]
+fn a_table_is_created_only_if_its_rows_have_times() {
+    let cluster = Cluster::start(BATON, &[]);
+    let (timeless, days) = (file(&cluster, "a.csv", "s,n\na,1\n"), file(&cluster, "b.csv", "day,n\n1/13/2027,1\n"));
+    refused(cluster.command(), &["load", "t", &timeless], &["no field holds times", "--fixed-time"]);
+    refused(cluster.command(), &["load", "t", &days, "--time-format", "d/M/yyyy"], &["b.csv", "day: expected"]);
+    refused(
+        cluster.command(),
+        &["load", "t", &file(&cluster, "c.csv", "day,n\n2027-01-04,1\n,2\n")],
+        &["needs a time"],
+    );
+    assert_eq!(baton(&cluster, &["table", "list"]), "");
+    baton(&cluster, &["load", "t", &timeless, "--fixed-time", "2027-01-04"]);
+    assert_eq!(rows(cluster.command(), "SELECT * FROM t"), json!([["2027-01-04T00:00:00.000Z", "a", 1]]));
+}
+
+#[test]
+fn files_are_read_from_a_bucket_by_key_folder_or_wildcard() {
+    let (cluster, dir) = (Cluster::start(BATON, &[]), tempfile::tempdir().unwrap());
+    let s3 = S3::start_at(dir.path(), ([127, 0, 0, 1], 0).into(), ConditionalPuts::Atomic);
+    let trips = |day: i32| {
+        parquet(vec![
+            ("day", Arc::new(Date32Array::from(vec![day]))),
+            ("fare", Arc::new(Decimal128Array::from(vec![1_250]).with_precision_and_scale(9, 2).unwrap())),
+            ("stops", Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(day)])]))),
+        ])
+    };
+    let objects = [
+        ("trips/1.parquet", trips(1)),
+        ("trips/2.parquet", trips(2)),
+        ("trips/_SUCCESS", "done".into()),
+        ("f.csv.gz", gzip(FLIGHTS)),
+    ];
+    fs::create_dir(dir.path().join("baton/trips")).unwrap();
+    objects.iter().for_each(|(key, bytes)| fs::write(dir.path().join("baton").join(key), bytes).unwrap());
+    let load = |table: &str, key: &str| {
+        let mut command = cluster.command();
+        command.envs(s3.variables());
+        run(command, &["load", table, &format!("s3://baton/{key}")], "")
+    };
+    for (table, key) in [("trips", "trips/"), ("trips", "trips/2*.parquet"), ("flights", "f.csv.gz")] {
+        load(table, key).unwrap();
+    }
+    assert_eq!(columns(&cluster.get("/v1/tables/trips").1), "__time timestamp, fare double, stops long[]");
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(fare) FROM trips"), json!([[3, 37.5]]));
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(delay) FROM flights"), json!([[2, 2]]));
+    assert!(load("trips", "absent").unwrap_err().1.contains("s3://baton/absent"));
+}
+
+#[test]
+fn a_topic_gives_a_table_that_reads_it() {
+    let (certs, registry) = (tempfile::tempdir().unwrap(), SchemaRegistry::start());
+    run(Command::new(BATON), &["certs", certs.path().to_str().unwrap()], "").unwrap();
+    let (kafka, cluster) = (Kafka::start_secured(certs.path(), "baton", "sesame"), Cluster::start(BATON, &[]));
+    let create = |topic: &str, records: &[&[u8]], flags: &[&str], expected: &str| {
+        kafka.create_topic(topic, 1);
+        kafka.producer(&[]).send(topic, 0, records);
+        // A busy Kafka may not answer in time.
+        let infer = || run(cluster.command(), &[&["infer", "--topic", topic], flags].concat(), "").ok();
+        let table = wait_for("a table file", infer);
+        assert_eq!(columns(&serde_json::from_str(&table).unwrap()), expected);
+        run(cluster.command(), &["table", "create", "-"], &table).unwrap();
+    };
+    let wait_for_rows = |sql, expected| wait_for(sql, || (rows(cluster.command(), sql) == expected).then_some(()));
+
+    // These records have no time of their own, so they get Kafka's.
+    let request = br#"{"site": {"domain": "a"}, "imp": [{"bid": 1}, {"bid": 0.5}]}"#;
+    let flags = ["--kafka", &kafka.address(), "--explode", "imp"];
+    create("bids", &[request, b"junk"], &flags, "__time timestamp, site_domain string, imp_bid double");
+    wait_for_rows("SELECT site_domain, SUM(imp_bid) FROM bids GROUP BY 1", json!([["a", 1.5]]));
+
+    let time = json!({"type": "long", "logicalType": "timestamp-millis"});
+    let fields = json!([{"name": "id", "type": "bytes"}, {"name": "at", "type": time}]);
+    let id = registry.add("clicks", "AVRO", &json!({"type": "record", "name": "C", "fields": fields}).to_string(), &[]);
+    let credentials = json!({
+        "security.protocol": "SASL_SSL", "sasl.mechanism": "PLAIN", "sasl.username": "baton", "sasl.password": "sesame",
+        "ssl.ca.pem": fs::read_to_string(certs.path().join("ca.pem")).unwrap(),
+    });
+    let (address, credentials) = (kafka.secured_address(), file(&cluster, "credentials", credentials.to_string()));
+    let flags = ["--kafka", &address, "--credentials-file", &credentials, "--avro", "--registry", &registry.url()];
+    create("clicks", &[&[0, 0, 0, 0, id as u8, 2, 0xff, 2]], &flags, "__time timestamp, id string");
+    wait_for_rows("SELECT * FROM clicks", json!([["1970-01-01T00:00:00.001Z", "ff"]]));
+}

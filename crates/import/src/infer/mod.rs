@@ -1,0 +1,53 @@
+//! Infers a table from records.
+
+mod profile;
+mod propose;
+mod times;
+
+pub use profile::Profile;
+pub use propose::{Hints, InferError, Proposal, propose};
+
+use crate::input::{Input, Layout, NullMarkers};
+use anyhow::Context;
+use arrow_array::RecordBatch;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use std::ops::{ControlFlow, Range};
+
+/// Parquet declares its types. So many of a file's first rows are read, to see which strings and numbers are times.
+const PARQUET_ROWS: usize = 1_000;
+
+impl Input {
+    /// Adds the records of one of its [ranges](Self::ranges). After an error, the profile has those before the bad one.
+    pub fn add_to(&self, profile: &mut Profile, range: Range<u64>, nulls: &NullMarkers) -> anyhow::Result<()> {
+        match &self.layout {
+            Layout::Parquet => Ok(profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?),
+            Layout::JsonLines | Layout::JsonObjects => self.read_json(range, &mut |record| {
+                profile.add_json(record)?;
+                Ok(ControlFlow::Continue(()))
+            }),
+            Layout::Csv(csv) => self.with_text(|text| {
+                csv.read(text, |record| {
+                    let cells = record.iter().map(|cell| Some(cell).filter(|cell| !nulls.is_null(cell)));
+                    profile.add_cells(csv.names.iter().map(String::as_str).zip(cells));
+                    Ok(ControlFlow::Continue(()))
+                })
+            }),
+        }
+    }
+
+    /// Of a Parquet file.
+    pub fn first_rows(&self, rows: usize) -> anyhow::Result<RecordBatch> {
+        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(self.source.clone(), self.parquet_footer()?);
+        let schema = reader.schema().clone();
+        let batch = reader.with_batch_size(rows).build()?.next().transpose();
+        Ok(batch.context("it is damaged; write it again")?.unwrap_or_else(|| RecordBatch::new_empty(schema)))
+    }
+}
+
+/// A table's name from that of a topic, or from that of a file without its folders and endings.
+pub fn table_name(from: &str, is_file: bool) -> String {
+    let stem =
+        if is_file { from.rsplit('/').next().and_then(|it| it.split('.').find(|it| !it.is_empty())) } else { None };
+    let fit = |letter: char| if letter.is_ascii_alphanumeric() { letter } else { '_' };
+    stem.unwrap_or(from).chars().map(fit).take(128).collect()
+}

@@ -1,0 +1,299 @@
+//! What has been seen in each field of some records. Profiles of parts of the input can be merged.
+
+use super::times::TimeFits;
+use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
+use arrow_cast::cast;
+use arrow_schema::{ArrowError, DataType};
+use baton_types::{ColumnType, TableSpec, convert};
+use indexmap::IndexMap;
+use serde::de::{self, Deserializer};
+use serde_json::value::RawValue;
+use std::{borrow::Cow, collections::BTreeSet, fmt, sync::Arc};
+
+/// What lies deeper in objects and arrays is not looked at.
+const MAX_DEPTH: usize = 10;
+/// A profile has at most this many fields, at all depths together, which bounds its memory.
+const MAX_FIELDS: usize = 20_000;
+/// An inner object with more names than this is a map, whose names are data. They are not kept track of.
+const MAX_INNER_MEMBERS: usize = 100;
+/// A double holds every whole number up to here.
+const LARGEST_EXACT_DOUBLE: u64 = 1 << 53;
+
+/// What a scalar's text could be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Scalar {
+    Boolean,
+    Integer,
+    /// One that a double would round.
+    LargeInteger,
+    Fraction,
+    Text,
+}
+
+impl Scalar {
+    fn of(text: &str) -> Self {
+        let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+        match digits {
+            _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => Self::Boolean,
+            // A leading zero or plus makes it a code, such as a postal one or a telephone number.
+            [b'0', b'0'..=b'9', ..] | [b'+', ..] | [] => Self::Text,
+            _ if digits.iter().all(u8::is_ascii_digit) => match text.parse::<i64>() {
+                Ok(number) if number.unsigned_abs() <= LARGEST_EXACT_DOUBLE => Self::Integer,
+                Ok(_) => Self::LargeInteger,
+                Err(_) => Self::Text,
+            },
+            _ if convert::double(text).is_ok() => Self::Fraction,
+            _ => Self::Text,
+        }
+    }
+}
+
+/// One field of the records, or the elements of a field's arrays.
+#[derive(Clone, Default)]
+pub struct Field {
+    /// How many values of each shape it had. Nulls are not counted.
+    pub scalars: u64,
+    pub objects: u64,
+    pub arrays: u64,
+    pub kinds: BTreeSet<Scalar>,
+    /// Some scalar was not a JSON string. If all were, the producer means them as text, even those of digits.
+    pub is_unquoted: bool,
+    /// Some scalar was a JSON string.
+    pub is_quoted: bool,
+    /// It has bytes that are not text.
+    pub is_binary: bool,
+    pub times: TimeFits,
+    /// The types that Parquet files give it.
+    pub declared: Vec<DataType>,
+    pub members: IndexMap<String, Field>,
+    /// It had members or elements that are not kept track of.
+    pub is_open_ended: bool,
+    pub elements: Option<Box<Field>>,
+}
+
+#[derive(Clone, Default)]
+pub struct Profile {
+    /// Its `objects` are the records.
+    pub(super) root: Field,
+    fields: usize,
+}
+
+impl Profile {
+    pub fn records(&self) -> u64 {
+        self.root.objects
+    }
+
+    /// Fails, and adds nothing, unless the record is a JSON object.
+    pub fn add_json(&mut self, record: &[u8]) -> Result<(), serde_json::Error> {
+        let members = serde_json::from_slice(record)?;
+        self.root.add_object(members, 0, &mut self.fields);
+        Ok(())
+    }
+
+    /// A record of CSV, as each column's name and its text. Null cells have none.
+    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)>) {
+        self.root.objects += 1;
+        for (position, (name, text)) in cells.enumerate() {
+            if let (Some(field), Some(text)) = (self.root.member(name, position, 0, &mut self.fields), text) {
+                field.add_scalar(text.trim(), true);
+            }
+        }
+    }
+
+    pub fn add_batch(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
+        self.root.add_array(&(Arc::new(StructArray::from(batch.clone())) as ArrayRef), 0, &mut self.fields)
+    }
+
+    /// Fields keep the order in which they were first seen, so `later` is to be of later records.
+    pub fn merge(&mut self, later: &Self) {
+        self.root.merge(&later.root, 0, &mut self.fields);
+    }
+}
+
+impl Field {
+    pub fn values(&self) -> u64 {
+        self.scalars + self.objects + self.arrays
+    }
+
+    /// Adds it if it is new, and there is room. Records mostly have their members in one order, so `position` is tried first.
+    fn member(&mut self, name: &str, position: usize, depth: usize, fields: &mut usize) -> Option<&mut Self> {
+        let is_in_place = self.members.get_index(position).is_some_and(|(known, _)| known == name);
+        if let Some(index) = if is_in_place { Some(position) } else { self.members.get_index_of(name) } {
+            return Some(&mut self.members[index]);
+        }
+        let most = if depth == 0 { TableSpec::MAX_COLUMNS } else { MAX_INNER_MEMBERS };
+        if self.members.len() == most || depth == MAX_DEPTH || *fields >= MAX_FIELDS {
+            self.is_open_ended = true;
+            return None;
+        }
+        *fields += 1;
+        Some(self.members.entry(name.to_owned()).or_default())
+    }
+
+    fn elements_mut(&mut self, depth: usize) -> Option<&mut Self> {
+        self.is_open_ended |= depth == MAX_DEPTH;
+        (depth < MAX_DEPTH).then(|| &mut **self.elements.get_or_insert_default())
+    }
+
+    fn add_scalar(&mut self, text: &str, is_unquoted: bool) {
+        self.scalars += 1;
+        self.is_unquoted |= is_unquoted;
+        self.is_quoted |= !is_unquoted;
+        // Once there is text, the field's type is settled.
+        if self.kinds.last() != Some(&Scalar::Text) {
+            self.kinds.insert(Scalar::of(text));
+        }
+        self.times.add(text);
+    }
+
+    fn add_object(&mut self, Members(members): Members, depth: usize, fields: &mut usize) {
+        self.objects += 1;
+        for (position, (Text(name), value)) in members.into_iter().enumerate() {
+            if let Some(member) = self.member(&name, position, depth, fields) {
+                member.add_json(value.get(), depth + 1, fields);
+            }
+        }
+    }
+
+    /// `json` is well formed, but for its escapes. A value with a wrong one is left for the decoder to name.
+    fn add_json(&mut self, json: &str, depth: usize, fields: &mut usize) {
+        match json.as_bytes()[0] {
+            b'n' => {}
+            b'{' => self.add_object(serde_json::from_str(json).unwrap_or_default(), depth, fields),
+            b'"' => self.add_scalar(&serde_json::from_str::<Text>(json).unwrap_or_default().0, false),
+            b'[' => {
+                self.arrays += 1;
+                if let Some(elements) = self.elements_mut(depth) {
+                    let values: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+                    values.iter().for_each(|value| elements.add_json(value.get(), depth + 1, fields));
+                }
+            }
+            _ => self.add_scalar(json, true),
+        }
+    }
+
+    fn declare(&mut self, kind: &DataType) {
+        if !self.declared.contains(kind) {
+            self.declared.push(kind.clone());
+        }
+    }
+
+    fn add_array(&mut self, array: &ArrayRef, depth: usize, fields: &mut usize) -> Result<(), ArrowError> {
+        let values = (array.len() - array.logical_null_count()) as u64;
+        match array.data_type() {
+            DataType::Null => return Ok(()),
+            DataType::Dictionary(_, kind) => return self.add_array(&cast(array, kind)?, depth, fields),
+            DataType::Struct(members) => {
+                self.objects += values;
+                for (position, (declared, column)) in members.iter().zip(array.as_struct().columns()).enumerate() {
+                    if let Some(member) = self.member(declared.name(), position, depth, fields) {
+                        member.add_array(column, depth + 1, fields)?;
+                    }
+                }
+            }
+            DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+                self.arrays += values;
+                let lists = cast(array, &DataType::List(item.clone()))?;
+                if let Some(elements) = self.elements_mut(depth) {
+                    elements.add_array(lists.as_list::<i32>().values(), depth + 1, fields)?;
+                }
+            }
+            DataType::Map(..) => (self.objects, self.is_open_ended) = (self.objects + values, true),
+            kind => {
+                self.scalars += values;
+                let is_utf8 = || cast(array, &DataType::Utf8View).is_ok_and(|it| it.null_count() == array.null_count());
+                self.is_binary |= matches!(kind, DataType::FixedSizeBinary(_)) || kind.is_binary() && !is_utf8();
+                if kind.is_string() || kind.is_numeric() {
+                    let texts = cast(array, &DataType::Utf8View)?;
+                    texts.as_string_view().iter().flatten().for_each(|text| self.times.add(text));
+                }
+            }
+        }
+        self.declare(array.data_type());
+        Ok(())
+    }
+
+    fn merge(&mut self, later: &Self, depth: usize, fields: &mut usize) {
+        self.scalars += later.scalars;
+        self.objects += later.objects;
+        self.arrays += later.arrays;
+        self.kinds.extend(&later.kinds);
+        self.is_unquoted |= later.is_unquoted;
+        self.is_quoted |= later.is_quoted;
+        self.is_binary |= later.is_binary;
+        self.is_open_ended |= later.is_open_ended;
+        self.times.merge(&later.times);
+        later.declared.iter().for_each(|kind| self.declare(kind));
+        for (position, (name, other)) in later.members.iter().enumerate() {
+            if let Some(member) = self.member(name, position, depth, fields) {
+                member.merge(other, depth + 1, fields);
+            }
+        }
+        if let Some(other) = &later.elements {
+            self.elements.get_or_insert_default().merge(other, depth + 1, fields);
+        }
+    }
+
+    /// The narrowest type that holds all its scalars without loss. Text that holds times is a string here.
+    pub fn scalar_type(&self) -> ColumnType {
+        let seen = self.kinds.iter().map(|kind| match kind {
+            _ if !self.is_unquoted => ColumnType::String,
+            Scalar::Boolean => ColumnType::Boolean,
+            Scalar::LargeInteger if self.kinds.contains(&Scalar::Fraction) => ColumnType::String,
+            Scalar::Integer | Scalar::LargeInteger => ColumnType::Long,
+            Scalar::Fraction => ColumnType::Double,
+            Scalar::Text => ColumnType::String,
+        });
+        seen.chain(self.declared.iter().map(declared_type)).reduce(wider).unwrap_or(ColumnType::String)
+    }
+}
+
+fn declared_type(kind: &DataType) -> ColumnType {
+    match kind {
+        DataType::Boolean => ColumnType::Boolean,
+        DataType::Date32 | DataType::Date64 => ColumnType::Date,
+        DataType::Timestamp(..) => ColumnType::Timestamp,
+        DataType::Decimal32(_, 0) | DataType::Decimal64(_, 0) | DataType::Decimal128(_, 0) => ColumnType::Long,
+        _ if kind.is_integer() => ColumnType::Long,
+        _ if kind.is_numeric() => ColumnType::Double,
+        _ => ColumnType::String,
+    }
+}
+
+fn wider(a: ColumnType, b: ColumnType) -> ColumnType {
+    match (a, b) {
+        _ if a == b => a,
+        _ if a.is_number() && b.is_number() => ColumnType::Double,
+        _ if a.stored() == ColumnType::Timestamp && b.stored() == ColumnType::Timestamp => ColumnType::Timestamp,
+        _ => ColumnType::String,
+    }
+}
+
+/// A JSON string, which is copied only if it has escapes.
+#[derive(Default, serde::Deserialize)]
+struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+/// An object's members in their order. The values stay text, since parsing would round long numbers.
+#[derive(Default)]
+struct Members<'a>(Vec<(Text<'a>, &'a RawValue)>);
+
+impl<'de> serde::Deserialize<'de> for Members<'de> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> de::Visitor<'de> for Members<'de> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a JSON object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}

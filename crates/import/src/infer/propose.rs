@@ -1,0 +1,365 @@
+//! From what was seen in the fields to a table file, with a note on each choice that its owner should check.
+
+use super::{
+    profile::{Field, Profile},
+    times::TimeFormat,
+};
+use arrow_schema::DataType;
+use baton_types::{ColumnType, TIME, TableSpec, convert, time};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+
+/// Objects that lie deeper than this in a record, or in an exploded element, become `json` columns.
+const MAX_FLATTENED_DEPTH: usize = 3;
+/// An object becomes `json` if it has on average under this share of all its names, since more are likely to come.
+const FEWEST_MEMBERS_SHARE: f64 = 0.5;
+/// A field can be the event time if a format fits this share of its values.
+const FEWEST_TIMES_SHARE: f64 = 0.9;
+/// A double keeps this many decimal digits.
+const DOUBLE_DIGITS: u8 = 15;
+/// It leaves room, within a column's 128, for a number that tells two names apart.
+const LONGEST_NAME_BYTES: usize = 120;
+/// Words in a field's name that say that its numbers are times.
+const TIME_WORDS: [&str; 12] =
+    ["time", "timestamp", "ts", "date", "datetime", "dt", "day", "year", "at", "epoch", "created", "when"];
+
+/// What the user has said about the table.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hints {
+    /// The field that has the event time, or its path [default: the first that holds times]
+    #[arg(long, value_name = "FIELD", visible_alias = "time")]
+    pub time_column: Option<String>,
+    /// How that is written: epoch_s, epoch_ms, epoch_us, epoch_ns, or a pattern such as d/M/yyyy
+    #[arg(long, value_name = "FORMAT")]
+    pub time_format: Option<String>,
+    /// For files that have no times: every row gets this one
+    #[arg(long, value_name = "TIME")]
+    pub fixed_time: Option<String>,
+    /// Make a row of each element of this array
+    #[arg(long, value_name = "PATH")]
+    pub explode: Option<String>,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum InferError {
+    #[error("there are no records to infer a table from")]
+    Empty,
+    #[error("the records have too many different fields; write a table file with those that you need")]
+    TooManyFields,
+    #[error("no field holds times, and each row needs one; name one of {0} as the time column, or give a fixed time")]
+    NoTime(String),
+    #[error("the time column {0:?} is not among the fields, which are {1}")]
+    NoSuchField(String, String),
+    #[error("the format of the times in {0} is not known; give it, as a pattern such as d/M/yy H:mm")]
+    UnknownFormat(String),
+    #[error("the times in {0} could be {1} or {2}; give their format")]
+    Ambiguous(String, String, String),
+    #[error("give the fixed time like 2027-01-04 or 2027-01-04T08:00:00Z, and without a time column or its format")]
+    BadFixedTime,
+    #[error("{0} is not an array in these records, so it cannot be exploded")]
+    NoSuchArray(String),
+}
+
+impl InferError {
+    /// Whether [`Hints`] about the time would end it.
+    pub fn is_about_time(&self) -> bool {
+        matches!(self, Self::NoTime(_) | Self::UnknownFormat(_) | Self::Ambiguous(..))
+    }
+}
+
+pub struct Proposal {
+    /// A table file.
+    pub table: Value,
+    pub notes: Vec<String>,
+    /// Some of the records have no event time, as a note says.
+    pub lacks_times: bool,
+}
+
+/// A field that becomes a column.
+struct Leaf<'a> {
+    names: Vec<&'a str>,
+    field: &'a Field,
+    /// Every row has a value of it.
+    is_always_there: bool,
+}
+
+impl Leaf<'_> {
+    /// As a column's `from` has it.
+    fn path(&self) -> String {
+        path(&self.names)
+    }
+
+    fn is_scalar(&self) -> bool {
+        let Field { objects, arrays, declared, .. } = self.field;
+        objects + arrays == 0 && !declared.iter().any(DataType::is_nested)
+    }
+
+    /// The type that Parquet gives it, if that is a timestamp or a date.
+    fn declared_time(&self) -> Option<ColumnType> {
+        Some(self.field.scalar_type()).filter(|kind| self.is_scalar() && kind.stored() == ColumnType::Timestamp)
+    }
+
+    /// The formats that fit at least this share of its values.
+    fn time_formats(&self, share: f64) -> Vec<&'static TimeFormat> {
+        let Field { times, scalars, .. } = self.field;
+        let fits = self.is_scalar() && times.best_fits() as f64 >= share * *scalars as f64;
+        if fits { times.best() } else { Vec::new() }
+    }
+
+    fn is_named_like_a_time(&self) -> bool {
+        let mut words = String::new();
+        for (letter, before) in self.path().chars().zip(" ".chars().chain(self.path().chars())) {
+            words.extend((letter.is_uppercase() && before.is_lowercase()).then_some(' '));
+            words.extend(letter.to_lowercase());
+        }
+        words.split(|it: char| !it.is_alphabetic()).any(|word| TIME_WORDS.contains(&word) || word.ends_with("time"))
+    }
+
+    /// How well it would do as the event time, the lowest best. `None` if it does not hold times.
+    fn time_rank(&self) -> Option<(bool, bool, bool)> {
+        if let Some(kind) = self.declared_time() {
+            return Some((false, !self.is_always_there, kind == ColumnType::Date));
+        }
+        let format = *self.time_formats(FEWEST_TIMES_SHARE).first()?;
+        let is_doubtful = format.is_numeric() && !self.is_named_like_a_time();
+        // Any number of ten digits could be seconds, and any of four a year. Milliseconds are seldom anything else.
+        (!is_doubtful || format.name() == Some("epoch_ms")).then_some(())?;
+        let has_gaps = !self.is_always_there || self.field.times.best_fits() < self.field.scalars;
+        Some((is_doubtful, has_gaps, !self.field.times.has_clock))
+    }
+}
+
+fn path(names: &[&str]) -> String {
+    let step = |(i, name): (usize, &&str)| match name {
+        _ if name.is_empty() || name.starts_with('$') || name.contains(['.', '[', ']', '\'', '"', '*']) => {
+            if name.contains("']") { format!("[\"{name}\"]") } else { format!("['{name}']") }
+        }
+        _ if i == 0 => name.to_string(),
+        _ => format!(".{name}"),
+    };
+    names.iter().enumerate().map(step).collect()
+}
+
+/// Whether an object has a settled set of names, which can each be a column.
+fn is_record_like(field: &Field) -> bool {
+    let is_struct = field.declared.iter().any(|it| matches!(it, DataType::Struct(_)));
+    // Members that are always null are part of the set all the same.
+    let seen: Vec<_> = field.members.values().map(Field::values).filter(|values| *values > 0).collect();
+    let is_dense = seen.iter().sum::<u64>() as f64 >= FEWEST_MEMBERS_SHARE * (field.objects * seen.len() as u64) as f64;
+    field.scalars + field.arrays == 0 && !field.is_open_ended && !field.members.is_empty() && (is_struct || is_dense)
+}
+
+struct Proposer<'a> {
+    hints: &'a Hints,
+    leaves: Vec<Leaf<'a>>,
+    is_exploded: bool,
+    /// The arrays of keys and values, as OpenTelemetry has them, which are stored as objects.
+    key_value_lists: Vec<String>,
+    lacks_times: bool,
+    notes: Vec<String>,
+}
+
+/// `source` is the table's. The records of a Kafka topic that hold no time get Kafka's.
+pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> Result<Proposal, InferError> {
+    if profile.root.members.is_empty() {
+        return Err(InferError::Empty);
+    }
+    if profile.root.is_open_ended {
+        return Err(InferError::TooManyFields);
+    }
+    let mut proposer = Proposer {
+        hints,
+        leaves: Vec::new(),
+        is_exploded: false,
+        key_value_lists: Vec::new(),
+        lacks_times: false,
+        notes: Vec::new(),
+    };
+    proposer.flatten(&[], &profile.root, true, 0);
+    if let Some(explode) = hints.explode.as_ref().filter(|_| !proposer.is_exploded) {
+        return Err(InferError::NoSuchArray(explode.clone()));
+    }
+    let mut columns = vec![match &hints.fixed_time {
+        Some(time) => fixed_time_column(time, hints)?,
+        None => proposer.take_time(source.get("kafka").is_some())?,
+    }];
+    // Top-level fields keep their names, so a clash renames the inner one.
+    let top_level = proposer.leaves.iter().filter(|leaf| leaf.names.len() == 1);
+    let mut taken: BTreeSet<_> = top_level.map(|leaf| leaf.names[0].to_owned()).collect();
+    for leaf in std::mem::take(&mut proposer.leaves) {
+        let (kind, format) = proposer.type_of(&leaf);
+        let name = column_name(&leaf.names, &mut taken);
+        let from = (leaf.names != [&name]).then(|| leaf.path());
+        columns.push(column(&name, kind, from, format));
+    }
+    if columns.len() > TableSpec::MAX_COLUMNS {
+        return Err(InferError::TooManyFields);
+    }
+    let (mut table, mut source) = (json!({"name": name, "columns": columns}), source);
+    if let Some(explode) = &hints.explode {
+        source["explode"] = json!(explode);
+    }
+    if !proposer.key_value_lists.is_empty() {
+        source["key_value_lists"] = json!(proposer.key_value_lists);
+    }
+    if !source.is_null() {
+        table["source"] = source;
+    }
+    Ok(Proposal { table, notes: proposer.notes, lacks_times: proposer.lacks_times })
+}
+
+fn column(name: &str, kind: ColumnType, from: Option<String>, format: Option<&str>) -> Value {
+    let fields = [("name", Some(name)), ("type", Some(kind.name())), ("from", from.as_deref()), ("format", format)];
+    Value::Object(fields.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?.into()))).collect())
+}
+
+fn fixed_time_column(text: &str, hints: &Hints) -> Result<Value, InferError> {
+    let is_alone = hints.time_column.is_none() && hints.time_format.is_none();
+    let time = convert::time_of_text(text).ok().filter(|_| is_alone).ok_or(InferError::BadFixedTime)?;
+    Ok(json!({"name": TIME, "type": ColumnType::Timestamp, "as": format!("TIMESTAMP '{}'", time::format(time))}))
+}
+
+/// A top-level field's own name if a column may have it. Otherwise the names of its path, joined and made fit.
+fn column_name(names: &[&str], taken: &mut BTreeSet<String>) -> String {
+    let is_fit = |letter: char| !matches!(letter, '(' | ')' | '"') && !letter.is_control();
+    let joined: String = names.join("_").chars().filter(|letter| is_fit(*letter)).collect();
+    let fit = if joined.starts_with("__") { joined.trim_start_matches('_') } else { &joined };
+    let fit = if fit.is_empty() { "column" } else { &fit[..fit.floor_char_boundary(LONGEST_NAME_BYTES)] };
+    if names == [fit] {
+        return fit.to_owned();
+    }
+    let mut candidates = [fit.to_owned()].into_iter().chain((2..).map(|number| format!("{fit}_{number}")));
+    candidates.find(|name| taken.insert(name.clone())).expect("there is no end to the numbers")
+}
+
+impl<'a> Proposer<'a> {
+    fn flatten(&mut self, names: &[&'a str], object: &'a Field, is_always_there: bool, depth: usize) {
+        for (name, field) in &object.members {
+            let names = [names, &[name.as_str()]].concat();
+            let is_always_there = is_always_there && field.values() >= object.objects;
+            let beyond = self.hints.explode.as_ref().and_then(|explode| explode.strip_prefix(&path(&names)));
+            let leads_to_rows = beyond.is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']));
+            match field.elements.as_deref().filter(|_| leads_to_rows) {
+                Some(elements) => {
+                    self.is_exploded |= beyond == Some("");
+                    if elements.members.is_empty() || elements.is_open_ended {
+                        self.leaves.push(Leaf { names, field: elements, is_always_there: false });
+                    } else {
+                        self.flatten(&names, elements, true, 0);
+                    }
+                }
+                None if leads_to_rows && !field.members.is_empty() => self.flatten(&names, field, true, 0),
+                None if depth + 1 < MAX_FLATTENED_DEPTH && is_record_like(field) => {
+                    self.flatten(&names, field, is_always_there, depth + 1);
+                }
+                None => self.leaves.push(Leaf { names, field, is_always_there }),
+            }
+        }
+    }
+
+    /// Removes the event time from the leaves, and gives its column.
+    fn take_time(&mut self, is_kafka: bool) -> Result<Value, InferError> {
+        const KAFKA_TIME: &str = "$kafka.timestamp";
+        let Hints { time_column, time_format, .. } = self.hints;
+        let paths = || self.leaves.iter().take(30).map(Leaf::path).collect::<Vec<_>>().join(", ");
+        let named = |name: &str| self.leaves.iter().position(|it| it.path() == name || it.names.join(".") == name);
+        let ranked = self.leaves.iter().enumerate().filter_map(|(i, leaf)| Some((leaf.time_rank()?, i)));
+        let chosen = match time_column.as_deref() {
+            Some(KAFKA_TIME) if is_kafka => None,
+            Some(name) => Some(named(name).ok_or_else(|| InferError::NoSuchField(name.into(), paths()))?),
+            None => named(TIME).or(ranked.min().map(|(_, i)| i)),
+        };
+        let Some(chosen) = chosen else {
+            if !is_kafka {
+                return Err(InferError::NoTime(paths()));
+            }
+            self.notes.push(format!("{TIME} is the time that Kafka gave each record."));
+            return Ok(column(TIME, ColumnType::Timestamp, Some(KAFKA_TIME.into()), None));
+        };
+        let leaf = self.leaves.remove(chosen);
+        let (path, formats) = (leaf.path(), leaf.time_formats(FEWEST_TIMES_SHARE));
+        let format = match (time_format, &formats[..]) {
+            (Some(given), _) => Some(given.as_str()),
+            (None, [a, b]) => {
+                let [a, b] = [a, b].map(|format| format.name().unwrap_or_default().to_owned());
+                return Err(InferError::Ambiguous(path, a, b));
+            }
+            // Milliseconds need no format, and without one the column also takes times as text.
+            (None, [format]) => format.name().filter(|name| *name != "epoch_ms"),
+            _ if leaf.declared_time().is_some() || leaf.field.scalar_type() == ColumnType::Long => None,
+            _ if path == TIME => None,
+            _ => return Err(InferError::UnknownFormat(path)),
+        };
+        if path != TIME {
+            let others: Vec<_> = self.leaves.iter().filter(|it| it.time_rank().is_some()).map(Leaf::path).collect();
+            let others =
+                if others.is_empty() { String::new() } else { format!(" It could also be {}.", others.join(" or ")) };
+            self.notes.push(format!("{TIME} is taken from {path}.{others}"));
+        }
+        let has_misfits = time_format.is_none()
+            && formats.first().is_some_and(|it| !it.is_numeric())
+            && leaf.field.times.best_fits() < leaf.field.scalars;
+        self.lacks_times = !leaf.is_always_there;
+        if self.lacks_times || has_misfits {
+            self.notes.push(format!(
+                "Some records have no time in {path}, or one in another form. A stream rejects them, and a load fails."
+            ));
+        }
+        Ok(column(TIME, ColumnType::Timestamp, (path != TIME).then_some(path), format))
+    }
+
+    /// A column's type and its format.
+    fn type_of(&mut self, leaf: &Leaf) -> (ColumnType, Option<&'static str>) {
+        let (field, path) = (leaf.field, leaf.path());
+        if !leaf.is_scalar() {
+            return (self.nested_type(leaf), None);
+        }
+        let kind = field.scalar_type();
+        if field.is_binary {
+            return (kind, Some("hex"));
+        }
+        if field.scalars == 0 && field.declared.is_empty() {
+            self.notes.push(format!("{path} is always null, so its type is a guess."));
+        }
+        let is_long_decimal = |kind: &DataType| match kind {
+            DataType::Decimal64(digits, _) | DataType::Decimal128(digits, _) | DataType::Decimal256(digits, _) => {
+                *digits > DOUBLE_DIGITS
+            }
+            _ => false,
+        };
+        if kind == ColumnType::Double && field.declared.iter().any(is_long_decimal) {
+            self.notes.push(format!("{path} is a decimal, of which a double keeps {DOUBLE_DIGITS} digits."));
+        }
+        // Only the first rows of Parquet are looked at, so its strings stay strings.
+        let formats = if field.declared.is_empty() { leaf.time_formats(1.0) } else { Vec::new() };
+        match formats[..] {
+            [format] if !format.is_numeric() => {
+                (if field.times.has_clock { ColumnType::Timestamp } else { ColumnType::Date }, format.name())
+            }
+            [_, _] => {
+                self.notes.push(format!("{path} stays text, since its dates do not tell the day from the month."));
+                (kind, None)
+            }
+            _ => (kind, None),
+        }
+    }
+
+    fn nested_type(&mut self, leaf: &Leaf<'_>) -> ColumnType {
+        let Field { scalars, objects, elements, .. } = leaf.field;
+        let Some(elements) = elements.as_deref().filter(|_| scalars + objects == 0) else { return ColumnType::Json };
+        if elements.members.len() == 2 && ["key", "value"].iter().all(|name| elements.members.contains_key(*name)) {
+            self.key_value_lists.push(leaf.path());
+        } else if elements.objects > 0 && self.hints.explode.is_none() {
+            let path = leaf.path();
+            self.notes.push(format!("{path} is an array of objects, kept as JSON. Exploding it gives a row for each."));
+        }
+        // Nothing says what an array that is always empty will hold, and JSON holds anything.
+        let is_of_scalars =
+            elements.objects + elements.arrays == 0 && elements.scalars + elements.declared.len() as u64 > 0;
+        // An array's elements are not converted, so they must be of one JSON type.
+        let is_mixed = elements.is_unquoted && elements.is_quoted;
+        let array = elements.scalar_type().array().filter(|_| is_of_scalars && !is_mixed);
+        array.filter(|it| *it != ColumnType::StringArray || !elements.is_unquoted).unwrap_or(ColumnType::Json)
+    }
+}

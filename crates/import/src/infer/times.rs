@@ -1,0 +1,120 @@
+//! Which ways of writing a time a field's values fit.
+
+use baton_types::{
+    Millis,
+    convert::{self, LIKELY_TIMES, TimeUnit},
+    time,
+    time_text::Pattern,
+};
+use std::sync::LazyLock;
+
+/// A format is no longer tried on a field once it has missed this many more of its values than it has fitted.
+/// That makes a field of other values cheap, and yet a few bad values do not hide a field of times.
+const GIVE_UP_AFTER_MISSES: u64 = 20;
+
+pub enum TimeFormat {
+    /// Whatever a column without a `format` reads from text, such as ISO 8601.
+    Usual,
+    Epoch(&'static str, TimeUnit),
+    Pattern(String, Pattern),
+}
+
+pub static FORMATS: LazyLock<Vec<TimeFormat>> = LazyLock::new(|| {
+    let epochs = [
+        ("epoch_s", TimeUnit::Second),
+        ("epoch_ms", TimeUnit::Milli),
+        ("epoch_us", TimeUnit::Micro),
+        ("epoch_ns", TimeUnit::Nano),
+    ];
+    let dates = ["M/d/yyyy", "d/M/yyyy", "d.M.yyyy", "d-M-yyyy", "yyyy/M/d", "MMM d yyyy", "MMM d, yyyy", "d MMM yyyy"];
+    let clocks = ["", " H:mm", " H:mm:ss", " h:mm a", " h:mm:ss a"];
+    let patterns = dates.into_iter().flat_map(|date| clocks.map(|clock| format!("{date}{clock}")));
+    let patterns = ["yyyyMMdd", "yyyyMMddHHmmss", "yyyy-MM", "yyyy"].map(String::from).into_iter().chain(patterns);
+    let pattern = |text: String| {
+        let pattern = Pattern::parse(&text).expect("these patterns are valid");
+        TimeFormat::Pattern(text, pattern)
+    };
+    let epochs = epochs.map(|(name, unit)| TimeFormat::Epoch(name, unit));
+    [TimeFormat::Usual].into_iter().chain(epochs).chain(patterns.map(pattern)).collect()
+});
+
+impl TimeFormat {
+    /// A column's `format`.
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Usual => None,
+            Self::Epoch(name, _) => Some(name),
+            Self::Pattern(text, _) => Some(text),
+        }
+    }
+
+    /// Whether it writes a time as a number, which might as well be an id or an amount.
+    pub fn is_numeric(&self) -> bool {
+        matches!(self, Self::Epoch(..)) || self.name().is_some_and(|it| it.chars().all(|it| it.is_ascii_alphabetic()))
+    }
+
+    fn read(&self, text: &str) -> Option<Millis> {
+        /// The years 1800 to 2199. A pattern also takes `1/2/27` as a day of the year 27, and `4711` as a year.
+        const PLAUSIBLE: std::ops::Range<Millis> = -5_364_662_400_000..LIKELY_TIMES.end;
+        match self {
+            Self::Usual => convert::double(text).is_err().then(|| convert::time_of_text(text).ok())?,
+            Self::Epoch(_, unit) => unit.read(text).filter(|time| LIKELY_TIMES.contains(time)),
+            Self::Pattern(format, _) if self.is_numeric() && text.len() != format.len() => None,
+            Self::Pattern(_, pattern) => pattern.read(text, None).filter(|time| PLAUSIBLE.contains(time)),
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct TimeFits {
+    /// For each of [`FORMATS`], how many values it has fitted. It is empty until one has.
+    fits: Vec<u64>,
+    values: u64,
+    best_fits: u64,
+    /// Some value has a time of day, so the field does not hold dates.
+    pub has_clock: bool,
+}
+
+impl TimeFits {
+    pub fn add(&mut self, text: &str) {
+        let is_hopeless = |fits: u64| self.values - fits > fits + GIVE_UP_AFTER_MISSES;
+        if !is_hopeless(self.best_fits) {
+            for (i, format) in FORMATS.iter().enumerate() {
+                if !is_hopeless(self.fits.get(i).copied().unwrap_or(0))
+                    && let Some(time) = format.read(text)
+                {
+                    self.fits.resize(FORMATS.len(), 0);
+                    self.fits[i] += 1;
+                    self.best_fits = self.best_fits.max(self.fits[i]);
+                    self.has_clock |= text.contains(':') || !time::is_date(time);
+                }
+            }
+        }
+        self.values += 1;
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.fits.resize(self.fits.len().max(other.fits.len()), 0);
+        self.fits.iter_mut().zip(&other.fits).for_each(|(sum, more)| *sum += more);
+        self.values += other.values;
+        self.best_fits = self.fits.iter().copied().max().unwrap_or(0);
+        self.has_clock |= other.has_clock;
+    }
+
+    /// How many values the best format fits.
+    pub fn best_fits(&self) -> u64 {
+        self.best_fits
+    }
+
+    /// The format that fits the most values. There are two if the values do not tell the day from the month.
+    pub fn best(&self) -> Vec<&'static TimeFormat> {
+        let best = FORMATS.iter().zip(&self.fits).filter(|(_, fits)| **fits == self.best_fits);
+        let mut best: Vec<_> = best.map(|(format, _)| format).collect();
+        let starts = |format: &TimeFormat, start| format.name().is_some_and(|name| name.starts_with(start));
+        match best.iter().find(|it| starts(it, "d/M")) {
+            Some(day_first) if starts(best[0], "M/d") => best = vec![best[0], day_first],
+            _ => best.truncate(1),
+        }
+        best
+    }
+}

@@ -1,0 +1,189 @@
+//! What kind of file each input is, and its records.
+
+mod compression;
+mod csv;
+mod json;
+mod source;
+
+pub use self::csv::NullMarkers;
+pub use json::OnRecord;
+pub use source::Source;
+
+use self::csv::Csv;
+use anyhow::{Context, bail, ensure};
+use baton_decode::MAX_RECORD_BYTES;
+use baton_storage::ForeignObject;
+use baton_types::TableSpec;
+use compression::Compression;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use std::{
+    io::{BufRead, Read},
+    ops::Range,
+    path::Path,
+};
+use tokio::runtime::Handle;
+
+/// A plain NDJSON file is shared among workers in ranges of this size.
+const RANGE_BYTES: u64 = 32 << 20;
+/// This much of a text's start tells how it is laid out.
+const START_BYTES: u64 = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Format {
+    Parquet,
+    /// An object on each line, an array of objects, or objects that follow each other
+    #[value(alias = "json")]
+    Ndjson,
+    /// With a header, and commas, tabs, semicolons or bars between the cells
+    #[value(alias = "tsv")]
+    Csv,
+}
+
+#[derive(Clone)]
+pub(crate) enum Layout {
+    Parquet,
+    JsonLines,
+    JsonObjects,
+    Csv(Csv),
+}
+
+/// All its methods block the thread, and none of their errors names the file.
+#[derive(Clone)]
+pub struct Input {
+    /// Its path or its address.
+    pub name: String,
+    pub source: Source,
+    compression: Compression,
+    pub(crate) layout: Layout,
+}
+
+/// The file at a path, or the objects at an address such as `s3://BUCKET/KEY`, with their names.
+pub async fn find(place: &Path) -> anyhow::Result<Vec<(String, Source)>> {
+    let name = place.display().to_string();
+    if name.contains("://") {
+        let named = |object: ForeignObject| (object.address.clone(), Source::object(object, Handle::current()));
+        return Ok(ForeignObject::find(&name).await?.into_iter().map(named).collect());
+    }
+    let about = place.metadata().with_context(|| format!("{name}: cannot read it; check the path"))?;
+    ensure!(about.is_file(), "{name}: it is not a file; name the files themselves, such as DIR/*.parquet");
+    Ok(vec![(name, Source::file(place.into(), about.len()))])
+}
+
+impl Format {
+    fn of_name(name: &str) -> Option<Self> {
+        match name.to_lowercase().rsplit('.').find(|ending| !compression::EXTENSIONS.contains(ending))? {
+            "parquet" | "pq" => Some(Self::Parquet),
+            "ndjson" | "jsonl" | "json" => Some(Self::Ndjson),
+            "csv" | "tsv" => Some(Self::Csv),
+            _ => None,
+        }
+    }
+
+    fn of_content(start: &[u8]) -> Option<Self> {
+        match start.trim_ascii_start() {
+            [b'P', b'A', b'R', b'1', ..] => Some(Self::Parquet),
+            [b'{' | b'[', ..] => Some(Self::Ndjson),
+            _ => csv::delimiter(start).map(|_| Self::Csv),
+        }
+    }
+}
+
+impl Input {
+    /// Without a `format`, the name tells it, or else the content.
+    pub fn open(name: String, source: Source, format: Option<Format>) -> anyhow::Result<Self> {
+        let (compression, mut start) = (Compression::of(&source)?, Vec::new());
+        compression.with_text(&source, 0, |text| {
+            // Damage after the first bytes is found, with its line, when they are read.
+            let read = text.take(START_BYTES).read_to_end(&mut start);
+            if start.is_empty() { Ok(read.map(drop)?) } else { Ok(()) }
+        })?;
+        let start = start.strip_prefix(json::BYTE_ORDER_MARK).unwrap_or(&start);
+        let layout = match format.or_else(|| Format::of_name(&name)).or_else(|| Format::of_content(start)) {
+            None => bail!("neither its name nor its start tells its format; add --format parquet, ndjson or csv"),
+            Some(Format::Parquet) if compression != Compression::None => {
+                bail!("Parquet must not be wrapped; decompress it first")
+            }
+            Some(Format::Parquet) => Layout::Parquet,
+            Some(Format::Ndjson) if json::has_a_record_a_line(start) => Layout::JsonLines,
+            Some(Format::Ndjson) => Layout::JsonObjects,
+            Some(Format::Csv) => Layout::Csv(compression.with_text(&source, 0, |text| Csv::of(start, text))?),
+        };
+        Ok(Self { name, source, compression, layout })
+    }
+
+    /// About `bytes` of a text's start, decompressed and in memory, and whether that is all of it. `is_cut` says that this
+    /// input is itself only a file's start. A last line that may have been cut off is left out.
+    pub fn start(&self, bytes: u64, is_cut: bool) -> anyhow::Result<(Self, bool)> {
+        let mut start = Vec::new();
+        let read = self.with_text(|text| Ok(text.take(bytes).read_to_end(&mut start)))?;
+        let is_whole = !is_cut && (read? as u64) < bytes;
+        if !is_whole && !matches!(self.layout, Layout::JsonObjects) {
+            start.truncate(start.iter().rposition(|byte| *byte == b'\n').unwrap_or(0));
+        }
+        Ok((Self { source: Source::memory(start.into()), compression: Compression::None, ..self.clone() }, is_whole))
+    }
+
+    pub fn format(&self) -> Format {
+        match self.layout {
+            Layout::Parquet => Format::Parquet,
+            Layout::JsonLines | Layout::JsonObjects => Format::Ndjson,
+            Layout::Csv(_) => Format::Csv,
+        }
+    }
+
+    pub fn is_compressed(&self) -> bool {
+        self.compression != Compression::None
+    }
+
+    pub fn csv_header(&self) -> Option<&[String]> {
+        if let Layout::Csv(csv) = &self.layout { Some(&csv.names) } else { None }
+    }
+
+    pub fn parquet_footer(&self) -> anyhow::Result<ArrowReaderMetadata> {
+        let footer = ArrowReaderMetadata::load(&self.source, ArrowReaderOptions::new());
+        footer.context("it is not a whole Parquet file; write it again")
+    }
+
+    /// The ranges of its bytes that can be read apart from each other. Most files are one range.
+    pub fn ranges(&self) -> Vec<Range<u64>> {
+        let bytes = self.source.bytes();
+        let can_be_cut = matches!(self.layout, Layout::JsonLines) && !self.is_compressed();
+        if !can_be_cut {
+            return (bytes > 0).then_some(0..u64::MAX).into_iter().collect();
+        }
+        (0..bytes).step_by(RANGE_BYTES as usize).map(|from| from..from + RANGE_BYTES).collect()
+    }
+
+    /// Gives each record of one of a text's [ranges](Self::ranges) as a JSON event, so that all are held to the same rules.
+    pub fn read_events(
+        &self,
+        range: Range<u64>,
+        spec: &TableSpec,
+        nulls: &NullMarkers,
+        each: OnRecord,
+    ) -> anyhow::Result<()> {
+        match &self.layout {
+            Layout::Csv(csv) => self.with_text(|text| csv.read_events(text, spec, nulls, each)),
+            _ => self.read_json(range, each),
+        }
+    }
+
+    pub(crate) fn with_text<T>(&self, read: impl FnOnce(&mut dyn BufRead) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        self.compression.with_text(&self.source, 0, read)
+    }
+
+    pub(crate) fn read_json(&self, range: Range<u64>, each: OnRecord) -> anyhow::Result<()> {
+        if matches!(self.layout, Layout::JsonObjects) {
+            return self.with_text(|text| json::read_objects(text, MAX_RECORD_BYTES, each));
+        }
+        let (from, mut at) = (range.start.saturating_sub(1), 0);
+        let read = |text: &mut dyn BufRead| json::read_lines(text, range, MAX_RECORD_BYTES, &mut at, each);
+        self.compression.with_text(&self.source, from, read).with_context(|| self.line_at(at))
+    }
+
+    /// Reads the text again up to there, which is fine for the one error that ends a load.
+    fn line_at(&self, offset: u64) -> String {
+        let before = self.with_text(|text| Ok(text.take(offset).split(b'\n').map_while(Result::ok).count()));
+        format!("line {}", before.unwrap_or(0) + 1)
+    }
+}

@@ -1,0 +1,149 @@
+//! Where a file's bytes are: on this machine, in a bucket, or in a request.
+
+use baton_storage::ForeignObject;
+use bytes::Bytes;
+use parquet::file::reader::{ChunkReader, Length};
+use std::{
+    fs::File,
+    io::{self, Read, Seek, SeekFrom},
+    ops::Range,
+    path::PathBuf,
+};
+use tokio::runtime::Handle;
+
+/// A reader fetches little at first, since many want only a header, and then four times as much each time.
+const FIRST_BLOCK_BYTES: u64 = 16 << 10;
+/// Large enough that the wait for a bucket's reply is small beside the transfer.
+const LARGEST_REMOTE_BLOCK_BYTES: u64 = 8 << 20;
+/// Small enough to stay in a core's cache while it is parsed.
+const LARGEST_LOCAL_BLOCK_BYTES: u64 = 1 << 20;
+
+/// Reading blocks the thread, so it must not be done on one of the runtime's own.
+#[derive(Clone)]
+pub struct Source {
+    place: Place,
+    bytes: u64,
+    /// Some of the bytes, which are already here, and where they start.
+    held: (u64, Bytes),
+}
+
+#[derive(Clone)]
+enum Place {
+    File(PathBuf),
+    Bucket(ForeignObject, Handle),
+    Memory,
+}
+
+impl Source {
+    pub fn file(path: PathBuf, bytes: u64) -> Self {
+        Self { place: Place::File(path), bytes, held: Default::default() }
+    }
+
+    pub fn object(object: ForeignObject, runtime: Handle) -> Self {
+        Self { bytes: object.bytes(), place: Place::Bucket(object, runtime), held: Default::default() }
+    }
+
+    pub fn memory(bytes: Bytes) -> Self {
+        Self { place: Place::Memory, bytes: bytes.len() as u64, held: (0, bytes) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// For a range that is about to be read in many small pieces. A bucket is asked for it all at once.
+    pub fn prefetch(&self, range: Range<u64>) -> io::Result<Self> {
+        match self.place {
+            Place::Bucket(..) => Ok(Self { held: (range.start, self.read(range)?), ..self.clone() }),
+            _ => Ok(self.clone()),
+        }
+    }
+
+    pub fn reader(&self, from: u64) -> SourceReader {
+        SourceReader { source: self.clone(), position: from, block: Bytes::new(), block_bytes: FIRST_BLOCK_BYTES }
+    }
+
+    /// The held bytes from `start` on, unless that is outside them.
+    fn held_from(&self, start: u64) -> Option<Bytes> {
+        let (held_start, held) = &self.held;
+        start.checked_sub(*held_start).filter(|skip| *skip < held.len() as u64).map(|skip| held.slice(skip as usize..))
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let length = range.end.saturating_sub(range.start) as usize;
+        let past_the_end = || io::Error::new(io::ErrorKind::UnexpectedEof, "the file ends too soon");
+        match (self.held_from(range.start), &self.place) {
+            _ if range.end > self.bytes => Err(past_the_end()),
+            _ if length == 0 => Ok(Bytes::new()),
+            (Some(held), _) if held.len() >= length => Ok(held.slice(..length)),
+            (_, Place::Memory) => Err(past_the_end()),
+            (_, Place::Bucket(object, runtime)) => runtime.block_on(object.read(range)).map_err(io::Error::other),
+            (_, Place::File(path)) => {
+                let (mut file, mut bytes) = (File::open(path)?, Vec::with_capacity(length));
+                file.seek(SeekFrom::Start(range.start))?;
+                if file.take(length as u64).read_to_end(&mut bytes)? < length {
+                    return Err(past_the_end());
+                }
+                Ok(bytes.into())
+            }
+        }
+    }
+}
+
+impl Length for Source {
+    fn len(&self) -> u64 {
+        self.bytes
+    }
+}
+
+impl ChunkReader for Source {
+    type T = SourceReader;
+
+    fn get_read(&self, start: u64) -> parquet::errors::Result<SourceReader> {
+        Ok(self.reader(start))
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
+        Ok(self.read(start..start.saturating_add(length as u64))?)
+    }
+}
+
+pub struct SourceReader {
+    source: Source,
+    position: u64,
+    /// What has been fetched from `position` on.
+    block: Bytes,
+    block_bytes: u64,
+}
+
+impl Read for SourceReader {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let Self { source, position, block, block_bytes } = self;
+        if block.is_empty() && *position < source.bytes {
+            let next = *position..source.bytes.min(*position + *block_bytes);
+            *block = source.held_from(*position).map_or_else(|| source.read(next), Ok)?;
+            let is_remote = matches!(source.place, Place::Bucket(..));
+            let largest = if is_remote { LARGEST_REMOTE_BLOCK_BYTES } else { LARGEST_LOCAL_BLOCK_BYTES };
+            *block_bytes = largest.min(*block_bytes * 4);
+        }
+        let given = block.split_to(into.len().min(block.len()));
+        into[..given.len()].copy_from_slice(&given);
+        *position += given.len() as u64;
+        Ok(given.len())
+    }
+}
+
+impl Seek for SourceReader {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        let position = match to {
+            SeekFrom::Start(position) => Some(position),
+            SeekFrom::Current(by) => self.position.checked_add_signed(by),
+            SeekFrom::End(by) => self.source.bytes.checked_add_signed(by),
+        };
+        let position = position.ok_or(io::ErrorKind::InvalidInput)?;
+        if position != self.position {
+            *self = self.source.reader(position);
+        }
+        Ok(position)
+    }
+}

@@ -1,0 +1,10 @@
+//! Reads files that others wrote, and infers the table that fits them or a topic's records (docs/loading.md).
+//!
+//! ```text
+//! source ─► input ─► records ─► profile ─► proposal ─► preview
+//!                       └─────► `baton load`
+//! ```
+
+pub mod infer;
+pub mod input;
+pub mod sample;

@@ -1,0 +1,226 @@
+//! From a file's bytes to a table, and from that table to the rows that it would store.
+
+use arrow_array::{builder::*, types::Int32Type, *};
+use arrow_cast::display::array_value_to_string;
+use arrow_schema::{DataType, Field};
+use baton_import::{
+    infer::{Hints, Profile, propose},
+    input::{Input, NullMarkers, Source},
+    sample::Sample,
+};
+use baton_types::TableSpec;
+use serde_json::Value;
+use std::{io::Write, sync::Arc};
+
+/// The columns, then the first rows, then the notes, a line each. No record may be rejected.
+fn try_describe(name: &str, bytes: impl AsRef<[u8]>, hints: Hints, is_cut: bool) -> anyhow::Result<Vec<String>> {
+    let input = Input::open(name.into(), Source::memory(bytes.as_ref().to_vec().into()), None)?;
+    let sample = Sample::of_file(input, is_cut, NullMarkers::new(&[]))?;
+    let proposal = sample.propose("t", &hints)?;
+    let preview = sample.preview(&TableSpec::from_json(&proposal.table.to_string())?)?;
+    assert_eq!(preview.tally.rejections, []);
+    let column = |it: &Value| it.as_object().unwrap().values().filter_map(Value::as_str).collect::<Vec<_>>().join(" ");
+    let columns: Vec<_> = proposal.table["columns"].as_array().unwrap().iter().map(column).collect();
+    let cell =
+        |it: &ArrayRef, row| if it.is_null(row) { "∅".into() } else { array_value_to_string(it, row).unwrap() };
+    let row = |row| preview.rows.columns().iter().map(|it| cell(it, row)).collect::<Vec<_>>().join(" ");
+    Ok([columns.join(", ")].into_iter().chain((0..preview.rows.num_rows()).map(row)).chain(proposal.notes).collect())
+}
+
+#[track_caller]
+fn describe(name: &str, bytes: impl AsRef<[u8]>) -> Vec<String> {
+    try_describe(name, bytes, Hints::default(), false).unwrap()
+}
+
+#[track_caller]
+fn refusal(name: &str, bytes: impl AsRef<[u8]>) -> String {
+    format!("{:#}", try_describe(name, bytes, Hints::default(), false).unwrap_err())
+}
+
+/// The type, and perhaps the format, of a CSV column with these cells.
+fn type_of(cells: &str) -> String {
+    let lines: String = cells.split('|').map(|cell| format!("0,\"{cell}\"\n")).collect();
+    describe("a.csv", format!("__time,x\n{lines}"))[0].replace("__time timestamp, x ", "")
+}
+
+#[test]
+fn a_column_gets_the_narrowest_type_that_loses_nothing() {
+    for (cells, expected) in [
+        ("1|-2| 3 ||NA|\\N", "long"),
+        ("1|2.5|1e3|NaN", "double"),
+        ("9007199254740993|1", "long"),
+        ("9007199254740993|0.5", "string"),
+        ("18446744073709551616|1", "string"),
+        ("12|007", "string"),
+        ("+4930123", "string"),
+        ("true|FALSE", "boolean"),
+        ("true|2", "string"),
+        ("1799049600|1799049601", "long"),
+        ("2027-01-04|NULL", "date"),
+        ("2027-01-04|2027-01-04 00:00:00", "timestamp"),
+        ("2027-01-04|soon", "string"),
+        ("1/2/2027|1/13/2027", "date M/d/yyyy"),
+        ("1/2/2027 3:04|13/1/2027 15:04", "timestamp d/M/yyyy H:mm"),
+        ("1/2/2027", "string"),
+        ("1.2.3", "string"),
+    ] {
+        assert_eq!(type_of(cells), expected, "{cells}");
+    }
+    let far_down = ["1"; 5_000].join("|") + "|1.5";
+    assert_eq!(type_of(&far_down), "double");
+}
+
+#[test]
+fn the_event_time_is_the_first_field_that_holds_times() {
+    let time = |csv: &str| describe("a.csv", csv)[0].split(", ").next().unwrap().replace("__time timestamp ", "");
+    assert_eq!(time("a,b\n2027-01-04T08:00:00Z,2027-01-05T08:00:00Z"), "a");
+    assert_eq!(time("born,seen\n1990-01-04,2027-01-05T08:00:00Z"), "seen");
+    assert_eq!(time("a,b\n2027-01-04 08:00,2027-01-05 08:00\n,2027-01-05 08:00"), "b");
+    assert_eq!(time("user_id,createdAt\n1799049600,1799049600.5"), "createdAt epoch_s");
+    assert_eq!(time("n,ts\n1,1799049600000000"), "ts epoch_us");
+    assert_eq!(time("n,m\n1,1799049600000"), "m");
+    assert_eq!(time("n,date\n1,20270104"), "date yyyyMMdd");
+    assert_eq!(time("a,__time\n2027-01-04 08:00,1799049600"), "epoch_s");
+    assert!(refusal("a.csv", "user_id,n\n1799049600,2027").contains("no field holds times"));
+    assert!(refusal("a.csv", "d,n\n1/2/2027,1").contains("could be M/d/yyyy or d/M/yyyy"));
+
+    let told = |column: &str, format: Option<&str>| {
+        let hints = Hints { time_column: Some(column.into()), time_format: format.map(Into::into), ..Hints::default() };
+        try_describe("a.csv", "a,d\n2027-01-04,1/2/2027", hints, false)
+    };
+    assert_eq!(told("d", Some("d/M/yyyy")).unwrap()[1], "2027-02-01T00:00:00 2027-01-04T00:00:00");
+    assert!(told("e", None).unwrap_err().to_string().contains("which are a, d"));
+}
+
+#[test]
+fn a_marker_is_null_among_strings_only_if_the_file_uses_it_for_null_elsewhere() {
+    let kept = describe("a.csv", "__time,country,n\n0,NA,1\n1,,\n2,DE,3\n");
+    assert_eq!(kept[1..3], ["1970-01-01T00:00:00 NA 1", "1970-01-01T00:00:00.001 ∅ ∅"]);
+    assert!(kept[4].contains("NA is kept as text in country"));
+    let missing = describe("a.csv", "__time,tail,n\n0,NA,1\n1,N1,NA\n");
+    assert_eq!(missing[1..3], ["1970-01-01T00:00:00 ∅ 1", "1970-01-01T00:00:00.001 N1 ∅"]);
+    assert!(missing[3].contains("NA marks missing values in n"));
+}
+
+#[test]
+fn names_are_made_fit_and_kept_apart() {
+    let csv = ";__time;size (m);size m;__x;a.b\n1;0;1;2;3;4\n";
+    let expected = "__time timestamp, column_1 long, size m_2 long size (m), size m long, x long __x, a.b long";
+    assert_eq!(describe("a", csv)[..2], [expected, "1970-01-01T00:00:00 1 1 2 3 4"]);
+    let json = r#"{"__time": 0, "a": {"b": 1, "c.d": 2}, "a_b": 3}"#;
+    let expected = "__time timestamp, a_b_2 long a.b, a_c.d long a['c.d'], a_b long";
+    assert_eq!(describe("a", json)[..2], [expected, "1970-01-01T00:00:00 1 2 3"]);
+}
+
+const BIDS: &str = r#"
+{"id": "1", "at": {"ms": 1799049600000}, "site": {"cat": ["a"]}, "ext": {"a": 1}, "imp": [{"floor": 1}, {"floor": 1.5}]}
+{"id": "2", "at": {"ms": 1799049600001}, "site": {"cat": []}, "ext": {"b": 1}, "imp": [], "mixed": [1, "a"]}
+{"id": "3", "at": {"ms": 1799049600002}, "ext": {"c": {}}, "tags": [{"key": "k", "value": 1}]}"#;
+
+#[test]
+fn objects_become_columns_or_json_and_arrays_can_become_rows() {
+    let kept = describe("a.ndjson", BIDS);
+    let columns =
+        "__time timestamp at.ms, id string, site_cat string[] site.cat, ext json, imp json, mixed json, tags json";
+    assert_eq!([&kept[0], &kept[3]], [columns, r#"2027-01-04T08:00:00.002 3 ∅ {"c":{}} ∅ ∅ {"k":1}"#]);
+
+    let exploded =
+        |path: &str| try_describe("a.ndjson", BIDS, Hints { explode: Some(path.into()), ..Hints::default() }, false);
+    let rows = exploded("imp").unwrap();
+    assert_eq!(rows[0], columns.replace("imp json", "imp_floor double imp.floor"));
+    assert_eq!(rows[2], r#"2027-01-04T08:00:00 1 ["a"] {"a":1} 1.5 ∅ ∅"#);
+    assert!(exploded("site.cat").unwrap()[0].contains("site_cat string site.cat"));
+    assert!(exploded("id").unwrap_err().to_string().contains("not an array"));
+}
+
+#[test]
+fn profiles_of_parts_merge_into_that_of_the_whole() {
+    let profile = |records: &[&str]| {
+        let mut profile = Profile::default();
+        records.iter().for_each(|record| profile.add_json(record.as_bytes()).unwrap());
+        profile
+    };
+    let table = |profile: &Profile| propose("t", profile, Value::Null, &Hints::default()).unwrap().table;
+    let records: Vec<_> = BIDS.trim().lines().collect();
+    for cut in 0..=records.len() {
+        let mut merged = profile(&records[..cut]);
+        merged.merge(&profile(&records[cut..]));
+        assert_eq!(table(&merged), table(&profile(&records)));
+    }
+}
+
+fn zip(text: &str) -> Vec<u8> {
+    let mut archive = rawzip::ZipArchiveWriter::new(Vec::new());
+    let (mut entry, checks) =
+        archive.new_file("a").compression_method(rawzip::CompressionMethod::DEFLATE).start().unwrap();
+    let mut writer = checks.wrap(flate2::write::DeflateEncoder::new(&mut entry, Default::default()));
+    writer.write_all(text.as_bytes()).unwrap();
+    let (encoder, descriptor) = writer.finish().unwrap();
+    encoder.finish().unwrap();
+    entry.finish(descriptor).unwrap();
+    archive.finish().unwrap()
+}
+
+#[test]
+fn layouts_and_compressions_are_told_by_content() {
+    let lines = "\u{feff}{\"__time\": 0, \"s\": \"}\\\"\"}\n{\"__time\": 1}\n";
+    let expected = describe("a", lines);
+    assert_eq!(expected[1..], ["1970-01-01T00:00:00 }\"", "1970-01-01T00:00:00.001 ∅"]);
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+    let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), Default::default());
+    for writer in [&mut gzip as &mut dyn Write, &mut bzip2] {
+        writer.write_all(lines.as_bytes()).unwrap();
+    }
+    let array = "[{\"__time\": 0, \"s\": \"}\\\"\"},\n {\"__time\": 1}]";
+    for bytes in [
+        gzip.finish().unwrap(),
+        bzip2.finish().unwrap(),
+        zip(lines),
+        zstd::encode_all(lines.as_bytes(), 1).unwrap(),
+        array.into(),
+        "{\n \"__time\": 0,\n \"s\": \"}\\\"\"\n}\n{\n \"__time\": 1\n}".into(),
+        "__time\ts\n0\t\"}\"\"\"\n1\t\n".into(),
+    ] {
+        assert_eq!(describe("a", bytes), expected);
+    }
+    for unfinished in [&array[..array.len() - 1], &array[..array.len() - 3]] {
+        assert!(refusal("a", unfinished).contains("line 2: the file ends before"));
+        assert_eq!(try_describe("a", unfinished, Hints::default(), true).unwrap()[..2], expected[..2]);
+    }
+    assert!(refusal("a", "[1]").contains("must be a JSON object"));
+    assert!(refusal("a.csv", "a,b\n").contains("no records"));
+}
+
+#[test]
+fn parquet_keeps_its_declared_types() {
+    let decimal = |digits, scale| Decimal128Array::from(vec![1_250]).with_precision_and_scale(digits, scale).unwrap();
+    let point = StructArray::from(vec![(
+        Arc::new(Field::new("x", DataType::Float32, true)),
+        Arc::new(Float32Array::from(vec![0.5])) as ArrayRef,
+    )]);
+    let mut map = MapBuilder::new(None, StringBuilder::new(), Int64Builder::new());
+    map.keys().append_value("k");
+    map.values().append_value(1);
+    map.append(true).unwrap();
+    let columns: Vec<(&str, ArrayRef)> = vec![
+        ("day", Arc::new(Date32Array::from(vec![1]))),
+        ("start", Arc::new(TimestampMicrosecondArray::from(vec![1_000]).with_timezone("Europe/Paris"))),
+        ("end", Arc::new(TimestampNanosecondArray::from(vec![None]))),
+        ("fare", Arc::new(decimal(9, 2))),
+        ("count", Arc::new(decimal(9, 0))),
+        ("zip", Arc::new(DictionaryArray::<Int32Type>::from_iter(["12"]))),
+        ("stops", Arc::new(ListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), None])]))),
+        ("at", Arc::new(point)),
+        ("tags", Arc::new(map.finish())),
+        ("id", Arc::new(BinaryArray::from_iter_values([[0xff, 1]]))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    let expected = [
+        "__time timestamp start, day date, end timestamp, fare double, count long, zip string, stops long[], \
+         at_x double at.x, tags json, id string hex",
+        r#"1970-01-01T00:00:00.001 1970-01-02T00:00:00 ∅ 12.5 1250 12 [1,null] 0.5 {"k":1} ff01"#,
+    ];
+    assert_eq!(describe("a", writer.into_inner().unwrap())[..2], expected);
+}
