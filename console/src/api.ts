@@ -1,10 +1,23 @@
 // The broker's /v1, as docs/api.md describes it.
 
-export const COLUMN_TYPES = ["string", "long", "double", "boolean"] as const;
-export type ColumnType = (typeof COLUMN_TYPES)[number] | "timestamp";
+export const COLUMN_TYPES = [
+  "string",
+  "long",
+  "double",
+  "boolean",
+  "timestamp",
+  "date",
+  "string[]",
+  "long[]",
+  "double[]",
+  "boolean[]",
+  "json",
+] as const;
+export type ColumnType = (typeof COLUMN_TYPES)[number];
 export type Column = { name: string; type: ColumnType };
-/** A long that a JavaScript number cannot hold comes as its digits. */
+/** A long that a JavaScript number cannot hold comes as its digits. An array or a JSON value comes as its text. */
 export type Value = string | number | boolean | null;
+export const isNested = ({ type }: Column) => type === "json" || type.endsWith("[]");
 export type Missing = { from: string; to: string; reason: string; table: string };
 
 /** The lowest and the highest that an estimated cell's true value is likely to be. */
@@ -35,8 +48,8 @@ export type Answer = {
 /** The fields of a table file that the console looks at. It keeps all others as they are. */
 export type Table = {
   name: string;
-  columns: Column[];
-  source: { kafka?: string };
+  columns: (Column & { from?: string; format?: string })[];
+  source: { kafka?: string; credentials?: Record<string, string> };
   chunk: string;
   replicas: number;
   retention?: string;
@@ -106,14 +119,35 @@ export const token = {
   onRefused: () => {},
 };
 
-/** Rewrites each number in a JSON text, and nothing inside its strings. */
-export function replaceNumbers(json: string, replace: (digits: string) => string) {
-  return json.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (it) => (it[0] === '"' ? it : replace(it)));
+/** A string, a number, or a bracket or comma. */
+const JSON_TOKENS = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*|[[\]{},]/g;
+
+/** Rewrites a reply so that the cells of its arrays and JSON values are strings, which keep every digit. */
+function quoteNestedCells(json: string, columns: Column[]) {
+  const rowsAt = json.indexOf('"rows":[') + '"rows":'.length;
+  let [quoted, copied, depth, column, cellAt] = ["", 0, 0, 0, 0];
+  for (const { 0: token, index } of json.slice(rowsAt).matchAll(JSON_TOKENS)) {
+    const at = rowsAt + index;
+    if (depth === 2 && (token === "," || token === "]")) {
+      const cell = json.slice(cellAt, at);
+      if (isNested(columns[column++]) && cell !== "null") {
+        [quoted, copied] = [quoted + json.slice(copied, cellAt) + JSON.stringify(cell), at];
+      }
+      cellAt = at + 1;
+    }
+    if (token === "[" && depth === 1) [column, cellAt] = [0, at + 1];
+    depth += token === "[" || token === "{" ? 1 : token === "]" || token === "}" ? -1 : 0;
+    if (depth === 0) break;
+  }
+  return quoted + json.slice(copied);
 }
 
 /** `JSON.parse` would round the longs beyond 2^53. */
-export function parseExactly(json: string) {
-  return JSON.parse(replaceNumbers(json, (it) => (/^-?\d+$/.test(it) && !Number.isSafeInteger(+it) ? `"${it}"` : it)));
+function parseExactly(json: string) {
+  const isLarge = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(+token);
+  const parse = (json: string) => JSON.parse(json.replace(JSON_TOKENS, (it) => (isLarge(it) ? `"${it}"` : it)));
+  const reply = parse(json);
+  return reply?.rows && reply.columns?.some(isNested) ? parse(quoteNestedCells(json, reply.columns)) : reply;
 }
 
 type Headers = Record<string, string>;

@@ -1,4 +1,4 @@
-import type { Answer, Value } from "./api";
+import { isNested, type Answer, type Value } from "./api";
 
 function csv({ columns, rows }: Answer) {
   const cell = (value: Value) =>
@@ -8,7 +8,7 @@ function csv({ columns, rows }: Answer) {
 
 function ndjson({ columns, rows }: Answer) {
   const member = (value: Value, i: number) =>
-    `${JSON.stringify(columns[i].name)}:${columns[i].type === "long" ? value : JSON.stringify(value)}`;
+    `${JSON.stringify(columns[i].name)}:${columns[i].type === "long" || isNested(columns[i]) ? value : JSON.stringify(value)}`;
   return rows.map((row) => `{${row.map(member).join(",")}}\n`);
 }
 

@@ -53,6 +53,19 @@ export function useExact<T>(key: unknown) {
   return { ...current, start, cancel };
 }
 
+/** How long a value must stay the same for typing to count as paused. */
+const TYPING_PAUSE_MS = 250;
+
+/** Follows a text, but only once it has stopped changing. */
+export function useSettled(text: string) {
+  const [settled, setSettled] = useState(text);
+  useEffect(() => {
+    const timer = setTimeout(() => setSettled(text), TYPING_PAUSE_MS);
+    return () => clearTimeout(timer);
+  }, [text]);
+  return settled;
+}
+
 export const useTables = () => useLoad((signal) => get<Table[]>("tables", signal), [], 10_000);
 
 export const link = (page: string, fields: Record<string, string> = {}) => `#${page}?${new URLSearchParams(fields)}`;

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
@@ -12,13 +13,36 @@ import { fileURLToPath } from "node:url";
 export const PATIENCE = 180_000;
 
 const target = process.env.CARGO_TARGET_DIR ?? fileURLToPath(new URL("../../target", import.meta.url));
-const baton = resolve(process.env.BATON_BIN ?? join(target, "release"), "baton");
+const [baton, testkit] = ["baton", "baton-testkit"].map((it) =>
+  resolve(process.env.BATON_BIN ?? join(target, "release"), it),
+);
 
 export async function until(what, look) {
   for (const started = Date.now(); Date.now() - started < PATIENCE; await sleep(100)) {
     if (await look()) return;
   }
   throw new Error(`gave up waiting for ${what}`);
+}
+
+/** A real Kafka broker that has these topics. */
+export async function startKafka(topics) {
+  const kafka = spawn(testkit, ["kafka", ...topics.flatMap((it) => ["--topic", it])], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  const ended = once(kafka, "exit");
+  process.on("exit", () => kafka.kill());
+  for await (const line of createInterface({ input: kafka.stdout })) {
+    return { address: JSON.parse(line).kafka, stop: () => (kafka.kill(), ended) };
+  }
+  throw new Error("Kafka did not start");
+}
+
+/** A Python that has the packages of a requirements file. */
+export function installPython(requirements) {
+  const venv = fileURLToPath(new URL("../node_modules/.venv", import.meta.url));
+  execFileSync("python3", ["-m", "venv", venv]);
+  execFileSync(join(venv, "bin/pip"), ["install", "--quiet", "--requirement", requirements]);
+  return join(venv, "bin/python");
 }
 
 /** One that asks for tokens, and leaves a killed node dead. */

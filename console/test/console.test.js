@@ -1,23 +1,25 @@
 // The console as the binary serves it, in Chromium, on one cluster. The tests run in order, and the last kills nodes.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
+import { execFileSync, execSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
-import { PATIENCE, startCluster, until } from "./cluster.js";
+import { PATIENCE, installPython, startCluster, startKafka, until } from "./cluster.js";
 
 const [ROWS, HUGE, MARKUP] = [3_000, "9007199254740993", "<img src=x onerror=alert(1)>"];
 const [LARGE_ROWS, ESTIMATE_ROWS] = [36_000, 10_000];
 const DAY_ONE = Date.parse("2020-01-01T00:00:00Z");
 const lines = (count, event) => Array.from({ length: count }, (_, n) => JSON.stringify(event(n))).join("\n");
 
-let cluster, browser, page;
+let cluster, kafka, browser, page;
 /** Exceptions, breaches of the page's policy, and requests to any other address. */
 const complaints = [];
 
 before(async () => {
-  cluster = await startCluster();
+  [cluster, kafka] = await Promise.all([startCluster(), startKafka(["bid-requests", "otlp_spans"])]);
   const columns = Object.entries({ __time: "timestamp", colour: "string", shape: "string", n: "long" });
   const event = (n) => ({
     __time: DAY_ONE + n * 1_000,
@@ -39,7 +41,7 @@ before(async () => {
   page.on("request", (request) => request.url().includes(cluster.url) || complaints.push(request.url()));
 });
 afterEach(() => assert.deepEqual(complaints.splice(0), []));
-after(async () => (await browser?.close(), await cluster?.stop()));
+after(async () => (await browser?.close(), await cluster?.stop(), await kafka?.stop()));
 
 const open = (address) => page.goto(`${cluster.url}/#${address}`);
 const card = (name) => page.getByRole("region", { name, exact: true });
@@ -335,39 +337,77 @@ test("Tuning shows what a table has and why, and what is asked of it", async () 
   await see("colour", card("What is asked"));
 });
 
-test("New table infers the columns of NDJSON and of CSV", async () => {
-  const samples = {
-    "a.ndjson": `{"__time":1,"id":${HUGE},"price":1,"ok":true,"zip":"01","tags":[]}\n{"__time":2,"price":2.0,"ok":null}\n`,
-    "b.csv": `at,id,price,ok,zip\r\n1799000000000,${HUGE},1,true,01\r\n1799000000001,,2.0,,"1,""2""\n3"\r\n`,
-  };
+test("New table infers a file's columns, and previews the rows as they would be stored", async () => {
+  const json = `{"at":"2020-01-01 10:00","user":{"id":${HUGE}},"price":1,"tags":["a"],"ext":[{"n":${HUGE}}]}\n`;
   await open("new-table");
   await button("File").click();
-  for (const [name, text] of Object.entries(samples)) {
-    const file = cluster.file(name, text);
-    await page.getByLabel("NDJSON, or CSV").setInputFiles(file);
-    await button("Create table").click();
-    await see(`The table ${name[0]} exists`);
-    const { columns } = await cluster.call(`tables/${name[0]}`);
-    const types = "__time timestamp,id long,price double,ok boolean,zip string";
-    assert.equal(columns.map((it) => `${it.name} ${it.type}`).join(), types);
-    cluster.run(["load", name[0], file]);
-  }
+  const choose = (name, bytes) => page.getByLabel("Parquet, JSON or CSV").setInputFiles(cluster.file(name, bytes));
+  const preview = card("3. The rows, as they would be stored");
+  await choose("a.ndjson.gz", gzipSync(json + '{"at":"2020-01-01 11:00","price":2.5}'));
+  await preview.getByRole("row", { name: `2020-01-01T10:00:00.000Z ${HUGE} 1 ["a"] [{"n":${HUGE}}]` }).waitFor();
+  await page.getByLabel("Type of price").selectOption("long");
+  await see("1 record would be rejected: price: expected a whole number", preview);
+  await button("Remove price").click();
+  await see("None rejected", preview);
+  await button("Create table").click();
+  await see("The table a exists");
+  const types = (await cluster.call("tables/a")).columns.map((it) => `${it.name} ${it.type}`);
+  assert.equal(types.join(), "__time timestamp,user_id long,tags string[],ext json");
+  cluster.run(["load", "a", cluster.file("a.ndjson", json)]);
+
+  await choose("b.csv", "day,n\n1/2/2020,NA\n1/3/2020,4\n");
+  await see("could be M/d/yyyy or d/M/yyyy", page.getByRole("alert"));
+  await page.getByLabel("Time format").fill("d/M/yyyy");
+  await page.keyboard.press("Enter");
+  await preview.getByRole("row", { name: "2020-02-01T00:00:00.000Z null" }).waitFor();
+
+  await open("query");
+  await run("SELECT tags, user_id, ext FROM a");
+  await page.getByRole("cell", { name: `[{"n":${HUGE}}]` }).waitFor();
+  assert.equal((await exported("Export NDJSON"))[1], `{"tags":["a"],"user_id":${HUGE},"ext":[{"n":${HUGE}}]}\n`);
 });
 
-test("New table infers the columns of a topic, or says why it cannot", async () => {
-  await button("Kafka topic").click();
-  await page.getByLabel("Kafka brokers").fill("127.0.0.1:1");
-  await page.getByLabel("Topic").fill("ad.clicks");
-  await page.keyboard.press("Enter");
-  await see("cannot read the topic ad.clicks", page.getByRole("alert"));
+const example = (path) => fileURLToPath(new URL(`../../examples/${path}`, import.meta.url));
 
-  // Sampling a real Kafka is tested in crates/cli/tests/commands/console.rs.
-  await page.route("**/v1/sample", (route) => route.fulfill({ json: { events: ['{"at":1,"n":1}', "junk"] } }));
+/** Sends an example's events to Kafka, and gives the total that each line of its chart should have. */
+function produce(name) {
+  const python = installPython(example("requirements.txt"));
+  return JSON.parse(execFileSync(python, [example(`${name}/produce.py`), kafka.address, "300"]));
+}
+
+for (const [name, table, split, measure] of [
+  ["openrtb", "impressions", "media", "Events"],
+  ["opentelemetry", "spans", "service", "Sum of duration_ms"],
+]) {
+  test(`Explore charts the ${name} example, from Kafka`, async () => {
+    const { source, ...spec } = JSON.parse(readFileSync(example(`${name}/table.json`)));
+    const schema_file = source.schema_file && example(`${name}/${source.schema_file}`);
+    const file = JSON.stringify({ ...spec, source: { ...source, kafka: kafka.address, schema_file } });
+    const totals = produce(name);
+    cluster.run(["table", "create", "-"], file);
+    await open(`explore?${new URLSearchParams({ table, split, measure, range: "1h" })}`);
+    for (const [line, sum] of Object.entries(totals)) {
+      await card(`By ${split}`)
+        .getByRole("row", { name: `${line} ${sum.toLocaleString("en")}` })
+        .waitFor();
+      await see(line, card(measure).locator(".u-legend"));
+    }
+  });
+}
+
+test("New table infers a table from a topic, or says why it cannot read it", async () => {
+  await open("new-table");
+  await page.getByLabel("Kafka brokers").fill(kafka.address);
+  await page.getByLabel("Topic").fill("absent");
   await page.keyboard.press("Enter");
-  await see("is not there as epoch milliseconds");
+  await see("cannot read the topic absent", page.getByRole("alert"));
+  await page.getByLabel("Topic").fill("bid-requests");
+  await page.getByLabel("A row for each element of").fill("imp");
+  await page.keyboard.press("Enter");
+  await see("None rejected");
   await button("Create table").click();
-  await see("The table ad_clicks exists");
-  assert.deepEqual((await cluster.call("tables/ad_clicks")).source, { kafka: "127.0.0.1:1", topic: "ad.clicks" });
+  await page.getByRole("link", { name: "Explore it" }).click();
+  await listed("site_domain", "recipes.example").waitFor();
 });
 
 test("without servers, every page says what is missing and why", async () => {

@@ -3,14 +3,12 @@
 import { useEffect, useState } from "preact/hooks";
 import { MAX_SERIES, Margin, Ranking, Shown, TimeChart } from "../charts";
 import * as format from "../format";
+import { useSettled } from "../hooks";
 import { SECOND, intervalText, widen } from "../time";
 import { Card, Empty, Grid, Problem, Quality, type GridColumn } from "../ui";
 import type { Amount, Findings, Group, List } from "./ask";
 import type { Controlling } from "./controls";
 import { COMPARISONS, isSame, setLists, toggleValue, valuesOf } from "./view";
-
-/** A search waits this long for the next key. */
-const TYPING_PAUSE_MS = 200;
 
 type Showing = Controlling & { findings: Findings; stale?: boolean };
 
@@ -124,10 +122,8 @@ export function TopList(props: Controlling & { list: List; stale?: boolean; onSe
   const { list, stale, view, change, onSearch } = props;
   const { column, groups, answer, error } = list;
   const [typed, setTyped] = useState("");
-  useEffect(() => {
-    const timer = setTimeout(() => onSearch(typed), TYPING_PAUSE_MS);
-    return () => clearTimeout(timer);
-  }, [typed]);
+  const sought = useSettled(typed);
+  useEffect(() => onSearch(sought), [sought]);
   useEffect(() => () => onSearch(""), []);
   const filterBySearch = (kind: "has" | "lacks") => (change(toggleValue(view, column, kind, typed)), setTyped(""));
   const tools = [

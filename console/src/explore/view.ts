@@ -50,7 +50,7 @@ export function measuresOf({ name, type }: Column): Measure[] {
 }
 
 export const dimensionsOf = ({ columns }: Table) =>
-  columns.filter((it) => ["string", "long", "double", "boolean"].includes(it.type));
+  columns.filter((it) => ["string", "long", "double", "boolean", "date"].includes(it.type));
 
 /** The `=` keeps the string "null" apart from null, and the empty string apart from no value. */
 const writeValue = (value: Value) => (value === null ? "null" : `=${value}`);

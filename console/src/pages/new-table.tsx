@@ -1,213 +1,300 @@
-// From a sample of events to a table.
+// From a topic or a file to a table. The broker infers it, and shows the rows as they would be stored.
 
 import { useState } from "preact/hooks";
-import { COLUMN_TYPES, call, change } from "../api";
+import { COLUMN_TYPES, call, change, type Column, type Table, type Value } from "../api";
+import { Shown } from "../charts";
 import * as format from "../format";
-import { link, useAction, useTables } from "../hooks";
-import { inferFromFile, inferFromJson, type Guess, type Inferred } from "../infer";
-import { Card, Field, Grid, Problem, Select, Switch } from "../ui";
+import { link, useAction, useLoad, useSettled, useTables } from "../hooks";
+import { TableFile, parseTableFile, tableFileText } from "../table-file";
+import { Badge, Card, Field, Grid, Problem, Select, Switch, type GridColumn } from "../ui";
 
-const SOURCES = ["Kafka topic", "File"] as const;
+const ORIGINS = ["Kafka topic", "File"] as const;
+const RECORD_FORMATS = ["json", "avro", "protobuf"];
+const CREDENTIALS_EXAMPLE = "security.protocol=SASL_SSL\nsasl.mechanism=PLAIN\nsasl.username=…\nsasl.password=…";
+/** The most of a file that /v1/infer takes. */
+const FILE_BYTES = 16 << 20;
 
-type Sample = Inferred & { name: string; source?: { kafka: string; topic: string }; file?: string };
+/** The parts of a request to /v1/infer that say what to read. */
+type Sampled = { source?: object; file?: { name: string; base64: string; cut: boolean } };
 
-const tableName = (from: string) => from.replace(/[^\w-]/g, "_");
+type Inferred = {
+  table: Table;
+  notes: string[];
+  columns: Column[];
+  rows: Value[][];
+  tried: Record<"records" | "stored_rows" | "filtered" | "rejected", number> & {
+    reasons: { reason: string; records: number }[];
+  };
+};
+
+type Found = { sampled: Sampled; inferred: Inferred };
+type Fields = Record<string, string>;
+
+const withoutEmpty = (fields: Fields) => Object.fromEntries(Object.entries(fields).filter(([, value]) => value));
+
+async function startOf(file: File): Promise<Sampled> {
+  const cut = file.size > FILE_BYTES;
+  // Parquet and zip both keep their table of contents at the end.
+  if (cut && /^(PAR1|PK\x03\x04)/.test(await file.slice(0, 4).text())) {
+    throw new Error(`${file.name} is too large to send here. Run: baton load TABLE ${quotedForShell(file.name)}`);
+  }
+  const reader = new FileReader();
+  await new Promise((resolve, reject) => {
+    [reader.onload, reader.onerror] = [resolve, () => reject(reader.error)];
+    reader.readAsDataURL(file.slice(0, FILE_BYTES));
+  });
+  return { file: { name: file.name, base64: String(reader.result).split(",")[1] ?? "", cut } };
+}
+
+async function inferFromFile(file: File, hints: Fields): Promise<Found> {
+  const sampled = await startOf(file);
+  return { sampled, inferred: await call("POST", "infer", { ...sampled, hints: withoutEmpty(hints) }) };
+}
+
+/** `credentialLines` has a `name=value` on each line. */
+async function inferFromTopic(fields: Fields, credentialLines: string, hints: Fields): Promise<Found> {
+  const pairs = [...credentialLines.matchAll(/^\s*([^=\s]+)\s*=\s*(.*)$/gm)].map(([, name, value]) => [name, value]);
+  const credentials = pairs.length ? Object.fromEntries(pairs) : undefined;
+  const registry = fields.format === "json" ? "" : fields.registry;
+  const sampled = { source: { ...withoutEmpty({ ...fields, registry }), credentials } };
+  const request = { ...sampled, hints: withoutEmpty({ ...hints, fixed_time: "" }) };
+  const inferred = await call<Inferred>("POST", "infer", request);
+  // No reply shows credentials, but the table needs them.
+  inferred.table.source.credentials = credentials;
+  return { sampled, inferred };
+}
+
+const quotedForShell = (text: string) => `'${text.replaceAll("'", "'\\''")}'`;
 
 export function NewTable() {
-  const [from, setFrom] = useState<(typeof SOURCES)[number]>("Kafka topic");
-  const [source, setSource] = useState({ kafka: "", topic: "" });
-  const [sample, setSample] = useState<Sample>();
+  const [origin, setOrigin] = useState<(typeof ORIGINS)[number]>("Kafka topic");
+  const [source, setSource] = useState({ kafka: "", topic: "", format: "json", registry: "" });
+  const [hints, setHints] = useState({ time_column: "", time_format: "", fixed_time: "", explode: "" });
+  const [credentials, setCredentials] = useState("");
+  const [file, setFile] = useState<File>();
+  const [found, setFound] = useState<Found>();
   const { busy, error, act } = useAction();
   // Also finds out whether the cluster needs a token, before anything has been typed.
   const tables = useTables();
 
-  const take = (read: () => Promise<Sample>) =>
+  const read = (file?: File) =>
     act(async () => {
-      setSample(undefined);
-      const sample = await read();
-      if (!sample.events)
-        throw new Error(
-          sample.unreadable ? "None of the events is a JSON object or a row of CSV." : "It has no events.",
-        );
-      setSample(sample);
+      setFound(undefined);
+      setFound(await (origin === "File" ? inferFromFile(file!, hints) : inferFromTopic(source, credentials, hints)));
     });
-  const readTopic = take(async () => {
-    const { events } = await call<{ events: string[] }>("POST", "sample", source);
-    return { ...inferFromJson(events), name: tableName(source.topic), source };
-  });
-  const readFile = (event: Event) => {
-    const file = (event.target as HTMLInputElement).files?.[0];
-    if (file)
-      take(async () => ({ ...(await inferFromFile(file)), name: tableName(file.name.split(".")[0]), file: file.name }))(
-        event,
-      );
+  const choose = (event: Event) => {
+    const chosen = (event.target as HTMLInputElement).files?.[0];
+    setFile(chosen);
+    if (chosen) read(chosen)(event);
   };
-  const input = (name: keyof typeof source, placeholder: string) => (
+  const input = <T extends Fields>(all: T, set: (all: T) => void, name: keyof T, placeholder: string) => (
     <input
-      required
       placeholder={placeholder}
-      value={source[name]}
-      onInput={(event) => setSource({ ...source, [name]: event.currentTarget.value.trim() })}
+      required={name in source}
+      value={all[name]}
+      onInput={(event) => set({ ...all, [name]: event.currentTarget.value })}
     />
   );
   return (
-    <div class="stack narrow">
+    <div class="stack medium">
       <Card
         title="1. Take a sample"
-        aside={<Switch label="Source" value={from} options={SOURCES} onChange={setFrom} />}
+        aside={<Switch label="Source" value={origin} options={ORIGINS} onChange={setOrigin} />}
       >
-        {from === "File" ? (
+        <form onSubmit={read(file)}>
+          {origin === "File" ? (
+            <div class="fields">
+              <Field label="Parquet, JSON or CSV. Text may be compressed">
+                <input type="file" required onChange={choose} />
+              </Field>
+            </div>
+          ) : (
+            <div class="fields">
+              <Field label="Kafka brokers">{input(source, setSource, "kafka", "host:9092")}</Field>
+              <Field label="Topic">{input(source, setSource, "topic", "events")}</Field>
+              <Field label="Records">
+                <Select
+                  label="Records"
+                  value={source.format}
+                  options={RECORD_FORMATS}
+                  onChange={(format) => setSource({ ...source, format })}
+                />
+              </Field>
+              {source.format !== "json" && (
+                <Field label="Schema registry">{input(source, setSource, "registry", "http://host:8081")}</Field>
+              )}
+            </div>
+          )}
+          {origin !== "File" && (
+            <details class="hint">
+              <summary>Credentials, if the cluster's own do not open the topic</summary>
+              <textarea
+                aria-label="Credentials"
+                spellcheck={false}
+                rows={4}
+                placeholder={CREDENTIALS_EXAMPLE}
+                value={credentials}
+                onInput={(event) => setCredentials(event.currentTarget.value)}
+              />
+            </details>
+          )}
           <div class="fields">
-            <Field label="NDJSON, or CSV with a header">
-              <input type="file" onChange={readFile} />
-            </Field>
-          </div>
-        ) : (
-          <form class="fields" onSubmit={readTopic}>
-            <Field label="Kafka brokers">{input("kafka", "host:9092")}</Field>
-            <Field label="Topic">{input("topic", "events")}</Field>
+            <Field label="Time column">{input(hints, setHints, "time_column", "the first that holds times")}</Field>
+            <Field label="Time format">{input(hints, setHints, "time_format", "inferred, or like d/M/yyyy")}</Field>
+            {origin === "File" && (
+              <Field label="Or a fixed time">{input(hints, setHints, "fixed_time", "like 2027-01-04")}</Field>
+            )}
+            <Field label="A row for each element of">{input(hints, setHints, "explode", "no array")}</Field>
             <button class="primary" disabled={busy}>
               {busy ? "Reading…" : "Read a sample"}
             </button>
-          </form>
-        )}
-        <p class="hint">
-          {from === "File"
-            ? "The start of the file is read in the browser. "
-            : "The broker reads the topic's latest records, which must be JSON objects. "}
-          Each event needs a time: in <code>__time</code>, or else in the first field that looks like one.
-        </p>
+          </div>
+        </form>
         <Problem error={error ?? tables.error} />
       </Card>
-      {sample && <Draft sample={sample} />}
+      {found && <Draft {...found} />}
     </div>
   );
 }
 
-function Draft({ sample }: { sample: Sample }) {
-  const [columns, setColumns] = useState(sample.columns);
-  const [settings, setSettings] = useState({ name: sample.name, retention: "", replicas: "2", sort: "nothing" });
-  const [created, setCreated] = useState(false);
+/** The text of the table file is the one draft. The forms read it and rewrite it. */
+function Draft({ sampled, inferred }: Found) {
+  const [text, setText] = useState(tableFileText(inferred.table));
+  const [isCreated, setCreated] = useState(false);
   const { busy, error, act } = useAction();
+  const draft = parseTableFile(text);
+  const edit = (changes: Partial<Table>) => setText(tableFileText({ ...draft!, ...changes }));
+  // Only these two decide what is stored, so typing a name sends no file again.
+  const shape = useSettled(JSON.stringify({ columns: draft?.columns, source: draft?.source }));
+  const isAsInferred = shape === JSON.stringify({ columns: inferred.table.columns, source: inferred.table.source });
+  const preview = useLoad(
+    async (signal) =>
+      isAsInferred
+        ? inferred
+        : call<Inferred>("POST", "infer", { ...sampled, table: { name: "preview", ...JSON.parse(shape) } }, signal),
+    [shape],
+  );
 
-  const kept = columns.filter((it) => it.keep);
-  const { name, retention, replicas, sort } = settings;
-  const spec = {
-    name,
-    columns: kept.map(({ name, type }) => ({ name, type })),
-    source: sample.time === "__time" ? sample.source : { ...sample.source, time_field: sample.time },
-    replicas: Number(replicas),
-    retention: retention || undefined,
-    sort_by: kept.some((it) => it.name === sort) ? [sort] : undefined,
-  };
-  const create = act(() => change("POST", "tables", spec).then(() => setCreated(true)));
-  const edit = (column: Guess, change: Partial<Guess>) =>
-    setColumns(columns.map((it) => (it === column ? { ...it, ...change } : it)));
-  const setting = (key: keyof typeof settings) => ({
-    value: settings[key],
-    onInput: (event: Event) => setSettings({ ...settings, [key]: (event.target as HTMLInputElement).value }),
-  });
-  const isTime = (column: Guess) => column.type === "timestamp";
-
-  if (created) {
-    return (
-      <div class="notice good" role="status">
-        <b>The table {name} exists.</b>{" "}
-        {sample.file ? "Load the file, all or nothing, with:" : "It is reading its topic."}
-        {sample.file && (
-          <pre>{`baton load --url ${location.origin} ${name} '${sample.file.replaceAll("'", "'\\''")}'`}</pre>
-        )}
-        <p>
-          <a href={link("explore", { table: name, range: "All" })}>Explore it</a> or{" "}
-          <a href={link("timeline", { table: name })}>watch its timeline</a>.
-        </p>
-      </div>
-    );
-  }
+  if (isCreated) return <Created name={draft!.name} file={sampled.file?.name} />;
   return (
     <>
-      <Card title="2. Check the columns" aside={`inferred from ${format.count(sample.events, "event")}`}>
-        {sample.unreadable > 0 && (
-          <div class="notice warn">{format.number(sample.unreadable)} more could not be read.</div>
+      <Card title="2. Check the columns">
+        {inferred.notes.length > 0 && (
+          <ul class="hint notes">
+            {inferred.notes.map((note) => (
+              <li>{note}</li>
+            ))}
+          </ul>
         )}
-        {sample.untimed > 0 && (
-          <div class="notice warn">
-            In {format.number(sample.untimed)} of them, <code>{sample.time}</code> is not there as epoch milliseconds or
-            RFC 3339. Such events are rejected.
-          </div>
-        )}
-        <Grid
-          rows={columns}
-          size={100}
-          empty=""
-          columns={[
-            [
-              "Keep",
-              (it) => (
-                <input
-                  type="checkbox"
-                  aria-label={`Keep ${it.name}`}
-                  checked={it.keep}
-                  disabled={isTime(it)}
-                  onChange={() => edit(it, { keep: !it.keep })}
-                />
-              ),
-            ],
-            ["Column", (it) => <code>{it.name}</code>],
-            [
-              "Type",
-              (it) =>
-                isTime(it) ? (
-                  it.type
-                ) : (
-                  <Select
-                    label={`Type of ${it.name}`}
-                    value={it.type}
-                    options={COLUMN_TYPES}
-                    onChange={(type) => edit(it, { type })}
-                  />
-                ),
-            ],
-            [
-              "Example",
-              (it) => [
-                <code class="muted">{it.example.slice(0, 80)}</code>,
-                it.note && <p class="reason">{it.note}</p>,
-              ],
-              "text",
-            ],
-          ]}
-        />
+        {draft && <Columns columns={draft.columns} onChange={(columns) => edit({ columns })} />}
+        <TableFile text={text} onInput={setText} />
       </Card>
-      <Card title="3. Create the table">
-        <form class="fields" onSubmit={create}>
+      <Card
+        title="3. The rows, as they would be stored"
+        stale={preview.stale}
+        aside={preview.value && <Tally {...preview.value.tried} />}
+      >
+        <Problem error={preview.error} />
+        {preview.value && <Rows {...preview.value} />}
+      </Card>
+      <Card title="4. Create the table">
+        <form class="fields" onSubmit={act(() => change("POST", "tables", draft).then(() => setCreated(true)))}>
           <Field label="Name">
-            <input required {...setting("name")} />
-          </Field>
-          <Field label="Keep rows for">
-            <input placeholder="ever, or like 90d" {...setting("retention")} />
-          </Field>
-          <Field label="Copies">
-            <input required type="number" min={1} max={8} {...setting("replicas")} />
-          </Field>
-          <Field label="Mostly filtered by">
-            <Select
-              label="Mostly filtered by"
-              value={sort}
-              options={["nothing", ...kept.filter((it) => !isTime(it)).map((it) => it.name)]}
-              onChange={(sort) => setSettings({ ...settings, sort })}
+            <input
+              required
+              disabled={!draft}
+              value={draft?.name}
+              onInput={(it) => edit({ name: it.currentTarget.value })}
             />
           </Field>
-          <button class="primary" disabled={busy}>
+          <Field label="Keep rows for">
+            <input
+              placeholder="ever, or like 90d"
+              disabled={!draft}
+              value={draft?.retention ?? ""}
+              onInput={(it) => edit({ retention: it.currentTarget.value || undefined })}
+            />
+          </Field>
+          <button class="primary" disabled={busy || !draft}>
             Create table
           </button>
         </form>
         <Problem error={error} />
-        <details class="hint">
-          <summary>The table file</summary>
-          <pre>{JSON.stringify(spec, null, 2)}</pre>
-        </details>
       </Card>
     </>
+  );
+}
+
+function Columns({ columns, onChange }: { columns: Table["columns"]; onChange: (columns: Table["columns"]) => void }) {
+  const type = (column: Column) => (
+    <Select
+      label={`Type of ${column.name}`}
+      value={column.type}
+      options={COLUMN_TYPES}
+      // A format belongs to the type that it was found for.
+      onChange={(type) => onChange(columns.map((it) => (it === column ? { ...it, type, format: undefined } : it)))}
+    />
+  );
+  const remove = (column: Column) => (
+    <button
+      class="quiet"
+      aria-label={`Remove ${column.name}`}
+      onClick={() => onChange(columns.filter((it) => it !== column))}
+    >
+      Remove
+    </button>
+  );
+  return (
+    <Grid
+      rows={columns}
+      size={100}
+      empty="There are no columns."
+      columns={[
+        ["Column", (it) => <code>{it.name}</code>],
+        ["Type", (it) => (it.name === "__time" ? it.type : type(it))],
+        ["From", (it) => <code class="muted">{it.from}</code>],
+        ["Format", (it) => <code class="muted">{it.format}</code>],
+        ["", (it) => it.name !== "__time" && remove(it), "number"],
+      ]}
+    />
+  );
+}
+
+const Tally = ({ records, stored_rows, filtered, rejected }: Inferred["tried"]) => (
+  <>
+    {format.count(records, "record")} gave {format.count(stored_rows, "row")}
+    {filtered > 0 && `, and ${format.number(filtered)} gave none`}
+    <Badge tone={rejected ? "bad" : "good"}>{rejected ? format.number(rejected) : "None"} rejected</Badge>
+  </>
+);
+
+function Rows({ columns, rows, tried }: Inferred) {
+  const column = ({ name, type }: Column, i: number): GridColumn<Value[]> => [
+    name,
+    (row) => <Shown value={typeof row[i] === "string" ? format.shortened(row[i]) : row[i]} />,
+    type === "long" || type === "double" ? "number" : undefined,
+  ];
+  return (
+    <>
+      {tried.reasons.map(({ reason, records }) => (
+        <div class="notice warn" role="alert">
+          {format.count(records, "record")} would be rejected: <code>{reason}</code>
+        </div>
+      ))}
+      <Grid rows={rows} size={10} empty="No row would be stored." columns={columns.map(column)} />
+    </>
+  );
+}
+
+function Created({ name, file }: { name: string; file?: string }) {
+  return (
+    <div class="notice good" role="status">
+      <b>The table {name} exists.</b> {file ? "Load the file, all or nothing, with:" : "It is reading its topic."}
+      {file && <pre>{`baton load --url ${location.origin} ${name} ${quotedForShell(file)}`}</pre>}
+      <p>
+        <a href={link("explore", { table: name })}>Explore it</a> or{" "}
+        <a href={link("timeline", { table: name })}>watch its timeline</a>.
+      </p>
+    </div>
   );
 }
