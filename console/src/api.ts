@@ -45,15 +45,18 @@ export type Answer = {
   stats: Record<"rows_read" | "pieces" | "nodes", number | null>;
 };
 
+export type DeclaredColumn = Column & { from?: string; format?: string; as?: string; was?: string };
+
 /** The fields of a table file that the console looks at. It keeps all others as they are. */
 export type Table = {
   name: string;
-  columns: (Column & { from?: string; format?: string })[];
+  columns: DeclaredColumn[];
   source: { kafka?: string; credentials?: Record<string, string> };
   chunk: string;
   replicas: number;
   retention?: string;
   keep?: { local?: string; raw?: string };
+  sort_by?: string[];
   indexes?: string[];
   tuning?: "auto" | "off";
 };

@@ -2,7 +2,7 @@
 
 import { sql } from "./api";
 import * as format from "./format";
-import { link, useLoad } from "./hooks";
+import { link, useAddress, useLoad } from "./hooks";
 
 const REFRESH_INTERVAL_MS = 5_000;
 
@@ -17,12 +17,13 @@ export function Rejecting({ table }: { table: string }) {
   const recent = useLoad((signal) => firstRow(RECENTLY, signal), [table], REFRESH_INTERVAL_MS).value;
   // The reasons are read from deep storage, so they are not refreshed.
   const reason = useLoad(async (signal) => recent && firstRow(COMMONEST_REASON, signal), [table, !recent]).value;
+  const { page } = useAddress();
   if (!recent) return null;
   return (
     <div class="notice warn" role="alert">
       <b>The table {table} is rejecting events,</b> which no answer counts: {format.number(recent[0])} so far, the last
       at {format.time(recent[1] as string)}. {reason && ["The commonest reason is ", <code>{reason[0]}</code>, ". "]}
-      <a href={link("cluster")}>See the events.</a>
+      {page !== "table" && <a href={link("table", { table })}>Mend the table, and replay them.</a>}
     </div>
   );
 }

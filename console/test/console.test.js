@@ -325,6 +325,47 @@ test("Table changes a table, unless somebody else has, asks before it expires ro
   assert.equal((await cluster.call("tables/edited")).code, "not_found");
 });
 
+test("Table renames, widens and drops columns, and replays the events that were rejected", async () => {
+  const columns = Object.entries({ __time: "timestamp", town: "string", price: "long", junk: "string" });
+  await cluster.call("tables", {
+    name: "mended",
+    columns: columns.map(([name, type]) => ({ name, type })),
+    indexes: ["town"],
+  });
+  const prices = [1, 2.5, "free"];
+  cluster.run(
+    ["produce", "mended", "--partition", "0"],
+    lines(3, (n) => ({ __time: DAY_ONE, town: "Ulm", price: prices[n] })),
+  );
+  await open("table?table=mended");
+  const rejected = card("Rejected events");
+  await see("2 events can be replayed", rejected);
+  await see("price: expected a whole number", rejected);
+
+  await page.getByLabel("Name of town").fill("city");
+  await page.keyboard.press("Enter");
+  await page.getByLabel("Type of price").selectOption("double");
+  for (const name of ["Drop junk", "Keep junk", "Drop junk", "Save"]) await button(name).click();
+  await see("This drops junk for good. This widens price");
+  await button("Save all the same").click();
+  await see("Saved.");
+  assert.deepEqual((await cluster.call("tables/mended")).indexes, ["city"]);
+
+  await button("Replay").click();
+  await see(/Replayed 1 event, which gave 1 row.*Rejected again, and kept: 1 event/, rejected);
+  const { rows } = await cluster.call("sql", { query: "SELECT * FROM mended ORDER BY price" });
+  assert.deepEqual(
+    rows.map((row) => row.slice(1)),
+    [
+      ["Ulm", 1],
+      ["Ulm", 2.5],
+    ],
+  );
+  await button("Discard them").click();
+  await button("Discard 1 event for good").click();
+  await rejected.waitFor({ state: "detached" });
+});
+
 test("Tuning shows what a table has and why, and what is asked of it", async () => {
   const summaries = [{ by: ["shape"], aggregates: ["MIN(n)"] }];
   await open("table?table=large");

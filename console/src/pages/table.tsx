@@ -1,16 +1,18 @@
-// Change a table's definition, or drop the table.
+// Change a table's definition, replay its rejected events, or drop the table.
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { COLUMN_TYPES, call, change, readTable, type ColumnType, type Table } from "../api";
+import { call, change, readTable, type Table } from "../api";
 import * as format from "../format";
 import { link, useAction, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
+import { Columns, type Editing } from "../table/columns";
+import { Rejected } from "../table/rejected";
 import { TableFile, parseTableFile, tableFileText } from "../table-file";
-import { Card, Field, Grid, OnTable, Problem, Select } from "../ui";
+import { Card, Field, OnTable, Problem, Select } from "../ui";
 
-/** The reply to the dry run of an update: the rows that it would expire, and those that it would roll up. */
-type Losses = { rows: number; rolled_up_rows?: number };
+/** The reply to the dry run of an update. `rows` would expire. */
+type Losses = { rows: number; rolled_up_rows?: number; dropped_columns?: string[]; widened_columns?: string[] };
 
 export const EditTable = () => (
   <OnTable>{(table, chooser) => <Latest key={table.name} name={table.name} chooser={chooser} />}</OnTable>
@@ -34,9 +36,22 @@ function Latest({ name, chooser }: { name: string; chooser: ComponentChildren })
       <Rejecting table={name} />
       <Problem error={error} />
       {value && <Editor key={value.revision} {...value} wasSaved={reads.saved} onDone={readAgain} />}
+      <Rejected table={name} />
       {value && <Drop name={name} />}
     </div>
   );
+}
+
+/** What must be confirmed of an update. */
+function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened }: Losses) {
+  return [
+    rows && `This expires ${format.count(rows, "row")}.`,
+    rolled_up_rows && `This deletes ${format.count(rolled_up_rows, "raw row")}, and leaves only their summaries.`,
+    (rows || rolled_up_rows) &&
+      "They can be brought back only until the cluster's --expiry-undo has passed, a day by default.",
+    dropped?.length && `This drops ${dropped.join(", ")} for good.`,
+    widened?.length && `This widens ${widened.join(", ")}, which cannot be undone.`,
+  ].filter(Boolean);
 }
 
 type EditorProps = { table: Table; revision: string; wasSaved: boolean; onDone: (saved: boolean) => void };
@@ -56,22 +71,19 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
   const commit = () => change("PUT", `${path}?confirm=true`, draft, { "If-Match": revision }).then(() => onDone(true));
   const save = act(async () => {
     const found = await call<Losses>("PUT", `${path}?dry_run=true`, draft);
-    if (found.rows || found.rolled_up_rows) setLosses(found);
+    if (warnings(found).length) setLosses(found);
     else await commit();
   });
   return (
     <>
-      {draft && <Columns draft={draft} saved={table} edit={edit} />}
+      {draft && <Columns draft={draft} table={table} edit={edit} />}
       <Card title="Settings">
         {draft && <Settings draft={draft} edit={edit} />}
         <TableFile text={text} onInput={write} />
         <Problem error={error} />
         {losses && (
           <div class="notice warn" role="alert">
-            {losses.rows > 0 && `This expires ${format.count(losses.rows, "row")}. `}
-            {!!losses.rolled_up_rows &&
-              `This deletes ${format.count(losses.rolled_up_rows, "raw row")}, and leaves only their summaries. `}
-            They can be brought back only until the cluster's <code>--expiry-undo</code> has passed, a day by default.
+            {warnings(losses).join(" ")}
           </div>
         )}
         <footer class="toolbar">
@@ -93,66 +105,6 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
         </footer>
       </Card>
     </>
-  );
-}
-
-type Editing = { draft: Table; edit: (changes: Partial<Table>) => void };
-
-function Columns({ draft, saved, edit }: Editing & { saved: Table }) {
-  const [added, setAdded] = useState({ name: "", type: "string" as ColumnType });
-  const add = (event: Event) => {
-    event.preventDefault();
-    edit({ columns: [...draft.columns, added] });
-    setAdded({ ...added, name: "" });
-  };
-  const indexes = draft.indexes ?? [];
-  const index = (name: string) => (
-    <input
-      type="checkbox"
-      aria-label={`Index ${name}`}
-      checked={indexes.includes(name)}
-      onChange={() =>
-        edit({ indexes: indexes.includes(name) ? indexes.filter((it) => it !== name) : [...indexes, name] })
-      }
-    />
-  );
-  const remove = (name: string) => (
-    <button class="quiet" onClick={() => edit({ columns: draft.columns.filter((it) => it.name !== name) })}>
-      Remove
-    </button>
-  );
-  return (
-    <Card title="Columns" aside="A new column is null in the rows that are already stored.">
-      <Grid
-        rows={draft.columns}
-        size={100}
-        empty="There are no columns."
-        columns={[
-          ["Column", (it) => <code>{it.name}</code>],
-          ["Type", (it) => it.type],
-          ["Indexed", (it) => it.name !== "__time" && index(it.name)],
-          ["", ({ name }) => !saved.columns.some((it) => it.name === name) && remove(name), "number"],
-        ]}
-      />
-      <footer>
-        <form class="toolbar" onSubmit={add}>
-          <input
-            required
-            aria-label="Name of a new column"
-            placeholder="A new column"
-            value={added.name}
-            onInput={(event) => setAdded({ ...added, name: event.currentTarget.value })}
-          />
-          <Select
-            label="Type of a new column"
-            value={added.type}
-            options={COLUMN_TYPES}
-            onChange={(type) => setAdded({ ...added, type })}
-          />
-          <button>Add</button>
-        </form>
-      </footer>
-    </Card>
   );
 }
 
@@ -197,7 +149,7 @@ function Drop({ name }: { name: string }) {
   const [rows, setRows] = useState<number>();
   const [typed, setTyped] = useState("");
   const { busy, error, act } = useAction();
-  const count = act(async () => setRows((await call<Losses>("DELETE", `tables/${name}?dry_run=true`)).rows));
+  const count = act(async () => setRows((await call<{ rows: number }>("DELETE", `tables/${name}?dry_run=true`)).rows));
   const drop = act(async () => {
     await change("DELETE", `tables/${name}`);
     location.hash = link("cluster");
