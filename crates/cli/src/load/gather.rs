@@ -11,6 +11,13 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
+/// Files up to this size are uploaded side by side, since their time goes to waiting for commits. Decades of thin data
+/// make hundreds of them, one for each month.
+const SMALL_FILE_BYTES: u64 = 1 << 20;
+
+/// Uploads some files side by side, and waits for all of them.
+type Upload = Box<dyn Fn(Vec<Segment>) -> anyhow::Result<()> + Send + Sync>;
+
 /// What the workers of one load share.
 pub struct Workshop {
     pub spec: Arc<TableSpec>,
@@ -18,7 +25,7 @@ pub struct Workshop {
     pub split: Split,
     /// The most decoded bytes that the cluster takes in one file.
     pub file_bytes: u64,
-    pub upload: Box<dyn Fn(Segment) -> anyhow::Result<()> + Send + Sync>,
+    pub upload: Upload,
     /// Set when the load has failed, so that the other workers leave off.
     pub abandoned: AtomicBool,
     /// The records that gave no row.
@@ -94,11 +101,13 @@ impl<'a> Gatherer<'a> {
         let mut files = self.rows.write(&self.shop.split)?;
         self.rows.clear();
         self.measured = 0;
+        let is_small = |file: &mut Segment| file.decoded_bytes() <= SMALL_FILE_BYTES.min(self.shop.file_bytes);
+        (self.shop.upload)(files.extract_if(.., is_small).collect())?;
         files.reverse();
         while let Some(file) = files.pop() {
             let (rows, bytes) = (file.sections()[0].rows() as u64, file.decoded_bytes());
             if bytes <= self.shop.file_bytes || rows == 1 {
-                (self.shop.upload)(file)?;
+                (self.shop.upload)(vec![file])?;
                 continue;
             }
             // A tenth is left free, since rows differ in length.

@@ -41,6 +41,9 @@ use std::{
 };
 use tokio::{runtime::Handle, task::JoinSet};
 
+/// How many small files one worker uploads at a time.
+const CONCURRENT_UPLOADS: usize = 16;
+
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
@@ -131,7 +134,10 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });
     let upload = {
         let (load, bar, runtime) = (load.clone(), bar.clone(), Handle::current());
-        Box::new(move |file| runtime.block_on(load.upload(file, &bar)))
+        Box::new(move |files: Vec<Segment>| {
+            let uploads = stream::iter(files).map(Ok);
+            runtime.block_on(uploads.try_for_each_concurrent(CONCURRENT_UPLOADS, |file| load.upload(file, &bar)))
+        })
     };
     let shop = Arc::new(Workshop {
         spec,

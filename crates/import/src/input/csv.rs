@@ -1,4 +1,4 @@
-//! CSV and its relatives: which character parts the cells, and which cells are null.
+//! CSV and its relatives: which character separates the cells, and which cells are null.
 
 use super::{Input, Layout, OnRecord};
 use anyhow::{Context, bail};
