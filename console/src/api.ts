@@ -45,7 +45,7 @@ export type Answer = {
   stats: Record<"rows_read" | "pieces" | "nodes", number | null>;
 };
 
-export type DeclaredColumn = Column & { from?: string; format?: string; as?: string; was?: string };
+export type DeclaredColumn = Column & { from?: string; format?: string; as?: string; was?: string; stored?: boolean };
 
 /** The fields of a table file that the console looks at. It keeps all others as they are. */
 export type Table = {
@@ -73,7 +73,7 @@ export type Partition = {
 
 export type Mask = { version: number; at: string; interval: string; cause: string; restorable: boolean };
 
-export type TableStatus = Record<"segments" | "rows" | "bytes" | "rejected" | "too_old", number> & {
+export type TableStatus = Record<"segments" | "rows" | "bytes" | "rejected" | "filtered" | "too_old", number> & {
   name: string;
   lag: number | null;
   rejecting: boolean;

@@ -66,7 +66,14 @@ export function useSettled(text: string) {
   return settled;
 }
 
-export const useTables = () => useLoad((signal) => get<Table[]>("tables", signal), [], 10_000);
+const withQueryableColumns = (table: Table) => ({
+  ...table,
+  columns: table.columns.filter((it) => it.stored !== false),
+});
+
+/** The tables, without the columns that only their expressions read. */
+export const useTables = () =>
+  useLoad(async (signal) => (await get<Table[]>("tables", signal)).map(withQueryableColumns), [], 10_000);
 
 export const link = (page: string, fields: Record<string, string> = {}) => `#${page}?${new URLSearchParams(fields)}`;
 

@@ -343,7 +343,6 @@ test("Table renames, widens and drops columns, and replays the events that were 
   await see("price: expected a whole number", rejected);
 
   await page.getByLabel("Name of town").fill("city");
-  await page.keyboard.press("Enter");
   await page.getByLabel("Type of price").selectOption("double");
   for (const name of ["Drop junk", "Keep junk", "Drop junk", "Save"]) await button(name).click();
   await see("This drops junk for good. This widens price");
@@ -433,6 +432,7 @@ for (const [name, table, split, measure] of [
         .waitFor();
       await see(line, card(measure).locator(".u-legend"));
     }
+    assert.equal(await page.getByRole("alert").count(), 0);
   });
 }
 

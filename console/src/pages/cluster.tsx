@@ -87,6 +87,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
           ["Ingestion", ingestion],
           ["Lag", (it) => format.lag(it.lag), "number"],
           ["Rejected", (it) => format.number(it.rejected), "number"],
+          ["Filtered", (it) => format.number(it.filtered), "number"],
           ["Too old", (it) => format.number(it.too_old), "number"],
           ["Segments", (it) => format.number(it.segments), "number"],
           ["Stored rows", (it) => format.number(it.rows), "number"],
@@ -161,7 +162,7 @@ function Running() {
       (error) => setCancels({ count: cancels.count + 1, error: error.code === "not_found" ? undefined : error }),
     );
   return (
-    <Card title="Running queries" aside="on this broker" stale={stale}>
+    <Card title="Running queries" aside="on all brokers" stale={stale}>
       <Problem error={error ?? cancels.error} />
       {value && (
         <Grid

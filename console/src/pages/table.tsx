@@ -68,7 +68,12 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
 
   const path = `tables/${table.name}`;
   // With the revision, the update is refused if somebody else has changed the table since it was read.
-  const commit = () => change("PUT", `${path}?confirm=true`, draft, { "If-Match": revision }).then(() => onDone(true));
+  const commit = async () => {
+    // A confirmation would also remove a topic that has unread events, of which the dry run says nothing.
+    const confirm = JSON.stringify(draft!.source) === JSON.stringify(table.source);
+    await change("PUT", `${path}?confirm=${confirm}`, draft, { "If-Match": revision });
+    onDone(true);
+  };
   const save = act(async () => {
     const found = await call<Losses>("PUT", `${path}?dry_run=true`, draft);
     if (warnings(found).length) setLosses(found);

@@ -40,11 +40,12 @@ export function Columns({ draft, table, edit }: Editing & { table: Table }) {
     const columns = draft.columns.flatMap((it) => (it === column ? (next ?? []) : it));
     edit({ columns, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
   };
-  const name = ({ column, saved }: Required<Pick<Row, "column">> & Row) => (
-    <input
-      aria-label={`Name of ${(saved ?? column).name}`}
+  const name = (column: DeclaredColumn, saved?: DeclaredColumn) => (
+    <Name
+      label={`Name of ${(saved ?? column).name}`}
       value={column.name}
-      onChange={({ currentTarget: { value: name } }) =>
+      taken={draft.columns.map((it) => it.name)}
+      onChange={(name) =>
         replace(column, { ...column, name, was: name === saved?.name ? saved.was : saved?.name }, name)
       }
     />
@@ -82,7 +83,7 @@ export function Columns({ draft, table, edit }: Editing & { table: Table }) {
   };
   const isTime = ({ column }: Row) => column?.name === "__time";
   return (
-    <Card title="Columns" aside="No change here rewrites a stored row.">
+    <Card title="Columns" aside="The table goes on ingesting and answering while it changes.">
       <Grid
         rows={pairUp(draft, table)}
         size={100}
@@ -91,11 +92,7 @@ export function Columns({ draft, table, edit }: Editing & { table: Table }) {
           [
             "Column",
             (row) =>
-              row.column && !isTime(row) ? (
-                name({ ...row, column: row.column })
-              ) : (
-                <code>{(row.column ?? row.saved)!.name}</code>
-              ),
+              row.column && !isTime(row) ? name(row.column, row.saved) : <code>{(row.column ?? row.saved)!.name}</code>,
           ],
           ["Type", ({ column, saved }) => (column ? type(column, saved) : saved!.type)],
           ["From", ({ column }) => <code class="muted">{column?.as ?? column?.from}</code>, "text"],
@@ -106,6 +103,26 @@ export function Columns({ draft, table, edit }: Editing & { table: Table }) {
       />
       <NewColumn onAdd={(column) => edit({ columns: [...draft.columns, column] })} />
     </Card>
+  );
+}
+
+/** A name that is empty or taken does not reach the draft, where two columns could then be confused. */
+function Name(props: { label: string; value: string; taken: string[]; onChange: (name: string) => void }) {
+  const { label, value, taken, onChange } = props;
+  const [unfit, setUnfit] = useState<string>();
+  const type = (name: string) => {
+    const fits = name === value || (name !== "" && !taken.includes(name));
+    setUnfit(fits ? undefined : name);
+    if (fits) onChange(name);
+  };
+  return (
+    <input
+      aria-label={label}
+      aria-invalid={unfit !== undefined}
+      value={unfit ?? value}
+      onInput={(event) => type(event.currentTarget.value)}
+      onBlur={() => setUnfit(undefined)}
+    />
   );
 }
 
