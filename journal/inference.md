@@ -38,5 +38,6 @@ real file, and are read back by a scan. So the preview cannot differ from what i
 
 - 17 of the 42 have no time, or lack it in some rows, and were refused. `--fixed-time` now loads them. It is not the default, since a table whose time was
   overlooked would look right and answer every question about time wrongly.
-- A load writes a file for each month, so 574 monthly rows are 574 segments. That is correct but slow, and we have left it.
+- A load writes a file for each month, so the 574 monthly rows of `economics.csv` are 574 segments. Uploaded one by one, each waited for its own commit, and
+  the load took 29.5 s. Small files now go 16 at a time, and it takes 2.0 s (two runs each).
 - The `zip` crate turns on features of other crates, which then rebuilds TLS and DataFusion. `rawzip` has no dependencies.

@@ -357,7 +357,7 @@ impl<'a> Proposer<'a> {
         // Nothing says what an array that is always empty will hold, and JSON holds anything.
         let is_of_scalars =
             elements.objects + elements.arrays == 0 && elements.scalars + elements.declared.len() as u64 > 0;
-        // An array's elements are not converted, so they must be of one JSON type.
+        // An array would make elements of several JSON types alike, while JSON keeps them apart.
         let is_mixed = elements.is_unquoted && elements.is_quoted;
         let array = elements.scalar_type().array().filter(|_| is_of_scalars && !is_mixed);
         array.filter(|it| *it != ColumnType::StringArray || !elements.is_unquoted).unwrap_or(ColumnType::Json)
