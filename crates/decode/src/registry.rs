@@ -1,13 +1,13 @@
 //! Fetches schemas from a registry with Confluent's API. A schema never changes once it has an id, so each is fetched once.
 //!
-//! Only the registry's own word that it has no such schema rejects a record. Any other failure is an error, on which the
-//! partition waits: the records are most likely sound, and a rejected record is not read again.
+//! A record is rejected only on the registry's own word: it has no such schema, or gives one that cannot be used. Any other
+//! failure is an error, on which the partition waits, since the records are most likely sound.
 
 use crate::{
     SchemaText, Schemas,
-    schema::{Schema, schema_id},
+    schema::{Compiled, MAX_IMPORTS, Schema, schema_id},
 };
-use baton_types::{Credentials, MAX_SCHEMA_BYTES, RecordFormat, Source};
+use baton_types::{Credentials, EnvExt, MAX_SCHEMA_BYTES, RecordFormat, Source, SystemEnv};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::{Certificate, Client, StatusCode, Url, redirect};
@@ -26,7 +26,6 @@ const REPLICA_LAG: Duration = Duration::from_secs(1);
 const SCHEMA_NOT_FOUND: u32 = 40403;
 /// A reply has its schema as a JSON string, with escapes.
 const MAX_REPLY_BYTES: usize = 4 * MAX_SCHEMA_BYTES;
-const MAX_REFERENCES: usize = 200;
 /// The cache is emptied when it has this many.
 const MAX_CACHED_SCHEMAS: usize = 1_000;
 
@@ -38,11 +37,21 @@ pub struct RegistryError {
     why: String,
 }
 
-/// A cache of the schemas of any number of registries.
+/// A cache of the compiled schemas of any number of registries and table files.
 #[derive(Default)]
 pub struct Registry {
-    /// By URL, credentials and id. One table must not get a schema with another's credentials.
-    cache: Mutex<BTreeMap<(String, Credentials, u32), Schema>>,
+    cache: Mutex<BTreeMap<CacheKey, Compiled>>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum CacheKey {
+    /// One table must not get a schema with another's credentials.
+    Registered {
+        url: String,
+        credentials: Credentials,
+        id: u32,
+    },
+    Text(RecordFormat, SchemaText),
 }
 
 #[derive(Deserialize)]
@@ -67,20 +76,23 @@ struct Refusal {
 }
 
 impl Registry {
-    /// The schemas that the records name. It is empty, at no cost, if the source has no registry.
+    /// The schemas that the records need. It is empty, at no cost, for JSON.
     pub async fn schemas<'a>(
         &self,
         source: &Source,
         records: impl Iterator<Item = &'a [u8]>,
     ) -> Result<Schemas, RegistryError> {
         let mut schemas = Schemas::default();
+        if let Some(text) = SchemaText::of(source) {
+            schemas.of_source = Some(self.compile_once(source.format, text).await);
+        }
         let Some(url) = &source.registry else { return Ok(schemas) };
-        let key = |id| (url.clone(), source.credentials.clone(), id);
+        let key = |id| CacheKey::Registered { url: url.clone(), credentials: source.credentials.clone(), id };
         let mut ids = BTreeSet::new();
         ids.extend(records.filter_map(schema_id));
-        schemas.0.extend(ids.into_iter().map(|id| (id, self.cache.lock().get(&key(id)).cloned())));
+        schemas.by_id.extend(ids.into_iter().map(|id| (id, self.cached(&key(id)))));
         for pause in [Duration::ZERO, REPLICA_LAG] {
-            let missing: Vec<_> = schemas.0.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
+            let missing: Vec<_> = schemas.by_id.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
             let Some(&first) = missing.first() else { break };
             tokio::time::sleep(pause).await;
             let failed = |id, why| RegistryError { url: url.clone(), id, why };
@@ -88,16 +100,40 @@ impl Registry {
             let fetch = |id| async move { Ok((id, connection.schema(id).await.map_err(|why| failed(id, why))?)) };
             let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
             while let Some((id, schema)) = fetched.try_next().await? {
-                let mut cache = self.cache.lock();
-                if cache.len() >= MAX_CACHED_SCHEMAS {
-                    cache.clear();
+                if let Some(schema) = &schema {
+                    self.remember(key(id), schema.clone());
                 }
-                cache.extend(schema.clone().map(|schema| (key(id), schema)));
-                schemas.0.insert(id, schema);
+                schemas.by_id.insert(id, schema);
             }
         }
         Ok(schemas)
     }
+
+    async fn compile_once(&self, format: RecordFormat, text: SchemaText) -> Compiled {
+        let key = CacheKey::Text(format, text.clone());
+        if let Some(schema) = self.cached(&key) {
+            return schema;
+        }
+        let schema = compile(format, text).await;
+        self.remember(key, schema.clone());
+        schema
+    }
+
+    fn cached(&self, key: &CacheKey) -> Option<Compiled> {
+        self.cache.lock().get(key).cloned()
+    }
+
+    fn remember(&self, key: CacheKey, schema: Compiled) {
+        let mut cache = self.cache.lock();
+        if cache.len() >= MAX_CACHED_SCHEMAS {
+            cache.clear();
+        }
+        cache.insert(key, schema);
+    }
+}
+
+async fn compile(format: RecordFormat, text: SchemaText) -> Compiled {
+    SystemEnv.compute(move || Schema::parse(format, &text)).await
 }
 
 struct Connection<'a> {
@@ -152,13 +188,13 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// `None` if there is no such schema in Avro or Protobuf.
-    async fn schema(&self, id: u32) -> Result<Option<Schema>, String> {
+    /// `None` if there is no such schema.
+    async fn schema(&self, id: u32) -> Result<Option<Compiled>, String> {
         let Some(reply) = self.get(&["schemas", "ids", &id.to_string()]).await? else { return Ok(None) };
         let format = match reply.schema_type.as_deref() {
             None | Some("AVRO") => RecordFormat::Avro,
             Some("PROTOBUF") => RecordFormat::Protobuf,
-            Some(_) => return Ok(None),
+            Some(_) => return Ok(Some(Err("it is neither Avro nor Protobuf".into()))),
         };
         let mut text = SchemaText { main: reply.schema, ..SchemaText::default() };
         let mut wanted = reply.references.unwrap_or_default();
@@ -167,14 +203,14 @@ impl<'a> Connection<'a> {
                 continue;
             }
             let bytes: usize = text.imports.values().map(String::len).sum();
-            if text.imports.len() >= MAX_REFERENCES || bytes > MAX_SCHEMA_BYTES {
-                return Err("it refers to too many other schemas".into());
+            if text.imports.len() >= MAX_IMPORTS || bytes > MAX_SCHEMA_BYTES {
+                return Ok(Some(Err("it refers to too many other schemas".into())));
             }
             let reply = self.get(&["subjects", &subject, "versions", &version.to_string()]).await?;
             let reply = reply.ok_or_else(|| format!("it refers to {subject}, which the registry lacks"))?;
             wanted.extend(reply.references.into_iter().flatten());
             text.imports.insert(name, reply.schema);
         }
-        Schema::parse(format, &text).map(Some)
+        Ok(Some(compile(format, text).await))
     }
 }

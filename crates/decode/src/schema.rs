@@ -18,16 +18,30 @@ use std::{
     fs,
     path::Path,
     sync::Arc,
+    thread,
 };
 
 /// A record that names its schema starts with a zero byte, and then with the id in four bytes, the highest first.
 const PREFIX_BYTES: usize = 5;
+/// Of one schema, with those that they refer to in turn.
+pub const MAX_IMPORTS: usize = 200;
+/// Of a full name in a schema. The compilers keep a copy of a package's name for each thing that is declared in it.
+pub const MAX_NAME_BYTES: usize = 512;
+/// The compilers recurse into each import and each nested option, of which a schema can have some hundreds.
+const COMPILER_STACK_BYTES: usize = 256 << 20;
 
 /// A schema, and by name those that it refers to.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SchemaText {
     pub main: String,
     pub imports: BTreeMap<String, String>,
+}
+
+impl SchemaText {
+    /// The schema that a table file has in place of a registry.
+    pub(crate) fn of(source: &Source) -> Option<Self> {
+        Some(Self { main: source.schema.clone()?, imports: source.imports.clone() })
+    }
 }
 
 #[derive(Clone)]
@@ -38,24 +52,39 @@ pub enum Schema {
 
 impl Schema {
     pub fn parse(format: RecordFormat, text: &SchemaText) -> Result<Self, String> {
-        // The parsers are other people's, and a registry's schemas anyone's, so a panic must not end the node.
-        let parsed = panics::contain(|| match format {
+        if text.imports.len() > MAX_IMPORTS {
+            return Err(format!("it refers to over {MAX_IMPORTS} other schemas"));
+        }
+        let parse = || match format {
             RecordFormat::Avro => Ok(Self::Avro(AvroSchema::parse(text)?.into())),
             RecordFormat::Protobuf => Ok(Self::Protobuf(ProtobufSchema::parse(text)?.into())),
             RecordFormat::Json => Err("JSON has no schema".into()),
-        });
-        parsed.unwrap_or_else(|_| Err("it is malformed".into()))
+        };
+        // The compilers are other people's, and a registry's schemas anyone's, so a panic must not end the node.
+        let contained = || panics::contain(parse).unwrap_or_else(|_| Err("it is malformed".into()));
+        thread::scope(|scope| {
+            let compiler = thread::Builder::new().stack_size(COMPILER_STACK_BYTES).spawn_scoped(scope, contained);
+            compiler.expect("a thread can be started").join().expect("its panics are contained")
+        })
     }
 }
 
-/// The schemas that some records name, by id. `None` for an id that the registry does not know.
+/// A compiled schema, or why records that name it are rejected.
+pub type Compiled = Result<Schema, String>;
+
+/// The compiled schemas that some records need.
 #[derive(Clone, Default)]
-pub struct Schemas(pub(crate) HashMap<u32, Option<Schema>>);
+pub struct Schemas {
+    /// `None` for an id that the registry does not know.
+    pub(crate) by_id: HashMap<u32, Option<Compiled>>,
+    /// The table file's own schema. If it is missing here, each decoder compiles it anew.
+    pub(crate) of_source: Option<Compiled>,
+}
 
 impl Schemas {
     /// As if a registry had given it.
     pub fn insert(&mut self, id: u32, format: RecordFormat, text: &SchemaText) -> Result<(), String> {
-        self.0.insert(id, Some(Schema::parse(format, text)?));
+        self.by_id.insert(id, Some(Ok(Schema::parse(format, text)?)));
         Ok(())
     }
 }
@@ -71,8 +100,8 @@ pub fn decoder(source: &Source, schemas: &Schemas) -> Result<Box<dyn Decoder>, S
     if source.registry.is_some() {
         return Ok(Box::new(ByRegistry::new(source.format, schemas)));
     }
-    let Some(main) = source.schema.clone() else { return Ok(Box::<JsonDecoder>::default()) };
-    let schema = Schema::parse(source.format, &SchemaText { main, imports: source.imports.clone() });
+    let compile = || Some(Schema::parse(source.format, &SchemaText::of(source)?));
+    let Some(schema) = schemas.of_source.clone().or_else(compile) else { return Ok(Box::<JsonDecoder>::default()) };
     Ok(match schema.map_err(|why| SpecError(format!("source.schema: {why}")))? {
         Schema::Avro(schema) => Box::new(AvroDecoder::new(schema)),
         Schema::Protobuf(schema) => {
@@ -93,16 +122,17 @@ struct ByRegistry(HashMap<u32, Result<Box<dyn Decoder>, Rejection>>);
 
 impl ByRegistry {
     fn new(format: RecordFormat, schemas: &Schemas) -> Self {
-        let decoder = |id, schema: Option<Schema>| -> Result<Box<dyn Decoder>, _> {
+        let decoder = |id, schema: Option<Compiled>| -> Result<Box<dyn Decoder>, _> {
             match (format, schema) {
-                (RecordFormat::Avro, Some(Schema::Avro(schema))) => Ok(Box::new(AvroDecoder::new(schema))),
-                (RecordFormat::Protobuf, Some(Schema::Protobuf(schema))) => {
+                (RecordFormat::Avro, Some(Ok(Schema::Avro(schema)))) => Ok(Box::new(AvroDecoder::new(schema))),
+                (RecordFormat::Protobuf, Some(Ok(Schema::Protobuf(schema)))) => {
                     Ok(Box::new(ProtobufDecoder::new(schema, Root::InRecord)))
                 }
+                (_, Some(Err(why))) => Err(Rejection::new(format_args!("its schema {id} cannot be used: {why}"))),
                 _ => Err(no_such_schema(id)),
             }
         };
-        Self(schemas.0.iter().map(|(id, schema)| (*id, decoder(*id, schema.clone()))).collect())
+        Self(schemas.by_id.iter().map(|(id, schema)| (*id, decoder(*id, schema.clone()))).collect())
     }
 }
 

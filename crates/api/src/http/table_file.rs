@@ -2,7 +2,7 @@
 
 use crate::{ApiError, Code, Service};
 use baton_log::Stream;
-use baton_types::{Credentials, Env, Start, SystemEnv, TableSpec};
+use baton_types::{Credentials, Env, EnvExt, Start, SystemEnv, TableSpec};
 
 /// Checks the file and its schema, compiles its SQL, and fills in the credentials that it leaves as they are in `current`.
 pub async fn compile(
@@ -13,7 +13,8 @@ pub async fn compile(
     spec.source.credentials.fill_from(current.map_or(&Credentials::default(), |it| &it.source.credentials))?;
     spec.validate()?;
     let spec = spec.succeeding(current)?;
-    baton_decode::validate_schema(&spec.source)?;
+    let source = spec.source.clone();
+    SystemEnv.compute(move || baton_decode::validate_schema(&source)).await?;
     let spec = service.engine.compile_formulas(spec).await?;
     Ok(service.engine.compile_summaries(spec).await?)
 }

@@ -1,11 +1,12 @@
 //! An Avro schema, as `apache-avro` has parsed it, in a form that is quick to walk.
 
-use crate::SchemaText;
+use crate::{SchemaText, schema::MAX_NAME_BYTES};
 use apache_avro::{
     Schema,
     schema::{DecimalSchema, InnerDecimalSchema, Name, UuidSchema},
 };
 use baton_types::convert::TimeUnit;
+use serde_json::Value;
 use std::collections::HashMap;
 
 /// A position in [`AvroSchema::types`].
@@ -44,14 +45,36 @@ pub enum Type {
 
 impl AvroSchema {
     pub fn parse(text: &SchemaText) -> Result<Self, String> {
+        let imports = text.imports.values().map(|text| for_reading(text)).collect::<Result<Vec<_>, _>>()?;
         let (root, imported) =
-            Schema::parse_str_with_list(&text.main, text.imports.values()).map_err(|error| error.to_string())?;
+            Schema::parse_str_with_list(&for_reading(&text.main)?, imports).map_err(|error| error.to_string())?;
         let mut builder = Builder::default();
         imported.iter().for_each(|schema| _ = builder.add(schema));
         let root = builder.add(&root);
         let types = builder.types.into_iter().collect::<Option<Vec<_>>>().ok_or("it names a type that it lacks")?;
         Ok(Self { types, root })
     }
+}
+
+/// The schema without what only writers need. Checking the defaults can take exponential time, and would refuse the many
+/// schemas in use whose default does not fit the first type of its union.
+fn for_reading(text: &str) -> Result<String, String> {
+    fn strip(value: &mut Value) -> Result<(), String> {
+        match value {
+            Value::Array(items) => items.iter_mut().try_for_each(strip),
+            Value::Object(members) => {
+                members.retain(|name, _| !["default", "aliases", "doc"].contains(&name.as_str()));
+                let names = ["name", "namespace"].iter().filter_map(|key| members.get(*key)?.as_str());
+                if names.map(str::len).sum::<usize>() > MAX_NAME_BYTES {
+                    return Err(format!("a name in it has over {MAX_NAME_BYTES} bytes"));
+                }
+                members.values_mut().try_for_each(strip)
+            }
+            _ => Ok(()),
+        }
+    }
+    let mut schema = serde_json::from_str(text).map_err(|error| error.to_string())?;
+    strip(&mut schema).map(|()| schema.to_string())
 }
 
 #[derive(Default)]

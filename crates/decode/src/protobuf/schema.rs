@@ -1,7 +1,9 @@
 //! A Protobuf schema, as `protox` has compiled it, in a form that is quick to walk.
 
-use crate::SchemaText;
-use prost_reflect::{EnumDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor};
+use crate::{SchemaText, schema::MAX_NAME_BYTES};
+use prost_reflect::{
+    DynamicMessage, EnumDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor, ReflectMessage, Value,
+};
 use protox::{
     Compiler,
     file::{ChainFileResolver, File, FileResolver, GoogleFileResolver},
@@ -12,6 +14,10 @@ use std::collections::HashMap;
 const MAIN_FILE: &str = "(schema).proto";
 /// Fields with numbers below this are found in a table, and others by a search.
 const DENSE_NUMBERS: u32 = 256;
+/// How many brackets an option's value may have. The compiler recurses into each.
+const MAX_OPTION_BRACKETS: usize = 2_000;
+/// The errors in a larger file are not given their lines. The compiler searches all of a file's positions for each error.
+const MAX_BYTES_WITH_POSITIONS: usize = 32 << 10;
 
 /// A position in [`ProtobufSchema::messages`].
 pub type MessageId = usize;
@@ -101,8 +107,38 @@ struct Texts(SchemaText);
 impl FileResolver for Texts {
     fn open_file(&self, name: &str) -> Result<File, protox::Error> {
         let text = if name == MAIN_FILE { Some(&self.0.main) } else { self.0.imports.get(name) };
-        File::from_source(name, text.ok_or_else(|| protox::Error::file_not_found(name))?)
+        let text = text.ok_or_else(|| protox::Error::file_not_found(name))?;
+        let mut file = File::from_source(name, text)?;
+        if text.len() > MAX_BYTES_WITH_POSITIONS {
+            let mut descriptor = file.file_descriptor_proto().clone();
+            descriptor.source_code_info = None;
+            file = File::from_file_descriptor_proto(descriptor);
+        }
+        check_bounds(&file.file_descriptor_proto().transcode_to_dynamic(), 0).map_err(protox::Error::new)?;
+        Ok(file)
     }
+}
+
+/// Refuses what has been parsed but would take all the stack or memory to compile. `declaration` is a file or any part of
+/// one, and the names of those around it have `outer_bytes`.
+fn check_bounds(declaration: &DynamicMessage, outer_bytes: usize) -> Result<(), String> {
+    let field = |name| declaration.get_field_by_name(name);
+    let bytes = |name| match field(name).as_deref() {
+        Some(Value::String(text)) => text.len(),
+        // An option's name is a list of parts.
+        Some(Value::List(parts)) => parts.len(),
+        _ => 0,
+    };
+    let name_bytes = outer_bytes + bytes("package") + bytes("name");
+    if name_bytes > MAX_NAME_BYTES {
+        return Err(format!("a name in it has over {MAX_NAME_BYTES} bytes"));
+    }
+    let brackets = field("aggregate_value").and_then(|it| Some(it.as_str()?.matches(['{', '<', '[']).count()));
+    if brackets.is_some_and(|count| count > MAX_OPTION_BRACKETS) {
+        return Err(format!("an option in it has over {MAX_OPTION_BRACKETS} brackets"));
+    }
+    let values = declaration.fields().flat_map(|(_, value)| value.as_list().unwrap_or(std::slice::from_ref(value)));
+    values.filter_map(Value::as_message).try_for_each(|part| check_bounds(part, name_bytes))
 }
 
 /// The files that a `.proto` file imports, but for Google's well-known ones, which are built in.

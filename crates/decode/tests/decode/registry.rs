@@ -56,3 +56,33 @@ async fn a_protobuf_record_names_its_message() {
     let (rows, outcomes) = read(&spec, &Registry::default(), &records).await.unwrap();
     assert_eq!((rows, &*outcomes[2]), (json!([[1, null], [2, "x"]]), "its schema has no such message"));
 }
+
+/// Without their bounds, the compilers overflow the stack, take all memory or run for minutes on most of these.
+#[tokio::test]
+async fn a_schema_that_cannot_be_used_rejects_its_own_records_alone() {
+    let with_option = |option: String| {
+        format!(
+            r#"syntax = "proto3"; import "google/protobuf/descriptor.proto"; message R {{ int64 t = 1; R r = 2; }}
+               extend google.protobuf.FileOptions {{ R x = 5000; }} option (x){option};"#
+        )
+    };
+    let nested = |depth| with_option(format!(" = {{{}{}}}", "r {".repeat(depth), "}".repeat(depth)));
+    let messages: String = (0..30_000).map(|number| format!("message M{number} {{}}")).collect();
+    let fixed = |number| json!({"type": "fixed", "name": format!("F{number}"), "size": 1});
+    let fields: Value = (0..8_000).map(|number| json!({"name": format!("f{number}"), "type": fixed(number)})).collect();
+    let avro = json!({"type": "record", "name": "R", "namespace": "a".repeat(400_000), "fields": fields});
+    let schemas = [
+        ("PROTOBUF", nested(1_999), "1"),
+        ("PROTOBUF", nested(200_000), "its schema 2 cannot be used"),
+        ("PROTOBUF", with_option(".r".repeat(200_000) + ".t = 1"), "its schema 3 cannot be used"),
+        ("PROTOBUF", format!("package {}; {messages}", "a".repeat(400_000)), "its schema 4 cannot be used"),
+        ("AVRO", avro.to_string(), "its schema 5 cannot be used: a name in it has over 512 bytes"),
+        ("JSON", "{}".into(), "its schema 6 cannot be used: it is neither"),
+        ("PROTOBUF", format!("message M {{{}}}", "optional bool b = 1;".repeat(50_000)), "its schema 7 cannot be used"),
+    ];
+    let registry = SchemaRegistry::start();
+    let spec = table(&[], json!({"kafka": "k", "format": "protobuf", "registry": registry.url()}));
+    let records = schemas.each_ref().map(|(format, text, _)| framed(registry.add("s", format, text, &[]), &[0, 8, 1]));
+    let (_, outcomes) = read(&spec, &Registry::default(), &records).await.unwrap();
+    assert_starts(&outcomes, &schemas.map(|(.., outcome)| outcome));
+}
