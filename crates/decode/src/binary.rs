@@ -64,8 +64,14 @@ pub fn unzigzag(bits: u64) -> i64 {
 
 #[inline(always)]
 pub fn utf8(record: &[u8], range: Range<usize>) -> Result<Text> {
+    // Most strings are short. Testing a fixed number of bytes takes no branch on the length, which would often be mispredicted.
+    let head = record[range.start..].first_chunk().filter(|_| range.len() <= size_of::<u128>());
+    let is_short_ascii = head.is_some_and(|bytes| {
+        let first_high_bit = (u128::from_le_bytes(*bytes) & u128::from_le_bytes([0x80; 16])).trailing_zeros();
+        first_high_bit as usize / 8 >= range.len()
+    });
     let bytes = &record[range.clone()];
-    if bytes.is_ascii() || str::from_utf8(bytes).is_ok() {
+    if is_short_ascii || bytes.is_ascii() || str::from_utf8(bytes).is_ok() {
         return Ok(Text::in_record(range));
     }
     Err(Rejection::expected("UTF-8"))

@@ -14,6 +14,9 @@ use baton_types::{
 };
 use std::borrow::Cow;
 
+/// Room for this much spares most JSON values the copies of a growing buffer.
+const TYPICAL_JSON_BYTES: usize = 512;
+
 /// A value of a column's stored type.
 #[derive(Clone, Copy, Debug)]
 pub enum Cell {
@@ -33,8 +36,6 @@ pub struct Input {
     pub format: Option<ValueFormat>,
     /// What rejections call it: its path in the record.
     pub label: String,
-    /// Its position in `Rows`, unless it is not stored as it was read.
-    pub field: Option<usize>,
 }
 
 /// The cell of a value that needs no converting, in a column without a `format`.
@@ -62,7 +63,7 @@ impl Input {
             return Ok(cell);
         }
         if self.kind.is_nested() {
-            let mut text = Vec::new();
+            let mut text = Vec::with_capacity(TYPICAL_JSON_BYTES);
             write_json(tokens, record, scratch, &mut text);
             return self.of_json(&text, scratch);
         }
@@ -138,8 +139,7 @@ fn text_of<'a>(value: Value, record: &'a [u8], scratch: &'a [u8]) -> Cow<'a, str
 }
 
 pub fn hex(bytes: &[u8]) -> String {
-    let digit = |nibble: u8| char::from(b"0123456789abcdef"[usize::from(nibble)]);
-    let mut text = String::with_capacity(2 * bytes.len());
-    text.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
-    text
+    let digit = |nibble: u8| b"0123456789abcdef"[usize::from(nibble)];
+    let digits: Vec<_> = bytes.iter().map(|byte| [digit(byte >> 4), digit(byte & 15)]).collect();
+    String::from_utf8(digits.into_flattened()).expect("digits are ASCII")
 }

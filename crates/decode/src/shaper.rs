@@ -14,15 +14,16 @@ use crate::{
     writer::Writer,
 };
 use arrow_array::RecordBatch;
-use baton_segment::{RowValue, Rows};
+use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
     Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     shaping::{DeclaredColumn, Envelope, EnvelopeField, Origin, PathStep, parse_path},
 };
 
-/// A table with formulas stages records until they have this many rows, or bytes, and then evaluates them together.
-const BATCH_ROWS: usize = 1_024;
+/// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
+/// stay in the processor's cache.
+const BATCH_ROWS: usize = 128;
 const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
@@ -67,12 +68,15 @@ pub struct Shaper {
 struct Table {
     /// One for each declared column.
     inputs: Vec<Input>,
+    /// By input: its position in `Rows`, unless it is not stored as it was read.
+    fields: Vec<Option<u32>>,
     selection: Selection,
     from_envelope: Vec<(usize, EnvelopeField)>,
     formulas: Formulas,
     time: Located,
     time_label: String,
     stage: Stage,
+    accepted: RowBuffer,
 }
 
 impl Shaper {
@@ -87,7 +91,7 @@ impl Shaper {
         Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, false)? })
     }
 
-    /// [`Self::push_all`] is faster for a table with SQL.
+    /// [`Self::push_all`] is faster.
     pub fn push(&mut self, rows: &mut Rows, record: Record) -> Outcome {
         let mut only = Outcome::Filtered;
         self.push_all(rows, &[record], |_, outcome| only = outcome);
@@ -130,8 +134,8 @@ impl Table {
         if spec.has_sql() && spec.formulas.is_empty() {
             return Err(SpecError("the table's as and where have not been compiled".into()));
         }
-        let fields: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
-        let field_of = |column: &DeclaredColumn| fields.get(column.stored_name()).copied().filter(|_| column.stored);
+        let positions: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
+        let field_of = |column: &DeclaredColumn| positions.get(column.stored_name()).copied().filter(|_| column.stored);
         let columns = spec.columns.declared();
         let formulas = Formulas::bind(&spec.formulas, columns, field_of)?;
         let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::default(), Vec::new());
@@ -145,7 +149,6 @@ impl Table {
                 kind: column.kind,
                 format: column.value_format().map_err(SpecError)?,
                 label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
-                field: field_of(column).filter(|_| !is_computed),
             });
             match origin {
                 _ if is_computed && !formulas.read(input) => {}
@@ -159,9 +162,21 @@ impl Table {
         if let Some(path) = spec.exploded_path().map_err(SpecError)? {
             selection.explode(&path);
         }
+        let field_as_read = |column: &DeclaredColumn| Some(field_of(column).filter(|_| column.sql.is_none())? as u32);
+        let fields = columns.iter().map(field_as_read).collect();
         let time = columns.iter().position(|it| it.name == TIME).ok_or(SpecError(format!("there is no {TIME}")))?;
         let (time, time_label) = (formulas.locate(time), inputs[time].label.clone());
-        Ok(Self { inputs, selection, from_envelope, formulas, time, time_label, stage: Stage::default() })
+        Ok(Self {
+            inputs,
+            fields,
+            selection,
+            from_envelope,
+            formulas,
+            time,
+            time_label,
+            stage: Stage::default(),
+            accepted: RowBuffer::for_rows(rows),
+        })
     }
 
     /// `decode` is given a record's position. `record_bytes` stands for the size of records that have no payload.
@@ -181,8 +196,7 @@ impl Table {
                 let allowance = Allowance::of(record_bytes.unwrap_or(record.payload.len()), self.inputs.len());
                 self.stage_record(record, allowance, |to| decode(position, to));
                 bytes += record.payload.len();
-                let is_full = self.stage.rows.len() >= BATCH_ROWS || bytes + self.stage.scratch.len() >= BATCH_BYTES;
-                if is_full || self.formulas.is_empty() {
+                if self.stage.rows.len() >= BATCH_ROWS || bytes + self.stage.scratch.len() >= BATCH_BYTES {
                     break;
                 }
             }
@@ -191,8 +205,11 @@ impl Table {
                 self.formulas.apply(&mut self.stage, &self.inputs, &|position| staged[position].payload);
             }
             for (position, record) in staged.iter().enumerate() {
-                report(first + position, self.store(rows, position, record).unwrap_or_else(Outcome::Rejected));
+                report(first + position, self.accept(rows, position, record).unwrap_or_else(Outcome::Rejected));
             }
+            // Texts are read fastest if there are some bytes after each.
+            self.stage.scratch.extend([0; Head::BYTES]);
+            rows.append(&mut self.accepted, &self.stage.scratch);
             first += staged.len();
         }
     }
@@ -212,11 +229,13 @@ impl Table {
         stage.end_record(first_cell, read, selection.exploded_depths() > 0, allowance);
     }
 
-    /// Adds all the rows of the staged record at `position`, or none.
-    #[inline]
-    fn store(&mut self, to: &mut Rows, position: usize, record: &Record) -> Result<Outcome> {
+    /// Accepts all the rows of the staged record at `position`, or none. They are to be appended to `rows`.
+    #[inline(never)]
+    fn accept(&mut self, rows: &Rows, position: usize, record: &Record) -> Result<Outcome> {
         self.stage.records[position].rejection.take().map_or(Ok(()), Err)?;
-        let (stage, staged) = (&self.stage, self.stage.records[position].rows.clone());
+        let record_at = self.stage.scratch.len() as u32;
+        self.stage.scratch.extend_from_slice(record.payload);
+        let (to, stage, staged) = (&mut self.accepted, &self.stage, self.stage.records[position].rows.clone());
         let kept = staged.clone().filter(|row| !stage.rows[*row].is_filtered);
         let time_of = |row| match self.formulas.cell(stage, row, self.time) {
             Cell::Long(time) => Ok(time),
@@ -232,15 +251,12 @@ impl Table {
                 time_of(row)?;
             }
         }
-        to.make_room(staged.len()).map_err(Rejection::new)?;
+        rows.make_room(to.rows() + staged.len()).map_err(Rejection::new)?;
         let value_of = |cell| match cell {
             Cell::Null | Cell::Fault(_) => RowValue::Null,
             Cell::Long(long) => RowValue::Long(long),
             Cell::Double(double) => RowValue::Double(double),
-            Cell::Text(text) => {
-                let (buffer, range) = text.locate(record.payload, &stage.scratch);
-                RowValue::Text(buffer, range)
-            }
+            Cell::Text(text) => RowValue::Text(text.in_scratch(record_at)),
         };
         let (mut rows, mut too_old) = (0, 0);
         for row in kept {
@@ -249,8 +265,8 @@ impl Table {
                 continue;
             }
             for (input, cell) in stage.cells_of(row) {
-                if let Some(field) = self.inputs[*input].field {
-                    to.set(field, value_of(*cell));
+                if let Some(field) = self.fields[*input] {
+                    to.set(field as usize, value_of(*cell));
                 }
             }
             for (field, cell) in self.formulas.stored_cells(row) {

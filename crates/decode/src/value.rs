@@ -75,16 +75,17 @@ impl Text {
         (self.end - (self.start & !Self::IN_SCRATCH)) as usize
     }
 
+    /// Where it is in the scratch buffer, once its record has been copied there at `record_at`.
     #[inline(always)]
-    pub fn locate<'a>(self, record: &'a [u8], scratch: &'a [u8]) -> (&'a [u8], Range<usize>) {
-        let buffer = if self.start & Self::IN_SCRATCH == 0 { record } else { scratch };
-        (buffer, (self.start & !Self::IN_SCRATCH) as usize..self.end as usize)
+    pub fn in_scratch(self, record_at: u32) -> Range<u32> {
+        let shift = if self.start & Self::IN_SCRATCH == 0 { record_at } else { 0 };
+        (self.start & !Self::IN_SCRATCH) + shift..self.end + shift
     }
 
     #[inline(always)]
     pub fn get<'a>(self, record: &'a [u8], scratch: &'a [u8]) -> &'a [u8] {
-        let (buffer, range) = self.locate(record, scratch);
-        &buffer[range]
+        let buffer = if self.start & Self::IN_SCRATCH == 0 { record } else { scratch };
+        &buffer[(self.start & !Self::IN_SCRATCH) as usize..self.end as usize]
     }
 
     /// For the texts that decoders have checked to be UTF-8.
@@ -154,7 +155,6 @@ pub fn members(tokens: &[Value]) -> impl Iterator<Item = (Text, &[Value])> {
 
 /// Appends the first of `tokens`, which was wanted whole, as JSON. Bytes are in Base64, as Protobuf's own JSON has them.
 pub fn write_json(tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<u8>) {
-    let quote = |text: &str, to: &mut Vec<u8>| serde_json::to_writer(to, text).expect("a Vec takes all");
     let value = tokens[0];
     match value {
         Value::Null => to.extend_from_slice(b"null"),
@@ -162,9 +162,9 @@ pub fn write_json(tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<
         Value::Long(long) => to.extend_from_slice(itoa::Buffer::new().format(long).as_bytes()),
         Value::Double(double) => to.extend(json::of_scalar(&baton_types::Value::Double(double)).bytes()),
         Value::Decimal(text) => to.extend_from_slice(text.get(record, scratch)),
-        Value::String(text) | Value::Symbol(text, _) | Value::Name(text) => quote(text.as_str(record, scratch), to),
-        Value::Bytes(bytes) => quote(&BASE64_STANDARD.encode(bytes.get(record, scratch)), to),
-        Value::Time(..) | Value::Date(_) => quote(&time_text(value), to),
+        Value::String(text) | Value::Symbol(text, _) | Value::Name(text) => quote(text.get(record, scratch), to),
+        Value::Bytes(bytes) => quote(BASE64_STANDARD.encode(bytes.get(record, scratch)).as_bytes(), to),
+        Value::Time(..) | Value::Date(_) => quote(time_text(value).as_bytes(), to),
         Value::Object { .. } | Value::Array { .. } => {
             let [open, close] = if matches!(value, Value::Object { .. }) { *b"{}" } else { *b"[]" };
             to.push(open);
@@ -176,6 +176,16 @@ pub fn write_json(tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<
             to.push(close);
         }
     }
+}
+
+/// Appends a text that is known to be UTF-8, as a JSON string.
+fn quote(text: &[u8], to: &mut Vec<u8>) {
+    if text.iter().any(|byte| matches!(byte, b'"' | b'\\' | ..b' ')) {
+        return serde_json::to_writer(to, &String::from_utf8_lossy(text)).expect("a Vec takes all");
+    }
+    to.push(b'"');
+    to.extend_from_slice(text);
+    to.push(b'"');
 }
 
 /// A declared time in ISO 8601, with all its digits.

@@ -22,7 +22,7 @@ pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
 pub use pack::{Lane, prefetch, translate, vectorized};
 pub use read::{Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE};
-pub use rows::{Field, Head, LABEL, RowValue, Rows};
+pub use rows::{Field, Head, LABEL, RowBuffer, RowValue, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

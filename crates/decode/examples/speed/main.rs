@@ -8,7 +8,7 @@ use baton_types::{Partition, ThreadUsage};
 use std::hint::black_box;
 use workloads::Workload;
 
-const ROUNDS: usize = 40;
+const ROUNDS: usize = 100;
 
 /// Gives the rows, the seconds that decoding took, and those until the checkpoint's file had been written too.
 fn checkpoint(Workload { spec, records, .. }: &Workload) -> (usize, f64, f64) {
@@ -23,16 +23,10 @@ fn checkpoint(Workload { spec, records, .. }: &Workload) -> (usize, f64, f64) {
 }
 
 fn main() {
-    let workloads = workloads::all();
-    let mut best = vec![(0, f64::MAX, f64::MAX); workloads.len()];
-    for _ in 0..ROUNDS {
-        for (workload, best) in workloads.iter().zip(&mut best) {
-            let (rows, decoded, written) = checkpoint(workload);
-            *best = (rows, decoded.min(best.1), written.min(best.2));
-        }
-    }
     println!("{:<16}{:>12}{:>22}{:>22}", "", "bytes a row", "decoded: MB/s, ns/row", "written: MB/s, ns/row");
-    for (workload, (rows, decoded, written)) in workloads.iter().zip(best) {
+    for workload in workloads::all() {
+        let rounds = (0..ROUNDS).map(|_| checkpoint(&workload));
+        let (rows, decoded, written) = rounds.reduce(|best, it| (it.0, best.1.min(it.1), best.2.min(it.2))).unwrap();
         let (bytes, rows) = (workload.records.iter().map(Vec::len).sum::<usize>() as f64, rows as f64);
         let speed = |seconds: f64| format!("{:>14.0}{:>8.0}", bytes / seconds / 1e6, seconds / rows * 1e9);
         println!("{:<16}{:>12.0}{}{}", workload.name, bytes / rows, speed(decoded), speed(written));

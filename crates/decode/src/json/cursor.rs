@@ -20,6 +20,15 @@ pub struct Cursor<'a> {
 }
 
 impl Cursor<'_> {
+    /// Runs a function that is not inlined on a copy, so that the compiler can keep this cursor in registers.
+    #[inline(always)]
+    pub fn on_copy<T>(&mut self, read: impl FnOnce(&mut Self) -> T) -> T {
+        let mut copy = *self;
+        let outcome = read(&mut copy);
+        self.at = copy.at;
+        outcome
+    }
+
     /// The byte here, or 0 at the end.
     #[inline(always)]
     fn byte(&self) -> u8 {
@@ -151,7 +160,7 @@ impl Cursor<'_> {
         let start = self.at;
         self.skip_plain();
         if self.byte() != b'"' {
-            return self.escaped_string(start, unescaped);
+            return self.on_copy(|it| it.escaped_string(start, unescaped));
         }
         self.at += 1;
         Ok(Text::in_record(start..self.at - 1))

@@ -59,7 +59,7 @@ impl JsonDecoder {
     fn value(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
         // Each arm hands its own value on, so that the compiler knows its type there.
         let read = match cursor.peek() {
-            _ if !place.is_wanted() => cursor.skip(MAX_NESTING + 1 - depth),
+            _ if !place.is_wanted() => cursor.on_copy(|it| it.skip(MAX_NESTING + 1 - depth)),
             b'"' => cursor.string(&mut to.stage.scratch).map(|text| to.scalar(place, Value::String(text))),
             b'-' | b'0'..=b'9' => {
                 let start = cursor.at;
@@ -68,8 +68,8 @@ impl JsonDecoder {
                     None => to.scalar(place, Value::Decimal(Text::in_record(start..cursor.at))),
                 })
             }
-            b'{' => return self.object(cursor, to, place, depth),
-            b'[' => return self.array(cursor, to, place, depth),
+            b'{' => return cursor.on_copy(|it| self.object(it, to, place, depth)),
+            b'[' => return cursor.on_copy(|it| self.array(it, to, place, depth)),
             b't' => cursor.literal(b"true").map(|()| to.scalar(place, Value::Boolean(true))),
             b'f' => cursor.literal(b"false").map(|()| to.scalar(place, Value::Boolean(false))),
             _ => cursor.literal(b"null").map(|()| to.scalar(place, Value::Null)),
@@ -91,6 +91,14 @@ impl JsonDecoder {
     }
 
     fn object(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
+        cursor.on_copy(
+            #[inline(always)]
+            |cursor| self.members(cursor, to, place, depth),
+        )
+    }
+
+    #[inline(always)]
+    fn members(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
         let (depth, open) = (deeper(depth)?, to.open());
         if self.leads.len() <= place.node.index() {
             self.leads.resize_with(place.node.index() + 1, Vec::new);

@@ -7,13 +7,12 @@ mod values;
 mod words;
 
 pub(crate) use load::{Keys, Loaded};
-pub use values::RowValue;
+pub use values::{RowBuffer, RowValue};
 pub use words::Head;
 pub(crate) use words::Words;
 
 use crate::{Compression, Error, Kind, Result, Segment};
 use baton_types::{ColumnType, DRAW, OFFSET, Partition, TIME, TableSpec, sample::DrawGenerator};
-use std::ops::Range;
 
 /// A hidden column: see [`Rows::with_labels`].
 pub const LABEL: &str = "__label";
@@ -262,20 +261,17 @@ impl Cells {
     }
 
     #[inline]
+    fn extend_keys(&mut self, more: impl Iterator<Item = i64>) {
+        let Self::Numbers { keys, valid } = self else { unreachable!("its kind was checked") };
+        keys.extend(more);
+        valid.resize(keys.len(), true);
+    }
+
+    #[inline]
     fn push_number(&mut self, key: Option<i64>) {
         let Self::Numbers { keys, valid } = self else { unreachable!("its kind was checked") };
         keys.push(key.unwrap_or(0));
         valid.push(key.is_some());
-    }
-
-    /// Takes a range of a buffer, since [`Words`] is faster if it can read beyond a value.
-    #[inline(always)]
-    fn push_bytes(&mut self, buffer: &[u8], range: Option<Range<usize>>) {
-        let Self::Coded { codes, words } = self else { unreachable!("its kind was checked") };
-        codes.push(match range {
-            Some(range) => words.intern(buffer, range),
-            None => 0,
-        });
     }
 }
 

@@ -7,6 +7,9 @@ use std::{
     ops::Range,
 };
 
+/// They take 512 KiB.
+const SMALL_TABLE_SLOTS: usize = 1 << 16;
+
 /// The first 32 bytes of a value, padded with zeros. Most values are hashed and compared by it alone, with no branch
 /// on their length.
 #[derive(Clone, Copy, Default)]
@@ -35,7 +38,7 @@ impl Head {
 
     #[inline(always)]
     pub fn equals(self, other: Self) -> bool {
-        (self.0[0] ^ other.0[0]) | (self.0[1] ^ other.0[1]) == 0
+        self.0 == other.0
     }
 }
 
@@ -97,7 +100,9 @@ impl Words {
     pub fn reserve(&mut self, more: usize) {
         let wanted = 2 * (self.len() + more);
         if wanted > self.slots.len() {
-            let old = std::mem::replace(&mut self.slots, vec![Slot::default(); wanted.next_power_of_two()]);
+            // A small table grows fourfold, which saves two thirds of the rehashing and takes little memory.
+            let slots = wanted.next_power_of_two().max((4 * self.slots.len()).min(SMALL_TABLE_SLOTS));
+            let old = std::mem::replace(&mut self.slots, vec![Slot::default(); slots]);
             old.into_iter().filter(|slot| slot.code != 0).for_each(|slot| self.place(slot));
         }
     }
@@ -144,6 +149,11 @@ impl Words {
         to: &mut Vec<u32>,
     ) {
         const GROUP: usize = 64;
+        /// Fewer look-ups than this gain nothing from being made together.
+        const FEW: usize = 8;
+        if count < FEW {
+            return to.extend((0..count).map(|i| range(i).map_or(0, |range| self.intern(buffer, range))));
+        }
         for first in (0..count).step_by(GROUP) {
             let (group, mut hashes) = (first..count.min(first + GROUP), [0; GROUP]);
             for i in group.clone() {
