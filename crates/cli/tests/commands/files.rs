@@ -249,10 +249,9 @@ fn lost_files_of_a_tail_are_never_left_out_until_they_are_given_up() {
         lost.extend(files().into_iter().filter(|file| is_lost(ten) && !before.contains(file)));
     }
     refused(cluster.command(), &["table", "give-up", "t", "1", "--yes"], &["has lost no file"]);
-    // The log's events lack this field, so they cannot give the same files again.
-    spec["source"] = json!({"time_field": "ts"});
-    run(cluster.command(), &["table", "update", "-"], &spec.to_string()).unwrap();
     cluster.stop();
+    // Without the log, the files cannot be rebuilt.
+    std::fs::remove_dir_all(cluster.dir().join("log-0")).unwrap();
     lost.iter().for_each(|file| std::fs::remove_file(file).unwrap());
     cluster.restart();
 

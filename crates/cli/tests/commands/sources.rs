@@ -160,6 +160,55 @@ fn topics_start_where_the_table_says_and_can_be_added_and_removed() {
 }
 
 #[test]
+fn lost_checkpoints_are_rebuilt_by_their_own_definitions_and_never_with_other_rows() {
+    const BY_ITEM: &str = "SELECT item, COUNT(*), SUM(n) FROM t GROUP BY 1 ORDER BY 1";
+    let (kafka, mut cluster) = (Kafka::start(), Cluster::start(BATON, &[]));
+    let (registry, mistaken) = (SchemaRegistry::start(), SchemaRegistry::start());
+    let schema = |first: &str, second: &str| {
+        let fields =
+            [(first, json!("long")), (second, json!("long")), ("items", json!({"type": "array", "items": "long"}))];
+        let fields = fields.map(|(name, kind)| json!({"name": name, "type": kind}));
+        json!({"type": "record", "name": "E", "fields": fields}).to_string()
+    };
+    let id = registry.add("t", "AVRO", &schema("__time", "n"), &[]);
+    mistaken.add("t", "AVRO", &schema("__time", "other"), &[]);
+    // Avro writes a small number as twice its value. Each record has the time 1 and the items 1, 2 and 3.
+    let send = |numbers: std::ops::Range<u8>| {
+        kafka.producer(&[]).send("t", 0, numbers.map(|n| [0, 0, 0, 0, id as u8, 2, 2 * n, 6, 2, 4, 6, 0]));
+    };
+    kafka.create_topic("t", 1);
+    let mut spec = create(
+        &cluster,
+        json!({"kafka": kafka.address(), "format": "avro", "registry": registry.url(), "explode": "items", "where": "item < 3"}),
+        json!([{"name": "item", "type": "long", "from": "items"}]),
+    );
+    spec["chunk"] = "1d".into(); // Nothing is sealed by itself.
+    update(&cluster, &spec);
+    send(0..10);
+    wait_for_count(|| cluster.command(), 20);
+    (spec["source"]["where"], spec["columns"][5]["as"]) = ("item > 10".into(), "10 * item".into());
+    update(&cluster, &spec);
+    send(10..20);
+    let expected = json!([[1, 10, 45], [2, 10, 45], [20, 10, 145], [30, 10, 145]]);
+    wait_for_rows(&cluster, BY_ITEM, expected.clone());
+
+    // This registry has another schema under the same id, so the log gives as many rows with other values.
+    spec["source"]["registry"] = mistaken.url().into();
+    update(&cluster, &spec);
+    cluster.stop();
+    let files = fs::read_dir(cluster.dir().join("deep/segments")).unwrap();
+    files.for_each(|file| fs::remove_file(file.unwrap().path()).unwrap());
+    cluster.restart();
+    wait_for("the loss", || baton(&cluster, &["status"]).contains("a file of its tail is lost").then_some(()));
+    refused(cluster.command(), &["sql", BY_ITEM], &["unavailable"]);
+
+    spec["source"]["registry"] = registry.url().into();
+    update(&cluster, &spec);
+    wait_for("the files to be rebuilt", || run(cluster.command(), &["sql", BY_ITEM], "").ok());
+    assert_eq!(rows(cluster.command(), BY_ITEM), expected);
+}
+
+#[test]
 fn files_are_shaped_as_events_are() {
     let cluster = Cluster::start(BATON, &[]);
     let columns =
