@@ -27,7 +27,6 @@ mod stage;
 mod value;
 mod writer;
 
-pub use json::rivals::RIVALS;
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
 pub use schema::{SchemaText, Schemas, read_schema_file, records_as_json, validate_schema};

@@ -91,11 +91,6 @@ impl Shaper {
         Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, false)? })
     }
 
-    /// Reads JSON with one of the [`crate::RIVALS`].
-    pub fn with_rival(self, name: &str) -> Self {
-        Self { decoder: crate::json::rivals::rival(name), ..self }
-    }
-
     /// [`Self::push_all`] is faster.
     pub fn push(&mut self, rows: &mut Rows, record: Record) -> Outcome {
         let mut only = Outcome::Filtered;

@@ -1,7 +1,6 @@
 //! Reads JSON in one pass. journal/decoders.md compares it with the fastest crates.
 
 mod cursor;
-pub mod rivals;
 
 use crate::{
     Decoder,
