@@ -338,6 +338,33 @@ pub fn cast_types(sql: &str) -> BTreeMap<usize, Type> {
     types
 }
 
+/// The places of the parameters that are a whole argument of a function of arrays, without a cast.
+pub fn arguments_of_array_functions(sql: &str) -> BTreeSet<usize> {
+    let takes_arrays = |token: Token| {
+        let name = token.name();
+        name.starts_with("array_") && name != "array_agg"
+            || name.starts_with("mv_")
+            || ["cardinality", "scalar_in_array", "unnest"].contains(&name.as_str())
+    };
+    // For each bracket that is open, whether it is that of such a function.
+    let (mut brackets, mut places) = (Vec::new(), BTreeSet::new());
+    let (mut tokens, mut previous) = (Tokens::new(sql), None::<Token>);
+    while let Some(token) = tokens.next() {
+        if token.is("(") || token.is("[") {
+            brackets.push(token.is("(") && previous.is_some_and(takes_arrays));
+        } else if token.is(")") || token.is("]") {
+            brackets.pop();
+        } else if brackets.last() == Some(&true)
+            && previous.is_some_and(|it| it.is("(") || it.is(","))
+            && tokens.peek().is_some_and(|it| it.is(")") || it.is(","))
+        {
+            places.extend(token.parameter());
+        }
+        previous = Some(token);
+    }
+    places
+}
+
 /// Takes `operator` and the name of a type, if those come next.
 fn cast(sql: &str, operator: &str, tokens: &mut Tokens) -> Option<Type> {
     /// As in `pg_catalog.timestamp with time zone[]`.
@@ -389,6 +416,12 @@ mod tests {
             "$1::timestamp with time zone AND CAST(CAST($2 AS int8[]) AS text), $3::varchar(9), ($4 AS name), $5::x";
         let types = [(0, Type::TIMESTAMPTZ), (1, Type::INT8.array()), (2, Type::VARCHAR)];
         assert_eq!(cast_types(sql), types.into());
+    }
+
+    #[test]
+    fn only_whole_arguments_of_array_functions_are_found() {
+        let sql = "ARRAY_OVERLAP($1, f($2)) AND mv_contains(a, $3) AND array_append(ARRAY[$4, $5], $6::text) = $7";
+        assert_eq!(arguments_of_array_functions(sql), [0, 2].into());
     }
 
     #[test]

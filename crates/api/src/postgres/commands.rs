@@ -87,6 +87,14 @@ pub fn malformed(tokens: &Tokens) -> ApiError {
 }
 
 impl Command {
+    /// The query that its parameters belong to.
+    pub fn sql(&self) -> Option<&Sql> {
+        match self {
+            Self::Query(query) | Self::Copy(query, _) | Self::Declare { query, .. } => Some(query),
+            _ => None,
+        }
+    }
+
     /// `text` is one statement.
     pub fn read(text: &str) -> Result<Self, ApiError> {
         let text = text.trim_end().trim_end_matches(';');

@@ -236,9 +236,20 @@ impl Session {
             self.statements.insert(name.clone(), resolved);
         }
         let (statement, zone) = (self.statements[name].clone(), self.runner.settings.current.zone);
+        // Drivers send a list of strings as text without a type, such as `{a,b}`. Functions of arrays also take a string,
+        // so only the value can tell that a list is meant.
+        let is_list = |bytes: &Option<bytes::Bytes>| bytes.as_ref().is_some_and(|it| it.starts_with(b"{"));
+        let may_be_lists = match statement.command.sql().filter(|_| bind.parameters.iter().any(is_list)) {
+            Some(sql) => off_network_thread(sql.text.len(), || arguments::arguments_of_array_functions(&sql.text)),
+            None => Default::default(),
+        };
         let argument = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
-            let kind = statement.types.get(place).copied().flatten().unwrap_or(Type::TEXT);
-            Argument::read(bytes.as_deref(), kind, values::is_binary(&bind.parameter_format_codes, place), zone)
+            let is_binary = values::is_binary(&bind.parameter_format_codes, place);
+            let kind = match statement.types.get(place).copied().flatten().unwrap_or(Type::TEXT) {
+                Type::TEXT if !is_binary && is_list(bytes) && may_be_lists.contains(&place) => Type::TEXT.array(),
+                kind => kind,
+            };
+            Argument::read(bytes.as_deref(), kind, is_binary, zone)
         };
         let bytes = bind.parameters.iter().flatten().map(|it| it.len()).sum();
         let arguments =

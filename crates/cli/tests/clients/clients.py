@@ -92,6 +92,14 @@ class Postgres(unittest.TestCase):
                 row = self.connection.execute(f"SELECT {mark}, {mark}, {mark}", others, binary=binary).fetchone()
                 self.assertEqual(row, (-12345.5, datetime.datetime(1999, 3, 9, tzinfo=UTC), moment))
 
+    def test_arrays_and_json(self):
+        sql = "SELECT ARRAY_CONCAT(ARRAY[site], %s), ARRAY_OVERLAP(ARRAY[site], %s), ARRAY_APPEND(%s, 3), PARSE_JSON(%s) FROM visits WHERE site = 'a.com' LIMIT 1"
+        odd = ['"{,}"', None, ""]
+        with psycopg.connect(PG) as connection:
+            for binary in False, True:
+                row = connection.execute(sql, [odd, ["x", "a.com"], [1, 2], '{"a": [1]}'], binary=binary).fetchone()
+                self.assertEqual(row, (["a.com", *odd], True, [1, 2, 3], {"a": [1]}))
+
     def test_prepared_statements(self):
         for site in SITES * 3:
             sql = "SELECT COUNT(*) FROM visits WHERE site = %s AND __time > %s LIMIT %s"
