@@ -103,9 +103,15 @@ pub fn classify(error: DataFusionError) -> QueryError {
 fn wrong_arguments(message: &str) -> Option<String> {
     let (reasons, rest) = message.split_once(". No function matches the given name and argument types '")?;
     let call = rest.split_once('\'')?.0;
-    let call = [("Int64", "long"), ("Float64", "double"), ("Utf8", "string"), ("Timestamp(ms)", "timestamp")]
-        .iter()
-        .fold(call.to_owned(), |call, (theirs, ours)| call.replace(theirs, ours));
+    let call = [
+        ("Int64", "long"),
+        ("Float64", "double"),
+        ("Utf8", "string"),
+        ("LargeBinary", "json"),
+        ("Timestamp(ms)", "timestamp"),
+    ]
+    .iter()
+    .fold(call.to_owned(), |call, (theirs, ours)| call.replace(theirs, ours));
     let remedy = reasons.split_once("External error: ").map_or("cast its arguments", |(_, ours)| ours);
     Some(format!("there is no function {call}; {remedy}"))
 }

@@ -240,6 +240,13 @@ impl Lowering<'_> {
             Expr::WindowFunction(window) => {
                 self.check_arguments(window.fun.name(), &window.params.args)?;
                 self.mark_sort_keys(&mut window.params.order_by);
+                // DataFusion leaves the default's type as it is, and a string's text is not canonical text.
+                if let ("lag" | "lead", [value, _, default]) = (window.fun.name(), &mut window.params.args[..])
+                    && let kind = value.get_type(self.0)?
+                    && is_nested(&kind)
+                {
+                    *default = Expr::Cast(Cast::new(Box::new(mem::take(default)), kind));
+                }
                 let frame = &mut window.params.window_frame;
                 for bound in [&mut frame.start_bound, &mut frame.end_bound] {
                     if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound {

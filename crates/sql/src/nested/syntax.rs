@@ -109,7 +109,9 @@ fn first_argument(arguments: &mut [FunctionArg]) -> Option<&mut Expr> {
 }
 
 fn rewrite(expr: &mut Expr) -> Result<()> {
-    use BinaryOperator::{Divide, Eq, Minus, Modulo, Multiply, NotEq, Plus};
+    use BinaryOperator::{
+        Arrow, ArrowAt, AtArrow, Divide, Eq, HashArrow, HashLongArrow, LongArrow, Minus, Modulo, Multiply, NotEq, Plus,
+    };
     match expr {
         Expr::Array(written) => *expr = array(mem::take(&mut written.elem)),
         Expr::Cast { expr: value, data_type, .. } if is_nested(data_type) => {
@@ -125,6 +127,14 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
         Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
             read_as_number(left);
             read_as_number(right);
+        }
+        Expr::BinaryOp { op: op @ (Arrow | LongArrow | HashArrow | HashLongArrow), .. } => {
+            return Err(unsupported(format!(
+                "there is no operator {op}; write JSON_VALUE(ext, '$.name'), or JSON_QUERY"
+            )));
+        }
+        Expr::BinaryOp { op: op @ (AtArrow | ArrowAt), .. } => {
+            return Err(unsupported(format!("there is no operator {op}; use ARRAY_CONTAINS")));
         }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
         Expr::Function(_) => rewrite_call(expr),
