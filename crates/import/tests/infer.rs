@@ -130,6 +130,9 @@ fn objects_become_columns_or_json_and_arrays_can_become_rows() {
     assert_eq!(rows[0], columns.replace("imp json", "imp_floor double imp.floor"));
     assert_eq!(rows[2], r#"2027-01-04T08:00:00 1 ["a"] {"a":1} 1.5 ∅ ∅"#);
     assert!(exploded("site.cat").unwrap()[0].contains("site_cat string site.cat"));
+    let hints = Hints { explode: Some("a.b.c".into()), ..Hints::default() };
+    let deep = try_describe("a", r#"{"__time": 0, "a": [{"x": 1, "b": [{"c": [{"y": 2}]}]}]}"#, hints, false);
+    assert_eq!(deep.unwrap()[0], "__time timestamp, a_x long a.x, c_y long a.b.c.y");
     assert!(exploded("id").unwrap_err().to_string().contains("not an array"));
 }
 

@@ -189,7 +189,7 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
     let mut taken: BTreeSet<_> = top_level.map(|leaf| leaf.names[0].to_owned()).collect();
     for leaf in std::mem::take(&mut proposer.leaves) {
         let (kind, format) = proposer.type_of(&leaf);
-        let name = column_name(&leaf.names, &mut taken);
+        let name = column_name(without_outer_arrays(&leaf.names, hints), &mut taken);
         let from = (leaf.names != [&name]).then(|| leaf.path());
         columns.push(column(&name, kind, from, format));
     }
@@ -218,6 +218,14 @@ fn fixed_time_column(text: &str, hints: &Hints) -> Result<Value, InferError> {
     let is_alone = hints.time_column.is_none() && hints.time_format.is_none();
     let time = convert::time_of_text(text).ok().filter(|_| is_alone).ok_or(InferError::BadFixedTime)?;
     Ok(json!({"name": TIME, "type": ColumnType::Timestamp, "as": format!("TIMESTAMP '{}'", time::format(time))}))
+}
+
+/// Leaves out the names that only lead to the exploded array, so that `resource_spans.scope_spans.spans.name` gives the
+/// column `spans_name`. Two names always stay, since one alone is taken for a top-level field.
+fn without_outer_arrays<'a>(names: &'a [&'a str], hints: &Hints) -> &'a [&'a str] {
+    let outer = hints.explode.iter().filter_map(|path| path.rsplit_once('.')).flat_map(|(outer, _)| outer.split('.'));
+    let shared = outer.zip(names).take_while(|(outer, name)| outer == *name).count();
+    &names[shared.min(names.len().saturating_sub(2))..]
 }
 
 /// A top-level field's own name if a column may have it. Otherwise the names of its path, joined and made fit.
