@@ -70,6 +70,7 @@ pub struct Run {
 
 impl Server {
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
+        let _kept = self.shelf.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
         let opened = self.open_for_job(request.inputs()).await?;
         let RunJob { limits, memory_bytes, read_at, spec, job, samples } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());

@@ -20,7 +20,7 @@ use quick_cache::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 use tokio::{
@@ -83,6 +83,8 @@ pub struct Shelf {
     /// The latest that each file has had since this start, so that a release which it has overtaken does not undo it.
     /// Written under the file's lock, and forgotten with the file.
     holds: Mutex<BTreeMap<FileId, Turn>>,
+    /// The inputs of the running jobs. An entry is dead once its job has dropped the other end.
+    job_inputs: Mutex<Vec<Weak<BTreeSet<FileId>>>>,
     problem: Mutex<Option<(Instant, String)>>,
     pub extra: Mutex<ExtraCopies>,
 }
@@ -102,6 +104,7 @@ impl Shelf {
             files: SetOnce::new(),
             in_doubt: Mutex::default(),
             holds: Mutex::default(),
+            job_inputs: Mutex::default(),
             open: Cache::with(open_files, open_files as u64, weighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
             fetches: Budget::new(config.fetch_bytes / 3 * 2),
@@ -307,6 +310,14 @@ impl Shelf {
         Ok(lack.is_some())
     }
 
+    /// No release deletes these files until the result is dropped. A job could not tell such a deletion from damage.
+    pub fn keep_for_job(&self, files: BTreeSet<FileId>) -> Arc<BTreeSet<FileId>> {
+        let (files, mut job_inputs) = (Arc::new(files), self.job_inputs.lock());
+        job_inputs.retain(|inputs| inputs.strong_count() > 0);
+        job_inputs.push(Arc::downgrade(&files));
+        files
+    }
+
     /// If the file is still `in_use`, this may be its last good copy.
     pub async fn release(self: &Arc<Self>, id: FileId, in_use: Option<FileRef>, turn: Turn) -> Result<(), String> {
         // While it only waits, it ends with its caller. The coordinator asks again.
@@ -326,8 +337,15 @@ impl Shelf {
                     Err(FetchError::Unavailable(why)) => return Err(why),
                 }
             }
-            // First, so that a scan which sees the file go does not fetch it again.
-            this.forget(id);
+            {
+                let job_inputs = this.job_inputs.lock();
+                // The coordinator finds the file in a later inventory, and asks again.
+                if job_inputs.iter().filter_map(Weak::upgrade).any(|inputs| inputs.contains(&id)) {
+                    return Ok(());
+                }
+                // First, so that a scan which sees the file go does not fetch it again.
+                this.forget(id);
+            }
             this.in_doubt.lock().insert(id, Wanted::Named(id));
             this.delete(id).await
         })

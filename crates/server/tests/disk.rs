@@ -307,6 +307,19 @@ async fn a_release_that_a_hold_has_overtaken_deletes_nothing() {
 }
 
 #[tokio::test]
+async fn a_release_that_comes_during_a_job_does_not_fail_it() {
+    let rig = Rig::new();
+    let file = rig.held(0).await;
+    let mut job = Box::pin(rig.run_job(Job::Compact { inputs: vec![piece(&file)], cut: Cut::Time }));
+    assert!(futures::poll!(&mut job).is_pending());
+    rig.call(rig.release(file, 1, 6).await).await.unwrap();
+    assert!(rig.path(file).exists());
+    job.await.unwrap();
+    rig.call(rig.release(file, 1, 7).await).await.unwrap();
+    assert!(!rig.path(file).exists());
+}
+
+#[tokio::test]
 async fn a_release_from_before_a_restart_deletes_nothing() {
     let mut rig = Rig::new();
     let file = rig.held(0).await;
