@@ -4,13 +4,14 @@ use crate::{
     Inputs, candidates,
     cost::{self, Effect, Levels, penalty},
     sort_key,
-    statistics::Statistics,
+    statistics::{GroupSizes, Statistics},
     workload::{Demand, Workload, group_by},
 };
 use baton_scan::summary::answers;
 use baton_types::{
     ChoiceId, Layout, Summary, SummaryShape,
     scan::{Filter, Output},
+    time::HOUR,
 };
 use std::sync::Arc;
 
@@ -19,6 +20,10 @@ const MAX_FAMILIES: usize = 64;
 const MAX_COPIES: usize = 32;
 /// A summary's bytes are taken from its files, in place of the estimate, once it covers this share of the rows.
 const MEASURED_COVERAGE: f64 = 0.3;
+/// With `keep.tuned`, a summary is chosen only if an hour is expected to have at most so many cells. One job holds about a
+/// third of that, but such estimates are two to four times too high. A larger hour stays in many leaves, which repeat each
+/// other's cells and can be nearly as large as the raw rows.
+const MOST_ROLLED_UP_CELLS_AN_HOUR: f64 = 32e6;
 /// For each row, if it cannot be measured.
 const INDEX_BYTES: f64 = 1.5;
 
@@ -131,11 +136,20 @@ impl Pricing<'_> {
             wanted.push(summary);
         }
         wanted.extend(candidates::copies_for(&costliest, self.workload).into_iter().take(MAX_COPIES));
+        wanted.retain(|summary| !self.is_too_large_for_leaves(summary));
 
         let distinct = group_by(wanted.into_iter().filter(is_valid), Summary::id).into_iter();
         let mut options: Vec<_> = distinct.filter_map(|same| self.summary(&Arc::new(same[0].clone()))).collect();
         options.extend(columns.iter().map(|it| self.index(&it.column.name, Origin::New)));
         options
+    }
+
+    fn is_too_large_for_leaves(&self, summary: &Summary) -> bool {
+        let most_rows = self.workload.eras.iter().map(|era| era.rows_per_ms * HOUR as f64).fold(1.0, f64::max);
+        let is_too_large = |sizes: &GroupSizes| sizes.groups_among(most_rows) > MOST_ROLLED_UP_CELLS_AN_HOUR;
+        self.inputs.table.spec.keep.tuned
+            && !summary.is_copy()
+            && self.statistics.groups(&summary.filter, summary.keys()).is_some_and(is_too_large)
     }
 
     fn levels(&self, summary: &Summary) -> Option<Levels> {

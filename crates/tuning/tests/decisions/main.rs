@@ -28,6 +28,16 @@ fn a_varying_literal_becomes_a_key_and_a_constant_one_a_filter() {
 }
 
 #[test]
+fn a_summary_whose_hours_would_outgrow_a_job_is_not_chosen_for_leaves() {
+    for (tuned, expected) in [(false, 2), (true, 1)] {
+        let mut world = World::with_rows_a_day(40_000_000_000, json!({"keep": {"raw": "900d", "tuned": tuned}}));
+        world.run(3, &[panel("tenant", "device"), panel("country", "amount")]);
+        let of_all_keys = world.summaries().into_iter().filter(|it| it.starts_with("summary") && !it.contains("where"));
+        assert_eq!(of_all_keys.count(), expected, "{:?}", world.summaries());
+    }
+}
+
+#[test]
 fn steady_traffic_changes_nothing_after_ten_minutes() {
     let mut world = World::new(json!({}));
     let rare = |picks, groups_by| Panel { scans_a_round: 1, ..panel(picks, groups_by) };

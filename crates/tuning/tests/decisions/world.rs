@@ -117,6 +117,10 @@ pub struct World {
 impl World {
     /// `settings` go into the table file.
     pub fn new(settings: serde_json::Value) -> Self {
+        Self::with_rows_a_day(ROWS_A_DAY, settings)
+    }
+
+    pub fn with_rows_a_day(rows: u64, settings: serde_json::Value) -> Self {
         let longs = COLUMNS.iter().map(|(name, _)| json!({"name": name, "type": "long"}));
         let columns: Vec<_> = longs.chain([json!({"name": "__time", "type": "timestamp"})]).collect();
         let mut spec = json!({"name": "t", "columns": columns});
@@ -125,12 +129,12 @@ impl World {
             .map(|days| {
                 let file = FileRef {
                     id: FileId { nonce: days as u64, ..FileId::default() },
-                    bytes: ROWS_A_DAY * BYTES_A_ROW,
+                    bytes: rows * BYTES_A_ROW,
                     checksum: 0,
                     packed: None,
                 };
                 let spans = Interval::new(START - days * DAY, START - (days - 1) * DAY).into();
-                let content = Content::Rows { rows: ROWS_A_DAY, key: None, layout: Default::default() };
+                let content = Content::Rows { rows, key: None, layout: Default::default() };
                 SegmentMeta { file, decoded_bytes: file.bytes, spans, content, ranges: None }
             })
             .collect();
