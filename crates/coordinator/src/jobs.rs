@@ -170,7 +170,7 @@ impl Jobs {
         self.running.values().map(|job| &job.status).chain(self.ended.iter().rev()).cloned().collect()
     }
 
-    /// A job fails if a file goes from its server's disk while it reads it.
+    /// A job that is on its way to a server would have to fetch again an input that is released first.
     pub fn spare_inputs(&self, server: NodeId, releases: &mut Vec<FileId>) {
         for job in self.running.values().filter(|job| job.server == server) {
             releases.retain(|file| !job.reads.contains(file));
@@ -224,9 +224,11 @@ pub(crate) async fn run(term: Arc<Term>) {
 
 async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
     let servers = term.members(Role::Server);
-    let (table, version, windows, busy, failures, room, paced_room) = {
+    let (table, version, windows, busy, failures, vacant, room, paced_room) = {
         let mut jobs = term.jobs.lock();
-        let room: usize = jobs.vacancies(&servers, term.config.job_slots).values().map(|(free, _)| free).sum();
+        let vacancies = jobs.vacancies(&servers, term.config.job_slots);
+        let room: usize = vacancies.values().map(|(free, _)| free).sum();
+        let vacant: BTreeSet<_> = vacancies.into_keys().collect();
         let paced_room = jobs.room_for_paced(&servers, room, &term.config);
         // Read under the lock: a job gives up its locks only after its commit.
         let catalog = term.catalog();
@@ -246,7 +248,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
         if review || size == 0 || windows == Intervals::all() {
             (windows, backlog.reviewed) = (Intervals::all(), Instant::now());
         }
-        (table, catalog.version, windows, backlog.busy.clone(), backlog.failures.clone(), room, paced_room)
+        (table, catalog.version, windows, backlog.busy.clone(), backlog.failures.clone(), vacant, room, paced_room)
     };
 
     let (planned_from, now, policy) = (table.clone(), term.env.now(), term.config.policy.fitted_to(&servers));
@@ -258,7 +260,7 @@ async fn plan(term: &Arc<Term>, id: TableId) -> Option<()> {
             tasks.extend(due);
         }
         let (deferred, mut tasks): (Vec<_>, Vec<_>) = tasks.into_iter().partition(|task| task.is_deferred);
-        tasks.sort_by_key(|task| task.is_paced);
+        tasks.sort_by_cached_key(|task| task.start_order(&planned_from, &vacant));
         let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
         let mut waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
         waiting.extend(deferred);

@@ -82,6 +82,11 @@ impl Server {
         self.bytes.saturating_add_signed(self.expected)
     }
 
+    /// Copies that only save time are kept below this, so that they never take the room of those that are needed.
+    fn is_under_half_full(&self) -> bool {
+        self.capacity_bytes == 0 || self.load() < self.capacity_bytes / 2
+    }
+
     /// A full server is given nothing, so it passes its capacity by one file at most.
     fn is_full(&self) -> bool {
         self.capacity_bytes > 0 && self.load() >= self.capacity_bytes
@@ -251,6 +256,9 @@ impl Placement {
             }
             if let Some(was) = was {
                 self.recheck_between(table, was.expiry.local_from, table.expiry.local_from);
+                if table.closing.due_before < was.closing.due_before {
+                    self.recheck_between(table, was.closing.due_before, table.closing.due_before);
+                }
             }
         }
     }
@@ -300,7 +308,7 @@ impl Placement {
         self.unchecked.extend(table.timeline.iter().map(|segment| Key::of(table.id, &segment.file)));
     }
 
-    /// Looks again at the segments that end between two places of the border between cold and local time.
+    /// Looks again at the segments that end between two places of a border, such as that between cold and local time.
     fn recheck_between(&mut self, table: &Table, one: Millis, other: Millis) {
         let segments = table.timeline.descendants(None, Interval::new(one.min(other), one.max(other)));
         self.unchecked.extend(segments.into_iter().map(|segment| Key::of(table.id, &segment.file)));

@@ -60,6 +60,9 @@ impl Placement {
         let leaving = segment.holders.iter().copied().find(|id| !self.server(*id).is_some_and(Server::counts));
         let shares_zone = |it: &Server| counted().any(|other| other.id != it.id && other.zone == it.zone);
 
+        if wanted == 0 && self.may_stay_for_roll_up(table, segment) {
+            return None;
+        }
         if copies > wanted {
             let worst = counted().max_by_key(|it| (!it.serves(segment.id()), shares_zone(it), it.load()));
             return worst.map(|it| Need::Drop(it.id));
@@ -76,6 +79,16 @@ impl Placement {
         let crowded = counted().filter(|it| shares_zone(it)).max_by_key(|it| it.load())?;
         let zone_is_free = self.usable_zones.iter().any(|zone| counted().all(|it| it.zone != *zone));
         zone_is_free.then(|| Need::Copy { staying: staying(Some(crowded.id)), instead_of: Some(crowded.id) })
+    }
+
+    /// A loaded file that is cold and due for its roll-up stays on the server that has checked it. Otherwise that server
+    /// would read it from deep storage a second time before deleting it, and the job a third time.
+    fn may_stay_for_roll_up(&self, table: &Table, segment: &SegmentEntry) -> bool {
+        let [holder] = segment.holders[..] else { return false };
+        let can_keep = |server: &Server| server.counts() && server.serves(segment.id()) && server.is_under_half_full();
+        !segment.is_derived()
+            && segment.file.spans.hull().to <= table.closing.due_before
+            && self.server(holder).is_some_and(can_keep)
     }
 
     pub(super) fn check(&mut self, key: Key, table: &Table, segment: &SegmentEntry) {

@@ -14,10 +14,13 @@ mod summarise;
 use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
-    Content, FileId, FileLimits, Interval, Intervals, Millis, SegmentMeta, SummaryId, Version, time::MINUTE,
+    Content, FileId, FileLimits, Interval, Intervals, Millis, NodeId, SegmentMeta, SummaryId, Version, time::MINUTE,
 };
 use baton_wire::{Cut, Job, RunJob};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 use {home::Home, std::sync::Arc};
 
 /// With a file for each minute, 18 months are 800,000 files.
@@ -201,7 +204,7 @@ pub fn due(
         }
         tasks.extend(own);
     }
-    tasks.sort_by_key(|task| (task.is_paced, std::cmp::Reverse(task.interval.to.min(now))));
+    tasks.sort_by_key(|task| (task.is_paced, Reverse(task.interval.to.min(now))));
     tasks
 }
 
@@ -210,10 +213,24 @@ fn is_seal(segment: &SegmentEntry) -> bool {
 }
 
 impl Task {
+    fn rolls_up_raw_rows(&self, table: &Table) -> bool {
+        matches!(self.work, Work::RollUp { .. }) && !table.timeline.get(self.locks[0]).expect("planned").is_rolled_up()
+    }
+
+    /// Tasks start in ascending order of this, and otherwise in that of [`due`]. Roll-ups of raw rows wait for all but paced
+    /// tasks, since a backlog of them would keep their own leaves from being merged. Among them, those go first whose
+    /// files are on the `vacant` servers.
+    pub(crate) fn start_order(&self, table: &Table, vacant: &BTreeSet<NodeId>) -> impl Ord + use<> {
+        let is_at_hand =
+            |id: &&FileId| table.timeline.get(**id).expect("planned").holders.iter().any(|it| vacant.contains(it));
+        let at_hand = self.rolls_up_raw_rows(table).then(|| Reverse(self.locks.iter().filter(is_at_hand).count()));
+        (self.is_paced, at_hand)
+    }
+
     /// A roll-up of many raw files may have failed because its cells outgrew the job. So each failure halves the next try.
     pub(crate) fn after_failures(mut self, failures: u32, table: &Table) -> Self {
         let segment = |id: &FileId| table.timeline.get(*id).expect("planned");
-        if failures > 0 && matches!(self.work, Work::RollUp { .. }) && !segment(&self.locks[0]).is_rolled_up() {
+        if failures > 0 && self.rolls_up_raw_rows(table) {
             self.locks.truncate((self.locks.len() >> failures).max(1));
             self.rows = self.locks.iter().map(|id| segment(id).rows()).sum();
         }

@@ -41,7 +41,10 @@ pub(super) fn due(view: &View, segments: &[&SegmentEntry]) -> Vec<Task> {
             family.into_iter().partition(|segment| segment.is_rolled_up());
         // Deleted rows are purged first, so that a roll-up which keeps failing does not keep them in their files.
         raw.retain(|segment| !has_tombstones(table, segment));
-        raw.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
+        // Within an hour the order does not change the cells. So files that are on one server go into one job.
+        raw.sort_by_key(|segment| {
+            (first_hour(segment), segment.holders.first().copied(), segment.file.spans.hull(), segment.id())
+        });
         let due_days = Interval::new(days.from, days.to.min(table.closing.due_before));
         if let Some(first) = raw.first() {
             let files = files_a_job(view, days, first);

@@ -3,7 +3,10 @@
 mod rig;
 
 use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Refusal, TableOp};
-use baton_types::{Interval, LoadId, NodeId, QueryId, Span, TableSpec, time::DAY};
+use baton_types::{
+    Interval, Keep, LoadId, NodeId, QueryId, Span, TableSpec,
+    time::{DAY, HOUR},
+};
 use baton_wire::{CallError, NodeState, Propose, TransportExt};
 use rig::{Rig, START, TABLE, seconds};
 use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
@@ -507,4 +510,24 @@ async fn a_replacement_becomes_final_and_a_new_coordinator_starts_from_a_snapsho
     rig.settle().await;
     let table = rig.table().await;
     assert_eq!((table.timeline.len(), table.tombstones.len(), rig.leading().await), (1, 0, leader));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_load_stays_on_one_server_only_while_its_roll_up_is_due() {
+    let rig = Rig::new(|config| (config.expiry_undo, config.job_slots) = (seconds(1), 0)).await;
+    let keep_raw = async |raw| {
+        let keep = Keep { local: Some(Span(HOUR)), raw, ..Keep::default() };
+        let spec = TableSpec { keep, ..TableSpec::clone(&rig.table().await.spec) };
+        rig.propose(Op::Table(TABLE, TableOp::Update(spec.into()))).await.unwrap();
+        sleep(seconds(180)).await;
+    };
+    keep_raw(Some(Span(HOUR))).await;
+    rig.load(6).await;
+    sleep(seconds(60)).await;
+    rig.assert_copies(1).await;
+    assert_eq!(rig.loaded(), 6);
+
+    keep_raw(None).await;
+    rig.assert_copies(0).await;
+    assert_eq!(rig.on_disks(), 0);
 }
