@@ -258,26 +258,40 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
 }
 
 /// The target: 600,000 events/s on 40 partitions, whose summaries have a tenth as many cells in a minute as it has rows.
-#[test]
-fn eighteen_months_of_the_densest_stream_are_under_one_and_a_half_million_files() {
-    const WAVE: Millis = 33_333;
+/// Jobs catch up after every so many seals. Returns how many files 18 months would be, and the most rewrites of one once files have grown.
+fn files_of_the_densest_stream(seals_at_once: Millis) -> (i64, u8) {
+    const SEAL_SPAN: Millis = 33_333;
     const MEASURED: Millis = DAY / 6;
     let mut world = World { row_bytes: 23, cells: Some((3_800_000, 5_000_000)), ..World::sorted_by(&["n"]) };
-    for now in (START..START + 2 * MEASURED).step_by(WAVE as usize) {
-        (0..40).for_each(|it| world.hand_off(Partition(it % 4), Interval::new(now, now + WAVE), 500_000));
-        world.settle(now + 2 * WAVE);
+    for now in (START..START + 2 * MEASURED).step_by((SEAL_SPAN * seals_at_once / 40) as usize) {
+        let span = Interval::new(now, now + SEAL_SPAN);
+        (0..seals_at_once).for_each(|it| world.hand_off(Partition(it as u32 % 4), span, 500_000));
+        world.settle(now + 2 * SEAL_SPAN);
     }
     world.settle(START + 2 * DAY);
     let table = world.table();
     assert_eq!(table.timeline.rows(), world.rows);
-    assert!(table.timeline.iter().all(|segment| segment.rewrites() <= 3));
+    assert!(table.timeline.iter().all(|segment| segment.rewrites() <= 4));
     // In the first half the table is still too small for its files to grow.
     let later: Vec<_> = table.timeline.iter().filter(|it| it.file.spans.hull().from >= START + MEASURED).collect();
     let in_18_months = |files: usize| files as i64 * 548 * DAY / MEASURED;
     let count = |is: fn(&SegmentEntry) -> bool| in_18_months(later.iter().filter(|segment| is(segment)).count());
     let (all, raw, samples) = (count(|_| true), count(|it| !it.is_summary()), count(SegmentEntry::is_attachment));
-    println!("18 months are {all} files: {raw} raw, {samples} of samples, and the rest of summaries");
-    assert!(samples > 0 && all <= 1_500_000, "{all} files");
+    println!("{seals_at_once} seals at once: {all} files, {raw} raw, {samples} of samples, and the rest of summaries");
+    assert!(samples > 0);
+    (all, later.iter().map(|segment| segment.rewrites()).max().unwrap())
+}
+
+#[test]
+fn eighteen_months_of_the_densest_stream_are_near_a_million_files() {
+    let (files, rewrites) = files_of_the_densest_stream(10);
+    assert!(files <= 1_250_000 && rewrites <= 3, "{files} files, {rewrites} rewrites");
+}
+
+#[test]
+fn they_are_so_also_if_all_partitions_seal_together() {
+    let (files, rewrites) = files_of_the_densest_stream(40);
+    assert!(files <= 1_250_000 && rewrites <= 2, "{files} files, {rewrites} rewrites");
 }
 
 /// Four hours of the target in 1,080 files, for a day that is due to be rolled up. Returns the leaves' cells by the hour.

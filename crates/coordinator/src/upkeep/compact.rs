@@ -13,7 +13,7 @@ const FEWEST_SHARDS: usize = 8;
 const MOST_SHARDS: u64 = 16;
 
 pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Task> {
-    let View { table, version, policy, .. } = *view;
+    let View { table, version, now, policy } = *view;
     let raw = || siblings.iter().copied().filter(|segment| !segment.is_summary() && !table.is_frozen(segment, version));
     // Sizes are in rows, of which long ones count for several.
     let (size, full) = (|segment: &SegmentEntry| policy.fill(segment), policy.file.rows / 2);
@@ -52,10 +52,14 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry]) -> Vec<Ta
     if !table.physical.spec.sort_by.is_empty() && !home.is_open() {
         let mut whole: Vec<_> = movable(MOST_REWRITES).filter(|segment| policy.is_full(segment)).collect();
         whole.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
-        let length =
-            |run: &[&SegmentEntry]| run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull().length();
-        let dense = runs(&whole, size, MOST_SHARDS * policy.file.rows)
-            .filter(|run| run.len() >= FEWEST_SHARDS && length(run) <= DAY);
+        let is_due = |run: &&[&SegmentEntry]| {
+            let time = run.iter().map(|it| it.file.spans.hull()).collect::<Intervals>().hull();
+            // While more files may join them, they wait until they would fill as many whole files. Shards then come out fuller.
+            let may_wait = Home::of(time, now).is_open()
+                && run.iter().map(|segment| size(segment)).sum::<u64>() < FEWEST_SHARDS as u64 * policy.file.rows;
+            run.len() >= FEWEST_SHARDS && time.length() <= DAY && !may_wait
+        };
+        let dense = runs(&whole, size, MOST_SHARDS * policy.file.rows).filter(is_due);
         tasks.extend(dense.map(|run| cutting("shard", run, Cut::Key)));
     }
 

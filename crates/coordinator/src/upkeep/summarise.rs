@@ -74,17 +74,42 @@ pub(super) fn due(view: &View, home: Home, siblings: &[&SegmentEntry], settling:
         let runs = runs(&raw, SegmentEntry::rows, FILES_A_JOB * policy.file.rows);
         tasks.extend(runs.map(|run| Task { is_paced, ..task("summarise", run, false) }));
     }
+    let grows_by_a_quarter = |rows, largest| rows >= largest + largest / 4;
     let merged = tier(fresh, SegmentEntry::rows, |count, rows, largest| match home.is_open() {
         true => count >= FAN_IN && rows >= 2 * largest,
-        false => rows >= largest + largest / 4,
+        false => grows_by_a_quarter(rows, largest),
     });
     for run in merged.chunks(64).filter(|run| run.len() > 1) {
-        // Summaries that fill over half a file together stay as they are, under a parent with coarser levels only.
-        let files = run.iter().flat_map(|segment| table.timeline.with_attachments(segment));
-        let bytes: u64 = files.filter(|it| !sample::is_sample(table, it)).map(|it| it.file.decoded_bytes).sum();
-        tasks.push(task("merge summaries", run, bytes <= policy.file.bytes / 2 && sample::can_be_absorbed(view, run)));
+        // Summaries that do not fit one file together stay as they are, under a parent with coarser levels only.
+        // Nothing merges them there, so neighbours that do fit are merged first.
+        let worth_merging = |group: &[_]| {
+            tier(group.to_vec(), SegmentEntry::rows, |_, rows, largest| grows_by_a_quarter(rows, largest))
+        };
+        let mut groups =
+            neighbours_that_fit(view, run).into_iter().map(worth_merging).filter(|it| it.len() > 1).peekable();
+        if groups.peek().is_none() {
+            tasks.push(task("merge summaries", run, false));
+        }
+        tasks.extend(groups.map(|group| task("merge summaries", &group, true)));
     }
     tasks
+}
+
+/// Cuts summaries, which are in order of time, into the longest groups that each fit one file.
+fn neighbours_that_fit<'a, 'b>(view: &View, mut rest: &'b [&'a SegmentEntry]) -> Vec<&'b [&'a SegmentEntry]> {
+    let mut groups = Vec::new();
+    while !rest.is_empty() {
+        let count = (2..=rest.len()).take_while(|count| fit_one_file(view, &rest[..*count])).last().unwrap_or(1);
+        groups.push(rest.split_off(..count).expect("within the slice"));
+    }
+    groups
+}
+
+/// Whether these summaries fill at most half a file together, and so does each of their samples.
+fn fit_one_file(view: &View, summaries: &[&SegmentEntry]) -> bool {
+    let files = summaries.iter().flat_map(|segment| view.table.timeline.with_attachments(segment));
+    let bytes: u64 = files.filter(|it| !sample::is_sample(view.table, it)).map(|it| it.file.decoded_bytes).sum();
+    bytes <= view.policy.file.bytes / 2 && sample::can_be_absorbed(view, summaries)
 }
 
 /// Whether it is a summary of rows that have since been deleted or replaced.
