@@ -63,9 +63,13 @@ pub fn prefix(parser: &mut Parser) -> Option<Parsed> {
     })
 }
 
-/// Reads `[NOT] BETWEEN SYMMETRIC` or `ASYMMETRIC` after `value`, if that is what follows.
+/// Reads `&&`, `[NOT] BETWEEN SYMMETRIC` or `ASYMMETRIC` after `value`, if that is what follows.
 pub fn infix(parser: &mut Parser, value: &Expr) -> Option<Parsed> {
     use Keyword::{ASYMMETRIC, BETWEEN, NOT, SYMMETRIC};
+    if parser.consume_token(&Token::Overlap) {
+        let other = parser.parse_subexpr(crate::parse::Baton.prec_value(Precedence::PgOther));
+        return Some(other.map(|other| call("array_overlap", [value.clone(), other])));
+    }
     let (negated, kind) = match keywords(parser) {
         [BETWEEN, kind @ (SYMMETRIC | ASYMMETRIC), _] => (false, kind),
         [NOT, BETWEEN, kind @ (SYMMETRIC | ASYMMETRIC)] => (true, kind),

@@ -9,6 +9,7 @@ use crate::{
     Options, Parameter,
     decimals::{self, Neighbours},
     functions::calendar,
+    nested::literals::may_be_array,
 };
 use baton_types::{ColumnType, TIME, Value};
 use chrono_tz::Tz;
@@ -64,6 +65,9 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
     }
     let argument = |parameter: &Parameter| match parameter.kind() {
         _ if matches!(parameter, Parameter::Value(Value::Double(it)) if decimals::is_ambiguous(*it)) => {
+            Argument::Known(parameter.clone())
+        }
+        _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it)) => {
             Argument::Known(parameter.clone())
         }
         Some(kind) if lift == Lift::Values || kind == ColumnType::Timestamp => Argument::Slot(Some(kind)),
@@ -212,6 +216,7 @@ impl Lexer<'_> {
         let text = &self.sql[start..end];
         let quoted = text.strip_prefix('\'').and_then(|text| text.strip_suffix('\''));
         match (after, opened_after) {
+            _ if quoted.is_some_and(may_be_array) => return,
             (After::Timestamp(word), _) => {
                 if let Some((time, false)) = quoted.and_then(|text| calendar::read_time(text, self.zone)) {
                     self.lift(word, end, Value::Long(time), ColumnType::Timestamp);

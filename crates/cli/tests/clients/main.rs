@@ -62,13 +62,23 @@ fn postgres_drivers_and_data_frames_work() {
     run(Command::new(python).arg("postgres/tools.py").env("PG", format!("postgresql://anyone@127.0.0.1:{port}/druid")));
 }
 
-#[test]
-fn the_buckets_and_windows_of_dashboards_use_summaries_and_the_cache() {
+/// Runs a script that makes its own table.
+fn run_on_empty_cluster(script: &str) {
     let python = install::python("postgres-clients", include_str!("postgres/requirements.txt"));
     let port = free_port().to_string();
     let cluster = Cluster::start(BATON, &["--pg-port", &port, "--threads", "2", "--summary-rows", "100"]);
-    let variables = [("PG", &*format!("host=127.0.0.1 port={port}")), ("BATON", BATON), ("BATON_URL", cluster.url())];
-    run(Command::new(python).arg("postgres/dashboards.py").envs(variables));
+    let address = format!("postgresql://anyone@127.0.0.1:{port}/druid");
+    run(Command::new(python).arg(script).envs([("PG", &*address), ("BATON", BATON), ("BATON_URL", cluster.url())]));
+}
+
+#[test]
+fn the_buckets_and_windows_of_dashboards_use_summaries_and_the_cache() {
+    run_on_empty_cluster("postgres/dashboards.py");
+}
+
+#[test]
+fn postgres_drivers_read_and_send_arrays_json_and_dates() {
+    run_on_empty_cluster("postgres/column_types.py");
 }
 
 #[test]

@@ -20,6 +20,7 @@ use std::{any::Any, sync::Arc};
 pub const MAKE_ARRAY: &str = "make_array";
 pub const CAST_TO_ARRAY: &str = "cast_to_array";
 pub const CAST_TO_JSON: &str = "cast_to_json";
+pub const HAS_ALL: &str = "array_has_all";
 pub const OF_LIST: &str = "array_of_list";
 pub const TO_LIST: &str = "array_to_list";
 pub const FLATTEN: &str = "flatten_arrays";
@@ -56,7 +57,11 @@ const FORMS: &[Form] = &[
         Some(Typed::new(of_two("array_contains", arguments)?.expr, Boolean))
     }),
     form("array_overlap mv_overlap", "(array, array)", |arguments| {
-        Some(Typed::new(of_two("array_overlap", arguments)?.expr, Boolean))
+        Some(Typed::new(of_two("array_overlap", with_array_literals(arguments)?)?.expr, Boolean))
+    }),
+    form(HAS_ALL, "(array, array)", |arguments| {
+        let has_array = arguments.iter().any(|it| element_of(&it.kind).is_some());
+        Some(Typed::new(of_two("array_contains", with_array_literals(arguments).filter(|_| has_array)?)?.expr, Boolean))
     }),
     form("scalar_in_array", "(element, array)", |arguments| {
         // A null that is not in the array gives null.
@@ -68,6 +73,7 @@ const FORMS: &[Form] = &[
     form("any_equals", "(element, array)", |arguments| {
         // As with IN, it is unknown whether a null is equal to anything.
         let [element, array] = exactly(arguments)?;
+        let array = array.read_array_literal(&as_element(&element.kind))?;
         let has = |it| Some(of_two("array_contains", vec![array.clone(), make_array(vec![it])?])?.expr);
         let is_empty = call("array_length", [own_array(array.clone())?.expr]).eq(lit(0_i64));
         let (is_known, is_in) = (element.expr.clone().is_not_null(), has(element)?);
@@ -99,10 +105,10 @@ const FORMS: &[Form] = &[
     form("mv_filter_none", "(array, array)", |arguments| of_two("mv_filter_none", arguments)),
     form(TO_ARRAY, "(array)", |arguments| own_array(only(arguments)?)),
     form("array_to_mv", "(array)", |arguments| Some(Typed::new(only(arguments)?.array(&Utf8)?, list_of(Utf8)))),
-    form(CAST_TO_ARRAY, "a scalar, an array or JSON", |arguments| {
+    form(CAST_TO_ARRAY, "a scalar, an array, JSON, or a string in braces whose elements have the type", |arguments| {
         let [value, example] = exactly(arguments)?;
         let element = as_element(&example.kind);
-        Some(Typed::new(value.array(&element)?, list_of(element)))
+        Some(Typed::new(value.read_array_literal(&element)?.array(&element)?, list_of(element)))
     }),
     form(OF_LIST, "(list)", |arguments| {
         let Typed { expr, kind } = only(arguments)?;
@@ -184,6 +190,13 @@ fn of_two(name: &str, arguments: Vec<Typed>) -> Option<Typed> {
     let right = if element_of(&right.kind).is_some() { right } else { make_array(vec![right])? };
     let element = common_element(&left.element(), &right.element())?;
     Some(Typed::new(call(name, [left.array(&element)?, right.array(&element)?]), list_of(element)))
+}
+
+/// For a function of two arrays, either of which may be written as a string.
+fn with_array_literals(arguments: Vec<Typed>) -> Option<Vec<Typed>> {
+    let [left, right] = exactly(arguments)?;
+    let right = right.read_array_literal_like(&left.kind)?;
+    Some(vec![left.read_array_literal_like(&right.kind)?, right])
 }
 
 /// `first` is the number of the first element.

@@ -8,6 +8,7 @@
 pub mod calls;
 pub mod dates;
 pub mod lists;
+pub mod literals;
 pub mod lower;
 pub mod syntax;
 mod typed;

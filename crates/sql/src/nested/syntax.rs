@@ -1,6 +1,8 @@
 //! The syntax of arrays and JSON, as plain calls of the functions in [`calls`].
 
-use super::calls::{CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED};
+use super::calls::{
+    CAST_TO_ARRAY, CAST_TO_JSON, FLATTEN, HAS_ALL, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED,
+};
 use crate::{
     error::{flow, invalid, unsupported},
     parse,
@@ -124,6 +126,10 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
         Expr::AllOp { left, compare_op: NotEq, right } if !matches!(**right, Expr::Subquery(_)) => {
             *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(is_among(take(left), take(right))) };
         }
+        Expr::BinaryOp { left: whole, op: AtArrow, right: part }
+        | Expr::BinaryOp { left: part, op: ArrowAt, right: whole } => {
+            *expr = call(HAS_ALL, [take(whole), take(part)]);
+        }
         Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
             read_as_number(left);
             read_as_number(right);
@@ -132,9 +138,6 @@ fn rewrite(expr: &mut Expr) -> Result<()> {
             return Err(unsupported(format!(
                 "there is no operator {op}; write JSON_VALUE(ext, '$.name'), or JSON_QUERY"
             )));
-        }
-        Expr::BinaryOp { op: op @ (AtArrow | ArrowAt), .. } => {
-            return Err(unsupported(format!("there is no operator {op}; use ARRAY_CONTAINS")));
         }
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
         Expr::Function(_) => rewrite_call(expr),
