@@ -10,13 +10,16 @@ use baton_holder::{
     tail::{Batch, Inputs},
 };
 use baton_types::{Partition, TableId};
-use baton_wire::{CallError, CopiedBatch, CopyTail, Piece, RunScan};
+use baton_wire::{CallError, CopiedBatch, CopyTail, CopyUnsaved, Piece, RunScan};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// A broker can hear of a commit a moment before an ingester does. One request waits this long in all.
 const BRIEFLY: Duration = Duration::from_millis(100);
+
+/// How long a mirror's request for the next checkpoint is kept. A partition with fewer checkpoints is cheap to copy later.
+const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Adds the inputs that have the piece's rows: all of them, or none.
 fn collect<'a>(held: &Held, piece: &'a TailPiece, inputs: &mut Inputs<'a>) -> Result<(), Lack> {
@@ -64,6 +67,19 @@ impl Ingester {
             Ok(batches[too_large.map_or(0, |position| position + 1)..].iter().map(copy).collect())
         };
         self.look_up(table, partition, &mut None, last_that_fit).await
+    }
+
+    /// The next checkpoint's file, so that a mirror can have it by the time of its commit.
+    pub(crate) async fn copy_unsaved(&self, request: CopyUnsaved) -> Option<Bytes> {
+        let CopyUnsaved { table, partition, from, most_bytes } = request;
+        let slot = self.slots.read().get(&(table, partition)).cloned()?;
+        let encoded = slot.until(|held| match &held.unsaved {
+            Some((offsets, file)) if offsets.start == from => Some(file.clone()),
+            Some((offsets, _)) if offsets.start > from => Some(None),
+            _ => (held.tail.saved > from).then_some(None),
+        });
+        let file = timeout(NEXT_CHECKPOINT_TIMEOUT, encoded).await.ok()??;
+        (file.decoded_bytes() <= most_bytes).then(|| file.bytes().clone())
     }
 
     /// What `look` finds in a partition's tail. While offsets have not arrived yet, it looks again until the deadline.

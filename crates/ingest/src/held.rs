@@ -60,6 +60,8 @@ pub struct Held {
     copies: BTreeMap<FileId, Segment>,
     /// By [`Kind`]: files of ours whose commit may be under way.
     offered: [Vec<(FileId, Segment)>; 3],
+    /// The last checkpoint that this node has encoded, until it or another is saved. It is for mirrors, and is not held.
+    pub unsaved: Option<(Offsets, Option<Segment>)>,
     /// Where `cut` has been, and since when.
     cuts: VecDeque<(Millis, Offset)>,
     charge: TailCharge,
@@ -82,6 +84,7 @@ impl Held {
             dropped: Offset::default(),
             copies: BTreeMap::new(),
             offered: Default::default(),
+            unsaved: None,
             cuts: VecDeque::new(),
             charge: TailCharge::new(totals),
         }
@@ -141,6 +144,7 @@ impl Held {
         }
         self.note_cut(tail.cut, now.steady);
         self.tail = tail.clone();
+        self.unsaved.take_if(|(offsets, _)| offsets.start < tail.saved);
         let listed: BTreeSet<_> = tail.entries.iter().flat_map(|it| &it.files).map(|it| it.file.id).collect();
         self.copies.retain(|id, _| listed.contains(id));
         for offered in &mut self.offered {

@@ -35,7 +35,8 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Partition, TableId, Version};
 use baton_wire::{
-    Assignments, CallError, CopyTail, Handler, Leader, Ping, Reach, Report, Request, Transport, WatchTails, answer,
+    Assignments, CallError, CopyTail, CopyUnsaved, Handler, Leader, Ping, Reach, Report, Request, Transport,
+    WatchTails, answer,
 };
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -268,6 +269,7 @@ impl Handler for Ingester {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
             Request::CopyTail(copy) => answer::<CopyTail>(self.copy_tail(copy).await.map_err(CallError::Failed)?),
+            Request::CopyUnsaved(copy) => answer::<CopyUnsaved>(self.copy_unsaved(copy).await),
             other => self.exchange.handle(other).await,
         }
     }

@@ -96,7 +96,11 @@ impl Ingester {
                 let encoded = self.checkpoint(slot, &log, &schemas, &mut fetches, &mut charge).await;
                 drop(expected);
                 match encoded {
-                    Ok(unsaved) => _ = made.send(unsaved).await,
+                    Ok(unsaved) => {
+                        let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
+                        slot.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
+                        _ = made.send(unsaved).await;
+                    }
                     Err(error) => return LogError::Invalid(error.to_string()),
                 }
             }

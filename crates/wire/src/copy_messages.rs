@@ -1,7 +1,7 @@
 //! How a busy table gets more copies than the catalog knows of: a mirror of its tail on a broker, and extra copies of
 //! its newest files on servers. Both are caches, so they can change who is asked but never what counts.
 
-use baton_types::{FileRef, Intervals, Millis, NodeId, Offsets, Partition, SegmentMeta, TableId};
+use baton_types::{FileRef, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta, TableId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,17 @@ pub struct CopyTail {
     pub partition: Partition,
     pub offsets: Offsets,
     /// The reply has as many batches as fit so many decoded bytes, which may be none.
+    pub most_bytes: u64,
+}
+
+/// Asks a partition's leader for the file of the checkpoint that starts at `from`, as soon as it has been encoded. That is
+/// before it is saved, so it counts only if a commit then lists a file with its checksum. There is none in the reply if the
+/// checkpoint has been saved already, is larger than `most_bytes`, or is long in coming.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopyUnsaved {
+    pub table: TableId,
+    pub partition: Partition,
+    pub from: Offset,
     pub most_bytes: u64,
 }
 

@@ -1,8 +1,9 @@
 //! Every request that one node can send to another.
 
 use crate::{
-    AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, FetchLog, FetchRuns, FetchedRuns,
-    GetUsage, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce, ReleaseLog, Striping, Usage,
+    AppendLog, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail, CopyUnsaved, FetchLog, FetchRuns,
+    FetchedRuns, GetUsage, KeepRuns, ListQueries, ListedQuery, LogReply, Origin, Produced, Reduce, ReleaseLog,
+    Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -80,6 +81,8 @@ requests! {
     // To brokers
     ListQueries -> Vec<ListedQuery>;
     CancelQueries -> bool;
+    // To ingesters
+    CopyUnsaved -> Option<bytes::Bytes>;
 }
 
 impl Request {

@@ -2,16 +2,21 @@
 //!
 //! The events of saved offsets never change, and a mirror answers for exactly the offsets that it has (rule 3). Whatever
 //! else a plan wants is asked of the ingesters, as if there were no mirror.
+//!
+//! All partitions save their checkpoints at the same moment of each second, and every query that pins that commit needs
+//! them all. So a mirror copies each checkpoint *ahead*, while it is being written to deep storage, and adds it once a
+//! commit lists a file with its checksum.
 
 use super::run::Run;
 use crate::{Broker, peers::SILENCE};
-use baton_catalog::{Catalog, Table, Tail, TailPiece};
+use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
 use baton_holder::tail::{Batch, BundlePolicy, Inputs, Member};
 use baton_scan::Input;
 use baton_segment::{Error, Segment};
-use baton_types::{Budget, EnvExt, Millis, Offsets, Partition, TableId};
-use baton_wire::{CopiedBatch, CopyTail};
-use futures::{StreamExt, stream::FuturesUnordered};
+use baton_types::{Budget, EnvExt, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta, TableId};
+use baton_wire::{CopiedBatch, CopyTail, CopyUnsaved};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use std::{
     collections::BTreeSet,
@@ -27,14 +32,17 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 
-/// A query waits this long for offsets that are on their way. That is several round trips, and a quarter of a dashboard's limit.
-const COPY_WAIT: Duration = Duration::from_millis(25);
+/// A query waits this long for offsets that are on their way. Asking the ingester instead is no quicker, and when all
+/// queries do so they hold up the copy itself. This is long enough for a copy to turn from a silent leader to its follower.
+const COPY_WAIT: Duration = SILENCE.saturating_mul(2);
 /// An ingester that answers pings but sends no copy is given up after this long.
 const COPY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Before a partition whose copy has failed is tried again.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A copy of the newest offsets has at most so many bytes. That is several of the largest checkpoints.
 const NEWEST_COPY_BYTES: u64 = 16 << 20;
+/// A checkpoint is copied ahead if it has at most twice the bytes of the one before, or so many.
+const LEAST_AHEAD_BYTES: u64 = 64 << 10;
 /// Older offsets are copied in steps of so many bytes, and for so many partitions at a time, to keep out of the way.
 const OLDER_COPY_BYTES: u64 = 1 << 20;
 const OLDER_COPIES_AT_ONCE: usize = 2;
@@ -49,15 +57,16 @@ pub(super) struct MirrorMemory {
     /// For batches and bundles. Beyond it, the oldest are dropped.
     most_bytes: u64,
     bytes: Arc<AtomicU64>,
-    /// For the copies that are on their way, and for writing bundles.
+    /// For the copies that are on their way, for those that are made ahead of their commits, and for writing bundles.
     copying: Budget,
+    ahead: Budget,
     bundling: Budget,
 }
 
 impl MirrorMemory {
     pub fn new(bytes: u64) -> Self {
-        let [copying, bundling] = [bytes / 16, bytes / 8].map(Budget::new);
-        Self { most_bytes: bytes / 4 * 3, bytes: Arc::default(), copying, bundling }
+        let [copying, ahead, bundling] = [bytes / 16, bytes / 16, bytes / 8].map(Budget::new);
+        Self { most_bytes: bytes / 4 * 3, bytes: Arc::default(), copying, ahead, bundling }
     }
 
     pub fn is_usable(&self) -> bool {
@@ -187,50 +196,95 @@ impl Mirror {
         outcome
     }
 
-    /// The offsets of a tail that are to be copied next.
-    fn wanted(&self, partition: Partition, tail: &Tail) -> Option<(End, Offsets)> {
-        let had = self.runs.read().get(partition.0 as usize).and_then(Run::offsets);
-        let newest = tail.entries.last()?.offsets.clone();
-        match had {
-            None => Some((End::Newest, newest)),
-            Some(had) if had.end < tail.saved => Some((End::Newest, had.end.max(tail.cut)..tail.saved)),
-            Some(had) => (tail.cut < had.start).then_some((End::Older, tail.cut..had.start)),
-        }
-    }
-
     async fn keep_copying(&self, broker: &Broker) {
         let (mut versions, mut copies) = (broker.replica.watch(), FuturesUnordered::new());
-        let (mut under_way, mut older) = (BTreeSet::new(), BTreeSet::new());
+        let (mut newest, mut older) = (BTreeSet::new(), BTreeSet::new());
         loop {
             let catalog = versions.borrow_and_update().clone();
             let Some(table) = catalog.tables.get(&self.table) else { return };
             for (partition, tail) in table.partitions() {
-                let Some((end, offsets)) = self.wanted(partition, tail) else { continue };
-                let may_start = match end {
-                    End::Newest => under_way.insert(partition),
-                    End::Older => {
-                        older.len() < OLDER_COPIES_AT_ONCE
-                            && broker.busy.memory.has_room_for_older_rows()
-                            && older.insert(partition)
-                    }
-                };
-                if may_start {
+                let had = self.runs.read().get(partition.0 as usize).and_then(Run::offsets);
+                let start = |end: End, offsets: Offsets| {
                     let (catalog, tail) = (catalog.clone(), tail.clone());
                     copies.push(async move {
-                        self.extend(broker, &catalog, partition, &tail, end, offsets).await;
+                        if offsets.is_empty() {
+                            self.copy_ahead(broker, catalog, partition, &tail).await;
+                        } else {
+                            self.extend(broker, &catalog, partition, &tail, end, offsets).await;
+                        }
                         (partition, end)
                     });
+                };
+                let Some(last) = tail.entries.last() else { continue };
+                if newest.insert(partition) {
+                    start(
+                        End::Newest,
+                        had.as_ref().map_or(last.offsets.start, |had| had.end.max(tail.cut))..tail.saved,
+                    );
+                }
+                if let Some(had) = had.filter(|had| tail.cut < had.start)
+                    && older.len() < OLDER_COPIES_AT_ONCE
+                    && broker.busy.memory.has_room_for_older_rows()
+                    && older.insert(partition)
+                {
+                    start(End::Older, tail.cut..had.start);
                 }
             }
             tokio::select! {
                 biased;
                 Some((partition, end)) = copies.next() => {
-                    let ended = if end == End::Newest { &mut under_way } else { &mut older };
+                    let ended = if end == End::Newest { &mut newest } else { &mut older };
                     ended.remove(&partition);
                 }
                 _ = versions.changed() => {}
             }
         }
+    }
+
+    /// For a run that reaches `tail.saved`. Returns once more has been saved, and has added that if it could copy it in time.
+    async fn copy_ahead(&self, broker: &Broker, catalog: Arc<Catalog>, partition: Partition, tail: &Tail) {
+        let leader = tail.leader.filter(|_| catalog.format >= Format::V0_3);
+        let leader = leader.and_then(|leader| broker.peers.get(&catalog, leader));
+        drop(catalog);
+        let last_bytes: u64 = tail.entries.last().iter().flat_map(|it| &it.files).map(|it| it.decoded_bytes).sum();
+        let most_bytes = (2 * last_bytes).clamp(LEAST_AHEAD_BYTES, NEWEST_COPY_BYTES);
+        let memory = &broker.busy.memory.ahead;
+        let reserved = memory.try_reserve(most_bytes).filter(|_| most_bytes <= memory.total());
+        let saved = self.next_saved(broker, partition, tail.saved).shared();
+        let Some((leader, _until_added)) = leader.zip(reserved) else { return drop(saved.await) };
+
+        let request = CopyUnsaved { table: self.table, partition, from: tail.saved, most_bytes };
+        let copy = async {
+            let file = broker.peers.call(&leader, request).await.ok()??;
+            metrics::counter!("baton_broker_mirrored_bytes_total").increment(file.len() as u64);
+            broker.work(file.len(), move || verified(file).ok()).await
+        };
+        let overdue = async {
+            saved.clone().await;
+            _ = timeout(COPY_WAIT, broker.peers.silence(&leader, SILENCE)).await;
+        };
+        let copied = tokio::select! {
+            biased;
+            copied = copy => copied,
+            () = overdue => None,
+        };
+        let Some((entry, copied)) = saved.await.zip(copied) else { return };
+        let is_copied = |it: &SegmentMeta| copied.file_ref(it.file.id) == FileRef { packed: None, ..it.file };
+        if matches!(&entry.files[..], [file] if is_copied(file)) {
+            let batch = Arc::new(Batch::of(&entry, vec![copied], self.age()));
+            self.change(partition, |run| run.is_late = !run.add(vec![batch]));
+            self.changed.notify_waiters();
+        }
+    }
+
+    /// Waits until the partition has saved the offset `from`. Returns the entry that has it, unless that has left the tail.
+    async fn next_saved(&self, broker: &Broker, partition: Partition, from: Offset) -> Option<Arc<TailEntry>> {
+        let tail = |catalog: &Catalog| catalog.tables.get(&self.table)?.tails.get(partition.0 as usize).cloned();
+        let mut versions = broker.replica.watch();
+        let has_moved = |catalog: &Arc<Catalog>| tail(catalog).is_none_or(|tail| tail.saved > from);
+        let catalog = versions.wait_for(has_moved).await.ok()?.clone();
+        let tail = tail(&catalog)?;
+        tail.entries_in(&(from..tail.saved)).first().cloned()
     }
 
     /// Copies the last of `offsets` into the partition's run. If it cannot, it returns only after a pause.
@@ -356,9 +410,52 @@ impl Mirror {
     }
 }
 
+fn verified(file: Bytes) -> Result<Segment, Error> {
+    let segment = Segment::from_bytes(file)?;
+    segment.verify().map(|()| segment)
+}
+
 fn open(CopiedBatch { offsets, spans, age, segments }: CopiedBatch, now: Millis) -> Result<Arc<Batch>, Error> {
-    let segments: Vec<_> = segments.into_iter().map(Segment::from_bytes).collect::<Result<_, _>>()?;
-    segments.iter().try_for_each(Segment::verify)?;
+    let segments: Vec<_> = segments.into_iter().map(verified).collect::<Result<_, _>>()?;
     let rows = segments.iter().flat_map(Segment::sections).map(|section| section.rows() as u64).sum();
     Ok(Arc::new(Batch { offsets, segments, spans, rows, born: now.saturating_sub(age), place: None }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::Intervals;
+
+    fn batch(offsets: std::ops::Range<u64>) -> Vec<Arc<Batch>> {
+        let (offsets, spans) = (Offset(offsets.start)..Offset(offsets.end), Intervals::default());
+        vec![Arc::new(Batch { offsets, segments: Vec::new(), spans, rows: 0, born: 0, place: None })]
+    }
+
+    /// The offsets that a query leaves to the ingester, if the copy of its newest ones takes so long.
+    async fn left_after(copying: Duration) -> Vec<Offsets> {
+        let (runs, all_bytes, changed, is_stopped) = Default::default();
+        let mirror = Mirror { table: TableId(1), runs, all_bytes, changed, is_stopped, started: Instant::now() };
+        let (partition, offsets) = (Partition(0), Offset(0)..Offset(20));
+        mirror.change(partition, |run| run.add(batch(0..10)));
+        let mut tails = vec![TailPiece {
+            table: mirror.table,
+            partition,
+            offsets,
+            intervals: Intervals::all(),
+            hidden: Vec::new(),
+        }];
+        let copy = async {
+            sleep(copying).await;
+            mirror.change(partition, |run| run.add(batch(10..20)));
+            mirror.changed.notify_waiters();
+        };
+        tokio::join!(mirror.take(&mut tails), copy);
+        tails.into_iter().map(|piece| piece.offsets).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_query_waits_for_a_copy_that_had_to_turn_to_the_follower_but_not_for_one_that_hangs() {
+        assert_eq!(left_after(SILENCE * 3 / 2 + Duration::from_millis(10)).await, []);
+        assert_eq!(left_after(COPY_TIMEOUT).await, [Offset(10)..Offset(20)]);
+    }
 }
