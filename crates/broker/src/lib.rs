@@ -87,6 +87,8 @@ pub struct Config {
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
     pub tending: Tending,
+    /// Cached windows that slide by a multiple of this step are prefetched. The simulation lowers it.
+    pub least_prefetched_step: Millis,
     pub tuning: TuningConfig,
 }
 
@@ -106,6 +108,7 @@ impl Config {
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
             tending: Tending::default(),
+            least_prefetched_step: baton_types::time::MINUTE,
             tuning: TuningConfig::default(),
         }
     }
@@ -256,7 +259,7 @@ impl Broker {
             rechecks: rechecks::Rechecks::new(env.clone(), transport.clone()),
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
-            windows: Windows::new(config.cache_bytes, config.tending, env.random()),
+            windows: Windows::new(config.cache_bytes, config.tending, config.least_prefetched_step, env.random()),
             erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
@@ -281,6 +284,7 @@ impl Broker {
         broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(quota::keep_collecting(broker.clone()));
         broker.env.start(reuse::keep_tending(broker.clone()));
+        broker.env.start(reuse::keep_prefetching(broker.clone()));
         broker.env.start(tuning::keep_saving_log(broker.clone()));
         broker.env.start(tuning::keep_tuning(broker.clone(), name));
         broker

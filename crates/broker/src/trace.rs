@@ -42,6 +42,8 @@ pub(crate) struct Trace {
     pub reused: Option<&'static str>,
     /// What the cache left to be read, if it was asked and had no whole result.
     pub uncached: Option<SmallVec<[Interval; 2]>>,
+    /// Whether the window's edge had been read before the query asked for it.
+    pub is_prefetched: bool,
     pub second_tries: u64,
     /// Whether erased rows were subtracted from its summaries.
     pub is_corrected: bool,
@@ -140,6 +142,9 @@ impl Trace {
 
     pub fn describe(&self, table: &Table, ran: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
+        if self.is_prefetched {
+            lines.push("prefetched: the window's edge was read before it slid".into());
+        }
         if self.steps > 0 {
             let Self { steps, run_bytes, spilled_bytes, .. } = self;
             lines.push(format!("partitioned: {steps} steps made {run_bytes} bytes of groups, {spilled_bytes} on disk"));

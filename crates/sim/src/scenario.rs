@@ -244,6 +244,7 @@ impl Scenario {
             sieves,
             partitioning,
             tending,
+            least_prefetched_step: SECOND,
             ..baton_broker::Config::new(node, coordinators)
         };
         if !self.busy {

@@ -4,10 +4,11 @@ use std::{collections::BTreeMap, ops::Range};
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 33] = [
+const MUST_HAPPEN: [&str; 34] = [
     "answers of long queries",
     "answers that used a cache",
     "answers that used a computed key",
+    "answers that used a prefetched edge",
     "answers that used a second copy",
     "answers that used a sieve",
     "ops: attachments",

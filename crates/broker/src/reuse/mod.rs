@@ -7,7 +7,10 @@
 //! The anchor stays put while the window slides towards it. The body only grows: by the time that `to` has gained, and
 //! by the events that have been saved since. The short edge is read again when `from` moves. A partial is named by the
 //! rows that it stands for (an interval, at some versions), never by files, so seals and compaction do not touch it.
+//!
+//! Between queries, [`tend`] keeps costly bodies usable, and [`prefetch`] reads what a window will need when it next slides.
 
+mod prefetch;
 mod tend;
 mod window;
 
@@ -20,12 +23,17 @@ use baton_types::{
 };
 use foldhash::fast::FixedState;
 use futures::future::try_join;
+use prefetch::Prefetcher;
 use quick_cache::{Weighter, sync::Cache};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tend::Rota;
-use tokio::{sync::Mutex, time::Instant};
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard},
+    time::Instant,
+};
 use window::{Update, Window};
 
+pub(crate) use prefetch::keep_prefetching;
 pub use tend::Tending;
 pub(crate) use tend::keep_tending;
 
@@ -43,6 +51,21 @@ struct Key {
     anchor: Millis,
     /// Kept apart so that a query that turns summaries off sees nothing that came from them.
     summaries: bool,
+}
+
+impl Key {
+    /// Also the key that the window had before it slid to this anchor.
+    fn of(reader: &Reader, window: Interval, now: Millis) -> (Self, Option<Self>) {
+        let (closed_end, local_from) = (reader.table.closing.end(), reader.table.expiry.local_from);
+        let (anchor, former) = anchor(window, now, reader.affinity, closed_end, local_from);
+        let key = |anchor| Self {
+            table: reader.table.id,
+            scan: reader.scan.clone(),
+            anchor,
+            summaries: reader.uses_summaries(),
+        };
+        (key(anchor), former.map(key))
+    }
 }
 
 /// The lock makes equal requests in flight share their work: those that waited find the result.
@@ -68,6 +91,7 @@ pub(crate) struct Windows {
     largest: usize,
     openings: Openings,
     rota: Rota,
+    prefetcher: Prefetcher,
 }
 
 /// Also the anchor that the window had before it slid to this one. Before `closed_end` only summaries may be left, so
@@ -93,7 +117,7 @@ fn anchor(
 }
 
 impl Windows {
-    pub fn new(bytes: u64, tending: Tending, seed: u64) -> Self {
+    pub fn new(bytes: u64, tending: Tending, least_prefetched_step: Millis, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
             .estimated_items_capacity((bytes / 8_192) as usize + 1)
@@ -106,40 +130,64 @@ impl Windows {
             largest: (bytes / LARGEST_SHARE) as usize,
             openings: Openings::default(),
             rota: Rota::new(tending),
+            prefetcher: Prefetcher::new(least_prefetched_step),
         }
     }
 
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let (closed_end, local_from) = (reader.table.closing.end(), reader.table.expiry.local_from);
-        let (anchor, former) = anchor(wanted, now, reader.affinity, closed_end, local_from);
-        let largest = self.largest;
-        let key = Key { table: reader.table.id, scan: reader.scan.clone(), anchor, summaries: reader.uses_summaries() };
-        let new = || {
-            Ok::<_, Infallible>(Entry {
-                window: Arc::new(Mutex::new(Window::new(reader.scan))),
-                bytes: Window::OVERHEAD as u64,
-                created: Instant::now(),
-            })
-        };
-        let Ok(mut entry) = self.cache.get_or_insert_with(&key, new);
-        if entry.created.elapsed() >= MAX_AGE {
-            Ok(entry) = new();
-            self.cache.insert(key.clone(), entry.clone());
-        }
+        let (key, former_key) = Key::of(reader, wanted, now);
+        let entry = self.entry(&key);
         let mut window = entry.window.clone().lock_owned().await;
 
         if let Some(rows) = window.result(wanted, reader) {
             reader.trace.lock().reused = Some("the whole result");
             return Ok(rows);
         }
-        let was_answered = |anchor| {
-            let entry = self.cache.peek(&Key { anchor, ..key.clone() });
-            entry.is_some_and(|it| it.window.try_lock().is_ok_and(|it| it.was_answered()))
+        let former_start = || self.cache.peek(&former_key?)?.window.try_lock().ok()?.latest_start;
+        let start_before = window.latest_start.or_else(former_start);
+        let (mut window, rows) = self.update(reader, window, key.anchor, wanted, start_before.is_some()).await?;
+        window.latest_start = start_before.max(Some(wanted.from)).filter(|_| window.was_answered());
+        if let Some(start_before) = start_before.filter(|_| window.body.is_some()) {
+            self.prefetcher.schedule(reader, &key, wanted, wanted.from - start_before, now);
+        }
+        self.rota.renew(&key, &entry.window, &mut window.credit);
+        self.store(key, entry, window);
+        Ok(rows)
+    }
+
+    /// The key's entry, which is new if it had none or one that was too old.
+    fn entry(&self, key: &Key) -> Entry {
+        let new = || {
+            Ok::<_, Infallible>(Entry {
+                window: Arc::new(Mutex::new(Window::new(&key.scan))),
+                bytes: Window::OVERHEAD as u64,
+                created: Instant::now(),
+            })
         };
-        let has_slid = !window.was_answered() && former.is_some_and(was_answered);
-        let is_repeat = has_slid || window.was_answered();
+        let Ok(mut entry) = self.cache.get_or_insert_with(key, new);
+        if entry.created.elapsed() >= MAX_AGE {
+            Ok(entry) = new();
+            self.cache.insert(key.clone(), entry.clone());
+        }
+        entry
+    }
+
+    /// Brings the window's partials to `wanted` and to the reader's version, and gives their result. `is_repeat` says that
+    /// the window has been answered before, with this anchor or the one before it.
+    async fn update(
+        &self,
+        reader: &Reader<'_>,
+        mut window: OwnedMutexGuard<Window>,
+        anchor: Millis,
+        wanted: Interval,
+        is_repeat: bool,
+    ) -> Result<(OwnedMutexGuard<Window>, RecordBatch), QueryError> {
+        let (largest, has_slid) = (self.largest, is_repeat && !window.was_answered());
         let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
-        let rows = loop {
+        if window.use_prefetched_edge(edge) {
+            reader.trace.lock().is_prefetched = true;
+        }
+        loop {
             let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
             // Erased rows can be subtracted only from all groups, and both partials must be read in the same way.
             if (edge.needs_correction() || body.needs_correction()) && !window.way.is_whole() {
@@ -171,16 +219,18 @@ impl Windows {
             let rows;
             (window, rows) = reader.work(effort, advance).await?;
             if let Some(rows) = rows {
-                break rows;
+                return Ok((window, rows));
             }
-        };
+        }
+    }
+
+    /// Releases a window that has changed, and has the cache weigh it again if its size has changed much.
+    fn store(&self, key: Key, entry: Entry, window: OwnedMutexGuard<Window>) {
         let bytes = window.bytes() as u64;
-        self.rota.renew(&key, &entry.window, &mut window.credit);
         drop(window);
         if bytes > entry.bytes || bytes < entry.bytes / 2 {
             _ = self.cache.replace(key, Entry { bytes: bytes + bytes / 8, ..entry }, true);
         }
-        Ok(rows)
     }
 }
 

@@ -14,7 +14,7 @@ use baton_scan::{
     Partial,
     sieve::{self, Verdict},
 };
-use baton_types::{Interval, Intervals, QueryError, Version, scan::Scan};
+use baton_types::{Interval, Intervals, Millis, QueryError, Version, scan::Scan};
 use std::{borrow::Cow, ops::RangeInclusive, sync::Arc};
 
 /// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
@@ -136,11 +136,39 @@ impl Update<Replies> {
     }
 }
 
+/// The edge that a window will have after its next slide.
+pub(super) struct PrefetchedEdge {
+    /// It can be merged only with a body that was read in the same way.
+    way: Way,
+    partial: Covered<Partial>,
+}
+
+impl PrefetchedEdge {
+    /// `None` if it cannot be read in this way.
+    pub async fn read(reader: &Reader<'_>, interval: Interval, way: Way) -> Result<Option<Self>, QueryError> {
+        let update = Update::of(&None, interval, reader);
+        if update.needs_correction() && !way.is_whole() {
+            return Ok(None);
+        }
+        let update = update.read(reader, &way).await?;
+        let (bytes, reserved) = (update.bytes(), reader.reservation());
+        let merge = move || Ok(update.apply(None, &way.scan, &reserved)?.map(|it| Self { way, partial: it.lean() }));
+        reader.work(bytes, merge).await
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.partial.value.heap_bytes()
+    }
+}
+
 pub(super) struct Window {
     /// How both partials were read.
     pub way: Way,
     pub edge: Option<Covered<Partial>>,
     pub body: Option<Covered<Partial>>,
+    pub next_edge: Option<PrefetchedEdge>,
+    /// The latest `from` that a query has been answered for.
+    pub latest_start: Option<Millis>,
     results: Vec<Covered<RecordBatch>>,
     pub credit: Credit,
 }
@@ -149,7 +177,19 @@ impl Window {
     pub const OVERHEAD: usize = 1_024;
 
     pub fn new(scan: &Arc<Scan>) -> Self {
-        Self { way: Way::first(scan), edge: None, body: None, results: Vec::new(), credit: Credit::default() }
+        let (edge, body, next_edge, latest_start, results, credit) = Default::default();
+        Self { way: Way::first(scan), edge, body, next_edge, latest_start, results, credit }
+    }
+
+    /// Makes the prefetched edge the present one, if it is of this interval, and returns whether it did. One that the
+    /// window has slid past is dropped.
+    pub fn use_prefetched_edge(&mut self, edge: Interval) -> bool {
+        let reached = self.next_edge.take_if(|next| next.partial.interval.from <= edge.from);
+        let Some(next) = reached.filter(|it| it.partial.interval == edge && it.way.reads_like(&self.way)) else {
+            return false;
+        };
+        self.edge = Some(next.partial);
+        true
     }
 
     pub fn was_answered(&self) -> bool {
@@ -162,7 +202,8 @@ impl Window {
 
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
-        Self::OVERHEAD + self.partial_bytes() + results + self.way.scan.estimated_bytes()
+        let next_edge = self.next_edge.as_ref().map_or(0, PrefetchedEdge::bytes);
+        Self::OVERHEAD + self.partial_bytes() + next_edge + results + self.way.scan.estimated_bytes()
     }
 
     /// A result that still holds.

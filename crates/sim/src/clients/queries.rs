@@ -303,6 +303,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         }
         for (word, what) in [
             ("cache:", "answers that used a cache"),
+            ("prefetched:", "answers that used a prefetched edge"),
             ("summary by", "answers that used a summary"),
             ("partitioned:", "answers that were partitioned"),
             ("copy sorted by", "answers that used a second copy"),
