@@ -11,7 +11,12 @@ pub use identity::{
     join::{JoiningNode, Takeover},
 };
 pub use location::Location;
-pub use sequence::{Appended, Read, Sequence, etcd::EtcdSequence, files::FileSequence, memory::MemorySequence};
+pub use sequence::{
+    Appended, Read, Sequence,
+    etcd::{EtcdSequence, etcd_runtime},
+    files::FileSequence,
+    memory::MemorySequence,
+};
 pub use store::{
     Store, StoreError,
     bucket::{BucketStore, Provider},

@@ -10,12 +10,12 @@ use baton_log::{LogNode, Logs};
 use baton_scan::{Pool, partitioned::Spill};
 use baton_server::Server;
 use baton_sql::{Engine, Limits};
-use baton_storage::{DirStore, Store};
+use baton_storage::{DirStore, Store, etcd_runtime};
 use baton_types::{Env, Millis, SystemEnv};
 use baton_wire::{Credentials, Handler, Leader, Report, TcpTransport, Transport};
 use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 
 /// The rest of a server's disk is for its cache, for spills, and for copies that are on their way out.
 const DISK_CAPACITY_PERCENT: u64 = 80;
@@ -44,7 +44,7 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     let is_ingester = node.role == Role::Ingester;
     let compute =
         is_ingester.then(|| compute_pool(INGEST_COMPUTE_THREADS + 2 * args.settings.threads())).transpose()?;
-    let env: Arc<dyn Env> = Arc::new(NodeEnv { compute });
+    let env: Arc<dyn Env> = Arc::new(NodeEnv { tasks: Handle::current(), compute });
     let transport: Arc<dyn Transport> = Arc::new(TcpTransport::new(credentials));
     let (settings, coordinators) = (&args.settings, args.coordinators.clone());
     let (threads, memory) = (settings.threads(), settings.memory());
@@ -98,13 +98,13 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
             if args.storage.has_catalog_in_bucket() {
                 config.commit_linger = BUCKET_COMMIT_LINGER;
             }
-            let (replica, deep) = catalog(&env, admitted);
+            let (replica, deep) = catalog(&env, args, admitted);
             env.spawn(admitted.storage().deep.clone().keep_pulsing().boxed());
             started(Coordinator::start(env, config, transport.clone(), replica, deep, log()), Coordinator::is_ready)
         }
         Role::Broker => {
             let config = plan.broker(baton_broker::Config::new(node, coordinators));
-            let (replica, deep) = catalog(&env, admitted);
+            let (replica, deep) = catalog(&env, args, admitted);
             let pool = Pool::new(threads, config.mirror_pool_bytes());
             let broker = Broker::start(env, config, transport.clone(), replica, deep, pool.into());
             baton_types::in_flight::set_limit(plan.in_flight_bytes());
@@ -119,16 +119,19 @@ pub async fn start(node: Node, args: &Args, credentials: Credentials, admitted: 
     })
 }
 
-fn catalog(env: &Arc<dyn Env>, admitted: &Admitted) -> (Arc<Replica>, Arc<dyn Store>) {
+fn catalog(env: &Arc<dyn Env>, args: &Args, admitted: &Admitted) -> (Arc<Replica>, Arc<dyn Store>) {
     let joined = admitted.storage();
     let sequence = joined.catalog.clone().expect("coordinators and brokers open the catalog");
     let snapshots = Snapshots::new(env.clone(), joined.deep.clone(), &joined.identity.snapshots);
-    (Replica::start_with(&**env, sequence, snapshots), joined.deep.clone())
+    let tasks = if args.storage.etcd.is_empty() { Handle::current() } else { etcd_runtime().clone() };
+    (Replica::start_with(&NodeEnv { tasks, compute: None }, sequence, snapshots), joined.deep.clone())
 }
 
 /// A node that had lost one of its own tasks would look healthy and do nothing, so it stops, to be started again.
 /// Requests run in other tasks, where a panic fails only the request.
 struct NodeEnv {
+    /// Where its tasks run.
+    tasks: Handle,
     /// Takes the place of the runtime's own blocking threads for computing.
     compute: Option<&'static Runtime>,
 }
@@ -151,7 +154,7 @@ impl Env for NodeEnv {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        tokio::spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.map_err(|_| std::process::abort())));
+        self.tasks.spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.map_err(|_| std::process::abort())));
     }
 
     fn spawn_compute(&self, background: bool, work: Box<dyn FnOnce() + Send>) {

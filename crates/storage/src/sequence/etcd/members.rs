@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use std::{
     io,
     sync::{
-        Arc, OnceLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
 use tokio::{
     net::TcpStream,
+    runtime::{Builder, Handle},
     time::{Instant, sleep_until},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::ClientConfig};
@@ -42,6 +43,21 @@ const RESPONSE_BYTES: usize = 64 << 20;
 /// etcd gives the same code when it is merely too busy.
 const QUOTA_ADVICE: &str = "If its quota is full, run `etcdctl compact REVISION`, `etcdctl defrag --cluster` and \
                             `etcdctl alarm disarm`; see docs/catalog.md";
+
+/// The thread that runs this process's connections to etcd. A task that reads etcd without a pause should run there too.
+///
+/// A call passes through several tasks on its way out and back. On a busy broker's own threads, each of them would wait
+/// behind the queries that the previous read of the head has just released, and all further queries would wait with it.
+pub fn etcd_runtime() -> &'static Handle {
+    static HANDLE: LazyLock<Handle> = LazyLock::new(|| {
+        let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime can be built");
+        let handle = runtime.handle().clone();
+        let run = move || runtime.block_on(std::future::pending::<()>());
+        std::thread::Builder::new().name("etcd".into()).spawn(run).expect("a thread can be started");
+        handle
+    });
+    &HANDLE
+}
 
 pub struct Members {
     endpoints: Vec<Endpoint>,
@@ -135,6 +151,7 @@ impl Members {
 
     /// After a long cut, TCP may take many more seconds to try an old connection again. A new one works at once.
     fn reconnect(&self) {
+        let _for_the_channels_tasks = etcd_runtime().enter();
         let connect = |endpoint: &Endpoint| match self.tls.clone() {
             Some(tls) => endpoint.connect_with_connector_lazy(tower::service_fn(move |uri| dial(tls.clone(), uri))),
             None => endpoint.connect_lazy(),

@@ -21,6 +21,8 @@ use prost::Message;
 use proto::{Compact, DeleteRange, Entry, Equals, Operation, Put, Range, Txn};
 use tokio_rustls::rustls::ClientConfig;
 
+pub use members::etcd_runtime;
+
 /// Well below etcd's default limit of 1.5 MiB for a request.
 const PART_BYTES: usize = 256 << 10;
 /// So a response has at most 8 MiB.
